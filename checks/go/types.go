@@ -1,0 +1,486 @@
+package verifier
+
+import "golang.org/x/mod/sumdb/tlog"
+
+// This file transcribes the section "Types" of docs/formats.md. A pointer is an optional value.
+
+type genesis struct {
+	encoding
+	Version uint8
+	Regions []struct {
+		Name        string
+		Banks       []uint16
+		ReplicaKeys [][32]byte
+	}
+}
+
+type (
+	region    uint8
+	amount    uint64
+	currency  uint16
+	action    uint32
+	reason    uint32
+	linkMode  uint32
+	stream    uint32
+	auditTree uint32
+	alarmKind uint32
+)
+
+type account struct {
+	Prefix uint32
+	Number uint64
+}
+
+type treeHead struct {
+	Size uint64
+	Root tlog.Hash
+}
+
+type signature struct {
+	Replica   uint8
+	Signature [64]byte
+}
+
+type event struct {
+	enum
+	encoding
+	Request *struct {
+		Request request
+		Outcome outcome
+	}
+	Decision *struct {
+		Sequence uint64
+		Transfer transfer
+		Refusal  *reason
+	}
+	Release *struct {
+		Destination   region
+		FirstSequence uint64
+		Count         uint32
+	}
+	Refund *struct {
+		Sequence uint64
+		Transfer transfer
+		Reason   reason
+	}
+	Control *control
+}
+
+type request struct {
+	enum
+	Transfer    *transfer
+	OpenAccount *struct {
+		Account  account
+		Currency currency
+	}
+	ChangeAccount *struct {
+		ID           [16]byte
+		Account      account
+		Action       action
+		IsByOperator bool
+	}
+	Issue, Redeem *struct {
+		ID       [16]byte
+		Account  account
+		Amount   amount
+		Currency currency
+	}
+	IssueBulk *struct {
+		ID       [16]byte
+		Currency currency
+		Items    []struct {
+			Account account
+			Amount  amount
+		}
+	}
+	Administer *struct {
+		ID       [16]byte
+		Operator [32]byte
+		Action   adminAction
+	}
+}
+
+type adminAction struct {
+	enum
+	SetLinkSettings *struct {
+		SilenceTimeoutMs, EnterRttMs, RttWindowMs, LeaveRttMs, HoldDownMs           uint64
+		HoldDownFactor, MaxHoldDownMs, RelapseDecayMs, FlushAgeMs, MaxBufferedCount uint64
+	}
+	LimitDrain *struct {
+		Source             *region
+		TransfersPerSecond uint32
+		DurationMs         uint64
+	}
+	ResumeDrain     *struct{ Source *region }
+	IssueCredential *struct {
+		Credential [32]byte
+		Principal  struct {
+			enum
+			Bank                        *uint16
+			Treasury, Operator, Auditor *struct{}
+		}
+		Holder      string
+		ExpiresAtMs uint64
+		Replaces    *[32]byte
+	}
+	RevokeCredential   *[32]byte
+	ChangeDirectory    *[]directoryChange
+	ChangeMembers      *memberChange
+	TransferLeadership *struct{ Replica *uint8 }
+
+	ActivateProtocolVersion *activation `version:"2"`
+	ResetTime               *struct{}   `version:"2"`
+
+	RecordInitialCredentials *[]initialCredential `version:"2"`
+	SetLimits                *limitChange         `version:"2"`
+	ResumeLocalWrites        *struct{}            `version:"2"`
+}
+
+type initialCredential struct {
+	ID          [32]byte
+	Principal   string
+	ExpiresAtMs uint64
+}
+
+type limitChange struct {
+	Bank   *uint16
+	Values []struct {
+		Limit limit
+		Value *uint64
+	}
+}
+
+type limit uint32
+
+func (value limit) isInRange() bool { return value < 8 }
+
+type activation struct{ Version uint8 }
+
+func (value activation) getVersion() byte { return value.Version }
+
+func (value genesis) getVersion() byte {
+	return value.Version
+}
+
+type directoryChange struct {
+	enum
+	AddBank *struct {
+		Bank       uint16
+		HomeRegion region
+	}
+	AddIdentifier, RemoveIdentifier *struct {
+		Bank       uint16
+		Identifier string
+	}
+	SetSettlementAccount *struct {
+		Account  account
+		Currency currency
+	}
+	RemoveSettlementAccount *struct {
+		Bank     uint16
+		Currency currency
+	}
+}
+
+type transfer struct {
+	ID                          [16]byte
+	DebitAccount, CreditAccount account
+	Amount                      amount
+	Currency                    currency
+	Reference                   reference
+	DeadlineMs                  *uint64
+}
+
+type reference struct {
+	enum
+	None    *struct{}
+	Text    *string
+	Payment *payment `version:"2"`
+	Literal *string  `version:"2"`
+}
+
+type payment struct {
+	Type struct {
+		enum
+		Customer, Institution *struct{}
+	}
+	EndToEndID                   string
+	InstructionID, TransactionID *string
+	UETR                         *[16]byte
+	Digest                       [8]byte
+	RejectionCode                *string
+}
+
+// getText returns the readable form of the reference, or nil if there is none.
+func (r reference) getText() *string {
+	switch {
+	case r.Payment != nil:
+		return &r.Payment.EndToEndID
+	case r.Literal != nil:
+		return r.Literal
+	default:
+		return r.Text
+	}
+}
+
+type outcome struct {
+	enum
+	Settled  *struct{}
+	Held     *struct{ Sequence uint64 }
+	Rejected *reason
+}
+
+type control struct {
+	enum
+	RecordHeads *struct {
+		Head         certifiedHead
+		Dependencies []certifiedHead
+	}
+	SetLinkState *struct {
+		Peer                           region
+		Mode                           linkMode
+		ChangedAtMs                    uint64
+		RelapseCount                   uint32
+		TargetCount, AutonomousEntries uint64
+	}
+	WriteGlobalLog *struct {
+		Term       uint64
+		Vote       *region
+		FirstIndex uint64
+		Entries    []globalEntry
+	}
+	CommitGlobalLog, SetReadableCheckpoint *uint64
+	RaiseAlarm                             *alarm
+	RecordAttestation                      *struct {
+		Region              region
+		Incarnation, TimeMs uint64
+		Reason              string
+		Signature           signature
+	}
+	RecordMemberSet *endorsedMemberSet
+}
+
+type globalEntry struct {
+	Term     uint64
+	Proposal *struct {
+		TimeMs uint64
+		Cut    cut
+	}
+}
+
+type blockHeader struct {
+	encoding
+	Region   region
+	Height   uint64
+	Previous tlog.Hash
+	TimeMs   uint64
+	IsSealed bool
+	Events   treeHead
+}
+
+type head struct {
+	encoding
+	Region                 region
+	Blocks                 treeHead
+	TimeMs, AccountsHeight uint64
+	Totals                 map[currency]totals
+	Channels               []channel
+	Checkpoints            treeHead
+}
+
+type totals struct {
+	Issued, Redeemed uint128
+	Available, Held  uint64
+}
+
+type channel struct {
+	Holds, Outcomes                        treeHead
+	SentCount, ResolvedCount, DecidedCount uint64
+	Flows                                  map[currency]flows
+	IsStopped                              bool
+}
+
+type flows struct{ Sent, Released, Refunded, Credited, Refused tally }
+
+type tally struct {
+	Count  uint64
+	Amount uint128
+}
+
+type certifiedHead struct {
+	Head       head
+	Signatures []signature
+}
+
+type holdParcel struct {
+	encoding
+	FirstSequence, TimeMs uint64
+	Transfers             []transfer
+}
+
+type outcomeParcel struct {
+	encoding
+	FirstSequence uint64
+	Count         uint32
+	Refusals      []struct {
+		Offset uint32
+		Reason reason
+	}
+}
+
+type cut []*certifiedHead
+
+type checkpoint struct {
+	encoding
+	Ledger       tlog.Hash
+	RegionNames  []string
+	Number, Term uint64
+	Previous     tlog.Hash
+	TimeMs       uint64
+	Cut          cut
+}
+
+type receipt struct {
+	Header     blockHeader
+	Signature  signature
+	FirstIndex uint32
+	Events     []event
+	Proof      []tlog.Hash
+}
+
+type transferProof struct {
+	Checkpoint     checkpoint
+	CheckpointPath []tlog.Hash
+	Steps          []eventProof
+	Outcome        *outcomeProof
+}
+
+type outcomeProof struct {
+	Parcel  outcomeParcel
+	Index   uint64
+	Path    []tlog.Hash
+	Earlier *struct {
+		Checkpoint checkpoint
+		Path       []tlog.Hash
+	}
+}
+
+type eventProof struct {
+	Event      event
+	Index      uint32
+	EventPath  []tlog.Hash
+	Header     blockHeader
+	HeaderPath []tlog.Hash
+}
+
+type statement struct {
+	encoding
+	Region              region
+	Nonce               tlog.Hash
+	Blocks, Checkpoints treeHead
+}
+
+type signedStatement struct {
+	Statement statement
+	Signature signature
+}
+
+type witness struct {
+	enum
+	encoding
+	Receipt   *receipt
+	Head      *certifiedHead
+	Statement *signedStatement
+}
+
+type challenge struct {
+	encoding
+	Salt      tlog.Hash
+	Witnesses []tlog.Hash
+}
+
+type evidence struct {
+	enum
+	Rollback *struct {
+		Witness   witness
+		Challenge challenge
+		Statement signedStatement
+	}
+	Fork *struct {
+		Tree      auditTree
+		Witness   witness
+		Statement signedStatement
+		Prefix    prefixProof
+	}
+	ContradictedReceipt *struct {
+		Receipt   receipt
+		Statement signedStatement
+		Header    blockHeader
+		Path      []tlog.Hash
+	}
+	Alarm *alarm
+}
+
+type prefixProof struct {
+	Root   tlog.Hash
+	Hashes []tlog.Hash
+}
+
+type alarm struct {
+	Region region
+	Kind   alarmKind
+	Heads  []certifiedHead
+	Proof  *struct {
+		enum
+		Prefix *struct {
+			Tree  headTree
+			Proof prefixProof
+		}
+		Parcels    *parcelProof
+		MemberSets *struct{ First, Second endorsedMemberSet }
+	}
+}
+
+type parcelProof struct {
+	Name       streamName
+	FirstIndex uint64
+	Parcels    [][]uint8
+	Hashes     []tlog.Hash
+}
+
+type headTree struct {
+	enum
+	Blocks *struct{}
+	Stream *streamName
+}
+
+type streamName struct {
+	Peer   region
+	Stream stream
+}
+
+func (genesis) getTag() byte       { return 1 }
+func (event) getTag() byte         { return 4 }
+func (blockHeader) getTag() byte   { return 5 }
+func (head) getTag() byte          { return 6 }
+func (checkpoint) getTag() byte    { return 7 }
+func (holdParcel) getTag() byte    { return 8 }
+func (outcomeParcel) getTag() byte { return 9 }
+func (receipt) getTag() byte       { return 10 }
+func (transferProof) getTag() byte { return 11 }
+func (statement) getTag() byte     { return 33 }
+func (challenge) getTag() byte     { return 35 }
+func (witness) getTag() byte       { return 36 }
+func (evidence) getTag() byte      { return 37 }
+
+func (a account) isInRange() bool   { return a.getBank() < 16384 && a.Number < 1e14 }
+func (a amount) isInRange() bool    { return 1 <= a && a <= 1e18 }
+func (a action) isInRange() bool    { return a <= 2 }
+func (r reason) isInRange() bool    { return r <= 14 }
+func (m linkMode) isInRange() bool  { return m <= 2 }
+func (s stream) isInRange() bool    { return s <= 1 }
+func (t auditTree) isInRange() bool { return t <= 1 }
+func (k alarmKind) isInRange() bool { return k <= 2 }
+
+func (a account) getRegion() region { return region(a.Prefix % 8) }
+func (a account) getBank() uint32   { return a.Prefix / 8 }

@@ -1,0 +1,234 @@
+# Unit tests of deploy/alerts.yml, for `promtool test rules`. Series have one sample a minute.
+rule_files: [../../deploy/alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: the margin falls to zero, then below, and stays there when the last replica disappears
+    interval: 1m
+    input_series:
+      - { series: 'zledger_ready{region="sg",replica="0"}', values: 1x19 stale }
+      - { series: 'zledger_ready{region="sg",replica="1"}', values: 1x9 0x9 stale }
+      - { series: 'zledger_ready{region="sg",replica="2"}', values: 1x4 stale }
+      - { series: 'zledger_quorum_size{region="sg",replica="0"}', values: 2x19 stale }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: ZledgerQuorumMarginZero }
+      - eval_time: 8m
+        alertname: ZledgerQuorumMarginZero
+        exp_alerts:
+          - exp_labels: { severity: page, region: sg }
+            exp_annotations:
+              summary: One more failure stops the writes of sg
+              runbook: docs/runbook.md#zledgerquorummarginzero
+      - { eval_time: 9m, alertname: ZledgerQuorumLost }
+      - eval_time: 12m
+        alertname: ZledgerQuorumLost
+        exp_alerts:
+          - exp_labels: { severity: page, region: sg }
+            exp_annotations:
+              summary: sg has no quorum of ready replicas, and refuses writes
+              runbook: docs/runbook.md#zledgerquorumlost
+      - eval_time: 60m
+        alertname: ZledgerQuorumLost
+        exp_alerts:
+          - exp_labels: { severity: page, region: sg }
+            exp_annotations:
+              summary: sg has no quorum of ready replicas, and refuses writes
+              runbook: docs/runbook.md#zledgerquorumlost
+
+  - name: a restart is no incident, but a lasting failure or lag is
+    interval: 1m
+    input_series:
+      - { series: 'up{job="zledger",instance="a:1"}', values: 1 0 0 1 0x9 }
+      - { series: 'zledger_ready{region="sg",replica="0"}', values: 1x20 }
+      - { series: 'zledger_head_age_seconds{region="sg",replica="0"}', values: 1 40 1 1 30x9 }
+    alert_rule_test:
+      - { eval_time: 6m, alertname: ZledgerReplicaDown }
+      - { eval_time: 6m, alertname: ZledgerReplicaLag }
+      - eval_time: 10m
+        alertname: ZledgerReplicaDown
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: zledger, instance: "a:1" }
+            exp_annotations:
+              summary: a:1 is unreachable or not ready
+              runbook: docs/runbook.md#zledgerreplicadown
+      - eval_time: 10m
+        alertname: ZledgerReplicaLag
+        exp_alerts:
+          - exp_labels: { severity: ticket, region: sg, replica: "0" }
+            exp_annotations:
+              summary: Replica 0 of sg lags by 30s
+              runbook: docs/runbook.md#zledgerreplicalag
+
+  - name: a link that flaps across a leader change is one incident, and names its direction
+    interval: 1m
+    input_series:
+      - { series: 'zledger_leader{region="sg",replica="0"}', values: 1x9 0x50 }
+      - { series: 'zledger_leader{region="sg",replica="1"}', values: 0x10 1x49 }
+      - { series: 'zledger_link_mode{region="sg",replica="0",peer="va",mode="autonomous"}', values: 0 0 1 1 0x5 1x50 }
+      - { series: 'zledger_link_mode{region="sg",replica="1",peer="va",mode="autonomous"}', values: 0 0 1 1 0x9 1 0x9 1 0x35 }
+      - { series: 'zledger_link_receiving{region="va",replica="0",peer="sg"}', values: 1 1 0 0 1x56 }
+    alert_rule_test:
+      - { eval_time: 1m, alertname: ZledgerLinkAutonomous }
+      - eval_time: 2m
+        alertname: ZledgerLinkAutonomous
+        exp_alerts:
+          - exp_labels: { severity: page, region: sg, peer: va }
+            exp_annotations:
+              summary: The link from sg to va failed; nothing from sg reaches va. Local settlement continues, and the ledger needs no action
+              runbook: docs/runbook.md#zledgerlinkautonomous
+      - eval_time: 24m
+        alertname: ZledgerLinkAutonomous
+        exp_alerts:
+          - exp_labels: { severity: page, region: sg, peer: va }
+            exp_annotations:
+              summary: The link from sg to va failed. Local settlement continues, and the ledger needs no action
+              runbook: docs/runbook.md#zledgerlinkautonomous
+      - { eval_time: 42m, alertname: ZledgerLinkAutonomous }
+    promql_expr_test:
+      # It fired at every evaluation from minute 2 to minute 38.
+      - expr: count_over_time(ALERTS{alertname="ZledgerLinkAutonomous",alertstate="firing"}[1h])
+        eval_time: 38m
+        exp_samples:
+          - labels: '{alertname="ZledgerLinkAutonomous",alertstate="firing",severity="page",region="sg",peer="va"}'
+            value: 37
+
+  - name: a backlog grows in count, value and age while checkpoints stop
+    interval: 1m
+    input_series:
+      - { series: 'zledger_leader{region="sg",replica="0"}', values: 1x90 }
+      - { series: 'zledger_link_buffered_transfers{region="sg",replica="0",peer="va"}', values: 0+1000x90 }
+      - { series: 'zledger_link_max_buffered_transfers{region="sg",replica="0",peer="va"}', values: 100000x90 }
+      - { series: 'zledger_link_buffered_value{region="sg",replica="0",peer="va",currency="EUR"}', values: 0+20000000x90 }
+      - { series: 'zledger_link_oldest_held_age_seconds{region="sg",replica="0",peer="va"}', values: 0+60x90 }
+      - { series: 'zledger_checkpoint_age_seconds{region="sg",replica="0"}', values: 0+60x90 }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: ZledgerCheckpointStale }
+      - { eval_time: 50m, alertname: ZledgerBacklogCount }
+      - { eval_time: 50m, alertname: ZledgerBacklogValue }
+      - { eval_time: 60m, alertname: ZledgerBacklogAge }
+      - { eval_time: 70m, alertname: ZledgerDrainSlow }
+      - eval_time: 10m
+        alertname: ZledgerCheckpointStale
+        exp_alerts:
+          - exp_labels: { severity: ticket, region: sg }
+            exp_annotations:
+              summary: The latest checkpoint in sg is 10m 0s old
+              runbook: docs/runbook.md#zledgercheckpointstale
+      - eval_time: 70m
+        alertname: ZledgerBacklogCount
+        exp_alerts:
+          - exp_labels: { severity: page, region: sg, peer: va }
+            exp_annotations:
+              summary: sg holds 70k transfers for va, over half of its limit
+              runbook: docs/runbook.md#zledgerbacklogcount
+      - eval_time: 70m
+        alertname: ZledgerBacklogValue
+        exp_alerts:
+          - exp_labels: { severity: ticket, currency: EUR, region: sg, peer: va }
+            exp_annotations:
+              summary: sg holds 1400000000 EUR for va
+              runbook: docs/runbook.md#zledgerbacklogvalue
+      - eval_time: 70m
+        alertname: ZledgerBacklogAge
+        exp_alerts:
+          - exp_labels: { severity: ticket, region: sg, peer: va }
+            exp_annotations:
+              summary: A transfer from sg to va has been held for 1h 10m 0s
+              runbook: docs/runbook.md#zledgerbacklogage
+
+  - name: a drain is fast, then stalls, then is slow
+    interval: 1m
+    input_series:
+      - { series: 'zledger_leader{region="sg",replica="0"}', values: 1x90 }
+      - { series: 'zledger_link_mode{region="sg",replica="0",peer="va",mode="reconciling"}', values: 1x90 }
+      - { series: 'zledger_link_buffered_transfers{region="sg",replica="0",peer="va"}', values: 20000-1000x10 10000x9 10000-100x20 }
+    alert_rule_test:
+      - { eval_time: 10m, alertname: ZledgerDrainSlow }
+      - eval_time: 19m
+        alertname: ZledgerDrainSlow
+        exp_alerts:
+          - exp_labels: { severity: ticket, region: sg, peer: va }
+            exp_annotations:
+              summary: The backlog from sg to va needs over 30 minutes to drain
+              runbook: docs/runbook.md#zledgerdrainslow
+      - eval_time: 35m
+        alertname: ZledgerDrainSlow
+        exp_alerts:
+          - exp_labels: { severity: ticket, region: sg, peer: va }
+            exp_annotations:
+              summary: The backlog from sg to va needs over 30 minutes to drain
+              runbook: docs/runbook.md#zledgerdrainslow
+
+  - name: a disk fills by 1 GiB a minute
+    interval: 1m
+    input_series:
+      - { series: 'zledger_disk_headroom_bytes{region="sg",replica="0"}', values: 37580963840x55 36507222016-1073741824x29 5368709120x20 0x9 }
+      - { series: 'zledger_disk_low{region="sg",replica="0"}', values: 0x106 1x9 }
+    alert_rule_test:
+      - { eval_time: 60m, alertname: ZledgerDiskFilling }
+      - { eval_time: 80m, alertname: ZledgerDiskHeadroom }
+      - { eval_time: 100m, alertname: ZledgerDiskLow }
+      - eval_time: 85m
+        alertname: ZledgerDiskFilling
+        exp_alerts:
+          - exp_labels: { severity: page, region: sg, replica: "0" }
+            exp_annotations:
+              summary: The disk of replica 0 of sg reaches its limit in 5m 0s
+              runbook: docs/runbook.md#zledgerdiskfilling
+      - eval_time: 100m
+        alertname: ZledgerDiskHeadroom
+        exp_alerts:
+          - exp_labels: { severity: ticket, region: sg, replica: "0" }
+            exp_annotations:
+              summary: Replica 0 of sg has 5GiB of disk headroom
+              runbook: docs/runbook.md#zledgerdiskheadroom
+      - { eval_time: 110m, alertname: ZledgerDiskHeadroom }
+      - eval_time: 110m
+        alertname: ZledgerDiskLow
+        exp_alerts:
+          - exp_labels: { severity: page, region: sg, replica: "0" }
+            exp_annotations:
+              summary: Replica 0 of sg is low on disk space, and refuses new cross-region transfers
+              runbook: docs/runbook.md#zledgerdisklow
+
+  - name: damage, an alarm and the last 30 days of a certificate
+    interval: 1m
+    input_series:
+      - { series: 'zledger_storage_damages_total{region="sg",replica="0"}', values: 3x9 4x9 }
+      - { series: 'zledger_alarms{region="sg",replica="0"}', values: 0x9 1x9 }
+      - { series: 'zledger_certificate_expiry_timestamp_seconds{region="sg",replica="0",certificate="replica"}', values: 2592540x19 }
+      - { series: 'zledger_certificate_expiry_timestamp_seconds{region="sg",replica="0",certificate="bank"}', values: 2592540x19 }
+      - { series: 'zledger_certificate_expiry_timestamp_seconds{region="sg",replica="1",certificate="bank"}', values: 2592570x19 }
+    alert_rule_test:
+      - { eval_time: 9m, alertname: ZledgerStorageDamage }
+      - { eval_time: 9m, alertname: ZledgerTamperAlarm }
+      - { eval_time: 9m, alertname: ZledgerCertificateExpiring }
+      - { eval_time: 9m, alertname: ZledgerCredentialExpiring }
+      - eval_time: 10m
+        alertname: ZledgerStorageDamage
+        exp_alerts:
+          - exp_labels: { severity: ticket, region: sg, replica: "0" }
+            exp_annotations:
+              summary: Replica 0 of sg found damaged files
+              runbook: docs/runbook.md#zledgerstoragedamage
+      - eval_time: 10m
+        alertname: ZledgerTamperAlarm
+        exp_alerts:
+          - exp_labels: { severity: page, region: sg }
+            exp_annotations:
+              summary: sg reports a fork, a rollback or a quarantined replica
+              runbook: docs/runbook.md#zledgertamperalarm
+      - eval_time: 10m
+        alertname: ZledgerCertificateExpiring
+        exp_alerts:
+          - exp_labels: { severity: ticket, certificate: replica, region: sg, replica: "0" }
+            exp_annotations:
+              summary: The replica certificate of replica 0 of sg expires in 29d 23h 59m 0s
+              runbook: docs/runbook.md#zledgercertificateexpiring
+      - eval_time: 10m
+        alertname: ZledgerCredentialExpiring
+        exp_alerts:
+          - exp_labels: { severity: ticket, certificate: bank }
+            exp_annotations:
+              summary: A credential of the role bank expires in 29d 23h 59m 0s
+              runbook: docs/runbook.md#zledgercredentialexpiring

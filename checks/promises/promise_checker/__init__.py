@@ -1,0 +1,1 @@
+"""Records client traffic to a faulted zledger cluster, and checks it against the guarantees."""

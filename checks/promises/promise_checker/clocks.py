@@ -1,0 +1,79 @@
+"""Steps the replicas' wall clocks. The checker's own clock stays correct, and is the reference."""
+
+import asyncio
+
+from .client import Client
+from .cluster import Cluster
+from .faults import Injector, RegionFaults
+from .record import Fault
+
+# A certificate is valid from a day before its creation, so a clock may also be this far behind.
+MAX_OFFSET_SECONDS = 20 * 3_600
+OFFSET_RANGES = ((10, 50), (100, MAX_OFFSET_SECONDS))
+# A sample counts for 5 s, so successive minorities with one offset would be an agreeing majority.
+# An episode lasts at least 1 s, and its offset keeps this distance from a region's last few.
+MIN_OFFSET_DISTANCE_SECONDS = 3
+RECENT_OFFSET_COUNT = 6
+
+
+class ClockFaults(Injector):
+    """The clocks of every region."""
+
+    def __init__(self, cluster: Cluster, client: Client) -> None:
+        """Seed the episodes."""
+        super().__init__(cluster, client, f"clocks {client.record.seed}")
+        self._minority = (client.replica_count - 1) // 2
+        self._regions = [RegionFaults(cluster, client, region) for region in client.regions]
+        self._offsets: dict[str, list[int]] = {region: [] for region in client.regions}
+
+    async def run_stages(self) -> None:
+        """Run the rows of docs/time.md that hold only while the links and other replicas work."""
+        first, second, third = self.random.sample(self._regions, 3)
+        majority = self.client.replica_count - self._minority
+        await self._step_clocks(first, self._minority, 1)
+        await self._step_clocks(second, self._minority, -1)
+        await self._step_clocks(third, self.random.choice((majority, self.client.replica_count)), 1)
+        await self.hold_regions("wrong_clocks", self.client.regions)
+        await third.apply_fault("restart", (await third.list_leader_first())[:1])
+        await self.hold_window("wrong_clocks", third.region)
+        self._correct_clocks()
+        # Ledger time pauses in both regions, and their writes continue.
+        await self._step_clocks(first, majority, -1)
+        for replica in self.client.members[second.region]:
+            self._set_offset(second.region, replica, -10 * replica)
+        await self.hold_regions("minority_down", self.client.regions)
+        self._correct_clocks()
+        await third.wait_until_ready()
+
+    async def run_episodes(self, end_time: float) -> None:
+        """Keep stepping a minority in each region, whatever else fails, until `end_time`."""
+        while self.client.get_time() < end_time:
+            for faults in self._regions:
+                count = self.random.choice((1, self._minority))
+                await self._step_clocks(faults, count, self.random.choice((1, -1)))
+            await asyncio.sleep(self.random.uniform(1, 4))
+            self._correct_clocks()
+
+    async def _step_clocks(self, faults: RegionFaults, count: int, sign: int) -> None:
+        """Give one offset to `count` replicas, the leader among them."""
+        offset_seconds = self._draw_offset(faults.region, sign)
+        for replica in (await faults.list_leader_first())[:count]:
+            self._set_offset(faults.region, replica, offset_seconds)
+
+    def _draw_offset(self, region: str, sign: int) -> int:
+        recent = self._offsets[region][-RECENT_OFFSET_COUNT:]
+        while True:
+            offset = sign * self.random.randint(*self.random.choice(OFFSET_RANGES))
+            if all(abs(offset - other) >= MIN_OFFSET_DISTANCE_SECONDS for other in recent):
+                self._offsets[region].append(offset)
+                return offset
+
+    def _set_offset(self, region: str, replica: int, offset_seconds: int) -> None:
+        self.cluster.replace_link(region, replica, "clock-offset", str(offset_seconds))
+        time, arguments = self.client.get_time(), [region, str(replica), str(offset_seconds)]
+        self.client.record.faults.append(Fault(time, time, ["step-clock", *arguments]))
+
+    def _correct_clocks(self) -> None:
+        for region in self.client.regions:
+            for replica in range(self.client.replica_count + 1):
+                self.cluster.replace_link(region, replica, "clock-offset", "0")

@@ -1,0 +1,161 @@
+"""Runs `zledger dev up`, and injects faults with the other `dev` commands."""
+
+import asyncio
+import json
+import os
+import shutil
+import signal
+import tomllib
+from pathlib import Path
+
+from .record import Json
+
+BANK_COUNT = 2
+# Small, so that replicas restart from snapshots and are killed while writing them.
+SNAPSHOT_INTERVAL = 2_000
+START_TIMEOUT_SECONDS = 120
+COMMAND_TIMEOUT_SECONDS = 60
+ADMIN_TIMEOUT_SECONDS = 30
+# Adds the target of the link `clock-offset` in a replica's directory to its wall clock.
+CLOCK_SHIM = Path(__file__).parents[3] / "crates/cli/tests/cluster/clocks/shim.c"
+# Stands in for `zledger server --config FILE`, so that each replica has its own release.
+LAUNCHER = '#!/bin/sh\nexec "${3%/*}/zledger" "$@"\n'
+
+
+class ClusterError(Exception):
+    """A `zledger` command failed, or the cluster did not make progress."""
+
+
+def format_load() -> str:
+    """Describe the machine's load, which tells whether a timeout may be a shortage of CPU."""
+    return f"load average {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores"
+
+
+class Cluster:
+    """A local cluster of three regions in `directory`."""
+
+    def __init__(
+        self, binary: Path, directory: Path, replica_count: int, previous_binary: Path | None
+    ) -> None:
+        """Describe the cluster without starting it. `previous_binary`, if any, creates it."""
+        self.directory = directory
+        self.binary = binary
+        self.previous_binary = previous_binary
+        self._replica_count = replica_count
+        self._process: asyncio.subprocess.Process | None = None
+
+    async def start_processes(self) -> None:
+        """Create or resume the cluster, and wait until it serves."""
+        if not self.previous_binary or self.directory.exists():
+            await self._start_supervisor(self.binary)
+            return
+        # A supervisor starts the replicas with whatever is at its own path.
+        installed_binary = self.get_scratch_path("zledger")
+        shutil.copy(self.previous_binary, installed_binary)
+        await self._start_supervisor(installed_binary)
+        for directory in (self.directory / "replicas").iterdir():
+            (directory / "zledger").symlink_to(self.previous_binary)
+        installed_binary.unlink()
+        installed_binary.write_text(LAUNCHER)
+        installed_binary.chmod(0o700)
+
+    async def _start_supervisor(self, binary: Path) -> None:
+        library = self.get_scratch_path("clock-shim.so")
+        compiler = await asyncio.create_subprocess_exec(
+            "cc", "-shared", "-fPIC", "-O2", "-o", library, CLOCK_SHIM
+        )
+        if await compiler.wait():
+            raise ClusterError(f"cannot compile {CLOCK_SHIM}")
+        manifest = self.directory / "cluster.json"
+        manifest.unlink(missing_ok=True)
+        log_path = self.directory.with_suffix(".log")
+        with log_path.open("ab") as log:
+            self._process = await asyncio.create_subprocess_exec(
+                binary,
+                *("dev", "up", "--dir", self.directory, "--peer-proxies"),
+                *("--replicas", str(self._replica_count), "--banks", str(BANK_COUNT)),
+                *("--spares", "1"),
+                *("--snapshot-interval", str(SNAPSHOT_INTERVAL)),
+                stdout=log,
+                stderr=log,
+                env=os.environ | {"LD_PRELOAD": str(library)},
+            )
+        for _ in range(START_TIMEOUT_SECONDS * 10):
+            if manifest.exists():
+                return
+            if self._process.returncode is not None:
+                break
+            await asyncio.sleep(0.1)
+        raise ClusterError(f"`dev up` exited or did not serve in time; see {log_path}")
+
+    async def stop_processes(self) -> None:
+        """Kill every replica. The next start looks like a reboot to them."""
+        if self._process and self._process.returncode is None:
+            self._process.send_signal(signal.SIGINT)
+            await self._process.wait()
+
+    def replace_link(self, region: str, replica: int, name: str, target: str) -> None:
+        """Atomically point the symbolic link `name` in a replica's directory at `target`."""
+        directory = self._get_replica_directory(region, replica)
+        (directory / "new-link").symlink_to(target)
+        (directory / "new-link").rename(directory / name)
+
+    def clear_runtime_directory(self, region: str, replica: int) -> None:
+        """Remove what a reboot removes from a replica that does not run."""
+        config = (self._get_replica_directory(region, replica) / "server.toml").read_text()
+        for path in Path(tomllib.loads(config)["runtime_directory"]).iterdir():
+            path.unlink()
+
+    def _get_replica_directory(self, region: str, replica: int) -> Path:
+        return self.directory / "replicas" / f"{region}-{replica}"
+
+    async def run_command(self, name: str, *arguments: str) -> bytes:
+        """Run `zledger dev NAME ARGUMENTS`, and return its output."""
+        return await self._require_success("dev", name, "--dir", str(self.directory), *arguments)
+
+    async def administer(self, *arguments: str) -> None:
+        """Run `zledger admin ARGUMENTS` with its default credential."""
+        options = f"--cluster={self.directory}", f"--timeout={ADMIN_TIMEOUT_SECONDS}"
+        await self._require_success("admin", *arguments, *options)
+
+    async def create_certificate(self, role: str, name: str) -> Path:
+        """Return a new certificate for `role`, in a directory `name` that also has its key."""
+        directory, option = self.get_scratch_path(f"certificates/{name}"), f"--client={role}"
+        await self._require_success("certificate", "request", option, f"--directory={directory}")
+        request, authority = str(directory / f"{role}.csr"), f"--authority={self.directory}"
+        await self._require_success("certificate", "sign", request, option, authority)
+        return directory / f"{role}.pem"
+
+    def get_scratch_path(self, name: str) -> Path:
+        """Return a path next to the cluster's directory, which is deleted with it."""
+        return self.directory.parent / name
+
+    async def run_client(self, *arguments: str) -> tuple[int, bytes, str]:
+        """Run a client command, and return its exit code, output and error output."""
+        return await self.run_binary(*arguments, f"--cluster={self.directory}")
+
+    async def _require_success(self, *arguments: str) -> bytes:
+        exit_code, output, error = await self.run_binary(*arguments)
+        if exit_code:
+            raise ClusterError(f"`{' '.join(arguments)}` failed: {error}")
+        return output
+
+    async def run_binary(
+        self, *arguments: str, timeout_seconds: float = COMMAND_TIMEOUT_SECONDS
+    ) -> tuple[int, bytes, str]:
+        """Run `zledger ARGUMENTS`, and return its exit code, output and error output."""
+        process = await asyncio.create_subprocess_exec(
+            self.binary, *arguments, stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.PIPE
+        )
+        try:
+            output, error = await asyncio.wait_for(process.communicate(), timeout_seconds)
+        except TimeoutError as timeout:
+            process.kill()
+            message = f"`{' '.join(arguments)}` took over {timeout_seconds} s at {format_load()}"
+            raise ClusterError(message) from timeout
+        return await process.wait(), output, error.decode()
+
+    async def list_crashes(self) -> list[Json]:
+        """Return the replicas that exited by themselves since the last start."""
+        status = json.loads(await self.run_command("status", "--json"))
+        return [replica for replica in status["replicas"] if replica["exits"]]

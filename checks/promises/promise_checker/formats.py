@@ -1,0 +1,506 @@
+"""Decodes receipts and proofs as docs/formats.md specifies them."""
+
+import base64
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple, TypeVar
+from uuid import UUID
+
+from .iso20022 import remove_summary
+from .merkle import EvidenceError, hash_leaf
+from .money import CURRENCIES_BY_NUMBER
+
+T = TypeVar("T")
+
+VERSION = 1
+LATEST_VERSION = 2
+GENESIS_TAG, EVENT_TAG, HEADER_TAG, HEAD_TAG, CHECKPOINT_TAG = 1, 4, 5, 6, 7
+OUTCOME_PARCEL_TAG, RECEIPT_TAG, PROOF_TAG, SIGNED_MESSAGE_TAG = 9, 10, 11, 12
+MEMBER_SET_TAG, ENDORSED_MEMBER_SET_TAG = 70, 71
+REASONS = (
+    "insufficient_funds",
+    "account_not_found",
+    "account_closed",
+    "account_frozen",
+    "currency_mismatch",
+    "deadline_expired",
+    "account_not_empty",
+    "supply_cap_exceeded",
+)
+STATUS_CHANGES = ("freeze", "unfreeze", "close")
+REQUEST_KINDS = ("transfer", "open", "change", "issue", "redeem", "issue_bulk", "administer")
+LINK_SETTING_COUNT = 10
+FLOW_NAMES = ("sent", "released", "refunded", "credited", "refused")
+TOTAL_NAMES = ("issued", "redeemed", "available", "held")
+
+
+class Position(NamedTuple):
+    """The position of an event in its region's chain."""
+
+    height: int
+    event_index: int
+
+
+class TreeHead(NamedTuple):
+    """The size and root of a Merkle tree."""
+
+    size: int
+    root: bytes
+
+
+class Signature(NamedTuple):
+    """One replica's Ed25519 signature."""
+
+    replica: int
+    value: bytes
+
+
+@dataclass(frozen=True)
+class Request:
+    """The content of a write. `account` is the debit account of a transfer."""
+
+    kind: str  # transfer, open, freeze, unfreeze, close, issue, redeem, issue_bulk or administer
+    account: str = ""
+    id: str = ""
+    credit_account: str = ""
+    amount: int = 0
+    currency: str = ""
+    reference: str | None = None
+    deadline_ms: int | None = None
+    items: tuple[tuple[str, int], ...] = ()
+    is_by_operator: bool = False
+
+
+@dataclass(frozen=True)
+class Event:
+    """One leaf of a block."""
+
+    kind: str  # applied, rejection, hold, credit, refusal, release or refund
+    request: Request = Request("none")
+    reason: str | None = None
+    sequence: int = 0
+    destination: str = ""  # Only in a release.
+    count: int = 1  # The length of a release's range.
+
+
+class Header(NamedTuple):
+    """A block header."""
+
+    region: str
+    height: int
+    previous: bytes
+    time_ms: int
+    events: TreeHead
+    hash: bytes
+
+
+class ChainedEvent(NamedTuple):
+    """An event with its block."""
+
+    header: Header
+    position: Position
+    event: Event
+    hash: bytes
+
+
+class Channel(NamedTuple):
+    """A region's counters for one peer. `flows` maps (currency, flow name) to (count, amount)."""
+
+    outcomes: TreeHead
+    sent_count: int
+    resolved_count: int
+    decided_count: int
+    flows: dict[tuple[str, str], tuple[int, int]]
+    is_stopped: bool
+
+
+class Head(NamedTuple):
+    """A certified head. `totals` maps (currency, total name) to minor units."""
+
+    region: str
+    blocks: TreeHead
+    totals: dict[tuple[str, str], int]
+    channels: dict[str, Channel]
+    checkpoints: TreeHead
+    hash: bytes
+    signatures: list[Signature]
+
+
+class Checkpoint(NamedTuple):
+    """A global checkpoint."""
+
+    ledger_id: bytes
+    number: int
+    previous: bytes
+    heads: dict[str, Head]
+    hash: bytes
+
+
+class Receipt(NamedTuple):
+    """A signed block header with a range of its events."""
+
+    header: Header
+    signature: Signature
+    events: list[ChainedEvent]
+    path: list[bytes]
+    version: int
+
+
+class Step(NamedTuple):
+    """One event of a proof, with its paths to the block and to the head."""
+
+    chained: ChainedEvent
+    event_path: list[bytes]
+    header_path: list[bytes]
+
+
+class OutcomeProof(NamedTuple):
+    """A parcel of the destination's outcome stream. `refusals` maps sequence numbers to reasons."""
+
+    sequences: range
+    refusals: dict[int, str]
+    hash: bytes
+    parcel_index: int
+    path: list[bytes]
+    earlier: tuple[Checkpoint, list[bytes]] | None
+
+
+class Proof(NamedTuple):
+    """A transfer's events under a checkpoint."""
+
+    checkpoint: Checkpoint
+    checkpoint_path: list[bytes]
+    steps: list[Step]
+    outcome: OutcomeProof | None
+
+
+class MemberSet(NamedTuple):
+    """A region's voters for the blocks above `height`, with its predecessor's signatures."""
+
+    region: str
+    number: int
+    previous: bytes
+    height: int
+    keys: dict[int, bytes]
+    hash: bytes
+    signatures: list[Signature]
+
+
+def encode_integer(value: int) -> bytes:
+    """Return `value` as unsigned LEB128."""
+    rest, low_bits = divmod(value, 0x80)
+    return bytes([low_bits | 0x80]) + encode_integer(rest) if rest else bytes([low_bits])
+
+
+def hash_value(tag: int, fields: bytes, version: int = VERSION) -> bytes:
+    """Return the hash of a top-level value."""
+    return hash_leaf(bytes([tag, version]) + fields)
+
+
+def decode_receipt(text: str, regions: Sequence[str]) -> Receipt:
+    """Decode a base64 receipt, without verifying it."""
+    reader = _Reader(text, RECEIPT_TAG, regions)
+    header, signature = reader.read_header(), reader.read_signature()
+    first_index = reader.read_integer()
+    events = [
+        ChainedEvent(header, Position(header.height, index), event, leaf)
+        for index, (event, leaf) in enumerate(reader.read_list(reader.read_event), first_index)
+    ]
+    return reader.finish_value(
+        Receipt(header, signature, events, reader.read_path(), reader.data[1])
+    )
+
+
+def decode_proof(text: str, regions: Sequence[str]) -> Proof:
+    """Decode a base64 transfer proof, without verifying it."""
+    reader = _Reader(text, PROOF_TAG, regions)
+    checkpoint, path = reader.read_checkpoint(), reader.read_path()
+    steps, outcome = reader.read_list(reader.read_step), reader.read_optional(reader.read_outcome)
+    return reader.finish_value(Proof(checkpoint, path, steps, outcome))
+
+
+def decode_member_set(text: str, regions: Sequence[str]) -> MemberSet:
+    """Decode a base64 endorsed member set, without verifying it."""
+    reader = _Reader(text, ENDORSED_MEMBER_SET_TAG, regions)
+    return reader.finish_value(reader.read_member_set())
+
+
+class _Reader:
+    """A postcard decoder with one method for each type of the specification."""
+
+    def __init__(self, text: str, tag: int, regions: Sequence[str]) -> None:
+        self.data = base64.b64decode(text, validate=True)
+        self.offset = 0
+        self.regions = regions
+        # The offset of each variant that a version after the first introduced, with that version.
+        self.later_variants: list[tuple[int, int]] = []
+        if (prefix := self.read_bytes(2))[0] != tag or prefix[1] > LATEST_VERSION:
+            raise EvidenceError(f"the prefix is {prefix.hex()}, expected tag {tag} and its version")
+
+    def record_version(self, version: int) -> None:
+        """Record that `version` introduced the variant that was just read."""
+        self.later_variants.append((self.offset - 1, version))
+
+    def get_version_since(self, start: int) -> int:
+        versions = (version for offset, version in self.later_variants if offset >= start)
+        return max(versions, default=VERSION)
+
+    def finish_value(self, value: T) -> T:
+        if self.offset != len(self.data):
+            raise EvidenceError(f"{len(self.data) - self.offset} bytes follow the value")
+        if self.data[1] != (version := self.get_version_since(0)):
+            raise EvidenceError(f"the version is {self.data[1]}, expected {version}")
+        return value
+
+    def hash_since(self, start: int, tag: int) -> bytes:
+        return hash_value(tag, self.data[start : self.offset], self.get_version_since(start))
+
+    def read_bytes(self, count: int) -> bytes:
+        self.offset += count
+        if self.offset > len(self.data):
+            raise EvidenceError(f"the value is truncated at {len(self.data)} bytes")
+        return self.data[self.offset - count : self.offset]
+
+    def read_byte(self) -> int:
+        return self.read_bytes(1)[0]
+
+    def read_integer(self) -> int:
+        value = shift = 0
+        while (byte := self.read_byte()) & 0x80:
+            value |= (byte & 0x7F) << shift
+            shift += 7
+        return value | byte << shift
+
+    def read_variant(self, variants: Sequence[T]) -> T:
+        if (index := self.read_integer()) >= len(variants):
+            raise EvidenceError(f"index {index} before offset {self.offset} is not in {variants}")
+        return variants[index]
+
+    def read_bool(self) -> bool:
+        return self.read_variant((False, True))
+
+    def read_list(self, read_item: Callable[[], T]) -> list[T]:
+        return [read_item() for _ in range(self.read_integer())]
+
+    def read_optional(self, read_item: Callable[[], T]) -> T | None:
+        return read_item() if self.read_bool() else None
+
+    def read_hash(self) -> bytes:
+        return self.read_bytes(32)
+
+    def read_path(self) -> list[bytes]:
+        return self.read_list(self.read_hash)
+
+    def read_string(self) -> str:
+        return self.read_bytes(self.read_integer()).decode()
+
+    def read_id(self) -> str:
+        return str(UUID(bytes=self.read_bytes(16)))
+
+    def read_region(self) -> str:
+        return self.read_variant(self.regions)
+
+    def read_reason(self) -> str:
+        return self.read_variant(REASONS)
+
+    def read_currency(self) -> str:
+        return CURRENCIES_BY_NUMBER[self.read_integer()]
+
+    def read_account(self) -> str:
+        bank, region_index = divmod(self.read_integer(), 8)
+        return f"{self.regions[region_index]}:{bank}:{self.read_integer()}"
+
+    def read_tree_head(self) -> TreeHead:
+        return TreeHead(self.read_integer(), self.read_hash())
+
+    def read_signature(self) -> Signature:
+        return Signature(self.read_byte(), self.read_bytes(64))
+
+    def read_header(self) -> Header:
+        start = self.offset
+        region, height, previous = self.read_region(), self.read_integer(), self.read_hash()
+        time_ms = self.read_integer() % 2**48  # The higher bits count the time resets.
+        _is_sealed, events = self.read_bool(), self.read_tree_head()
+        return Header(region, height, previous, time_ms, events, self.hash_since(start, HEADER_TAG))
+
+    def read_transfer(self) -> Request:
+        return Request(
+            "transfer",
+            id=(transfer_id := self.read_id()),
+            account=self.read_account(),
+            credit_account=self.read_account(),
+            amount=self.read_integer(),
+            currency=self.read_currency(),
+            reference=self.read_reference(transfer_id),
+            deadline_ms=self.read_optional(self.read_integer),
+        )
+
+    def read_reference(self, transfer_id: str) -> str | None:
+        """Return the text of a reference, which for a payment is its `EndToEndId`.
+
+        Each payment of the workload is a pacs.008 whose only other id is its UETR, `transfer_id`.
+        """
+        kind = self.read_variant(("none", "text", "payment", "literal"))
+        if kind == "none":
+            return None
+        if kind == "text":
+            text = self.read_string()
+            if remove_summary(text) != text and not text.endswith(f"uetr={transfer_id}]"):
+                raise EvidenceError(f"the summary {text!r} lacks the UETR {transfer_id}")
+            return remove_summary(text)
+        self.record_version(2)
+        if kind == "literal":
+            return self.read_string()
+        message_type = self.read_variant(("pacs.008", "pacs.009"))
+        end_to_end_id = self.read_string()
+        other_ids = [self.read_optional(self.read_string) for _ in range(2)]
+        uetr, _digest = self.read_optional(self.read_id), self.read_bytes(8)
+        if (actual := (message_type, *other_ids, uetr)) != ("pacs.008", None, None, transfer_id):
+            raise EvidenceError(f"the payment {transfer_id} is recorded with {actual}")
+        _rejection_code = self.read_optional(self.read_string)
+        return end_to_end_id
+
+    def read_request(self) -> Request:
+        match self.read_variant(REQUEST_KINDS):
+            case "transfer":
+                return self.read_transfer()
+            case "open":
+                return Request("open", self.read_account(), currency=self.read_currency())
+            case "change":
+                request_id, account = self.read_id(), self.read_account()
+                kind = self.read_variant(STATUS_CHANGES)
+                return Request(kind, account, request_id, is_by_operator=self.read_bool())
+            case "issue_bulk":
+                request_id, currency = self.read_id(), self.read_currency()
+                items = self.read_list(lambda: (self.read_account(), self.read_integer()))
+                return Request("issue_bulk", id=request_id, currency=currency, items=tuple(items))
+            case "administer":
+                request_id, _operator = self.read_id(), self.read_hash()
+                self.skip_admin_action()
+                return Request("administer", id=request_id)
+            case kind:
+                return Request(
+                    kind,
+                    id=self.read_id(),
+                    account=self.read_account(),
+                    amount=self.read_integer(),
+                    currency=self.read_currency(),
+                )
+
+    def skip_admin_action(self) -> None:
+        """Skip one of the actions whose receipts the checker gets."""
+        action = self.read_variant(("set_link_settings", "limit_drain", "resume_drain"))
+        if action != "set_link_settings":
+            self.read_optional(self.read_region)
+        for _ in range({"set_link_settings": LINK_SETTING_COUNT, "limit_drain": 2}.get(action, 0)):
+            self.read_integer()
+
+    def read_request_event(self) -> Event:
+        request = self.read_request()
+        match self.read_variant(("applied", "hold", "rejection")):
+            case "hold":
+                return Event("hold", request, sequence=self.read_integer())
+            case "rejection":
+                return Event("rejection", request, self.read_reason())
+            case kind:
+                return Event(kind, request)
+
+    def read_event(self) -> tuple[Event, bytes]:
+        start = self.offset
+        match self.read_variant(("request", "decision", "release", "refund")):
+            case "request":
+                event = self.read_request_event()
+            case "decision":
+                sequence, transfer = self.read_integer(), self.read_transfer()
+                reason = self.read_optional(self.read_reason)
+                event = Event("refusal" if reason else "credit", transfer, reason, sequence)
+            case "release":
+                event = Event(
+                    "release",
+                    destination=self.read_region(),
+                    sequence=self.read_integer(),
+                    count=self.read_integer(),
+                )
+            case _:
+                sequence, transfer = self.read_integer(), self.read_transfer()
+                event = Event("refund", transfer, self.read_reason(), sequence)
+        return event, self.hash_since(start, EVENT_TAG)
+
+    def read_step(self) -> Step:
+        (event, leaf), index, event_path = self.read_event(), self.read_integer(), self.read_path()
+        header = self.read_header()
+        chained = ChainedEvent(header, Position(header.height, index), event, leaf)
+        return Step(chained, event_path, self.read_path())
+
+    def read_outcome(self) -> OutcomeProof:
+        start, first, count = self.offset, self.read_integer(), self.read_integer()
+        refusals = dict(self.read_list(lambda: (first + self.read_integer(), self.read_reason())))
+        leaf = self.hash_since(start, OUTCOME_PARCEL_TAG)
+        index, path = self.read_integer(), self.read_path()
+        earlier = self.read_optional(lambda: (self.read_checkpoint(), self.read_path()))
+        return OutcomeProof(range(first, first + count), refusals, leaf, index, path, earlier)
+
+    def read_by_currency(
+        self, names: Sequence[str], read_field: Callable[[], T]
+    ) -> dict[tuple[str, str], T]:
+        fields = {}
+        for _ in range(self.read_integer()):
+            currency = self.read_currency()
+            fields.update({(currency, name): read_field() for name in names})
+        return fields
+
+    def read_channel(self) -> Channel:
+        _holds = self.read_tree_head()
+        return Channel(
+            outcomes=self.read_tree_head(),
+            sent_count=self.read_integer(),
+            resolved_count=self.read_integer(),
+            decided_count=self.read_integer(),
+            flows=self.read_by_currency(
+                FLOW_NAMES, lambda: (self.read_integer(), self.read_integer())
+            ),
+            is_stopped=self.read_bool(),
+        )
+
+    def read_head(self) -> Head:
+        start = self.offset
+        region, blocks = self.read_region(), self.read_tree_head()
+        _time_ms, _accounts_height = self.read_integer(), self.read_integer()
+        return Head(
+            region,
+            blocks,
+            totals=self.read_by_currency(TOTAL_NAMES, self.read_integer),
+            channels=dict(zip(self.regions, self.read_list(self.read_channel), strict=True)),
+            checkpoints=self.read_tree_head(),
+            hash=self.hash_since(start, HEAD_TAG),
+            signatures=self.read_list(self.read_signature),
+        )
+
+    def read_member(self) -> tuple[int, bytes, bool]:
+        replica, key, is_voter = self.read_byte(), self.read_bytes(32), self.read_bool()
+        _endpoints = self.read_optional(lambda: [self.read_string() for _ in range(3)])
+        return replica, key, is_voter
+
+    def read_member_set(self) -> MemberSet:
+        start = self.offset
+        return MemberSet(
+            region=self.read_region(),
+            number=self.read_integer(),
+            previous=self.read_hash(),
+            height=self.read_integer(),
+            keys={i: key for i, key, is_voter in self.read_list(self.read_member) if is_voter},
+            hash=self.hash_since(start, MEMBER_SET_TAG),
+            signatures=self.read_list(self.read_signature),
+        )
+
+    def read_checkpoint(self) -> Checkpoint:
+        start = self.offset
+        ledger_id = self.read_hash()
+        if (names := self.read_list(self.read_string)) != list(self.regions):
+            raise EvidenceError(f"the checkpoint has regions {names}, expected {self.regions}")
+        number, _term, previous = self.read_integer(), self.read_integer(), self.read_hash()
+        _time_ms = self.read_integer()
+        cut = self.read_list(lambda: self.read_optional(self.read_head))
+        heads = {name: head for name, head in zip(names, cut, strict=True) if head}
+        leaf = self.hash_since(start, CHECKPOINT_TAG)
+        return Checkpoint(ledger_id, number, previous, heads, leaf)

@@ -1,0 +1,91 @@
+//! The JSON documents of the HTTP API, shared by the server and the client.
+//!
+//! This crate describes syntax only and depends on no ledger type: the server validates values.
+//! Request documents refuse unknown fields, so that a misspelled field is never ignored. Reply
+//! documents accept them, so that an old client works with a newer server.
+
+mod account;
+mod account_statement;
+mod admin;
+mod audit;
+mod batch;
+mod checkpoint;
+mod clock;
+mod directory;
+mod feed;
+mod limits;
+mod members;
+mod outcome;
+mod payment;
+mod problem;
+mod reconciliation;
+mod scalar;
+mod statement_csv;
+mod status;
+mod supply;
+mod transfer;
+
+pub use account::{Account, AccountAction, AccountStatus, OpenAccountRequest, StatusChangeRequest};
+pub use account_statement::{Direction, OpenHold, StatementEncoder, StatementEntry};
+pub use account_statement::{StatementFormat, StatementLine, StatementPage};
+pub use account_statement::{StatementSummary, StatementTotals};
+pub use admin::*;
+pub use audit::{CertifiedHead, ConsistencyProof, HeaderProof, ListReply};
+pub use audit::{MAX_PROOF_COUNT, Statement, TreeHead, TreeName};
+pub use batch::{AccountLookup, TransferLookup};
+pub use batch::{Batch, BatchReply, BatchResult, LookupReply, ReceiptMode};
+pub use checkpoint::{Checkpoint, Head, Totals};
+pub use clock::{Clock, TimeSource};
+pub use directory::{Bank, Directory, DirectoryChange};
+pub use feed::{DEFAULT_PAGE_ITEMS, EntryKind, FeedEvent, FeedFormat, FeedPage, MAX_PAGE_ITEMS};
+pub use limits::*;
+pub use members::*;
+pub use outcome::{Outcome, OutcomeStatus, Position, Reason};
+pub use payment::Iso20022Payment;
+pub use problem::{Problem, ProblemCode};
+pub use reconciliation::{BankReport, ChannelReport, OldestHold, Reconciliation};
+pub use reconciliation::{RefundTally, ReportSource, Tally};
+pub use scalar::{AccountId, Amount, Currency, RegionName};
+pub use statement_csv::{CsvEncoder, escape_formulas};
+pub use status::{Alarm, Link, LinkBlocker, LinkMode, ReplicaRole, Status, Storage};
+pub use supply::{BulkIssuanceItem, BulkIssuanceRequest, SupplyRequest};
+pub use transfer::{Proof, ProofStep, StepKind, Transfer, TransferContent, TransferRequest};
+pub use uuid::Uuid;
+
+/// The maximum number of items in a batch, a bulk issuance or a lookup.
+pub const MAX_BATCH_ITEMS: usize = 8192;
+
+/// The maximum size in bytes of a request body that holds a list of items.
+pub const MAX_BATCH_BODY_BYTES: usize = 8 << 20;
+
+/// The maximum size in bytes of any other request body.
+pub const MAX_SINGLE_BODY_BYTES: usize = 16 << 10;
+
+/// The reply header that holds the URL of the region's leader.
+pub const LEADER_HEADER: &str = "zledger-leader";
+
+/// Implements `Display` as the name that a unit variant has in JSON.
+macro_rules! display_as_json_name {
+    ($($name:ty),*) => {$(
+        impl std::fmt::Display for $name {
+            fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                serde::Serialize::serialize(self, formatter)
+            }
+        }
+    )*};
+}
+
+display_as_json_name!(
+    AccountStatus,
+    Direction,
+    EntryKind,
+    LinkBlocker,
+    LinkMode,
+    OutcomeStatus,
+    ProblemCode,
+    Reason,
+    ReplicaRole,
+    StatementFormat,
+    StepKind,
+    TreeName
+);

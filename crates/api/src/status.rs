@@ -1,0 +1,243 @@
+//! A replica's own state.
+
+use std::collections::BTreeMap;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Amount, Currency, RegionName};
+
+/// A leader seals at least once a second.
+const MAX_RECENT_HEAD_AGE_MS: u64 = 10_000;
+
+/// A replica's own state. It is served without a quorum, so it may be stale.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The replica's region.
+    pub region: RegionName,
+    /// The replica's index in its region, from 0.
+    pub replica: u8,
+    /// The replica's role in regional consensus.
+    pub role: ReplicaRole,
+    /// The leader's index, if known.
+    pub leader: Option<u8>,
+    /// The leader's URL, if known.
+    pub leader_url: Option<String>,
+    /// The regional consensus term.
+    pub term: u64,
+    /// The height of the last applied block.
+    pub height: u64,
+    /// The indexes of the region's voters and learners.
+    #[serde(default)]
+    pub members: Vec<u8>,
+    /// The number of ready replicas that the region needs to accept writes.
+    #[serde(default)]
+    pub quorum_size: u8,
+    /// The age in milliseconds of the last applied sealed block. A leader seals at least once a
+    /// second, so the rest is this replica's lag.
+    pub head_age_ms: Option<u64>,
+    /// Whether the replica is caught up and knows a leader.
+    pub ready: bool,
+    /// What the replica waits for, if it is not ready.
+    pub waiting_for: Option<String>,
+    /// Whether a snapshot, index merge or mirror catch-up is in progress.
+    pub has_background_work: bool,
+    /// The incoming holds and outcomes per second that the leader's pacer allows. Only the leader
+    /// has it.
+    pub pacer_rate: Option<u64>,
+    /// The number of the latest checkpoint that the replica knows, or 0.
+    pub checkpoint: u64,
+    /// The age of that checkpoint in milliseconds.
+    pub checkpoint_age_ms: Option<u64>,
+    /// The checkpoint at which accounts of other regions are read, or 0.
+    pub readable_checkpoint: u64,
+    /// The region's active protocol version.
+    #[serde(default = "crate::admin::get_first_protocol_version")]
+    #[schema(maximum = 255)]
+    pub protocol_version: u8,
+    /// The highest protocol version that the replica's release supports.
+    #[serde(default = "crate::admin::get_first_protocol_version")]
+    #[schema(maximum = 255)]
+    pub max_protocol_version: u8,
+    /// Conditions that need an operator.
+    pub alarms: Vec<Alarm>,
+    /// The link to each other region.
+    pub links: BTreeMap<RegionName, Link>,
+    /// The condition of the replica's data directory.
+    pub storage: Storage,
+    /// The comparison of the clocks. Release 0.1.0 has none.
+    pub clock: Option<crate::Clock>,
+    /// When the `replica` and `authority` certificates that the process uses expire, and the first
+    /// unrevoked `bank`, `treasury`, `operator` and `auditor` credential that it knows.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub certificate_expiries: BTreeMap<String, Timestamp>,
+    /// Whether only the credentials and replicas that the trust root or the chain lists work.
+    #[serde(default)]
+    pub is_listing_enforced: bool,
+    /// The banks' usage of their limits.
+    #[serde(default)]
+    pub limits: crate::LimitStatus,
+    /// The replica's memory, if the operating system reports it.
+    pub memory: Option<crate::Memory>,
+}
+
+impl Status {
+    /// Sets `blocked_by` of each link, from the other fields. The holds of a blocked link
+    /// wait in the outbox, so its mode is `autonomous`, whichever mode the region last recorded.
+    pub fn mark_blocked_links(&mut self) {
+        let is_stopped = |region: &RegionName| {
+            self.alarms.iter().any(|alarm| alarm.stops_region() && alarm.region == *region)
+        };
+        for (peer, link) in &mut self.links {
+            if is_stopped(&self.region) || is_stopped(peer) {
+                link.blocked_by = Some(LinkBlocker::ChannelStopped);
+            } else if self.leader.is_none() {
+                link.blocked_by = Some(LinkBlocker::NoLeader);
+            } else if !self.ready && self.head_age_ms > Some(MAX_RECENT_HEAD_AGE_MS) {
+                link.blocked_by = Some(LinkBlocker::NoRecentBlock);
+            }
+            if link.blocked_by.is_some() {
+                link.mode = LinkMode::Autonomous;
+            }
+        }
+    }
+
+    /// Removes the amounts of money, from which one bank could read another's transfer.
+    pub fn withhold_amounts(&mut self) {
+        for link in self.links.values_mut() {
+            link.buffered_amounts.clear();
+            link.are_amounts_withheld = true;
+        }
+    }
+}
+
+/// The condition of a replica's data directory.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Storage {
+    /// The free space of its file system.
+    pub available_bytes: u64,
+    /// The free space below which new cross-region transfers are refused.
+    #[serde(default)]
+    pub min_available_bytes: u64,
+    /// Whether new cross-region transfers are refused for lack of space.
+    pub is_low_on_space: bool,
+    /// The complete passes of the background scrub since the process started.
+    pub scrub_pass_count: u64,
+    /// How often damage was detected since the directory was formatted.
+    pub damage_count: u64,
+    /// The description of the latest damage.
+    pub last_damage: Option<String>,
+    /// The milliseconds since the latest damage, or since the replica started if that is later.
+    pub damage_age_ms: Option<u64>,
+    /// The finding that keeps the replica out of its region until its directory is replaced.
+    pub quarantine: Option<String>,
+}
+
+impl Storage {
+    /// Returns how many bytes can be written before new cross-region transfers are refused.
+    pub fn get_headroom_bytes(&self) -> u64 {
+        self.available_bytes.saturating_sub(self.min_available_bytes)
+    }
+}
+
+/// A replica's role in regional consensus.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaRole {
+    /// It orders the region's blocks.
+    Leader,
+    /// It forwards writes to the leader.
+    Follower,
+}
+
+/// A condition that needs an operator.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Alarm {
+    /// The region that the alarm is about, which can be the reporting region itself.
+    pub region: RegionName,
+    /// The kind of condition, such as `fork` or `rollback`.
+    pub kind: String,
+    /// The signed evidence, in base64, which can be verified offline against the trust root.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub evidence: Option<String>,
+    /// Whether `evidence` is omitted because it contains transfers. Only the operator and the
+    /// auditor get such evidence.
+    #[serde(default)]
+    pub is_evidence_withheld: bool,
+}
+
+impl Alarm {
+    /// Returns whether the other regions exchange nothing with `region`. Otherwise the alarm is the
+    /// quarantine of one replica.
+    pub fn stops_region(&self) -> bool {
+        self.evidence.is_some() || self.is_evidence_withheld
+    }
+}
+
+/// The link to another region.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Link {
+    /// Whether new holds are sent.
+    pub mode: LinkMode,
+    /// Why no transfer can pass in either direction, however well the network works. The mode is
+    /// then `autonomous`.
+    pub blocked_by: Option<LinkBlocker>,
+    /// The measured round-trip time in milliseconds, if known.
+    pub rtt_ms: Option<u32>,
+    /// Whether datagrams from the other region arrive. Only the leader knows. The values at the
+    /// two ends of a failed link show its direction.
+    pub is_receiving: Option<bool>,
+    /// Outgoing transfers that are not yet final: `sent_count - resolved_count`.
+    pub buffered_count: u64,
+    /// The closed parcels that store them. Release 0.1.0 does not report it.
+    pub buffered_parcel_count: Option<u64>,
+    /// The sums of their amounts, as of the last sealed block.
+    #[serde(default)]
+    pub buffered_amounts: BTreeMap<Currency, Amount>,
+    /// Whether `buffered_amounts` is empty because only the operator and the auditor get it.
+    #[serde(default)]
+    pub are_amounts_withheld: bool,
+    /// The `buffered_count` at which new transfers to the other region are refused.
+    #[serde(default)]
+    pub max_buffered_count: u64,
+    /// Outgoing transfers held so far.
+    pub sent_count: u64,
+    /// Outgoing transfers released or refunded so far.
+    pub resolved_count: u64,
+    /// Outgoing transfers refunded so far.
+    pub refunded_count: u64,
+    /// Incoming transfers credited or refused so far.
+    pub received_count: u64,
+    /// The age in milliseconds of the oldest outgoing transfer that is not yet final.
+    pub oldest_held_age_ms: Option<u64>,
+    /// How many times the link has entered `autonomous`.
+    pub autonomous_entries: u64,
+    /// The operator's limit on incoming transfers, if one is in force.
+    pub drain_limit: Option<crate::DrainLimit>,
+}
+
+/// A reason why no transfer can pass a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkBlocker {
+    /// An alarm has stopped one of the two regions for good.
+    ChannelStopped,
+    /// The replica knows no leader: its region has no quorum, or the replica is cut off from it.
+    NoLeader,
+    /// The replica has no recent block: its region cannot commit, or the replica is far behind.
+    NoRecentBlock,
+}
+
+/// The mode of a link. It gates the sending of new holds, and never affects a balance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkMode {
+    /// Holds are sent immediately.
+    Connected,
+    /// Holds wait in the outbox.
+    Autonomous,
+    /// The outbox is being replayed.
+    Reconciling,
+}

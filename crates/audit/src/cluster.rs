@@ -1,0 +1,111 @@
+//! The connection to a cluster.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::future::join_all;
+use zledger_client::{Client, ClientConfig};
+use zledger_types::{Genesis, Receipt, RegionId, SignedTreeHead};
+
+use crate::readable::get_region_name;
+use crate::remote::Remote;
+use crate::{Failure, Finding, SignedCommitment};
+
+/// An unreachable region delays the verification of the others' receipts by this long.
+const MEMBER_SET_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// A cluster's replicas, and the trust root against which their replies are verified.
+pub struct Cluster {
+    pub(crate) genesis: Arc<Genesis>,
+    client: Client,
+    /// Each replica, by region and index.
+    pub(crate) replicas: Vec<Vec<Remote>>,
+}
+
+impl Cluster {
+    /// Fails unless `config` has every region of `genesis`. Connections open on demand.
+    pub fn new(config: &ClientConfig, genesis: Genesis) -> Result<Self> {
+        let (client, genesis) = (Client::new(config)?, Arc::new(genesis));
+        let list_replicas = |region| {
+            let name = get_region_name(&genesis, region);
+            let urls = (config.regions.get(name)).with_context(|| {
+                format!("the cluster file lacks region {name} of the trust root")
+            })?;
+            let pin_replica = |index| {
+                let (genesis, client) = (genesis.clone(), client.pin_replica(name, index)?);
+                Ok(Remote { genesis, client, region, replica: Some(index) })
+            };
+            (0..urls.len()).map(pin_replica).collect::<Result<_>>()
+        };
+        let replicas = genesis.region_ids().map(list_replicas).collect::<Result<_>>()?;
+        Ok(Self { genesis, client, replicas })
+    }
+
+    /// The trust root.
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// Adds the member sets of every region that answers to [`Self::genesis`].
+    pub async fn update_member_sets(&self) -> Result<(), Failure> {
+        let update_region = async |region| {
+            let remote = self.get_region(region);
+            let client =
+                remote.client.with_timeout(remote.client.get_timeout().min(MEMBER_SET_TIMEOUT));
+            Remote { client, ..remote }.update_member_sets().await
+        };
+        let results = join_all(self.genesis.region_ids().map(update_region)).await;
+        results
+            .into_iter()
+            .find(|result| matches!(result, Err(Failure::Finding(_))))
+            .unwrap_or(Ok(()))
+    }
+
+    /// Checks that the present chain of each receipt's region contains the receipt's block. The
+    /// receipts must be verified. It reads only headers and hashes, so any credential will do.
+    pub async fn check_receipts(&self, receipts: Vec<Receipt>) -> Result<(), Failure> {
+        let mut by_region = vec![Vec::new(); self.replicas.len()];
+        for receipt in receipts {
+            by_region[receipt.header.region.index()].push(SignedCommitment::Receipt(receipt));
+        }
+        for (region, commitments) in self.genesis.region_ids().zip(by_region) {
+            if !commitments.is_empty() {
+                self.attest_region(region, &commitments).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// See [`Remote::attest`]. A region that has stopped answering because of an alarm about itself
+    /// is at fault, and not merely unavailable.
+    pub(crate) async fn attest_region(
+        &self,
+        region: RegionId,
+        commitments: &[SignedCommitment],
+    ) -> Result<SignedTreeHead, Failure> {
+        let remote = self.get_region(region);
+        match remote.attest(commitments).await {
+            Err(failure @ Failure::Incomplete(_)) => {
+                let alarms = Self::read_alarms(&self.replicas[region.index()]).await;
+                let alarm = alarms
+                    .into_iter()
+                    .find(|it| it.region.as_deref() == Some(remote.get_region_name()));
+                Err(alarm.map_or(failure, Failure::from))
+            }
+            result => result,
+        }
+    }
+
+    /// Returns the faults that `replicas` report, starting with those that have evidence.
+    pub(crate) async fn read_alarms(replicas: impl IntoIterator<Item = &Remote>) -> Vec<Finding> {
+        let mut alarms = join_all(replicas.into_iter().map(Remote::read_alarms)).await.concat();
+        alarms.sort_by_key(|alarm| alarm.evidence.is_none());
+        alarms
+    }
+
+    /// Returns a remote that fails over between the replicas of `region`.
+    pub(crate) fn get_region(&self, region: RegionId) -> Remote {
+        Remote { genesis: self.genesis.clone(), client: self.client.clone(), region, replica: None }
+    }
+}

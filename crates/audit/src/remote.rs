@@ -1,0 +1,322 @@
+//! Reads from a region, each verified before it is returned.
+
+use std::fmt::Display;
+use std::sync::Arc;
+
+use anyhow::anyhow;
+use serde::de::DeserializeOwned;
+use zledger_api::{self as api, MAX_PROOF_COUNT, TreeName};
+use zledger_client::Client;
+use zledger_merkle::{verify_consistency, verify_inclusion};
+use zledger_types::encoding::Format;
+use zledger_types::{
+    AuditTree, CertifiedHead, Genesis, Hash, HeaderProof, PrefixProof, Receipt, RegionId,
+    SignatureError, SignedTreeHead, TreeHead,
+};
+
+use crate::evidence::find_shorter_tree;
+use crate::members::{add_member_sets, find_fork};
+use crate::readable::{decode_evidence, get_region_name};
+use crate::{
+    Challenge, Evidence, EvidenceDocument, Failure, Finding, FindingKind, SignedCommitment,
+};
+
+/// One replica, or whichever replica of a region answers.
+#[derive(Clone)]
+pub(crate) struct Remote {
+    pub genesis: Arc<Genesis>,
+    pub client: Client,
+    pub region: RegionId,
+    pub replica: Option<usize>,
+}
+
+impl Remote {
+    pub fn get_region_name(&self) -> &str {
+        get_region_name(&self.genesis, self.region)
+    }
+
+    /// Returns a new statement whose trees contain all of `witnesses`, which are verified and of
+    /// this region.
+    pub async fn attest(
+        &self,
+        commitments: &[SignedCommitment],
+    ) -> Result<SignedTreeHead, Failure> {
+        let challenge = Challenge::new(commitments);
+        let statement = self.read_statement(challenge.compute_hash()).await?;
+        let get_size = |tree| statement.statement.get_tree(tree).size;
+        if let Some(commitment) =
+            commitments.iter().find(|it| find_shorter_tree(it, get_size).is_some())
+        {
+            return Err(self.create_evidence_failure(Evidence::Rollback {
+                commitment: commitment.clone(),
+                challenge,
+                statement,
+            }));
+        }
+        self.check_prefixes(AuditTree::Blocks, commitments, statement).await?;
+        self.check_prefixes(AuditTree::Checkpoints, commitments, statement).await?;
+        self.check_receipts(commitments, statement).await?;
+        Ok(statement)
+    }
+
+    /// Checks the `tree` of each witness that is no larger than the statement's.
+    pub async fn check_prefixes(
+        &self,
+        tree: AuditTree,
+        commitments: &[SignedCommitment],
+        statement: SignedTreeHead,
+    ) -> Result<(), Failure> {
+        let whole = statement.statement.get_tree(tree);
+        let claims = commitments.iter().filter_map(|it| Some((it, it.get_tree(tree)?)));
+        let is_provable = |claim: &TreeHead| (1..=whole.size).contains(&claim.size);
+        let claims: Vec<_> = claims.filter(|(_, it)| is_provable(it) && *it != whole).collect();
+        for claims in claims.chunks(MAX_PROOF_COUNT) {
+            let sizes: Vec<_> = claims.iter().map(|(_, claim)| claim.size).collect();
+            let prefixes = self.read_prefixes(tree, &sizes, whole).await?;
+            for (&(commitment, claim), prefix) in claims.iter().zip(prefixes) {
+                if prefix.root != claim.root {
+                    let commitment = commitment.clone();
+                    return Err(self.create_evidence_failure(Evidence::Fork {
+                        tree,
+                        commitment,
+                        statement,
+                        prefix,
+                    }));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the prefixes of `whole` that have `sizes`.
+    pub async fn read_prefixes(
+        &self,
+        tree: AuditTree,
+        sizes: &[u64],
+        whole: TreeHead,
+    ) -> Result<Vec<PrefixProof>, Failure> {
+        let (region, name) = (self.get_region_name(), convert_tree(tree));
+        let reply = self.client.get_consistency_proofs(region, name, sizes, whole.size).await;
+        let verify_proof = |(&size, reply): (&u64, api::ConsistencyProof)| {
+            let prefix = TreeHead { size, root: self.parse_hash(&reply.old.root)? };
+            let proof = self.parse_hashes(&reply.proof)?;
+            verify_consistency(&prefix, &whole, &proof).map_err(|cause| {
+                let subject = format!("the consistency proof of {name} {size} to {}", whole.size);
+                self.reject_reply(subject, cause)
+            })?;
+            Ok(PrefixProof { root: prefix.root, hashes: proof })
+        };
+        sizes.iter().zip(self.require_count(reply, sizes.len())?).map(verify_proof).collect()
+    }
+
+    pub async fn read_certified_head(&self) -> Result<Arc<CertifiedHead>, Failure> {
+        let reply = self.client.get_certified_head(self.get_region_name()).await;
+        let subject = "the certified head";
+        let certified: CertifiedHead =
+            self.decode_value(subject, &self.require_reply(reply)?.head)?;
+        self.verify_signed(subject, |genesis| certified.verify(genesis)).await?;
+        if certified.head.region != self.region {
+            return Err(self.reject_reply(subject, "it is of another region"));
+        }
+        Ok(Arc::new(certified))
+    }
+
+    /// Returns the faults that the replica reports, and none if it does not answer.
+    pub async fn read_alarms(&self) -> Vec<Finding> {
+        let status = self.client.get_status(self.get_region_name()).await;
+        let alarms = status.map(|status| status.alarms).unwrap_or_default();
+        if alarms.is_empty() {
+            return Vec::new();
+        }
+        let has_member_sets = match self.update_member_sets().await {
+            Err(Failure::Finding(fork)) => return vec![*fork],
+            result => result.is_ok(),
+        };
+        alarms.iter().map(|alarm| self.verify_alarm(alarm, has_member_sets)).collect()
+    }
+
+    /// A replica needs evidence to accuse another region, but not its own. Evidence that is
+    /// withheld from this credential, or that may need an unknown member set, accuses neither.
+    fn verify_alarm(&self, alarm: &api::Alarm, has_member_sets: bool) -> Finding {
+        let (replica, reporter) = (self.describe_replica(), self.get_region_name());
+        if alarm.evidence.is_none() && !alarm.is_evidence_withheld && &*alarm.region == reporter {
+            let detail = format!("{replica} reports {:?}", alarm.kind);
+            return Finding::new(&self.genesis, self.region, FindingKind::Alarm, detail);
+        }
+        let cause = match EvidenceDocument::from_alarm(alarm, &self.genesis) {
+            Ok(document) => return document.into(),
+            Err(cause) => cause,
+        };
+        let decoded = alarm.evidence.as_deref().and_then(|base64| decode_evidence(base64).ok());
+        if let Some(finding) =
+            decoded.and_then(|it| Finding::from_unproven_alarm(&self.genesis, self.region, &it))
+        {
+            return finding;
+        }
+        let obstacle = match (alarm.is_evidence_withheld, has_member_sets) {
+            (true, _) => "only the auditor and operator credentials may read",
+            (false, false) => "cannot be verified until the region serves its member sets",
+            (false, true) => return self.describe_invalid_reply("an alarm", cause),
+        };
+        let detail = format!(
+            "{replica} of {reporter} reports {:?} about {}, with evidence that {obstacle}",
+            alarm.kind, alarm.region
+        );
+        Finding::unattributed(FindingKind::Alarm, detail)
+    }
+
+    /// Adds the member sets that verify all that the region has signed so far.
+    pub async fn update_member_sets(&self) -> Result<(), Failure> {
+        let reply = self.client.with_retries(true).get_member_sets(self.get_region_name()).await;
+        add_member_sets(&self.genesis, &self.require_reply(reply)?.sets).map_err(|error| {
+            let reject = || self.reject_reply("a member set", &error);
+            find_fork(&error).map_or_else(reject, |evidence| self.create_evidence_failure(evidence))
+        })
+    }
+
+    /// Runs `verify`, and if that fails, once more with the region's latest member sets.
+    async fn verify_signed(
+        &self,
+        subject: &str,
+        verify: impl Fn(&Genesis) -> Result<(), SignatureError>,
+    ) -> Result<(), Failure> {
+        if verify(&self.genesis).is_err() {
+            self.update_member_sets().await?;
+            verify(&self.genesis).map_err(|cause| self.reject_reply(subject, cause))?;
+        }
+        Ok(())
+    }
+
+    /// Returns an encoded page, which is not verified.
+    pub async fn read_page(
+        &self,
+        tree: AuditTree,
+        first: u64,
+        last: u64,
+    ) -> Result<Vec<u8>, Failure> {
+        let reply =
+            self.client.get_page(self.get_region_name(), convert_tree(tree), first, last).await;
+        Ok(self.require_reply(reply)?.into())
+    }
+
+    /// Returns the finding that `subject`, a part of a reply, is invalid.
+    pub fn reject_reply(&self, subject: impl Display, cause: impl Display) -> Failure {
+        self.describe_invalid_reply(subject, cause).into()
+    }
+
+    fn describe_invalid_reply(&self, subject: impl Display, cause: impl Display) -> Finding {
+        let detail = format!("{subject} from {} is invalid: {cause}", self.describe_replica());
+        Finding::new(&self.genesis, self.region, FindingKind::InvalidReply, detail)
+    }
+
+    fn describe_replica(&self) -> String {
+        self.replica.map_or("a replica".into(), |index| format!("replica {index}"))
+    }
+
+    async fn read_statement(&self, nonce: Hash) -> Result<SignedTreeHead, Failure> {
+        let reply = self.client.get_statement(self.get_region_name(), &nonce.to_string()).await;
+        let subject = "the statement";
+        let signed: SignedTreeHead =
+            self.decode_value(subject, &self.require_reply(reply)?.statement)?;
+        self.verify_signed(subject, |genesis| signed.verify(genesis)).await?;
+        if (signed.statement.region, signed.statement.nonce) != (self.region, nonce) {
+            return Err(self.reject_reply(subject, "it has another region or nonce"));
+        }
+        Ok(signed)
+    }
+
+    async fn check_receipts(
+        &self,
+        commitments: &[SignedCommitment],
+        statement: SignedTreeHead,
+    ) -> Result<(), Failure> {
+        let receipts = commitments.iter().filter_map(|commitment| match commitment {
+            SignedCommitment::Receipt(receipt) => Some(receipt),
+            _ => None,
+        });
+        for receipts in receipts.collect::<Vec<&Receipt>>().chunks(MAX_PROOF_COUNT) {
+            let heights: Vec<_> = receipts.iter().map(|receipt| receipt.header.height).collect();
+            let headers = self.read_headers(&heights, statement.statement.blocks).await?;
+            for (&receipt, header) in receipts.iter().zip(headers) {
+                if header.header != receipt.header {
+                    let receipt = receipt.clone();
+                    return Err(self.create_evidence_failure(Evidence::ContradictedReceipt {
+                        receipt,
+                        statement,
+                        header,
+                    }));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn read_headers(
+        &self,
+        heights: &[u64],
+        tree: TreeHead,
+    ) -> Result<Vec<HeaderProof>, Failure> {
+        let reply = self.client.get_header_proofs(self.get_region_name(), heights, tree.size).await;
+        let verify_proof = |(&height, reply): (&u64, api::HeaderProof)| {
+            let header = self.decode_value("a header", &reply.header)?;
+            let proof = HeaderProof { header, path: self.parse_hashes(&reply.path)? };
+            verify_inclusion(
+                &proof.header.compute_hash(),
+                height.wrapping_sub(1),
+                &proof.path,
+                &tree,
+            )
+            .map_err(|cause| self.reject_reply(format!("the proof of block {height}"), cause))?;
+            Ok(proof)
+        };
+        heights.iter().zip(self.require_count(reply, heights.len())?).map(verify_proof).collect()
+    }
+
+    fn create_evidence_failure(&self, evidence: Evidence) -> Failure {
+        let finding = Finding::from_evidence(&self.genesis, &evidence);
+        finding.expect("each part of the evidence was verified").into()
+    }
+
+    fn require_reply<T>(&self, reply: Result<T, zledger_client::Error>) -> Result<T, Failure> {
+        reply.map_err(|error| {
+            anyhow!("region {} did not answer: {error}", self.get_region_name()).into()
+        })
+    }
+
+    fn require_count<T>(
+        &self,
+        reply: Result<Vec<T>, zledger_client::Error>,
+        expected: usize,
+    ) -> Result<Vec<T>, Failure> {
+        match self.require_reply(reply)? {
+            items if items.len() == expected => Ok(items),
+            items => {
+                let cause = format!("it has {} items; expected {expected}", items.len());
+                Err(self.reject_reply("a list of proofs", cause))
+            }
+        }
+    }
+
+    fn decode_value<T: Format + DeserializeOwned>(
+        &self,
+        subject: &str,
+        base64: &str,
+    ) -> Result<T, Failure> {
+        decode_evidence(base64).map_err(|cause| self.reject_reply(subject, cause))
+    }
+
+    fn parse_hashes(&self, texts: &[String]) -> Result<Vec<Hash>, Failure> {
+        texts.iter().map(|text| self.parse_hash(text)).collect()
+    }
+
+    fn parse_hash(&self, text: &str) -> Result<Hash, Failure> {
+        text.parse().map_err(|cause| self.reject_reply("a hash", cause))
+    }
+}
+
+fn convert_tree(tree: AuditTree) -> TreeName {
+    match tree {
+        AuditTree::Blocks => TreeName::Blocks,
+        AuditTree::Checkpoints => TreeName::Checkpoints,
+    }
+}

@@ -1,0 +1,94 @@
+//! The files that hold whatever grows with one region's history or backlog.
+
+use std::io;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use zledger_types::Hash;
+use zledger_types::encoding::Format;
+
+use crate::record_file::{PREFIX_BYTES, RecordFile};
+
+/// The comment on each file gives the type of its records.
+pub struct Spill {
+    /// [`BlockHashes`], one per block.
+    pub heads: RecordFile,
+    /// `(u64, CertifiedHead)`: another region's head, with the height that recorded it.
+    pub recorded_heads: RecordFile,
+    /// `(u64, Checkpoint)`, with the height that committed it.
+    pub checkpoints: RecordFile,
+    /// `Vec<RequestKey>`: the chunks of sorted runs.
+    pub keys: RecordFile,
+    /// One per region. The region's own stays empty.
+    pub channels: Vec<ChannelSpill>,
+}
+
+/// What replay computed for one block.
+#[derive(Serialize, Deserialize)]
+pub struct BlockHashes {
+    pub header: Hash,
+    /// Zero if the block is not sealed.
+    pub head: Hash,
+}
+
+const BLOCK_RECORD_BYTES: u64 = PREFIX_BYTES + size_of::<BlockHashes>() as u64;
+
+/// All three are in order of sequence number.
+pub struct ChannelSpill {
+    /// `Vec<Transfer>`: held for the peer.
+    pub holds: RecordFile,
+    /// `(u64, Reason)`: the holds that were refunded. Every other resolved one was released.
+    pub refunds: RecordFile,
+    /// `Vec<(Transfer, Option<Reason>)>`: received from the peer, and credited or refused.
+    pub decisions: RecordFile,
+}
+
+impl Spill {
+    /// Truncates the files to the result of an earlier [`Self::sync`], or empties them.
+    pub fn open(directory: &Path, region_count: usize, lengths: &[u64]) -> io::Result<Self> {
+        let mut lengths = lengths.iter().copied();
+        let mut open_file = |name: &str| {
+            RecordFile::open_for_append(&directory.join(name), lengths.next().unwrap_or(0))
+        };
+        Ok(Self {
+            heads: open_file("heads")?,
+            recorded_heads: open_file("recorded-heads")?,
+            checkpoints: open_file("checkpoints")?,
+            keys: open_file("keys")?,
+            channels: (0..region_count)
+                .map(|peer| {
+                    Ok(ChannelSpill {
+                        holds: open_file(&format!("holds-{peer}"))?,
+                        refunds: open_file(&format!("refunds-{peer}"))?,
+                        decisions: open_file(&format!("decisions-{peer}"))?,
+                    })
+                })
+                .collect::<io::Result<_>>()?,
+        })
+    }
+
+    /// Returns the lengths, in the order in which [`Self::open`] opens the files.
+    pub fn sync(&mut self) -> io::Result<Vec<u64>> {
+        let Self { heads, recorded_heads, checkpoints, keys, channels } = self;
+        let channels =
+            channels.iter_mut().flat_map(|it| [&mut it.holds, &mut it.refunds, &mut it.decisions]);
+        [heads, recorded_heads, checkpoints, keys]
+            .into_iter()
+            .chain(channels)
+            .map(RecordFile::sync)
+            .collect()
+    }
+
+    /// Returns whether replay computed `head` at its height, or `None` if that was not exported.
+    pub fn has_head(&self, head: &zledger_types::Head) -> io::Result<Option<bool>> {
+        let Some(index) = head.height().checked_sub(1) else { return Ok(Some(false)) };
+        if index >= self.heads.get_length() / BLOCK_RECORD_BYTES {
+            return Ok(None);
+        }
+        Ok(Some(self.read_block_hashes(index)?.head == head.compute_hash()))
+    }
+
+    pub fn read_block_hashes(&self, index: u64) -> io::Result<BlockHashes> {
+        self.heads.read_value(&mut (index * BLOCK_RECORD_BYTES))
+    }
+}

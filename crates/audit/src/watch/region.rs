@@ -1,0 +1,112 @@
+//! Checks that all replicas of one region are on one chain with its witnesses.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use futures_util::future::join_all;
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use zledger_types::{CertifiedHead, SignedTreeHead};
+
+use crate::checkpoints::find_head_fault;
+use crate::remote::Remote;
+use crate::{Failure, SignedCommitment};
+
+/// What a region showed in one round.
+pub(super) struct Observation<'a> {
+    /// The replica that signed `statement`.
+    pub remote: &'a Remote,
+    /// It contains the witnesses, and all that the other replicas showed.
+    pub statement: SignedTreeHead,
+    pub head: Option<Arc<CertifiedHead>>,
+    /// The number of replicas that signed a statement.
+    pub replica_count: usize,
+}
+
+impl Observation<'_> {
+    /// Returns the witnesses to keep once `statement` is known to contain all earlier ones.
+    pub fn list_pins(&self, statement: SignedTreeHead) -> Vec<SignedCommitment> {
+        let head = self.head.clone().map(SignedCommitment::Head);
+        head.into_iter().chain([SignedCommitment::Statement(statement)]).collect()
+    }
+
+    /// Verifies the signatures again, with the member sets that all regions have supplied since.
+    /// A region that lost a set, or a host that kept a retired key, does not supply that set.
+    pub fn check_current_keys(&self) -> Result<(), Failure> {
+        self.list_pins(self.statement).iter().try_for_each(|commitment| {
+            commitment.verify(&self.remote.genesis).map_err(|cause| {
+                let cause = format!("its key is retired at that height: {cause}");
+                self.remote.reject_reply(commitment.describe(), cause)
+            })
+        })
+    }
+}
+
+/// Fails with [`Failure::Incomplete`] if no replica can reach a majority of the region.
+pub(super) async fn observe_region<'a>(
+    replicas: &'a [Remote],
+    commitments: &[SignedCommitment],
+) -> Result<Observation<'a>, Failure> {
+    let (mut observations, mut last_failure) = (Vec::new(), None);
+    for result in join_all(replicas.iter().map(|it| observe_replica(it, commitments))).await {
+        match result {
+            Ok(observation) => observations.push(observation),
+            Err(failure @ Failure::Finding(_)) => return Err(failure),
+            Err(failure) => last_failure = Some(failure),
+        }
+    }
+    observations.sort_by_key(|it| Reverse(it.statement.statement.blocks.size));
+    let heads: Vec<_> = observations.iter().filter_map(|it| it.head.clone()).collect();
+    let statements = observations.iter().map(|it| SignedCommitment::Statement(it.statement));
+    let shown: Vec<_> =
+        statements.chain(heads.iter().cloned().map(SignedCommitment::Head)).collect();
+    let signers: Vec<_> = observations.iter().map(|it| it.remote).collect();
+    let replica_count = signers.len();
+    for observation in observations {
+        match observation.remote.attest(&shown).await {
+            Ok(statement) => {
+                // Retires old keys, and covers the heads in the checkpoints of `statement`.
+                update_member_sets(&signers).await?;
+                let head = heads.into_iter().max_by_key(|certified| certified.head.height());
+                return Ok(Observation { statement, head, replica_count, ..observation });
+            }
+            Err(failure @ Failure::Finding(_)) => return Err(failure),
+            Err(failure) => last_failure = Some(failure),
+        }
+    }
+    Err(last_failure.expect("a region has at least one replica"))
+}
+
+/// Takes the first answer of `replicas`, which is not empty. Any of them may have stopped or been
+/// removed since it signed, and the read is linearizable on each.
+async fn update_member_sets(replicas: &[&Remote]) -> Result<(), Failure> {
+    let mut updates: FuturesUnordered<_> =
+        replicas.iter().map(|replica| replica.update_member_sets()).collect();
+    loop {
+        match updates.next().await.expect("the last update returns") {
+            Err(Failure::Incomplete(_)) if !updates.is_empty() => {}
+            result => return result,
+        }
+    }
+}
+
+async fn observe_replica<'a>(
+    remote: &'a Remote,
+    commitments: &[SignedCommitment],
+) -> Result<Observation<'a>, Failure> {
+    let statement = remote.attest(commitments).await?;
+    let head = match remote.read_certified_head().await {
+        Ok(certified) => Some(certified),
+        Err(Failure::Incomplete(_)) => None,
+        Err(failure) => return Err(failure),
+    };
+    let known_heads = commitments.iter().filter_map(|commitment| match commitment {
+        SignedCommitment::Head(certified) => Some(certified),
+        _ => None,
+    });
+    if let Some(finding) =
+        head.as_ref().and_then(|it| find_head_fault(&remote.genesis, it, known_heads))
+    {
+        return Err(finding.into());
+    }
+    Ok(Observation { remote, statement, head, replica_count: 1 })
+}

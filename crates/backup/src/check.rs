@@ -1,0 +1,282 @@
+//! Compares a backup with what the other regions have recorded of its region.
+//!
+//! Once the region is down, what the others know of it no longer grows. So one comparison holds for
+//! all of its hosts, which then need no credential and cannot reach different verdicts.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, fs, io};
+
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::future::{join_all, try_join3};
+use jiff::{SignedDuration, Timestamp};
+use serde::{Deserialize, Serialize};
+use zledger_client::{Client, api};
+use zledger_config::{read_json, write_json};
+use zledger_consensus::Entry;
+use zledger_replica::{create_restore_entry, decode_block};
+use zledger_types::encoding::Format;
+use zledger_types::{CredentialId, Genesis, Hash, Head, MemberSet, Outcome};
+
+use crate::archive::{decode_head, decode_member_set};
+use crate::verify::{ExecutedBackup, OpenHolds, execute_backup};
+use crate::{Archive, CredentialChanges, Progress, Verification};
+
+const CLEARANCE_FILE: &str = "clearance.json";
+/// After this, the restored region may have run and failed again.
+const CLEARANCE_LIFETIME: SignedDuration = SignedDuration::from_hours(1);
+/// Between the machine that checks a backup and one that restores it.
+const MAX_CLOCK_DIFFERENCE: SignedDuration = SignedDuration::from_mins(1);
+/// A region records a head that it has received within about a second.
+const RECORDING_DELAY: Duration = Duration::from_secs(2);
+
+/// The operator, and the risks that it accepts explicitly.
+#[derive(Clone, Debug)]
+pub struct CheckOptions {
+    /// The client's credential.
+    pub operator: CredentialId,
+    /// Regions that need not answer.
+    pub skipped_regions: Vec<String>,
+    /// Whether to clear a backup that contradicts another region's record, or is behind a disk.
+    pub accepts_rollback: bool,
+}
+
+/// How a backup relates to the highest head and the member sets of its region that one other
+/// region has recorded.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PeerFinding {
+    /// The backup contains the head at this height, which is 0 if none is recorded.
+    Covered(u64),
+    /// The head or member set at this height is above the backup's last block.
+    DataLost(u64),
+    /// The backup has another head or member set at this height.
+    Diverged(u64),
+    /// The region gave no answer, for this reason.
+    Unchecked(String),
+}
+
+impl fmt::Display for PeerFinding {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Covered(height) => {
+                write!(formatter, "has seen height {height}, which the backup contains")
+            }
+            Self::DataLost(height) => {
+                write!(formatter, "has seen height {height}, which is beyond the backup")
+            }
+            Self::Diverged(height) => {
+                write!(formatter, "has seen other blocks up to height {height}")
+            }
+            Self::Unchecked(cause) => write!(formatter, "was not checked: {cause}"),
+        }
+    }
+}
+
+/// Permits the restore of a whole region from one backup. It is stored in the backup's directory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Clearance {
+    /// The height of the backup's last block.
+    pub height: u64,
+    /// The hash of that block's header.
+    pub header_hash: Hash,
+    /// When the clearance ends.
+    pub expires_at: Timestamp,
+    /// See [`CheckOptions::accepts_rollback`].
+    pub accepts_rollback: bool,
+    /// By other region. The operator accepted each one that is not `Covered`.
+    pub findings: BTreeMap<String, PeerFinding>,
+    /// What the restored region records before it serves a client.
+    pub credential_changes: CredentialChanges,
+}
+
+impl Clearance {
+    /// Returns the unexpired clearance of `archive`, whose contents are `verification`.
+    pub(crate) fn load(archive: &Archive, verification: &Verification) -> Result<Self> {
+        const REMEDY: &str = "run `zledger backup check`";
+        let clearance @ Self { header_hash, expires_at, .. } =
+            read_json(&get_clearance_path(archive)).with_context(|| {
+                format!("the backup was not checked with the other regions; {REMEDY}")
+            })?;
+        ensure!(
+            header_hash == verification.header_hash,
+            "the backup changed after its check; {REMEDY}"
+        );
+        ensure!(
+            Timestamp::now() < expires_at,
+            "the backup's check expired at {expires_at:.0}; {REMEDY}"
+        );
+        // The clock of either machine may be wrong, and would then extend the lifetime.
+        ensure!(
+            expires_at < Timestamp::now() + CLEARANCE_LIFETIME + MAX_CLOCK_DIFFERENCE,
+            "the backup's check is dated after this machine's time; correct the clocks, and {REMEDY}"
+        );
+        Ok(clearance)
+    }
+
+    /// Returns the entry that every host appends to `archive`.
+    pub(crate) fn create_entry(&self, archive: &Archive) -> Result<Entry> {
+        let last = archive.read_last_entry()?.context("the backup is empty")?;
+        // Two checks are at least `RECORDING_DELAY` apart.
+        let serial = self.expires_at.as_second() as u32;
+        let requests = self.credential_changes.build_requests(self.header_hash);
+        Ok(create_restore_entry(&last, serial, requests))
+    }
+}
+
+/// Verifies `archive` and compares it with every other region. Stores a clearance if `options`
+/// accepts every finding, and otherwise fails with all of them.
+pub async fn check_backup(
+    archive: &Archive,
+    genesis: &Arc<Genesis>,
+    client: &Client,
+    replica_indexes: impl Iterator<Item = usize>,
+    options: &CheckOptions,
+    report_progress: Progress<'_>,
+) -> Result<Clearance> {
+    let (path, region) = (get_clearance_path(archive), &archive.manifest.region);
+    match fs::remove_file(&path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => {
+            bail!("cannot remove {path:?}: {error}")
+        }
+        _ => {}
+    }
+    let names = genesis.regions().iter().map(|it| &it.name);
+    let peers: Vec<_> = names.filter(|name| *name != region).collect();
+    if let Some(name) = options.skipped_regions.iter().find(|name| !peers.contains(name)) {
+        bail!("cannot skip {name:?}; expected one of {peers:?}");
+    }
+    require_stopped(client, region, replica_indexes).await?;
+    tokio::time::sleep(RECORDING_DELAY).await;
+    let records = join_all(peers.iter().map(|peer| PeerRecords::read(client, peer, archive))).await;
+    let responses = || records.iter().flatten();
+    let heights: Vec<_> = responses().filter_map(|it| it.head.as_ref().map(Head::height)).collect();
+    let mut backup = execute_backup(archive, genesis, &heights, report_progress)?;
+    let Verification { height, header_hash, .. } = backup.verification;
+    let findings = records.iter().map(|records| match records {
+        Ok(records) => records.compare_backup(&backup),
+        Err(error) => PeerFinding::Unchecked(format!("{error:#}")),
+    });
+    let findings = peers.into_iter().cloned().zip(findings).collect();
+    options.require_accepted(&findings).with_context(|| {
+        format!("the backup of {region} at height {height} must not be restored as a whole region")
+    })?;
+    let expires_at = Timestamp::now() + CLEARANCE_LIFETIME;
+    let accepts_rollback = options.accepts_rollback;
+    let credential_changes = CredentialChanges::find_missing(
+        options.operator,
+        &backup.ledger.administration().credentials,
+        &responses().map(|it| &it.credentials[..]).collect::<Vec<_>>(),
+    )?;
+    let clearance = Clearance {
+        height,
+        header_hash,
+        expires_at,
+        accepts_rollback,
+        findings,
+        credential_changes,
+    };
+    let block = decode_block(&clearance.create_entry(archive)?)?;
+    let outcomes = backup.ledger.execute(&block, &mut OpenHolds::default())?.results.outcomes;
+    if let Some(outcome) = outcomes.iter().find(|it| **it != Outcome::Settled) {
+        bail!(
+            "the restored region could not repeat the other regions' changes of credentials in the \
+             name of operator {}: {outcome:?}; use another operator's credential",
+            options.operator
+        );
+    }
+    Ok(write_json(&path, &clearance).map(|()| clearance)?)
+}
+
+impl CheckOptions {
+    fn require_accepted(&self, findings: &BTreeMap<String, PeerFinding>) -> Result<()> {
+        let (mut message, mut is_rollback) = (String::new(), false);
+        for (peer, finding) in findings {
+            match finding {
+                PeerFinding::Unchecked(_) if !self.skipped_regions.contains(peer) => {
+                    message += &format!(
+                        "\n  {peer} {finding}. To go on without it, pass --skip-region {peer}"
+                    );
+                }
+                PeerFinding::DataLost(_) | PeerFinding::Diverged(_) if !self.accepts_rollback => {
+                    message += &format!("\n  {peer} {finding}");
+                    is_rollback = true;
+                }
+                _ => {}
+            }
+        }
+        if is_rollback {
+            message += "\nExtend the backup from a surviving disk with `zledger backup create \
+                        --from-disk`. With --accept-rollback, acknowledged transfers are lost, and \
+                        the other regions raise an alarm that stops this region's channels and \
+                        writes";
+        }
+        ensure!(message.is_empty(), message);
+        Ok(())
+    }
+}
+
+/// What one other region knows that concerns the backup's region.
+struct PeerRecords {
+    head: Option<Head>,
+    member_sets: Vec<MemberSet>,
+    credentials: Vec<api::Credential>,
+}
+
+impl PeerRecords {
+    async fn read(client: &Client, peer: &str, archive: &Archive) -> Result<Self> {
+        let (heads, sets, credentials) = try_join3(
+            client.list_recorded_heads(peer),
+            client.get_member_sets(peer),
+            client.list_credentials(peer),
+        )
+        .await?;
+        let head = heads.iter().find(|head| head.region.as_str() == archive.manifest.region);
+        let head = head.map(|head| decode_head(&head.head)).transpose()?.map(|it| it.head);
+        let sets = sets.sets.iter().map(|base64| Ok(decode_member_set(base64)?.set));
+        let mut member_sets = sets.collect::<Result<Vec<_>>>()?;
+        member_sets.retain(|set| set.region == archive.region);
+        Ok(Self { head, member_sets, credentials })
+    }
+
+    fn compare_backup(&self, backup: &ExecutedBackup) -> PeerFinding {
+        let membership = backup.ledger.get_view().membership;
+        let chain = membership.history.get_chain(membership.region);
+        let own_sets: Vec<_> = chain.iter().map(|it| &it.set).chain(&membership.pending).collect();
+        let lost_set = self.member_sets.iter().find(|set| !own_sets.contains(set));
+        let is_lost = |it: &&Head| backup.head_hashes.get(&it.height()) != Some(&it.compute_hash());
+        let lost_head = self.head.as_ref().filter(is_lost);
+        match lost_head.map(Head::height).max(lost_set.map(|set| set.height)) {
+            None => PeerFinding::Covered(self.head.as_ref().map_or(0, Head::height)),
+            Some(height) if height > backup.verification.height => PeerFinding::DataLost(height),
+            Some(height) => PeerFinding::Diverged(height),
+        }
+    }
+}
+
+/// A replica that still runs could show the other regions a later head after the check.
+async fn require_stopped(
+    client: &Client,
+    region: &str,
+    replica_indexes: impl Iterator<Item = usize>,
+) -> Result<()> {
+    let check_replica = async |index| match client
+        .pin_replica(region, index)?
+        .get_status(region)
+        .await
+    {
+        Err(zledger_client::Error::Unavailable(_)) => Ok(()),
+        _ => bail!(
+            "replica {region}-{index} is running; stop every replica before restoring the whole \
+             region. While the region has a majority, restore single replicas instead"
+        ),
+    };
+    join_all(replica_indexes.map(check_replica)).await.into_iter().collect()
+}
+
+fn get_clearance_path(archive: &Archive) -> PathBuf {
+    archive.directory.join(CLEARANCE_FILE)
+}

@@ -1,0 +1,26 @@
+//! Backup, its verification, and restore.
+//!
+//! A replica derives everything from its log, which is append-only. So a backup is a copy of one
+//! region's log, an increment is its new suffix, and a backup fits any replica of the region.
+//!
+//! A restored replica is *behind*, and catches up before it votes. A restored region has nobody to
+//! catch up from, and its first new head would contradict any later one that another region holds,
+//! which stops its channels for good. The comparison with the other regions therefore comes first:
+//! without a [`Clearance`], no directory that may vote is written.
+
+mod archive;
+mod check;
+mod copy;
+mod credentials;
+mod restore;
+mod verify;
+
+pub use archive::{Archive, Manifest};
+pub use check::{CheckOptions, Clearance, PeerFinding, check_backup};
+pub use copy::{copy_from_cluster, copy_from_disk};
+pub use credentials::CredentialChanges;
+pub use restore::{RestoreOptions, RestoreReport, restore_backup};
+pub use verify::{Verification, verify_backup};
+
+/// Receives the number of blocks that are done, and their total.
+pub type Progress<'a> = &'a dyn Fn(u64, u64);

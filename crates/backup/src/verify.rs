@@ -1,0 +1,168 @@
+//! Executes a backup, and compares the result with heads that a majority of the region signed.
+//!
+//! A head commits to every event before it, so one valid signature set covers the whole prefix. The
+//! heads come from the manifest and from the checkpoints in the blocks themselves.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use serde::Serialize;
+use zledger_replica::decode_block;
+use zledger_state::{Execution, Ledger, Outbox};
+use zledger_types::encoding::Format;
+use zledger_types::{CertifiedHead, Genesis, Hash, MAX_REGION_COUNT, Membership, RegionId, Stream};
+
+use crate::archive::decode_head;
+use crate::{Archive, Progress};
+
+/// What a valid backup contains.
+#[derive(Clone, Debug, Serialize)]
+pub struct Verification {
+    /// The region's name.
+    pub region: String,
+    /// The height of the last block.
+    pub height: u64,
+    /// The hash of that block's header.
+    pub header_hash: Hash,
+    /// The height up to which signatures cover the blocks. It is below `height` in a copy of a disk.
+    pub certified_height: u64,
+    /// The number of accounts.
+    pub account_count: usize,
+}
+
+/// Verifies every block of `archive` against the trust root. A key that a member set in `genesis`
+/// has retired is not valid for later blocks, even if the backup lacks that set.
+pub fn verify_backup(
+    archive: &Archive,
+    genesis: &Arc<Genesis>,
+    report_progress: Progress<'_>,
+) -> Result<Verification> {
+    Ok(execute_backup(archive, genesis, &[], report_progress)?.verification)
+}
+
+pub(crate) struct ExecutedBackup {
+    pub verification: Verification,
+    /// The hash of the head at each of the selected heights that has one.
+    pub head_hashes: BTreeMap<u64, Hash>,
+    pub ledger: Ledger,
+}
+
+/// Like [`verify_backup`], and keeps the heads at `heights`.
+pub(crate) fn execute_backup(
+    archive: &Archive,
+    genesis: &Arc<Genesis>,
+    heights: &[u64],
+    report_progress: Progress<'_>,
+) -> Result<ExecutedBackup> {
+    let (manifest, region) = (&archive.manifest, archive.region);
+    let final_head = manifest.head.as_deref().map(decode_head).transpose()?.map(Arc::new);
+    let (mut ledger, mut outbox) = (Ledger::new(genesis.clone(), region), OpenHolds::default());
+    let (mut matcher, mut selected) = (HeadMatcher::default(), BTreeMap::new());
+    let mut header_hash = genesis.id();
+    for entries in archive.read_files() {
+        for entry in entries? {
+            let Execution { header_hash: hash, checkpoints, signing_point, .. } =
+                ledger.execute(&decode_block(&entry)?, &mut outbox)?;
+            header_hash = hash;
+            if let Some(hash) = signing_point.map(|signing_point| signing_point.head.compute_hash())
+            {
+                matcher.unmatched.insert(entry.index, hash);
+                selected.extend(heights.contains(&entry.index).then_some((entry.index, hash)));
+                outbox.discard_resolved(&ledger.get_first_unresolved_channel_batches());
+            }
+            let heads = checkpoints.iter().filter_map(|it| it.cut.0[region.index()].as_ref());
+            let final_head = final_head.iter().filter(|it| it.head.height() == entry.index);
+            for certified in heads.chain(final_head) {
+                matcher.match_head(certified, &ledger.get_view().membership)?;
+            }
+        }
+        report_progress(ledger.height(), manifest.height);
+    }
+    let certified = matcher.highest.context("no signed head covers any block of the backup")?;
+    let known = Genesis::clone(genesis);
+    for endorsed in ledger.get_view().membership.history.list_endorsed() {
+        known.add_member_set(endorsed).context("the backup contradicts a known member set")?;
+    }
+    certified.verify(&known).context("the backup is not signed by the trust root's replicas")?;
+    let final_height = final_head.map_or(0, |certified| certified.head.height());
+    ensure!(final_height <= matcher.matched_height, "the backup ends before its manifest's head");
+    let verification = Verification {
+        region: manifest.region.clone(),
+        height: ledger.height(),
+        header_hash,
+        certified_height: certified.head.height(),
+        account_count: ledger.account_count(),
+    };
+    Ok(ExecutedBackup { verification, head_hashes: selected, ledger })
+}
+
+#[derive(Default)]
+struct HeadMatcher {
+    /// The hashes of the computed heads above `matched_height`, by height.
+    unmatched: BTreeMap<u64, Hash>,
+    matched_height: u64,
+    /// The highest matched head whose signatures can be checked.
+    highest: Option<Arc<CertifiedHead>>,
+}
+
+impl HeadMatcher {
+    fn match_head(
+        &mut self,
+        certified: &Arc<CertifiedHead>,
+        membership: &Membership,
+    ) -> Result<()> {
+        let height = certified.head.height();
+        if self.matched_height < height {
+            ensure!(
+                self.unmatched.get(&height) == Some(&certified.head.compute_hash()),
+                "the blocks up to height {height} are not the ones that the region signed"
+            );
+            self.unmatched = self.unmatched.split_off(&height);
+            self.matched_height = height;
+            // The trust root does not vouch for the keys of a member set until it is endorsed.
+            if membership.pending.as_ref().is_none_or(|pending| height <= pending.height) {
+                self.highest = Some(certified.clone());
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The parcels that execution can still read: for each region, the index of the first, and the list.
+#[derive(Default)]
+pub(crate) struct OpenHolds([(u64, VecDeque<Bytes>); MAX_REGION_COUNT]);
+
+impl OpenHolds {
+    fn discard_resolved(&mut self, first_unresolved: &[u64]) {
+        for ((first_index, channel_batches), &index) in self.0.iter_mut().zip(first_unresolved) {
+            channel_batches.drain(..(index - *first_index) as usize);
+            *first_index = index;
+        }
+    }
+}
+
+impl Outbox for OpenHolds {
+    fn append_channel_batch(
+        &mut self,
+        peer: RegionId,
+        stream: Stream,
+        channel_batch: &[u8],
+        _: Hash,
+    ) -> io::Result<()> {
+        if stream == Stream::Holds {
+            self.0[peer.index()].1.push_back(Bytes::copy_from_slice(channel_batch));
+        }
+        Ok(())
+    }
+
+    fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+        let (first_index, channel_batches) = &self.0[peer.index()];
+        let offset = index.checked_sub(*first_index).filter(|_| stream == Stream::Holds);
+        let channel_batch = offset.and_then(|offset| channel_batches.get(offset as usize)).cloned();
+        channel_batch
+            .ok_or_else(|| io::Error::other(format!("{stream:?} parcel {index} is not retained")))
+    }
+}

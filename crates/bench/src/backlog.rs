@@ -1,0 +1,72 @@
+//! Submits a backlog of cross-region transfers as fast as a region accepts them.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+
+use crate::parallel::run_jobs;
+use crate::progress::Stage;
+use crate::scenario::{DestinationWeights, Load};
+use crate::session::Session;
+use crate::workload::Workload;
+
+const WORKER_COUNT: u64 = 4;
+const MAX_BATCH_SIZE: u64 = 4096;
+/// Batches shrink until each bank sends about this many, so that a small backlog keeps the mix.
+const MIN_BATCHES_PER_BANK: u64 = 4;
+
+/// Submits `transfer_count` transfers in the mix of `load`, all to regions in `destinations`.
+pub async fn submit_backlog(
+    session: &Arc<Session>,
+    load: &Load,
+    destinations: &[usize],
+    transfer_count: u64,
+    stage: &Stage,
+) -> Result<()> {
+    let load = restrict_load(load, &session.context.scenario.regions, destinations);
+    let jobs = (0..WORKER_COUNT).map(|worker| {
+        let share = (transfer_count + worker) / WORKER_COUNT;
+        let workload = session.context.create_workload(&load, session.region);
+        run_worker(session.clone(), workload, share, stage.clone())
+    });
+    let result = run_jobs(WORKER_COUNT as usize, jobs).await;
+    result
+        .map(drop)
+        .with_context(|| format!("{} did not accept the backlog", session.get_region_name()))
+}
+
+fn restrict_load(load: &Load, regions: &[String], destinations: &[usize]) -> Load {
+    let weights = load.get_destination_weights(regions);
+    let has_weight = destinations.iter().any(|&region| weights[region] > 0.0);
+    let mut restricted = vec![0.0; regions.len()];
+    for &region in destinations {
+        restricted[region] = if has_weight { weights[region] } else { 1.0 };
+    }
+    let destination_weights = Some(DestinationWeights::InOrder(restricted));
+    Load { cross_region_percent: 100.0, destination_weights, ..load.clone() }
+}
+
+async fn run_worker(
+    session: Arc<Session>,
+    mut workload: Workload,
+    mut remaining: u64,
+    stage: Stage,
+) -> Result<()> {
+    let batch_count = session.banks.len() as u64 * MIN_BATCHES_PER_BANK;
+    let batch_size = (remaining / batch_count).clamp(1, MAX_BATCH_SIZE);
+    while remaining > 0 {
+        let mut batch = workload.draw_batch(batch_size as usize);
+        batch.truncate(remaining as usize);
+        let duplicates = workload.draw_duplicates(&batch);
+        let resend = async {
+            if duplicates.is_empty() { Ok(()) } else { session.resend_transfers(&duplicates).await }
+        };
+        let scheduled_at = session.context.clock.read_time();
+        let (submitted, resent) =
+            tokio::join!(session.submit_transfers(&batch, scheduled_at), resend);
+        submitted.and(resent)?;
+        remaining -= batch.len() as u64;
+        stage.advance(batch.len() as u64);
+    }
+    Ok(())
+}

@@ -1,0 +1,50 @@
+//! Runs a scenario against real replica processes, and checks every answer that clients received.
+//!
+//! [`run_scenario`] starts a cluster, opens and funds the accounts, and runs the load while it
+//! performs the steps. It then ends all faults, looks up the final state through the public API,
+//! checks the clients' record against the ledger's promises, and returns a [`Report`].
+
+mod accounts;
+mod backlog;
+mod check;
+mod collect;
+mod context;
+mod data_directories;
+mod deferred_work;
+mod demo;
+mod deployment;
+mod documents;
+mod evidence;
+mod expectations;
+mod history;
+mod limits;
+mod load;
+mod metrics;
+mod monitor;
+mod parallel;
+mod plot;
+mod progress;
+mod proof_reads;
+mod report;
+mod runner;
+mod saved_receipts;
+pub mod scenario;
+mod session;
+mod setup;
+mod summary;
+mod usage;
+mod validity;
+mod workload;
+
+pub use check::{Violation, ViolationKind};
+pub use demo::{build_demo_scenario, format_demo_result};
+pub use deployment::ClusterLocation;
+pub use plot::draw_timeline;
+pub use progress::Progress;
+pub use report::{
+    BacklogAtHeal, Checked, DeferredWork, LinkDrain, PacerRate, PhaseReport, RegionReport, Report,
+    RequestErrors, RoleUsage, TimelinePoint,
+};
+pub use runner::{RunOptions, run_scenario};
+pub use scenario::Scenario;
+pub use summary::format_summary;

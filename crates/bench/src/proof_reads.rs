@@ -1,0 +1,115 @@
+//! Requests for the proofs of transfers from the whole run, and their verification.
+//!
+//! Recent transfers would measure only the replicas' caches, so the requests draw from a uniform
+//! sample of everything that a region has acknowledged.
+
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+
+use crate::check::ViolationKind;
+use crate::context::LIVE_TIMEOUT;
+use crate::evidence::{ProofSample, verify_proof};
+use crate::history::{Outcome, Timestamp, Transfer};
+use crate::session::{Session, TimedSample};
+use crate::workload::Workload;
+
+/// Several times the number of blocks in which the reference scenario's backlog arrives.
+const MAX_CANDIDATE_COUNT: usize = 1 << 16;
+
+/// The transfers of one region whose random ids end with enough zero bits. That number grows with
+/// the history, and most transfers are skipped without taking the lock.
+#[derive(Default)]
+pub struct ProofCandidates {
+    min_zero_count: AtomicU32,
+    transfers: Mutex<Vec<(Transfer, Outcome)>>,
+}
+
+impl ProofCandidates {
+    pub fn offer_transfers(&self, transfers: &[Transfer], outcomes: &[Outcome]) {
+        let is_sampled = |transfer: &Transfer| {
+            transfer.id.as_u128().trailing_zeros() >= self.min_zero_count.load(Relaxed)
+        };
+        for (transfer, outcome) in transfers.iter().zip(outcomes).filter(|(it, _)| is_sampled(it)) {
+            let mut sample = self.transfers.lock();
+            sample.push((*transfer, *outcome));
+            if sample.len() >= MAX_CANDIDATE_COUNT {
+                self.min_zero_count.fetch_add(1, Relaxed);
+                sample.retain(|(transfer, _)| is_sampled(transfer));
+            }
+        }
+    }
+
+    pub fn draw_transfer(&self, workload: &mut Workload) -> Option<(Transfer, Outcome)> {
+        let sample = self.transfers.lock();
+        (!sample.is_empty()).then(|| sample[workload.draw_index(sample.len())])
+    }
+}
+
+/// The result of one request for a proof.
+#[derive(Clone, Copy, Debug)]
+pub struct ProofRead {
+    /// At least the timeout if the request failed.
+    pub latency: TimedSample,
+    /// Whether there was no proof, or one without a step of an unreachable region.
+    pub is_error: bool,
+}
+
+impl Session {
+    /// Fetches, times and verifies the proof of an acknowledged transfer. A transfer that no
+    /// checkpoint covers yet has none, and is not counted.
+    pub async fn measure_proof(
+        &self,
+        transfer: Transfer,
+        outcome: Outcome,
+        scheduled_at: Timestamp,
+    ) {
+        let Some(reply) = self.read_proof(transfer).await.transpose() else { return };
+        let mut microseconds = self.context.clock.read_time().saturating_sub(scheduled_at);
+        let is_error = !reply.as_ref().is_ok_and(|proof| proof.unavailable_regions.is_empty());
+        if is_error {
+            microseconds = microseconds.max(LIVE_TIMEOUT.as_micros() as u64);
+        }
+        let recording = &mut *self.recording.lock();
+        let latency = TimedSample { scheduled_at, microseconds };
+        recording.proof_reads.push(ProofRead { latency, is_error });
+        let Ok(proof) = reply else { return };
+        let sample = ProofSample { transfer, outcome, proof, is_complete: false };
+        match verify_proof(&self.context.layout, &sample) {
+            Ok(()) => recording.evidence.add_verified_proof(sample.proof),
+            Err(error) => {
+                let description = format_args!("transfer {}: {error:#}", transfer.id);
+                recording.violations.add(ViolationKind::InvalidProof, description);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::accounts::tests::build_scenario;
+    use crate::history::{Position, Status};
+
+    #[test]
+    fn the_sample_is_bounded_and_covers_the_whole_history() {
+        const BATCH_COUNT: u32 = 300;
+        let (scenario, layout) = build_scenario("");
+        let mut workload = Workload::new(layout.into(), &scenario.load, 0, 1, 2);
+        let candidates = ProofCandidates::default();
+        for height in 0..BATCH_COUNT {
+            let outcome = Outcome { position: Position { height, index: 0 }, status: Status::Held };
+            candidates.offer_transfers(&workload.draw_batch(1000), &[outcome; 1000]);
+        }
+        assert!(
+            (MAX_CANDIDATE_COUNT / 3..MAX_CANDIDATE_COUNT)
+                .contains(&candidates.transfers.lock().len())
+        );
+        let mut counts = [0; 3];
+        for _ in 0..3000 {
+            let (_, outcome) = candidates.draw_transfer(&mut workload).unwrap();
+            counts[(3 * outcome.position.height / BATCH_COUNT) as usize] += 1;
+        }
+        assert!(counts.iter().all(|count| (850..1150).contains(count)), "{counts:?}");
+    }
+}

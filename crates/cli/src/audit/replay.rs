@@ -1,0 +1,99 @@
+//! `zledger audit replay`.
+
+use std::io::{self, Write};
+use std::num::NonZeroUsize;
+use std::ops::ControlFlow;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use clap::Args;
+use serde_json::json;
+use zledger_audit::{Finding, ReplayOptions, ReplayReport, replay_export};
+
+use super::{create_progress_bar, create_runtime, save_evidence};
+
+#[derive(Args)]
+pub struct Arguments {
+    /// The directory that `audit export` wrote
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    /// The ledger's trust-root.json
+    #[arg(long, value_name = "FILE")]
+    trust_root: PathBuf,
+    /// Where to keep temporary files, from which an interrupted replay resumes [default: DIR]
+    #[arg(long, value_name = "DIR")]
+    work_directory: Option<PathBuf>,
+    /// Where to write the evidence of a finding [default: evidence.json in the work directory]
+    #[arg(long, value_name = "FILE")]
+    evidence: Option<PathBuf>,
+    /// The number of threads that decode and hash, for each region
+    #[arg(long, default_value = "2", value_name = "COUNT")]
+    hash_threads: NonZeroUsize,
+    /// The time between two saves of the state. Ctrl-C saves it too
+    #[arg(long, default_value_t = 60, value_name = "SECONDS")]
+    save_interval: u64,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding>> {
+    let genesis = zledger_config::load_trust_root(&arguments.trust_root)?;
+    let options = ReplayOptions {
+        work_directory: arguments.work_directory.as_ref().unwrap_or(&arguments.directory).clone(),
+        hash_thread_count: arguments.hash_threads,
+        save_interval: Duration::from_secs(arguments.save_interval),
+    };
+    let runtime = create_runtime()?;
+    let interrupt = runtime.spawn(tokio::signal::ctrl_c());
+    let bar = create_progress_bar("Replaying {wide_bar} {bytes}/{total_bytes}, {eta} left");
+    let start_time = Instant::now();
+    let result = replay_export(&arguments.directory, &genesis, &options, |byte_count, total| {
+        bar.set_length(total);
+        bar.set_position(byte_count);
+        if interrupt.is_finished() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+    });
+    bar.finish_and_clear();
+    let (report, seconds) = (result?, start_time.elapsed().as_secs_f64());
+    let default_path = options.work_directory.join("evidence.json");
+    save_evidence(&report.findings, arguments.evidence.as_ref().unwrap_or(&default_path));
+    if arguments.json {
+        let mut document = json!(report);
+        document["seconds"] = seconds.into();
+        writeln!(output, "{document}")?;
+    } else if report.findings.is_empty() {
+        write_report(output, &report, seconds)?;
+    }
+    Ok(report.findings)
+}
+
+fn write_report(output: &mut impl Write, report: &ReplayReport, seconds: f64) -> io::Result<()> {
+    for (name, it) in &report.regions {
+        writeln!(
+            output,
+            "{name}: {} blocks, {} events, {} accounts",
+            it.height, it.event_count, it.account_count
+        )?;
+    }
+    for it in &report.channels {
+        writeln!(
+            output,
+            "{} -> {}: {} sent, {} released, {} refunded, {} open, {} unmatched",
+            it.source,
+            it.destination,
+            it.sent_count,
+            it.released_count,
+            it.refunded_count,
+            it.open_count,
+            it.unmatched_count
+        )?;
+    }
+    writeln!(output, "checkpoint {}, root {}", report.checkpoint, report.root)?;
+    let rate = (report.event_count - report.resumed_event_count) as f64 / seconds;
+    writeln!(
+        output,
+        "verified {} events in {seconds:.1} s ({rate:.0} events/s)",
+        report.event_count
+    )
+}

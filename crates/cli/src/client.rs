@@ -1,0 +1,125 @@
+//! The commands that call the HTTP API, and the options that they share.
+
+pub mod account;
+pub mod admin;
+pub mod backup;
+pub mod console;
+pub mod events;
+mod import;
+pub mod iso20022;
+mod output;
+pub mod reconcile;
+mod statement;
+pub mod status;
+pub mod transfer;
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use jiff::Timestamp;
+use zledger_client::{Client, ClientConfig, api::AccountId};
+use zledger_config::ClusterFile;
+
+/// How to reach the cluster, and how to print the result.
+#[derive(Args)]
+struct Options {
+    /// The cluster file, or the directory that contains cluster.json
+    #[arg(long, global = true, env = "ZLEDGER_CLUSTER", default_value = ClusterFile::FILE_NAME)]
+    cluster: PathBuf,
+    /// A credential of the cluster file, such as bank-17 [default: the one the command needs]
+    #[arg(long, global = true, env = "ZLEDGER_CREDENTIAL", value_name = "NAME")]
+    credential: Option<String>,
+    /// Print JSON
+    #[arg(long, global = true)]
+    json: bool,
+    /// Stop retrying after this many seconds
+    #[arg(long, global = true, default_value_t = 10, value_name = "SECONDS")]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    timeout: u32,
+}
+
+/// A client with the cluster file and credential that it was built from.
+struct Session {
+    client: Client,
+    config: ClientConfig,
+    cluster: ClusterFile,
+    credential_name: String,
+}
+
+impl Session {
+    /// The cluster file lists only the founding banks, so the regions are asked about any other.
+    async fn find_home_region(&self, bank: u16) -> Result<String> {
+        let regions = &self.cluster.regions;
+        if let Some((name, _)) = regions.iter().find(|(_, region)| region.banks.contains(&bank)) {
+            return Ok(name.clone());
+        }
+        let lookups = regions.keys().map(|region| {
+            Box::pin(async move {
+                let banks = self.client.get_directory(region).await?.banks;
+                let entry = banks.into_iter().find(|entry| entry.bank == bank);
+                entry.with_context(|| format!("bank {bank} has no home region; pass --region"))
+            })
+        });
+        Ok(futures_util::future::select_ok(lookups).await?.0.home_region.to_string())
+    }
+}
+
+impl Options {
+    fn load_cluster_file(&self) -> Result<ClusterFile> {
+        ClusterFile::load(&ClusterFile::resolve_path(&self.cluster))
+            .context("cannot load the cluster file; pass it with --cluster")
+    }
+
+    /// Returns `--state-directory`, by default `client-state` next to the cluster file.
+    fn get_state_directory(&self, argument: Option<PathBuf>) -> PathBuf {
+        argument.unwrap_or_else(|| {
+            ClusterFile::resolve_path(&self.cluster).with_file_name("client-state")
+        })
+    }
+
+    /// Uses `default_credential` unless `--credential` is given.
+    fn open_session(&self, default_credential: &str) -> Result<Session> {
+        let cluster = self.load_cluster_file()?;
+        let credential_name = self.credential.as_deref().unwrap_or(default_credential).to_owned();
+        let mut config = ClientConfig::from_cluster_file(&cluster, &credential_name)?;
+        config.timeout = Duration::from_secs(self.timeout.into());
+        let client = Client::new(&config)?;
+        Ok(Session { client, config, cluster, credential_name })
+    }
+
+    /// Uses the credential of the bank that owns `account` unless `--credential` is given.
+    fn open_owner_session(&self, account: &AccountId) -> Result<Session> {
+        let bank = account.split(':').nth(1);
+        let bank =
+            bank.with_context(|| format!("account id {account:?} is not REGION:BANK:NUMBER"))?;
+        self.open_session(&format!("bank-{bank}"))
+    }
+
+    /// Returns the client of the sending `bank`, by default the credential's, and `region`, by
+    /// default that bank's home region.
+    async fn open_sender_route(
+        &self,
+        bank: Option<u16>,
+        region: Option<String>,
+    ) -> Result<(Client, String)> {
+        let bank = bank.or_else(|| self.credential.as_ref()?.strip_prefix("bank-")?.parse().ok());
+        let bank = bank.context("name the sending bank with --bank or --credential bank-NUMBER")?;
+        let session = self.open_session(&format!("bank-{bank}"))?;
+        let region = match region {
+            Some(region) => region,
+            None => session.find_home_region(bank).await?,
+        };
+        Ok((session.client, region))
+    }
+}
+
+/// A date alone is refused, because each region's day starts at another time.
+fn parse_time(text: &str) -> Result<Timestamp, &'static str> {
+    text.parse().map_err(|_| "expected a time with a UTC offset, such as 2027-01-08T00:00+08:00")
+}
+
+/// Runs `command` on a runtime with one thread.
+pub fn run_to_completion<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}

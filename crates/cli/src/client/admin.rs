@@ -1,0 +1,93 @@
+//! `zledger admin`: the operator's commands. Each subcommand builds an [`AdminAction`], and
+//! [`Administrator`] sends it to the selected regions.
+
+mod administrator;
+mod bank;
+mod credential;
+mod drain;
+mod limits;
+mod link;
+mod members;
+mod show;
+mod time;
+mod version;
+
+use anyhow::{Result, ensure};
+use clap::{Args, Subcommand};
+use zledger_client::api::{AdminAction, Uuid};
+
+use self::administrator::Administrator;
+use super::{Options, run_to_completion};
+
+/// The arguments of `zledger admin`.
+#[derive(Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// The regions to address, separated by commas [default: all]
+    #[arg(long = "region", global = true, value_delimiter = ',', value_name = "NAME")]
+    regions: Vec<String>,
+    /// The command's id. A region that has recorded it repeats its outcome [default: random]
+    #[arg(long, global = true)]
+    id: Option<Uuid>,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Show each region's present settings
+    Show,
+    /// Add a bank, or change its BICs and settlement accounts
+    #[command(subcommand)]
+    Bank(bank::Command),
+    /// Change the limits on each bank's writes, or show their usage
+    #[command(subcommand)]
+    Limits(limits::Command),
+    /// Change the thresholds of the link modes
+    SetLink(link::Arguments),
+    /// Slow, pause or resume the crediting of transfers from other regions
+    #[command(subcommand)]
+    Drain(drain::Command),
+    #[command(flatten)]
+    Members(members::Command),
+    /// Issue, rotate, revoke and list client credentials
+    #[command(subcommand)]
+    Credential(credential::Command),
+    /// Recover from a ledger time that is in the future
+    #[command(subcommand)]
+    Time(time::Command),
+    /// Accept local writes again in the one --region, which has an alarm about its own history.
+    /// Money whose debit it has lost can then be spent twice
+    ResumeLocalWrites,
+    /// Switch to the formats and rules of a later protocol version, after an upgrade
+    ActivateVersion(version::Arguments),
+}
+
+/// Runs `zledger admin`.
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { command, regions, id, options } = arguments;
+    run_to_completion(async {
+        let credential = match &command {
+            Command::Bank(command) if command.affects_routing() => "treasury",
+            _ => "operator",
+        };
+        let connect = || Administrator::connect(&options, credential, regions, id);
+        match command {
+            Command::Show => show::run(&connect()?).await,
+            Command::Bank(command) => bank::run(&connect()?, command).await,
+            Command::Limits(command) => limits::run(&connect()?, command).await,
+            Command::SetLink(arguments) => link::run(&connect()?, arguments).await,
+            Command::Members(command) => members::run(connect()?, command).await,
+            Command::Drain(command) => drain::run(connect()?, command).await,
+            Command::Time(command) => time::run(connect()?, command).await,
+            Command::ResumeLocalWrites => {
+                let administrator = connect()?;
+                ensure!(administrator.regions.len() == 1, "name one region with --region");
+                administrator.apply_action(AdminAction::ResumeLocalWrites {}).await
+            }
+            Command::ActivateVersion(arguments) => version::run(&connect()?, arguments).await,
+            Command::Credential(command) => credential::run(&connect()?, command).await,
+        }
+    })
+}

@@ -1,0 +1,327 @@
+//! `zledger admin`: replicas, their signing keys, and the leadership.
+//!
+//! Each command starts from the region's member set and skips the steps that are done, so one that
+//! was interrupted is completed by running it again.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use clap::Subcommand;
+use serde::Serialize;
+use zledger_client::api::{AdminAction, AdminRequest, Member, MemberSets, OutcomeStatus, Uuid};
+use zledger_client::{Client, ClientConfig};
+use zledger_types::MAX_REPLICA_COUNT;
+
+use super::Administrator;
+use crate::client::output::{format_table, print_document};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A learner is promoted once it has executed what its region had committed this long ago.
+const MAX_LEARNER_DELAY: Duration = Duration::from_secs(1);
+/// A learner whose height stays the same for this long is given up on. Its rejoin may take longer.
+const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+const LEADERSHIP_TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Show a region's replicas and signing keys
+    Members { name: String },
+    /// Add a running replica as a learner, and make it a voter once it has caught up
+    AddReplica {
+        /// The region
+        name: String,
+        /// The API URL of the new replica
+        url: String,
+    },
+    /// Remove a replica for good, with its index, signing key and certificate
+    RemoveReplica {
+        /// The region
+        name: String,
+        /// The replica's index
+        index: u8,
+    },
+    /// Add a running replica, then remove another
+    ReplaceReplica {
+        /// The region
+        name: String,
+        /// The index of the replica to remove
+        index: u8,
+        /// The API URL of the new replica
+        url: String,
+    },
+    /// Have replicas generate new signing keys, and retire their old ones
+    RotateKey {
+        /// The region
+        name: String,
+        /// The replica's index [default: each replica in turn]
+        index: Option<u8>,
+    },
+    /// Make another replica the leader
+    TransferLeadership {
+        /// The region
+        name: String,
+        /// The index of the new leader [default: the follower with the longest log]
+        index: Option<u8>,
+    },
+}
+
+#[derive(Serialize)]
+struct Report {
+    leader: Option<u8>,
+    #[serde(flatten)]
+    sets: MemberSets,
+}
+
+pub async fn run(administrator: Administrator, command: Command) -> Result<()> {
+    use Command::*;
+
+    let (Members { name }
+    | AddReplica { name, .. }
+    | RemoveReplica { name, .. }
+    | ReplaceReplica { name, .. }
+    | RotateKey { name, .. }
+    | TransferLeadership { name, .. }) = &command;
+    ensure!(
+        administrator.id.is_none(),
+        "--id does not apply to a change of members, whose steps have their own ids; \
+         `admin members {name}` shows how far an interrupted one got"
+    );
+    let mut region = Region::connect(&administrator, name).await?;
+    match &command {
+        Members { .. } => {}
+        AddReplica { url, .. } => region.add_replica(url, None).await?,
+        RemoveReplica { index, .. } => region.remove_replica(*index).await?,
+        ReplaceReplica { index, url, .. } => region.add_replica(url, Some(*index)).await?,
+        RotateKey { index: Some(index), .. } => region.rotate_key(*index).await?,
+        RotateKey { index: None, .. } => {
+            for member in region.sets.members.clone() {
+                region.rotate_key(member.replica).await?;
+            }
+        }
+        TransferLeadership { index, .. } => region.transfer_leadership(*index).await?,
+    }
+    region.print_members().await
+}
+
+/// One region's members, and a client that knows all of their URLs.
+struct Region<'a> {
+    administrator: &'a Administrator,
+    name: &'a str,
+    client: Client,
+    sets: MemberSets,
+}
+
+impl<'a> Region<'a> {
+    async fn connect(administrator: &'a Administrator, name: &'a str) -> Result<Self> {
+        let client = administrator.session.client.clone();
+        let sets = client.get_member_sets(name).await?;
+        Self::from_sets(administrator, name, sets)
+    }
+
+    /// Only the leader takes a change, and the cluster file may not list it.
+    fn from_sets(
+        administrator: &'a Administrator,
+        name: &'a str,
+        sets: MemberSets,
+    ) -> Result<Self> {
+        let session = &administrator.session;
+        let mut config =
+            ClientConfig::from_cluster_file(&session.cluster, &session.credential_name)?;
+        let urls = config.regions.entry(name.to_owned()).or_default();
+        for url in sets.members.iter().filter_map(|member| member.url.clone()) {
+            urls.extend((!urls.contains(&url)).then_some(url));
+        }
+        let client = Client::new(&config)?.with_timeout(session.client.get_timeout());
+        Ok(Self { administrator, name, client, sets })
+    }
+
+    async fn add_replica(&mut self, url: &str, replaced: Option<u8>) -> Result<()> {
+        let replica_client = self.client.pin_url(url)?.with_retries(true);
+        let status = replica_client.get_status(self.name).await?;
+        let index = status.replica;
+        ensure!(
+            &*status.region == self.name,
+            "{url} is a replica of {}, not of {}",
+            status.region,
+            self.name
+        );
+        ensure!(replaced != Some(index), "{url} is replica {index} itself");
+        let is_resumed = self.find_member(index).is_ok();
+        let replaced = match replaced {
+            Some(old) if is_resumed && self.find_member(old).is_err() => None,
+            Some(old) => Some(self.find_member(old)?.replica),
+            None => None,
+        };
+        let is_full = self.count_voters() == MAX_REPLICA_COUNT;
+        if !is_resumed {
+            ensure!(
+                replaced.is_some() || !is_full,
+                "{} has {MAX_REPLICA_COUNT} voters, the maximum",
+                self.name
+            );
+            self.add_learner(index, &replica_client).await?;
+        }
+        if !self.find_member(index)?.is_voter {
+            self.wait_for_learner(index, &replica_client).await?;
+            if let Some(old) = replaced.filter(|_| is_full) {
+                self.remove_replica(old).await?;
+            }
+            self.send_action(AdminAction::PromoteLearner { replica: index }).await?;
+        }
+        match replaced.filter(|&old| self.find_member(old).is_ok()) {
+            Some(old) => self.remove_replica(old).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn add_learner(&mut self, index: u8, replica_client: &Client) -> Result<()> {
+        let enrollment = replica_client.enroll_key(self.name).await?.enrollment;
+        self.send_action(AdminAction::AddLearner { enrollment })
+            .await
+            .with_context(|| format!("cannot add replica {index}"))
+    }
+
+    /// Waits until the learner is proven and executes blocks as they are committed. As a voter, its
+    /// signature of each head may be needed.
+    async fn wait_for_learner(&self, index: u8, replica_client: &Client) -> Result<()> {
+        let (mut height, mut progressed_at) = (0, Instant::now());
+        loop {
+            let target_height = self.client.get_status(self.name).await?.height;
+            let target_time = Instant::now();
+            while target_time.elapsed() < MAX_LEARNER_DELAY {
+                let status = replica_client.get_status(self.name).await?;
+                if status.height >= target_height {
+                    return Ok(());
+                }
+                if std::mem::replace(&mut height, status.height) != status.height {
+                    progressed_at = Instant::now();
+                }
+                ensure!(
+                    progressed_at.elapsed() < STALL_TIMEOUT,
+                    "learner {index} has stayed at height {height} of {target_height} for \
+                     {STALL_TIMEOUT:?}; check its [advertise] addresses, then repeat this command \
+                     or remove it"
+                );
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+            eprintln!("learner {index} is at height {height} of {target_height}");
+        }
+    }
+
+    async fn remove_replica(&mut self, index: u8) -> Result<()> {
+        let is_voter = self.find_member(index)?.is_voter;
+        ensure!(
+            !is_voter || self.count_voters() > 1,
+            "replica {index} is the only voter of {}",
+            self.name
+        );
+        if self.get_leader().await? == Some(index) {
+            self.transfer_leadership(None).await?;
+        }
+        self.send_action(AdminAction::RemoveReplica { replica: index }).await
+    }
+
+    async fn rotate_key(&mut self, index: u8) -> Result<()> {
+        let url = self.find_member(index)?.url.as_deref();
+        let url = url.with_context(|| format!("the URL of replica {index} is unknown"))?;
+        let reply = self.client.pin_url(url)?.with_retries(true).enroll_key(self.name).await;
+        let reply = reply.with_context(|| format!("replica {index} did not generate a key"))?;
+        ensure!(reply.replica == index, "{url} is replica {}, not {index}", reply.replica);
+        self.send_action(AdminAction::RotateKey { enrollment: reply.enrollment }).await
+    }
+
+    async fn transfer_leadership(&mut self, successor: Option<u8>) -> Result<()> {
+        if let Some(index) = successor {
+            ensure!(self.find_member(index)?.is_voter, "replica {index} is a learner");
+        }
+        let previous = self.get_leader().await?;
+        if successor.is_some() && successor == previous {
+            return Ok(());
+        }
+        self.send_action(AdminAction::TransferLeadership { replica: successor }).await?;
+        let start_time = Instant::now();
+        loop {
+            match self.get_leader().await? {
+                Some(leader) if successor.map_or(previous != Some(leader), |it| it == leader) => {
+                    return Ok(());
+                }
+                leader if start_time.elapsed() >= LEADERSHIP_TRANSFER_TIMEOUT => {
+                    bail!("after {HANDOVER_TIMEOUT:?}, the leader of {} is {leader:?}", self.name)
+                }
+                _ => tokio::time::sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Records `action`, and reads the member set that results from it.
+    async fn send_action(&mut self, action: AdminAction) -> Result<()> {
+        let request = AdminRequest { id: Uuid::new_v4(), action };
+        eprintln!("Sending step {}", request.id);
+        let outcome = self.client.send_admin_command(self.name, &request).await?;
+        ensure!(
+            outcome.status == OutcomeStatus::Settled,
+            "{} rejected the command{}",
+            self.name,
+            self.explain_rejection(&request.action)
+                .map_or_else(|cause| format!(": {cause}"), |()| String::new())
+        );
+        let sets = self.client.get_member_sets(self.name).await?;
+        *self = Self::from_sets(self.administrator, self.name, sets)?;
+        Ok(())
+    }
+
+    /// Fails with the rule that an enrollment breaks. The chain records no more than a rejection.
+    fn explain_rejection(&self, action: &AdminAction) -> Result<()> {
+        use zledger_types::{LATEST_HEIGHT, MemberChange, Membership};
+
+        let genesis =
+            zledger_config::load_trust_root(&self.administrator.session.cluster.trust_root)?;
+        zledger_audit::add_member_sets(&genesis, &self.sets.sets)?;
+        let change = match action {
+            AdminAction::AddLearner { enrollment } => {
+                MemberChange::AddLearner(Box::new(zledger_audit::decode_evidence(enrollment)?))
+            }
+            AdminAction::RotateKey { enrollment } => {
+                MemberChange::RotateKey(Box::new(zledger_audit::decode_evidence(enrollment)?))
+            }
+            _ => bail!("another command changed the members meanwhile"),
+        };
+        let region = genesis.find_region(self.name).context("the trust root lacks the region")?;
+        let history = genesis.get_member_history().as_ref().clone();
+        let membership = Membership { region, history, pending: None };
+        Ok(membership.derive_successor(&change, LATEST_HEIGHT).map(drop)?)
+    }
+
+    /// Asks a replica that has just reached the leader.
+    async fn get_leader(&self) -> Result<Option<u8>> {
+        self.client.get_member_sets(self.name).await?;
+        Ok(self.client.get_status(self.name).await?.leader)
+    }
+
+    fn count_voters(&self) -> usize {
+        self.sets.members.iter().filter(|member| member.is_voter).count()
+    }
+
+    fn find_member(&self, index: u8) -> Result<&Member> {
+        self.sets.members.iter().find(|member| member.replica == index).ok_or_else(|| {
+            let indexes: Vec<_> = self.sets.members.iter().map(|member| member.replica).collect();
+            anyhow!("{} has no replica {index}; its members are {indexes:?}", self.name)
+        })
+    }
+
+    async fn print_members(self) -> Result<()> {
+        let leader = self.get_leader().await?;
+        let rows = self.sets.members.iter().map(|member| {
+            let role = match member.is_voter {
+                true if leader == Some(member.replica) => "leader",
+                true => "voter",
+                false => "learner",
+            };
+            let url = member.url.clone().unwrap_or_default();
+            [member.replica.to_string(), role.to_owned(), url, member.key.clone()]
+        });
+        let table = format_table(["REPLICA", "ROLE", "URL", "SIGNING KEY"], rows);
+        let text = format!("{}: member set {}\n{table}", self.name, self.sets.number);
+        print_document(self.administrator.json, &Report { leader, sets: self.sets }, &text)
+    }
+}

@@ -1,0 +1,232 @@
+//! `zledger backup`: creates, verifies, checks and restores a copy of one region's log.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand, value_parser};
+use indicatif::{ProgressBar, ProgressFinish};
+use serde_json::json;
+use zledger_backup::{
+    Archive, CheckOptions, CredentialChanges, Progress, RestoreOptions, Verification, check_backup,
+    copy_from_cluster, copy_from_disk, restore_backup, verify_backup,
+};
+use zledger_config::{ServerConfig, load_trust_root, read_client_identity};
+use zledger_server::RestoreScope;
+
+use super::output::print_document;
+use super::{Options, Session, run_to_completion};
+use crate::audit::load_genesis;
+
+/// The arguments of `zledger backup`.
+#[derive(Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Copy one region's log while it runs, or add the new blocks to an existing backup
+    Create {
+        /// The backup's directory
+        directory: PathBuf,
+        /// The region to copy
+        #[arg(long, value_name = "NAME", required_unless_present = "from_disk")]
+        region: Option<String>,
+        /// Read the data directory of the stopped replica with this configuration file
+        #[arg(long, value_name = "CONFIG", conflicts_with = "region")]
+        from_disk: Option<PathBuf>,
+        /// The limit on reads from the running region
+        #[arg(long, default_value_t = 16, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+        mib_per_second: u32,
+    },
+    /// Execute a backup and check its signatures, offline
+    Verify {
+        /// The backup's directory
+        directory: PathBuf,
+        /// The ledger's trust-root.json
+        #[arg(long, value_name = "FILE")]
+        trust_root: PathBuf,
+        /// A saved reply of GET /v1/member-sets, whose retired keys are then refused
+        #[arg(long, value_name = "FILE")]
+        member_sets: Vec<PathBuf>,
+    },
+    /// Compare the backup of a stopped region with what the other regions have seen of it
+    Check {
+        /// The backup's directory, which receives the clearance for `restore --whole-region`
+        directory: PathBuf,
+        /// Go on if this region does not answer. If it has seen more, its alarm follows later
+        #[arg(long = "skip-region", value_name = "NAME")]
+        skipped_regions: Vec<String>,
+        /// Go on although another region has seen more, or a data directory has more. This loses
+        /// acknowledged transfers. In the first case, an alarm stops the region's channels and
+        /// its writes
+        #[arg(long)]
+        accept_rollback: bool,
+    },
+    /// Write a stopped replica's data directory from a backup
+    Restore {
+        /// The backup's directory
+        directory: PathBuf,
+        /// The replica's configuration file
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// Every replica of the region is restored from this backup, which has passed `check`
+        #[arg(long)]
+        whole_region: bool,
+        /// Rename the present data directory if it is not empty
+        #[arg(long)]
+        move_aside: bool,
+    },
+}
+
+/// Runs `zledger backup`.
+pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
+    let bar = ProgressBar::new(0).with_finish(ProgressFinish::AndClear);
+    let progress: Progress<'_> = &|block_count, total_count| {
+        bar.set_length(total_count);
+        bar.set_position(block_count);
+    };
+    let (document, text) = match command {
+        Command::Create { directory, from_disk: Some(config), .. } => {
+            let config = ServerConfig::load(&config)?;
+            let mut archive =
+                Archive::open_for_append(&directory, &config.load_trust_root()?, &config.region)?;
+            let previous_height = archive.manifest().height;
+            copy_from_disk(&mut archive, &config.data_directory, progress)?;
+            describe_copy(&archive, previous_height)
+        }
+        Command::Create { directory, region, mib_per_second, .. } => {
+            let region = region.context("--region is missing")?;
+            create_online(&options, &directory, &region, u64::from(mib_per_second) << 20, progress)?
+        }
+        Command::Verify { directory, trust_root, member_sets } => {
+            let genesis = Arc::new(load_genesis(&trust_root, &member_sets)?);
+            let verification =
+                verify_backup(&Archive::open(&directory, &genesis)?, &genesis, progress)?;
+            (json!(verification), format!("verified {}", format_verification(&verification)))
+        }
+        Command::Check { directory, skipped_regions, accept_rollback } => {
+            check(&options, &directory, skipped_regions, accept_rollback, progress)?
+        }
+        Command::Restore { directory, config, whole_region, move_aside } => {
+            let scope = if whole_region { RestoreScope::Region } else { RestoreScope::Replica };
+            restore(&directory, &ServerConfig::load(&config)?, scope, move_aside, progress)?
+        }
+    };
+    bar.finish_and_clear();
+    print_document(options.json, &document, &text)
+}
+
+/// A result as JSON and as text.
+type Report = (serde_json::Value, String);
+
+fn create_online(
+    options: &Options,
+    directory: &Path,
+    region: &str,
+    bytes_per_second: u64,
+    progress: Progress<'_>,
+) -> Result<Report> {
+    let session = options.open_session("operator")?;
+    let (genesis, replicas) =
+        (load_trust_root(&session.cluster.trust_root)?, list_replicas(&session, region)?);
+    let mut archive = Archive::open_for_append(directory, &genesis, region)?;
+    let previous_height = archive.manifest().height;
+    run_to_completion(copy_from_cluster(
+        &mut archive,
+        &session.client,
+        replicas,
+        bytes_per_second,
+        progress,
+    ))?;
+    Ok(describe_copy(&archive, previous_height))
+}
+
+fn check(
+    options: &Options,
+    directory: &Path,
+    skipped_regions: Vec<String>,
+    accepts_rollback: bool,
+    progress: Progress<'_>,
+) -> Result<Report> {
+    let session = options.open_session("operator")?;
+    let genesis = Arc::new(load_trust_root(&session.cluster.trust_root)?);
+    let archive = Archive::open(directory, &genesis)?;
+    let replicas = list_replicas(&session, &archive.manifest().region)?;
+    let certificate = &session.cluster.credentials[&session.credential_name].certificate;
+    let operator = read_client_identity(certificate)?.credential;
+    let clearance = run_to_completion(check_backup(
+        &archive,
+        &genesis,
+        &session.client,
+        replicas,
+        &CheckOptions { operator, skipped_regions, accepts_rollback },
+        progress,
+    ))?;
+    let findings = clearance.findings.iter().map(|(peer, finding)| format!("{peer} {finding}\n"));
+    let CredentialChanges { revoked, issued, .. } = &clearance.credential_changes;
+    let revocations = revoked.iter().map(|id| format!("the restore revokes credential {id}\n"));
+    let issuances = issued.keys().map(|id| format!("the restore records credential {id}\n"));
+    let text = format!(
+        "{}The backup may be restored with --whole-region until {:.0}. Anything that was \
+         acknowledged above height {} is then lost, revocations that no other region confirmed \
+         included; `zledger audit verify-receipt` finds it.",
+        findings.chain(revocations).chain(issuances).collect::<String>(),
+        clearance.expires_at,
+        clearance.height
+    );
+    Ok((json!(clearance), text))
+}
+
+fn restore(
+    directory: &Path,
+    config: &ServerConfig,
+    scope: RestoreScope,
+    moves_aside: bool,
+    progress: Progress<'_>,
+) -> Result<Report> {
+    let (genesis, signer) = zledger_server::load_identity(config)?;
+    let options = RestoreOptions {
+        data_directory: &config.data_directory,
+        watermark_path: &zledger_server::get_watermark_path(&config.runtime_directory, &signer),
+        scope,
+        moves_aside,
+        index_secret: rand::random(),
+    };
+    let report =
+        restore_backup(&Archive::open(directory, &genesis)?, &genesis, &signer, options, progress)?;
+    let mut text = format!("restored {}\n", format_verification(&report.verification));
+    if let Some(path) = &report.previous_directory {
+        text += &format!("the former data directory is now {}\n", path.display());
+    }
+    Ok((json!(report), text))
+}
+
+fn list_replicas(session: &Session, region: &str) -> Result<std::ops::Range<usize>> {
+    let entry = session.cluster.regions.get(region);
+    Ok(0..entry
+        .with_context(|| format!("the cluster file has no region {region:?}"))?
+        .replicas
+        .len())
+}
+
+fn describe_copy(archive: &Archive, previous_height: u64) -> Report {
+    let (region, height) = (&archive.manifest().region, archive.manifest().height);
+    let copied_count = height - previous_height;
+    let document = json!({"region": region, "height": height, "copied_block_count": copied_count});
+    (
+        document,
+        format!("copied {copied_count} blocks; the backup of {region} ends at height {height}"),
+    )
+}
+
+fn format_verification(verification: &Verification) -> String {
+    let Verification { region, height, certified_height, account_count, .. } = verification;
+    format!(
+        "{height} blocks of {region} with {account_count} accounts, signed up to height {certified_height}"
+    )
+}

@@ -1,0 +1,100 @@
+//! `zledger iso20022`.
+
+use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use serde_json::{Value, json};
+use zledger_client::api::MAX_BATCH_BODY_BYTES;
+use zledger_iso20022::{ReportSummary, TransactionSummary};
+
+use super::output::{format_table, print_document};
+use super::{Options, run_to_completion};
+
+#[derive(Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    options: Options,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Send a pacs.008, pacs.009 or pacs.028, and show the pacs.002. Repeating it is safe
+    Submit(SubmitArguments),
+}
+
+#[derive(Args)]
+struct SubmitArguments {
+    /// The XML file
+    file: PathBuf,
+    /// The sending bank [default: the credential's]
+    #[arg(long)]
+    bank: Option<u16>,
+    /// The debit account's region [default: the sending bank's home region]
+    #[arg(long)]
+    region: Option<String>,
+    /// Also write the pacs.002 to this file
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+}
+
+pub fn run(Arguments { command: Command::Submit(arguments), options }: Arguments) -> Result<()> {
+    run_to_completion(submit_message(&options, arguments))
+}
+
+async fn submit_message(options: &Options, arguments: SubmitArguments) -> Result<()> {
+    let SubmitArguments { file, bank, region, output } = arguments;
+    let message = read_message(&file).with_context(|| format!("cannot read {}", file.display()))?;
+    let (client, region) = options.open_sender_route(bank, region).await?;
+    let reply = client.send_iso20022(&region, message).await?;
+    let summary = ReportSummary::parse(&reply).context("the reply is not a pacs.002")?;
+    print_summary(options.json, &summary)?;
+    if let Some(path) = output {
+        zledger_config::create_private_file(&path)
+            .and_then(|mut file| file.write_all(&reply))
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let ReportSummary { group, transactions, .. } = summary;
+    let (count, id) = (transactions.len(), group.original_id);
+    ensure!(count > 0, "message {id} was rejected: {}", group.detail.unwrap_or_default());
+    let rejected_count = transactions.iter().filter(|it| it.status == "RJCT").count();
+    ensure!(rejected_count == 0, "{rejected_count} of {count} payments are rejected");
+    Ok(())
+}
+
+fn read_message(path: &Path) -> Result<Vec<u8>> {
+    let mut message = Vec::new();
+    std::fs::File::open(path)?.take(MAX_BATCH_BODY_BYTES as u64 + 1).read_to_end(&mut message)?;
+    ensure!(message.len() <= MAX_BATCH_BODY_BYTES, "it exceeds {MAX_BATCH_BODY_BYTES} bytes");
+    Ok(message)
+}
+
+fn print_summary(
+    json: bool,
+    ReportSummary { group, transactions, .. }: &ReportSummary,
+) -> Result<()> {
+    let format_row = |label: &str, summary: &TransactionSummary| {
+        let TransactionSummary { original_id, status, reason, detail, transfer_id, .. } =
+            summary.clone();
+        let transfer_id = transfer_id.map(String::from).unwrap_or_default();
+        let (reason, detail) = (reason.unwrap_or_default(), detail.unwrap_or_default());
+        [format!("{label} {original_id}"), status, reason, transfer_id, detail]
+    };
+    let rows = transactions.iter().map(|transaction| format_row("payment", transaction));
+    let rows = std::iter::once(format_row("message", group)).chain(rows);
+    let text = format_table(["ITEM", "STATUS", "REASON", "TRANSFER", "DETAIL"], rows);
+    let transactions: Vec<_> = transactions.iter().map(convert_summary).collect();
+    let document = json!({ "message": convert_summary(group), "payments": transactions });
+    print_document(json, &document, &text)
+}
+
+fn convert_summary(summary: &TransactionSummary) -> Value {
+    let TransactionSummary { original_id, status, reason, detail, transfer_id, .. } = summary;
+    json!({
+        "id": original_id, "status": status, "reason": reason, "detail": detail,
+        "transfer_id": transfer_id,
+    })
+}

@@ -1,0 +1,202 @@
+//! `zledger reconcile`: prints the reconciliation report and checks its equations.
+//!
+//! The equations also hold over a history that a region has rewritten, and say nothing about a
+//! region without a report. So the command succeeds only if neither is the case.
+
+mod commitments;
+mod equations;
+mod text;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use futures_util::future::join_all;
+use serde::Serialize;
+use zledger_client::api::{ProblemCode, Reconciliation};
+use zledger_console::{Monitor, Overview};
+
+use self::commitments::{fetch_checkpoints, find_rollbacks, wait_for_witnesses};
+use self::equations::find_violations;
+use self::text::format_report;
+use super::{Options, Session, output::print_document, run_to_completion};
+
+/// With working links, checkpoints get a newer head of each region about once a second.
+const WITNESS_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+
+#[derive(Args)]
+pub struct Arguments {
+    /// The region to ask [default: all]
+    #[arg(long)]
+    region: Option<String>,
+    /// Report only this bank [default: all that the credential may see]
+    #[arg(long)]
+    bank: Option<u16>,
+    /// Also fail while a transfer is held, a region does not answer, or the checkpoint does not
+    /// cover the report
+    #[arg(long)]
+    require_final: bool,
+    #[command(flatten)]
+    options: Options,
+}
+
+/// What the command found, and what it could not check.
+#[derive(Default, Serialize)]
+struct Verdict {
+    /// The equations that fail.
+    violations: Vec<String>,
+    /// The alarms that any replica reports.
+    alarms: BTreeSet<String>,
+    /// Each region that has no report, with the cause.
+    unchecked_regions: BTreeMap<String, String>,
+    /// The regions whose state at the report is in no checkpoint, so that no other region has
+    /// compared it with their earlier history.
+    unwitnessed_regions: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Document<'a> {
+    #[serde(flatten)]
+    report: &'a Reconciliation,
+    verdict: &'a Verdict,
+}
+
+pub fn run(Arguments { region, bank, require_final, options }: Arguments) -> Result<()> {
+    run_to_completion(async {
+        let session = options.open_session("auditor")?;
+        let timeout = if require_final { session.config.timeout } else { WITNESS_IDLE_TIMEOUT };
+        let (report, verdict) = check_ledger(&session, region, bank, timeout).await?;
+        let failures = verdict.list_failures().join("\n  ");
+        let report = report.with_context(|| {
+            format!("no region returned a reconciliation report:\n  {failures}")
+        })?;
+        let text = format!("{}\n{}", format_report(&report), verdict.describe_success(&report));
+        print_document(options.json, &Document { report: &report, verdict: &verdict }, &text)?;
+        ensure!(failures.is_empty(), "the ledger does not reconcile:\n  {failures}");
+        if require_final {
+            check_finality(&report, &verdict)?;
+        }
+        Ok(())
+    })
+}
+
+/// Reports `only_region`, or else all. Alarms are read last, and from every region.
+async fn check_ledger(
+    Session { client, config, .. }: &Session,
+    only_region: Option<String>,
+    bank: Option<u16>,
+    witness_idle_timeout: Duration,
+) -> Result<(Option<Reconciliation>, Verdict)> {
+    let all_regions: Vec<_> = config.regions.keys().cloned().collect();
+    let regions = only_region.clone().map_or_else(|| all_regions.clone(), |it| vec![it]);
+    let earlier_checkpoints = fetch_checkpoints(client, &all_regions).await;
+    let (mut reports, mut verdict) = (Vec::new(), Verdict::default());
+    let queries = regions.iter().map(|region| client.wait_for_reconciliation(region, bank));
+    for (region, result) in regions.iter().zip(join_all(queries).await) {
+        match result {
+            Ok(report) => reports.push(report),
+            Err(error) if error.has_code(ProblemCode::InternalError) => {
+                verdict.violations.push(format!("{region}: {error}"));
+            }
+            Err(error) => _ = verdict.unchecked_regions.insert(region.clone(), error.to_string()),
+        }
+    }
+    verdict.violations.extend(find_violations(&reports)?);
+    let report = merge_reports(reports);
+    if let Some(report) = &report {
+        verdict.violations.extend(find_rollbacks(report, &earlier_checkpoints));
+        verdict.unwitnessed_regions =
+            wait_for_witnesses(client, report, witness_idle_timeout).await;
+    }
+    let overview = Monitor::new(config)?.poll_overview().await;
+    verdict.add_alarms(&overview, report.as_ref());
+    let names = overview.links.iter().map(|link| &link.destination);
+    for name in names.filter(|name| only_region.is_none() && !all_regions.contains(name)) {
+        let cause = "the cluster file has no URL of it; add one, or pass --region";
+        verdict.unchecked_regions.insert(name.clone(), cause.into());
+    }
+    Ok((report, verdict))
+}
+
+impl Verdict {
+    fn add_alarms(&mut self, overview: &Overview, report: Option<&Reconciliation>) {
+        self.alarms.extend(overview.iter_alarm_notices().map(|notice| notice.text.clone()));
+        // The replica that gave a report may have stopped answering since.
+        let stopped = report.iter().flat_map(|report| &report.stopped_regions);
+        if self.alarms.is_empty() {
+            self.alarms.extend(stopped.map(|name| format!("ALARM: {name} is stopped.")));
+        }
+    }
+
+    fn list_failures(&self) -> Vec<String> {
+        let unchecked = self.unchecked_regions.iter();
+        let unchecked =
+            unchecked.map(|(region, cause)| format!("{region} was not checked: {cause}"));
+        self.alarms.iter().chain(&self.violations).cloned().chain(unchecked).collect()
+    }
+
+    /// Returns an empty string after a failure.
+    fn describe_success(&self, report: &Reconciliation) -> String {
+        if !self.list_failures().is_empty() {
+            return String::new();
+        }
+        let sources = Vec::from_iter(report.sources.keys().map(|it| it.as_str())).join(", ");
+        let totals = if report.totals.is_empty() { "but no totals" } else { "and the totals" };
+        let verdict: String = match &self.unwitnessed_regions[..] {
+            [] => "All equations hold.".into(),
+            regions => format!(
+                "Provisional: the figures balance, but no checkpoint has the current state of {}, \
+                 so a rewritten history there would not have been found.",
+                regions.join(", ")
+            ),
+        };
+        format!("Checked: the rows from {sources}, {totals}.\n{verdict}")
+    }
+}
+
+/// Returns the newest checkpoint's figures with every region's bank rows. A checkpoint covers
+/// whatever an earlier one does.
+fn merge_reports(mut reports: Vec<Reconciliation>) -> Option<Reconciliation> {
+    reports.sort_by_key(|report| report.checkpoint);
+    let mut merged = reports.pop()?;
+    for report in reports {
+        merged.sources.extend(report.sources);
+        merged.stopped_regions.extend(report.stopped_regions);
+        merged.banks.extend(report.banks);
+    }
+    merged.banks.sort_by(|first, second| first.source.cmp(&second.source));
+    Some(merged)
+}
+
+fn check_finality(report: &Reconciliation, verdict: &Verdict) -> Result<()> {
+    let open_count: u64 = report.banks.iter().map(|row| row.open.count).sum();
+    ensure!(open_count == 0, "the report is not final: the count of open holds is {open_count}");
+    for (region, source) in &report.sources {
+        ensure!(source.is_covered, "checkpoint {} does not cover {region}", report.checkpoint);
+    }
+    let regions = &verdict.unwitnessed_regions;
+    ensure!(regions.is_empty(), "no checkpoint has the current state of {}", regions.join(", "));
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::equations::tests::build_report;
+    use super::*;
+
+    #[test]
+    fn a_final_report_is_covered_and_witnessed_and_has_no_open_hold() {
+        let check = |edits: &[_], unwitnessed_regions| {
+            let verdict = Verdict { unwitnessed_regions, ..Verdict::default() };
+            check_finality(&build_report(edits), &verdict).map_err(|it| it.to_string())
+        };
+        let edits = [("/banks/0/open/count", json!(0)), ("/sources/sg/is_covered", json!(false))];
+        assert_eq!(check(&edits[..1], vec![]), Ok(()));
+        assert!(check(&[], vec![]).unwrap_err().contains("open holds is 2"));
+        assert!(check(&edits, vec![]).unwrap_err().contains("does not cover sg"));
+        assert!(check(&edits[..1], vec!["sg".into()]).unwrap_err().contains("state of sg"));
+    }
+}

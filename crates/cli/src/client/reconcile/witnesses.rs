@@ -1,0 +1,66 @@
+//! Compares the state that each region reported with the heads that checkpoints have of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use zledger_client::Client;
+use zledger_client::api::{Checkpoint, Reconciliation, RegionName, ReportSource};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Returns the latest checkpoint of each of `regions` that answers.
+pub(super) async fn fetch_checkpoints(client: &Client, regions: &[String]) -> Vec<Checkpoint> {
+    let client = client.with_timeout(REQUEST_TIMEOUT);
+    let queries = regions.iter().map(|region| client.get_checkpoint(region, None));
+    join_all(queries).await.into_iter().flatten().collect()
+}
+
+/// A report is read linearizably, so it is not below a head of a checkpoint that was read earlier.
+pub(super) fn find_rollbacks(report: &Reconciliation, earlier: &[Checkpoint]) -> BTreeSet<String> {
+    let find_rollback = |(region, source): (&RegionName, &ReportSource)| {
+        let height = earlier.iter().filter_map(|it| Some(it.heads.get(region)?.height)).max()?;
+        (source.height < height).then(|| {
+            format!("rollback: {region} is at height {}, but has signed {height}", source.height)
+        })
+    };
+    report.sources.iter().filter_map(find_rollback).collect()
+}
+
+/// Waits until checkpoints have a head of each source from its report or later, which other regions
+/// record only if it extends the earlier ones. Returns the sources without one after the client's
+/// timeout, or once their heads have not advanced for `idle_timeout`.
+pub(super) async fn wait_for_witnesses(
+    client: &Client,
+    report: &Reconciliation,
+    idle_timeout: Duration,
+) -> Vec<String> {
+    let deadline = Instant::now() + client.get_timeout();
+    let (mut heights, mut advance_time) = (BTreeMap::new(), Instant::now());
+    let regions: Vec<_> = report.sources.keys().map(ToString::to_string).collect();
+    let mut pending = report.sources.clone();
+    loop {
+        for checkpoint in fetch_checkpoints(client, &regions).await {
+            pending.retain(|region, source| !is_witnessed(&checkpoint, region, source));
+            for (region, head) in
+                checkpoint.heads.into_iter().filter(|it| pending.contains_key(&it.0))
+            {
+                if heights.get(&region).is_none_or(|&height| height < head.height) {
+                    heights.insert(region, head.height);
+                    advance_time = Instant::now();
+                }
+            }
+        }
+        if pending.is_empty() || Instant::now() >= deadline.min(advance_time + idle_timeout) {
+            return pending.keys().map(ToString::to_string).collect();
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// The time excludes a higher head of a history that the region has since abandoned.
+fn is_witnessed(checkpoint: &Checkpoint, region: &str, source: &ReportSource) -> bool {
+    let head = checkpoint.heads.get(region);
+    head.map_or(source.height == 0, |it| it.height >= source.height && it.time >= source.time)
+}

@@ -1,0 +1,164 @@
+//! `zledger account statement`. It prints each page as it arrives, so its memory is bounded.
+
+use std::io::Write;
+
+use anyhow::Result;
+use clap::{Args, ValueEnum};
+use indicatif::ProgressBar;
+use jiff::Timestamp;
+use zledger_client::{
+    Pager, StatementQuery,
+    api::{AccountId, CsvEncoder, Direction, MAX_PAGE_ITEMS, StatementEncoder, StatementLine},
+};
+use zledger_iso20022::Camt053Encoder;
+
+use super::{Options, output::write_escaped};
+use crate::escape::Notation;
+
+#[derive(Args)]
+pub struct Arguments {
+    /// REGION:BANK:NUMBER
+    account: AccountId,
+    /// The inclusive start, such as 2027-01-08T00:00:00+08:00 [default: the first entry]
+    #[arg(long, value_name = "TIME", value_parser = super::parse_time)]
+    from: Option<Timestamp>,
+    /// The exclusive end [default: now]
+    #[arg(long, value_name = "TIME", value_parser = super::parse_time)]
+    to: Option<Timestamp>,
+    /// List only the entries in this direction
+    #[arg(long, value_parser = ["credit", "debit"])]
+    direction: Option<String>,
+    /// The output format
+    #[arg(long, value_enum, default_value_t = Format::Text, conflicts_with = "json")]
+    format: Format,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Format {
+    Text,
+    Json,
+    Csv,
+    #[value(alias = "camt.053")]
+    Camt053,
+}
+
+pub(super) async fn print_statement(options: &Options, arguments: Arguments) -> Result<()> {
+    let Arguments { account, from, to, direction, format } = arguments;
+    let (mut encoder, notation): (Box<dyn StatementEncoder>, _) =
+        match if options.json { Format::Json } else { format } {
+            Format::Text => (Box::new(TextEncoder::default()), Notation::Backslash),
+            Format::Json => (Box::new(JsonEncoder::default()), Notation::Backslash),
+            Format::Camt053 => (Box::new(Camt053Encoder::new(Timestamp::now())), Notation::Xml),
+            Format::Csv => (Box::new(CsvEncoder::default()), Notation::choose_for_csv_on_stdout()),
+        };
+    let client = options.open_owner_session(&account)?.client;
+    let direction = direction.map(|name| serde_json::from_value(name.into())).transpose()?;
+    let mut query =
+        StatementQuery { from, to, direction, cursor: None, limit: Some(MAX_PAGE_ITEMS) };
+    let (progress, mut entry_count) = (ProgressBar::new_spinner(), 0);
+    let mut pager = Pager::new(&client, account.get_region());
+    loop {
+        let mut page = pager.get_account_statement(&account, &query).await?;
+        let is_first = std::mem::replace(&mut query.cursor, page.next_cursor.take()).is_none();
+        entry_count += page.entries.len();
+        let mut output = Vec::new();
+        page.into_lines(is_first).for_each(|line| encoder.encode_line(&line, &mut output));
+        if progress.suspend(|| write_escaped(&output, notation))?.is_break()
+            || query.cursor.is_none()
+        {
+            progress.finish_and_clear();
+            return Ok(());
+        }
+        progress.set_message(format!("{entry_count} entries"));
+    }
+}
+
+/// Renders one line of text for each line of the statement.
+#[derive(Default)]
+struct TextEncoder {
+    closing_line: String,
+}
+
+impl StatementEncoder for TextEncoder {
+    fn get_content_type(&self) -> &'static str {
+        "text/plain; charset=utf-8"
+    }
+
+    fn encode_line(&mut self, line: &StatementLine, output: &mut Vec<u8>) {
+        let text = match line {
+            StatementLine::Summary(summary) => {
+                let (currency, label) =
+                    (&summary.currency, if summary.is_closed { "closing" } else { "interim" });
+                self.closing_line =
+                    format!("{label} balance  {} {currency}", summary.closing_balance);
+                format!(
+                    "{}\nopening balance  {} {currency}",
+                    summary.account, summary.opening_balance
+                )
+            }
+            StatementLine::Entry(entry) => {
+                let sign = if entry.direction == Direction::Credit { '+' } else { '-' };
+                let (kind, amount) = (entry.kind.to_string(), format!("{sign}{}", entry.amount));
+                let counterparty = entry.counterparty.as_deref().unwrap_or_default();
+                let reference = entry.reference.as_deref().unwrap_or_default();
+                format!(
+                    "{:.3}  {kind:10}  {amount:>16}  {:>16}  {}  {counterparty}  {reference}",
+                    entry.time, entry.balance, entry.id
+                )
+            }
+            StatementLine::OpenHold(hold) => format!(
+                "{:.3}  {:10}  {:>16}  {:16}  {}  {}",
+                hold.time, "open hold", hold.amount, "", hold.id, hold.counterparty
+            ),
+            StatementLine::Totals(totals) => {
+                let tallies = [
+                    ("credits", &totals.credits),
+                    ("debits", &totals.debits),
+                    ("open holds", &totals.open_holds),
+                ];
+                let lines =
+                    tallies.map(|(name, it)| format!("{name:15}  {} in {}\n", it.amount, it.count));
+                lines.concat() + &self.closing_line
+            }
+        };
+        writeln!(output, "{}", text.trim_end()).expect("a vector accepts every write");
+    }
+}
+
+/// Renders the statement as one page that has everything.
+#[derive(Default)]
+struct JsonEncoder {
+    has_started_open_holds: bool,
+    has_item: bool,
+}
+
+impl StatementEncoder for JsonEncoder {
+    fn get_content_type(&self) -> &'static str {
+        "application/json"
+    }
+
+    fn encode_line(&mut self, line: &StatementLine, output: &mut Vec<u8>) {
+        let is_after_entries =
+            matches!(line, StatementLine::OpenHold(_) | StatementLine::Totals(_));
+        if is_after_entries && !std::mem::replace(&mut self.has_started_open_holds, true) {
+            output.extend_from_slice(b"\n],\"open_holds\":[");
+            self.has_item = false;
+        }
+        let separator = if self.has_item { ",\n" } else { "\n" };
+        let text = match line {
+            StatementLine::Summary(summary) => {
+                let object = encode_json(summary);
+                format!("{},\"entries\":[", &object[..object.len() - "}".len()])
+            }
+            StatementLine::Entry(entry) => format!("{separator}{}", encode_json(entry)),
+            StatementLine::OpenHold(hold) => format!("{separator}{}", encode_json(hold)),
+            StatementLine::Totals(totals) => format!("\n],\"totals\":{}}}\n", encode_json(totals)),
+        };
+        self.has_item = !matches!(line, StatementLine::Summary(_));
+        output.extend_from_slice(text.as_bytes());
+    }
+}
+
+fn encode_json(document: &impl serde::Serialize) -> String {
+    serde_json::to_string(document).expect("reply documents are serializable")
+}

@@ -1,0 +1,123 @@
+//! `zledger server`: runs, checks, formats or attests one replica.
+
+use std::io::{self, IsTerminal, Write};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::Context;
+use tracing_subscriber::EnvFilter;
+use zledger_config::ServerConfig;
+use zledger_server::{DISK_FAILURE_EXIT_CODE, DiskFailure, DiskOrigin, Exit};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The replica's configuration file
+    #[arg(long)]
+    config: PathBuf,
+    /// Format the empty data directory and exit
+    #[arg(long, value_enum)]
+    format: Option<Purpose>,
+    /// Tell the running replica that its disk holds all that it ever acknowledged, and exit. REASON
+    /// is recorded in the chain. A false statement can lose acknowledged transfers
+    #[arg(long, value_name = "REASON", conflicts_with = "format")]
+    attest_disk: Option<String>,
+    /// Check the configuration, keys, certificate and file modes, and exit
+    #[arg(long, conflicts_with_all = ["format", "attest_disk"])]
+    check: bool,
+    /// Allow the replica to start again after its disk failed a write or a sync, and exit
+    #[arg(long, conflicts_with_all = ["format", "attest_disk", "check"])]
+    clear_disk_failure: bool,
+    /// The format of the log on standard error. ZLEDGER_LOG sets its level
+    #[arg(long, value_enum, default_value = "text")]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum LogFormat {
+    /// For reading
+    Text,
+    /// One object per line
+    Json,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Purpose {
+    /// The cluster is being created
+    New,
+    /// The replica lost its data, and must catch up before it votes
+    Replacement,
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let config = ServerConfig::load(&arguments.config)?;
+    if let Some(reason) = arguments.attest_disk {
+        return zledger_server::attest_disk(&config, &reason);
+    }
+    if arguments.clear_disk_failure {
+        return zledger_server::clear_disk_failure(&config);
+    }
+    config.check_files(&arguments.config)?;
+    if arguments.check {
+        zledger_server::check_disk_failure(&config)?;
+        return zledger_server::load_identity(&config).map(drop);
+    }
+    match arguments.format {
+        Some(Purpose::New) => zledger_server::format_directory(&config, DiskOrigin::Existing),
+        Some(Purpose::Replacement) => {
+            zledger_server::format_directory(&config, DiskOrigin::Replaced)
+        }
+        None => {
+            install_logger(arguments.log_format);
+            let Err(error) = run_replica(&config) else { return Ok(()) };
+            match arguments.log_format {
+                LogFormat::Text => _ = writeln!(io::stderr(), "error: {error:#}"),
+                LogFormat::Json => {
+                    tracing::error!(error = format!("{error:#}"), "the replica stopped")
+                }
+            }
+            let is_disk_failure = error.is::<DiskFailure>();
+            std::process::exit(if is_disk_failure { DISK_FAILURE_EXIT_CODE.into() } else { 1 })
+        }
+    }
+}
+
+fn run_replica(config: &ServerConfig) -> anyhow::Result<()> {
+    abort_on_panic();
+    tracing::info!(config.region, config.replica, version = env!("CARGO_PKG_VERSION"), "starting");
+    match zledger_server::run_replica(config)? {
+        Exit::Signal => Ok(()),
+        Exit::Restart => Err(replace_process()).context("cannot restart the replica"),
+    }
+}
+
+fn install_logger(format: LogFormat) {
+    let logger = tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::try_from_env("ZLEDGER_LOG").unwrap_or("info".into()))
+        .with_writer(io::stderr)
+        // Reporting a failed write to the log would panic if that is on a full disk.
+        .log_internal_errors(false);
+    match format {
+        LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
+    }
+}
+
+/// Runs the same command in place of this process, and returns only on failure. The call is on the
+/// main thread, which keeps the signal that a supervisor has requested for its own death.
+fn replace_process() -> io::Error {
+    let mut arguments = std::env::args_os();
+    // An upgrade may have removed the binary's path.
+    let path = std::env::current_exe().ok().filter(|path| path.exists());
+    let mut command = Command::new(path.unwrap_or_else(|| "/proc/self/exe".into()));
+    command.arg0(arguments.next().unwrap_or_default()).args(arguments).exec()
+}
+
+/// A panic is a violated invariant, and must stop every thread in any build profile.
+fn abort_on_panic() {
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |information| {
+        report_panic(information);
+        std::process::abort();
+    }));
+}

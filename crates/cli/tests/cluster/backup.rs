@@ -1,0 +1,392 @@
+//! `zledger backup`: online and incremental copies, their verification, and restores.
+
+use std::fs;
+use std::time::Duration;
+
+use serde_json::Value;
+use zledger_client::FeedQuery;
+use zledger_client::api::{OutcomeStatus::Settled, ProblemCode};
+use zledger_testbed::ReplicaName;
+use zledger_types::encoding::Format;
+
+use crate::credentials::create_credential;
+use crate::support::{TestCluster, build_transfer, wait_for_value, wait_until};
+
+const VERIFY: &str = "backup verify backup --trust-root trust-root.json";
+
+fn format_restore(ReplicaName { region, index }: &ReplicaName) -> String {
+    format!("backup restore backup --config replicas/{region}-{index}/server.toml --move-aside")
+}
+
+/// Extends the backup of `sg` until it has everything that is committed now.
+async fn back_up(cluster: &TestCluster) -> Value {
+    let height = cluster.get_newest_status("sg").await.height;
+    wait_for_value("the backup is current", async || {
+        let report = cluster.run_json("backup create backup --region sg").await;
+        (report["height"].as_u64() >= Some(height)).then_some(report)
+    })
+    .await
+}
+
+/// Starts `sg` and `fra`, backs up `sg`, settles 30 more in `fra`, and kills all of `sg`.
+async fn lose_region(replica_count: u8) -> (TestCluster, Vec<ReplicaName>) {
+    let cluster = TestCluster::start(&["sg", "fra"], replica_count).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("fra:2:1", 0).await;
+    cluster.settle_transfer("sg:1:1", "fra:2:1", 10).await;
+    back_up(&cluster).await;
+    cluster.settle_transfer("sg:1:1", "fra:2:1", 30).await;
+    assert!(cluster.run_failing("backup check backup").await.contains("is running"));
+    let replicas = cluster.list_leader_first("sg").await;
+    cluster.kill_replicas(&replicas.iter().rev().cloned().collect::<Vec<_>>()).await;
+    (cluster, replicas)
+}
+
+#[tokio::test]
+async fn restored_replica_catches_up_from_an_incremental_backup() {
+    let cluster = TestCluster::start(&["sg"], 3).await;
+    cluster.open_account("sg:1:1", 100).await;
+    let first = back_up(&cluster).await["height"].as_u64().unwrap();
+    let first_file = cluster.controller.get_directory().join(format!("backup/blocks-{:020}", 1));
+    let first_contents = fs::read(&first_file).unwrap();
+    cluster.open_account("sg:2:1", 0).await;
+    // The trust root then lists none of the keys that sign the last head.
+    cluster.run_json("admin rotate-key sg").await;
+    let second = back_up(&cluster).await;
+    assert!(
+        second["copied_block_count"].as_u64().unwrap() + first
+            <= second["height"].as_u64().unwrap()
+    );
+    assert_eq!(fs::read(&first_file).unwrap(), first_contents);
+    let report = cluster.run_json(VERIFY).await;
+    assert_eq!(
+        (&report["certified_height"], &report["account_count"]),
+        (&second["height"], &2.into())
+    );
+
+    cluster.settle_transfer("sg:1:1", "sg:2:1", 7).await;
+    let replicas = cluster.list_leader_first("sg").await;
+    assert!(cluster.run_failing(&format_restore(&replicas[0])).await.contains("must be stopped"));
+    cluster.kill_replicas(&replicas).await;
+    cluster.run_json(&format_restore(&replicas[0])).await;
+    cluster.remove_watermark(&replicas[0]);
+
+    // The restored replica is no part of a majority until it has caught up.
+    for replica in &replicas[..2] {
+        cluster.controller.restart(replica).await.unwrap();
+    }
+    wait_until("the restored replica waits for the third", async || {
+        let status = cluster.get_replica_status(&replicas[0]).await;
+        status
+            .and_then(|it| it.waiting_for)
+            .is_some_and(|it| it.contains("1 proven, 0 unverified, 1 behind"))
+    })
+    .await;
+    cluster.restart_replicas(&replicas).await;
+    let client = cluster.pin_client("bank-2", &replicas[0]).with_retries(true);
+    assert_eq!(client.get_account(&"sg:2:1".into()).await.unwrap().available.as_str(), "7");
+    cluster.check_invariants().await;
+}
+
+/// A backup ends at the head that it is given, so a stale one would stall it without an error.
+#[tokio::test]
+async fn removed_leader_offers_no_head_to_a_backup() {
+    let cluster = TestCluster::start(&["sg"], 3).await;
+    let leader = cluster.list_leader_first("sg").await.remove(0);
+    let client = cluster.pin_client("operator", &leader);
+    wait_until("the leader has a head", async || client.get_certified_head("sg").await.is_ok())
+        .await;
+    cluster.run_json(&format!("admin remove-replica sg {}", leader.index)).await;
+    wait_until("the removed replica knows no leader", async || {
+        cluster.get_replica_status(&leader).await.is_some_and(|status| status.leader.is_none())
+    })
+    .await;
+    let error = client.get_certified_head("sg").await.unwrap_err();
+    assert!(matches!(error, zledger_client::Error::Unavailable(_)), "{error}");
+    back_up(&cluster).await;
+}
+
+#[tokio::test]
+async fn verification_refuses_a_damaged_shortened_or_rewritten_backup() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("sg:2:1", 0).await;
+    let request = build_transfer("sg:1:1", "sg:2:1", 1);
+    cluster.send_transfer(&request).await;
+    let height = cluster.get_newest_status("sg").await.height;
+    wait_until("a head covers the transfer", async || {
+        let head = cluster.get_client("auditor").get_certified_head("sg").await;
+        head.is_ok_and(|head| head.blocks.size >= height)
+    })
+    .await;
+    cluster.run_json("backup create backup --region sg").await;
+    let path = cluster.controller.get_directory().join(format!("backup/blocks-{:020}", 1));
+    let original = fs::read(&path).unwrap();
+
+    let mut changed = original.clone();
+    let offset = changed.windows(16).position(|bytes| bytes == request.id.as_bytes()).unwrap();
+    changed[offset] ^= 1;
+    let add_checksum = |page: &[u8]| [&zledger_merkle::hash_leaf(page).0, page].concat();
+    let mut shortened = zledger_replica::LogPage::decode(&original[32..]).unwrap();
+    shortened.0.pop();
+    for (contents, expected_cause) in [
+        (changed.clone(), "do not match its checksum"),
+        (add_checksum(&changed[32..]), "not the ones that the region signed"),
+        (add_checksum(&shortened.encode()), "No such file"),
+    ] {
+        fs::write(&path, contents).unwrap();
+        let message = cluster.run_failing(VERIFY).await;
+        assert!(message.contains(expected_cause), "{message}");
+    }
+    fs::write(&path, original).unwrap();
+    cluster.run_json(VERIFY).await;
+    let refusal = cluster.run_failing("backup create backup --region sg --credential bank-1").await;
+    assert!(refusal.contains("HTTP 403"), "{refusal}");
+}
+
+#[tokio::test]
+async fn stale_backup_is_refused_until_a_surviving_disk_completes_it() {
+    let (cluster, replicas) = lose_region(3).await;
+    let restore_all = |replica| format!("{} --whole-region", format_restore(replica));
+    assert!(cluster.run_failing(&restore_all(&replicas[0])).await.contains("was not checked"));
+    let refusal = cluster.run_failing("backup check backup").await;
+    assert!(
+        refusal.contains("fra has seen height") && refusal.contains("beyond the backup"),
+        "{refusal}"
+    );
+    assert!(cluster.run_failing(&restore_all(&replicas[0])).await.contains("was not checked"));
+
+    let config = format!("replicas/sg-{}/server.toml", replicas[0].index);
+    cluster.run_json(&format!("backup create backup --from-disk {config}")).await;
+    cluster.run_json("backup check backup").await;
+    for replica in &replicas {
+        cluster.run_json(&restore_all(replica)).await;
+    }
+    cluster.restart_replicas(&replicas).await;
+    let request = build_transfer("sg:1:1", "fra:2:1", 5);
+    cluster.send_transfer(&request).await;
+    assert_eq!(cluster.wait_until_final(&request).await, (Settled, None));
+    assert_eq!(cluster.get_balances("sg:1:1").await, (55, 0));
+    for region in ["sg", "fra"] {
+        assert_eq!(cluster.get_newest_status(region).await.alarms, []);
+    }
+    back_up(&cluster).await;
+    cluster.run_json(VERIFY).await;
+    cluster.check_invariants().await;
+}
+
+/// Restores the only replica of `sg`, which is stopped, and starts it.
+async fn restore_single_replica(cluster: &TestCluster) {
+    let replica = ReplicaName::new("sg", 0);
+    // An operator may repeat the command.
+    for _ in 0..2 {
+        cluster.run_json(&format!("{} --whole-region", format_restore(&replica))).await;
+    }
+    cluster.restart_replicas(&[replica]).await;
+}
+
+#[tokio::test]
+async fn restored_region_is_no_part_of_a_global_majority_until_the_others_meet() {
+    let cluster = TestCluster::start(&["sg", "fra", "va"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("va:2:1", 0).await;
+    let get_number = async |region| cluster.get_newest_status(region).await.checkpoint;
+    let wait_for_new_checkpoints = async |region, other| {
+        let number = get_number(other).await + 2;
+        cluster.wait_for_checkpoint(region, |checkpoint| checkpoint.number > number).await;
+    };
+    // A backup from a disk is verified by the region's own heads in its checkpoints.
+    cluster.wait_for_checkpoint("sg", |it| it.heads.contains_key("sg")).await;
+    for region in ["sg", "fra"] {
+        cluster.controller.cut(Some([region, "va"]), false).await.unwrap();
+    }
+    wait_for_new_checkpoints("fra", "va").await;
+    cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
+    cluster.run_json("backup create backup --from-disk replicas/sg-0/server.toml").await;
+    cluster.run_json("backup check backup").await;
+    cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
+    restore_single_replica(&cluster).await;
+
+    let (number, restored_height) =
+        (get_number("va").await, cluster.get_newest_status("sg").await.height);
+    cluster.controller.heal(Some(["sg", "va"]), false).await.unwrap();
+    cluster.settle_transfer("sg:1:1", "va:2:1", 5).await;
+    // This exceeds the longest global election timeout.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    assert_eq!(get_number("va").await, number);
+
+    cluster.controller.heal(Some(["sg", "fra"]), false).await.unwrap();
+    wait_for_new_checkpoints("sg", "fra").await;
+    // The first of them can be entries that fra proposed before the restore.
+    cluster.wait_for_checkpoint("sg", |it| it.heads["sg"].height > restored_height).await;
+    cluster.run_json("audit watch --state watch.json --once").await;
+    cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
+    wait_for_new_checkpoints("va", "sg").await;
+}
+
+#[tokio::test]
+async fn restored_region_repeats_the_changes_of_credentials_that_its_backup_lacks() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("sg:2:1", 0).await;
+    cluster.controller.cut(None, false).await.unwrap();
+    back_up(&cluster).await;
+    let new = create_credential(&cluster, "new", "bank-1").await;
+    let rotate = "admin credential rotate new/bank-1.pem --holder hub";
+    cluster.run_json(&format!("{rotate} --replaces credentials/bank-1.pem")).await;
+    cluster.run_json("admin credential revoke credentials/bank-2.pem").await;
+    cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
+    fs::remove_dir_all(cluster.get_directory().join("replicas/sg-0/data")).unwrap();
+    let report = cluster.run_text("backup check backup").await;
+    assert_eq!(report.matches("the restore revokes credential").count(), 2, "{report}");
+    restore_single_replica(&cluster).await;
+
+    let request = build_transfer("sg:1:1", "sg:2:1", 1);
+    let error = cluster.get_client("bank-1").send_transfer(&request).await.unwrap_err();
+    assert!(error.to_string().contains("is revoked"), "{error}");
+    let error = cluster.get_client("bank-2").get_account(&"sg:2:1".into()).await.unwrap_err();
+    assert!(error.to_string().contains("is revoked"), "{error}");
+    assert_eq!(new.send_transfer(&request).await.unwrap().status, Settled);
+    cluster.run_json("audit export --output export").await;
+    cluster.run_json("audit replay export --trust-root trust-root.json").await;
+}
+
+/// A host kept its key after the rotation, and continued the old chain with it.
+#[tokio::test]
+async fn backup_that_continues_with_a_retired_key_is_refused() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    let replica = ReplicaName::new("sg", 0);
+    let key_path = cluster.get_directory().join("replicas/sg-0/signing.key");
+    let key = fs::read(&key_path).unwrap();
+    cluster.controller.save_disk(&replica).await.unwrap();
+    cluster.run_json("admin rotate-key sg").await;
+    let sets = cluster.run_json("admin members sg").await;
+    fs::write(cluster.get_directory().join("sets.json"), sets.to_string()).unwrap();
+    let verify = format!("{VERIFY} --member-sets sets.json");
+    let height = back_up(&cluster).await["height"].as_u64().unwrap();
+    cluster.run_json(&verify).await;
+
+    cluster.kill_replicas(std::slice::from_ref(&replica)).await;
+    fs::write(&key_path, key).unwrap();
+    cluster.controller.restore_region("sg").await.unwrap();
+    fs::remove_dir_all(cluster.get_directory().join("backup")).unwrap();
+    cluster.open_account("sg:1:1", 1).await;
+    while back_up(&cluster).await["height"].as_u64().unwrap() <= height {}
+    let refusal = cluster.run_failing(&verify).await;
+    assert!(refusal.contains("is not signed by"), "{refusal}");
+}
+
+/// No other region has seen the last transfer, so the check passes.
+#[tokio::test]
+async fn region_restore_does_not_replace_a_more_recent_disk() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("sg:2:1", 0).await;
+    back_up(&cluster).await;
+    cluster.settle_transfer("sg:1:1", "sg:2:1", 7).await;
+    let replicas = cluster.list_leader_first("sg").await;
+    cluster.kill_replicas(&replicas).await;
+    cluster.run_json("backup check backup").await;
+    let restore = format!("{} --whole-region", format_restore(&replicas[0]));
+    let refusal = cluster.run_failing(&restore).await;
+    assert!(refusal.contains("after the backup's height"), "{refusal}");
+
+    cluster.run_json("backup create backup --from-disk replicas/sg-0/server.toml").await;
+    cluster.run_json("backup check backup").await;
+    cluster.run_json(&restore).await;
+
+    // A directory without a readable log has nothing to extend the backup with.
+    let data_directory = cluster.controller.get_directory().join("replicas/sg-0/data");
+    for entry in fs::read_dir(data_directory).unwrap().map(Result::unwrap) {
+        fs::write(entry.path(), [0xff; 4096]).unwrap();
+    }
+    cluster.run_json(&restore).await;
+    cluster.restart_replicas(&replicas).await;
+    assert_eq!(cluster.get_balances("sg:2:1").await, (7, 0));
+}
+
+#[tokio::test]
+async fn feed_cursor_of_a_lost_event_is_refused_after_a_restore() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("sg:2:1", 0).await;
+    cluster.settle_transfer("sg:1:1", "sg:2:1", 1).await;
+    back_up(&cluster).await;
+    cluster.settle_transfer("sg:1:1", "sg:2:1", 2).await;
+    let bank = cluster.get_client("bank-2");
+    let read_feed =
+        async |cursor| bank.get_events("sg", &FeedQuery { cursor, ..FeedQuery::default() }).await;
+    let [kept, lost] = read_feed(None).await.unwrap().events.try_into().unwrap();
+
+    let replicas = cluster.list_leader_first("sg").await;
+    cluster.kill_replicas(&replicas).await;
+    cluster.run_json("backup check backup --accept-rollback").await;
+    cluster.run_json(&format!("{} --whole-region", format_restore(&replicas[0]))).await;
+    cluster.restart_replicas(&replicas).await;
+    for amount in [3, 4] {
+        cluster.settle_transfer("sg:1:1", "sg:2:1", amount).await;
+    }
+    let error = read_feed(Some(lost.cursor)).await.unwrap_err();
+    assert!(error.has_code(ProblemCode::NotFound), "{error}");
+    assert_eq!(read_feed(Some(kept.cursor)).await.unwrap().events.len(), 2);
+}
+
+#[tokio::test]
+async fn rolled_back_region_settles_locally_only_after_an_operator_resumes_it() {
+    let (cluster, replicas) = lose_region(1).await;
+    let early = cluster.run_failing("admin resume-local-writes --region fra").await;
+    assert!(early.contains("no alarm about its own history"), "{early}");
+    cluster.run_json("backup check backup --accept-rollback").await;
+    cluster.run_json(&format!("{} --whole-region", format_restore(&replicas[0]))).await;
+    cluster.restart_replicas(&replicas).await;
+    wait_until("sg has an alarm about itself", async || {
+        !cluster.get_newest_status("sg").await.alarms.is_empty()
+    })
+    .await;
+    let opening = "account open sg:2:1 JPY";
+    assert!(cluster.run_failing(opening).await.contains("alarm about its own history"));
+
+    cluster.run_text("admin resume-local-writes --region sg").await;
+    cluster.run_text(opening).await;
+    cluster.settle_transfer("sg:1:1", "sg:2:1", 5).await;
+    let refusal = cluster.run_failing("transfer send sg:1:1 fra:2:1 1 JPY").await;
+    assert!(refusal.contains("the channel to fra is stopped"), "{refusal}");
+}
+
+#[tokio::test]
+async fn unreachable_region_and_rollback_each_need_explicit_consent() {
+    let (cluster, replicas) = lose_region(1).await;
+    let peer = [ReplicaName::new("fra", 0)];
+    cluster.kill_replicas(&peer).await;
+    let refusal = cluster.run_failing("backup check backup --accept-rollback --timeout 1").await;
+    assert!(refusal.contains("pass --skip-region fra"), "{refusal}");
+    cluster.run_json("backup check backup --skip-region fra --timeout 1").await;
+
+    // A failed check withdraws the earlier clearance.
+    cluster.restart_replicas(&peer).await;
+    cluster.run_failing("backup check backup --skip-region fra").await;
+    let restore = format!("{} --whole-region", format_restore(&replicas[0]));
+    cluster.run_failing(&restore).await;
+
+    let clearance = cluster.run_json("backup check backup --accept-rollback").await;
+    assert!(clearance["findings"]["fra"]["behind"].as_u64() > clearance["height"].as_u64());
+    // A machine whose clock is ahead writes a clearance that would last too long.
+    let path = cluster.get_directory().join("backup/clearance.json");
+    let (original, mut postdated) = (std::fs::read(&path).unwrap(), clearance.clone());
+    postdated["expires_at"] = "2200-01-01T00:00:00Z".into();
+    std::fs::write(&path, postdated.to_string()).unwrap();
+    assert!(cluster.run_failing(&restore).await.contains("correct the clocks"));
+    std::fs::write(&path, original).unwrap();
+    cluster.run_json(&restore).await;
+    cluster.restart_replicas(&replicas).await;
+    assert_eq!(cluster.get_balances("sg:1:1").await, (90, 0));
+    wait_until("fra raises an alarm about sg", async || {
+        cluster
+            .get_newest_status("fra")
+            .await
+            .alarms
+            .iter()
+            .any(|alarm| alarm.region.as_str() == "sg")
+    })
+    .await;
+}

@@ -1,0 +1,143 @@
+//! Answers stay right while a region changes leader or loses its majority.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use zledger_client::api::OutcomeStatus::Settled;
+use zledger_client::api::{ProblemCode, TransferRequest};
+use zledger_client::{Client, Error};
+use zledger_testbed::{Isolation, ReplicaName};
+
+use crate::support::{TIMEOUT, TestCluster, assert_outcome, build_transfer, wait_for_value};
+
+/// Long enough for a leader that hears nothing to replicate a write before it steps down.
+const ELECTION_TIMEOUT_MS: u64 = 1500;
+const REPLICATION_DELAY: Duration = Duration::from_millis(500);
+const MAX_ATTEMPT_COUNT: u64 = 5;
+
+#[tokio::test]
+async fn region_without_a_majority_answers_503_and_resumes_with_one() {
+    let cluster = TestCluster::start(&["sg"], 7).await;
+    let replicas = cluster.topology.list_replicas();
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("sg:1:2", 0).await;
+    cluster.kill_replicas(&replicas[..3]).await;
+    cluster.settle_transfer("sg:1:1", "sg:1:2", 10).await;
+
+    cluster.kill_replicas(&replicas[3..4]).await;
+    let (request, account) = (build_transfer("sg:1:1", "sg:1:2", 20), "sg:1:1".into());
+    let check_survivor = async |replica| {
+        let client = cluster.pin_client("bank-1", replica);
+        let (write, read) =
+            tokio::join!(client.send_transfer(&request), client.get_account(&account));
+        for error in [write.unwrap_err(), read.unwrap_err()] {
+            assert!(error.to_string().contains("HTTP 503"), "replica {replica}: {error}");
+        }
+    };
+    join_all(replicas[4..].iter().map(check_survivor)).await;
+
+    // The client gives up at its own timeout, and does not mistake that for a rejection.
+    let client = cluster.get_client("bank-1").with_timeout(Duration::from_millis(200));
+    let error =
+        tokio::time::timeout(TIMEOUT, client.send_transfer(&request)).await.unwrap().unwrap_err();
+    assert!(matches!(error, Error::Unavailable(_) | Error::OutcomeUnknown(_)), "{error}");
+
+    // Replica 0 missed the first transfer.
+    cluster.restart_replicas(&replicas[..1]).await;
+    assert_outcome(&cluster.send_transfer(&request).await, Settled, None);
+    assert_eq!(cluster.get_balances("sg:1:1").await, (70, 0));
+    cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn write_that_outlives_its_leader_is_never_reported_rejected_or_read_as_missing() {
+    let cluster = TestCluster::start_with_options(&["sg"], 7, |options| {
+        options.peer_proxies = true;
+        options.election_timeout_ms = Some(ELECTION_TIMEOUT_MS);
+    })
+    .await;
+
+    // Every attempt checks the answers. It is repeated only if the write was not replicated in time.
+    let mut committed_request = None;
+    for attempt in 0..MAX_ATTEMPT_COUNT {
+        let (payer, payee) = (format!("sg:1:{attempt}"), format!("sg:2:{attempt}"));
+        cluster.open_account(&payer, 100).await;
+        cluster.open_account(&payee, 0).await;
+        let request = build_transfer(&payer, &payee, 40);
+        if send_through_isolated_leader(&cluster, &request).await {
+            committed_request = Some(request);
+            break;
+        }
+    }
+    let request = committed_request.expect("an isolated leader replicates a write in some attempt");
+
+    let replicas = cluster.topology.list_replicas();
+    cluster.kill_replicas(&replicas).await;
+    let restart_and_read = async |replica: &ReplicaName| {
+        cluster.controller.restart(replica).await.unwrap();
+        assert_first_read(&cluster.pin_client("bank-1", replica), &request.debit_account, "60")
+            .await;
+    };
+    join_all(replicas.iter().map(restart_and_read)).await;
+    cluster.check_invariants().await;
+}
+
+/// Sends `request` to a leader that can replicate it but hears no acknowledgement, and resends it
+/// to the next leader. Returns whether the first attempt had been committed.
+async fn send_through_isolated_leader(cluster: &TestCluster, request: &TransferRequest) -> bool {
+    let old_leader = cluster.wait_for_leader("sg", None).await;
+    let old_client = cluster.pin_client("bank-1", &old_leader);
+    old_client.get_status("sg").await.unwrap();
+    cluster.controller.isolate(&old_leader, Isolation::Inbound).await.unwrap();
+    let complete_isolation = async {
+        tokio::time::sleep(REPLICATION_DELAY).await;
+        cluster.controller.isolate(&old_leader, Isolation::Full).await.unwrap();
+        // It still believes that it leads.
+        old_client.get_account(&request.debit_account).await
+    };
+    let (first_response, early_read) =
+        tokio::join!(old_client.send_transfer(request), complete_isolation);
+    assert!(matches!(early_read, Err(Error::Unavailable(_))), "{early_read:?}");
+
+    let new_leader = cluster.wait_for_leader("sg", Some(&old_leader)).await;
+    let was_committed =
+        match cluster.get_client("bank-1").get_transfer("sg", request.id, None).await {
+            Ok(_) => true,
+            Err(error) if error.has_code(ProblemCode::NotFound) => false,
+            Err(error) => panic!("{error}"),
+        };
+    match first_response {
+        Err(Error::OutcomeUnknown(_)) => {}
+        Err(Error::Unavailable(_)) if !was_committed => {}
+        response => {
+            panic!("was_committed is {was_committed}, but the isolated leader answered {answer:?}")
+        }
+    }
+    let new_client = cluster.pin_client("bank-1", &new_leader);
+    assert_first_read(
+        &new_client,
+        &request.debit_account,
+        if was_committed { "60" } else { "100" },
+    )
+    .await;
+
+    assert_outcome(&cluster.send_transfer(request).await, Settled, None);
+    assert_first_read(&new_client, &request.debit_account, "60").await;
+    let late_read = old_client.get_account(&request.debit_account).await;
+    assert!(matches!(late_read, Err(Error::Unavailable(_))), "{late_read:?}");
+    cluster.controller.rejoin(&old_leader).await.unwrap();
+    assert_first_read(&old_client, &request.debit_account, "60").await;
+    was_committed
+}
+
+/// Checks that the first answer of `client` other than "unavailable" is `expected_available`.
+async fn assert_first_read(client: &Client, account: &str, expected_available: &str) {
+    let response = wait_for_value("the read is answered", async || {
+        match client.get_account(&account.into()).await {
+            Err(Error::Unavailable(_)) => None,
+            response => Some(response),
+        }
+    })
+    .await;
+    assert_eq!(response.unwrap().available, expected_available);
+}

@@ -1,0 +1,366 @@
+//! `account import` and `transfer import`, on files as spreadsheets save them.
+
+use std::process::{Command, Output, Stdio};
+
+use serde_json::{Value, json};
+use tempfile::NamedTempFile;
+use zledger_client::api::AccountId;
+
+use crate::compatibility::start_set;
+use crate::support::{BINARY, TestCluster, assert_failure, wait_until};
+
+const HEADER: &str = "debit_account,credit_account,amount,currency,reference\n";
+
+fn create_file(contents: impl AsRef<[u8]>) -> NamedTempFile {
+    let file = NamedTempFile::new().unwrap();
+    std::fs::write(&file, contents).unwrap();
+    file
+}
+
+fn run_import(
+    cluster: &TestCluster,
+    noun: &str,
+    csv: impl AsRef<[u8]>,
+    options: &[&str],
+) -> Output {
+    let file = create_file(csv);
+    cluster.run_command(&[&[noun, "import", file.path().to_str().unwrap()], options].concat())
+}
+
+/// Returns one member of each row of a `--json` report.
+fn list_members(output: &Output, name: &str) -> Value {
+    let report: Value =
+        serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+    report["results"].as_array().unwrap().iter().map(|row| row[name].clone()).collect()
+}
+
+async fn start_funded_cluster() -> TestCluster {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    cluster.open_account("sg:1:1", 1_000_000).await;
+    cluster.open_account("sg:2:1", 0).await;
+    cluster
+}
+
+#[tokio::test]
+async fn spreadsheet_file_is_the_same_import_as_a_clean_one() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    let accounts =
+        "Accounts\r\nAccount;Currency;Owner\r\nsg:1:1;eur;A\r\nsg:2:1;EUR;B\r\nfra:3:1;EUR;C";
+    assert_failure(&run_import(&cluster, "account", accounts, &[]), "--ignore-column \"Owner\"");
+    for _ in 0..2 {
+        let output =
+            run_import(&cluster, "account", accounts, &["--ignore-column=owner", "--json"]);
+        assert_eq!(list_members(&output, "status"), json!(["settled", "settled", "settled"]));
+    }
+    assert!(cluster.run_command(&["account", "issue", "sg:1:1", "5000", "EUR"]).status.success());
+    cluster.controller.cut(None, false).await.unwrap();
+
+    let clean = format!(
+        "{HEADER}sg:1:1,sg:2:1,1234.50,EUR,=1+1\nsg:1:1,fra:3:1,1000,EUR,M\u{fc}ller\n\
+         sg:1:1,sg:2:1,9999,EUR,\n"
+    );
+    let receipts = create_file("");
+    let receipt_path = receipts.path().to_str().unwrap();
+    let first = run_import(&cluster, "transfer", clean, &["--json", "--receipts", receipt_path]);
+    assert_eq!(list_members(&first, "status"), json!(["settled", "held", "rejected"]));
+    assert_failure(&first, "the first is on line 4");
+    let trust_root = cluster.get_directory().join("trust-root.json");
+    let mut verifier = Command::new(BINARY);
+    verifier.args(["audit", "verify-receipt", receipt_path, "--trust-root"]).arg(trust_root);
+    let verdict = String::from_utf8(verifier.output().unwrap().stdout).unwrap();
+    assert!(verdict.contains("verified results: 3"), "{verdict}");
+
+    let saved = "sep=;\r\nPayments, March;;;;\r\n;;;;\r\n\
+        Debit Account;Credit Account;AMOUNT;Currency;Reference\r\n\
+        sg:1:1;sg:2:1;1.234,5;EUR;\"=1+1\"\r\n;;;;\r\nsg:1:1;fra:3:1;1.000;EUR;M\u{fc}ller\r\n\r\n\
+        sg:1:1; sg:2:1 ;9\u{a0}999,00;eur;\r\n";
+    let again =
+        run_import(&cluster, "transfer", format!("\u{feff}{saved}"), &["--json", "--resume"]);
+    assert_eq!(list_members(&again, "line"), json!([5, 7, 9]));
+    assert_eq!(list_members(&again, "position"), list_members(&first, "position"));
+
+    let latin1: Vec<u8> = saved.chars().map(|character| character as u8).collect();
+    assert_failure(&run_import(&cluster, "transfer", &latin1, &[]), "it is not UTF-8 text");
+    let output =
+        run_import(&cluster, "transfer", &latin1, &["--resume", "--encoding=windows-1252"]);
+    let results = String::from_utf8(output.stdout).unwrap();
+    assert!(results.contains("1234.50,EUR,'=1+1,") && results.contains("M\u{fc}ller"), "{results}");
+    let payer = cluster.get_owner("sg:1:1").get_account(&"sg:1:1".into()).await.unwrap();
+    assert_eq!((payer.available.as_str(), payer.held.as_str()), ("2765.50", "1000.00"));
+}
+
+#[tokio::test]
+async fn ambiguous_file_is_named_and_sends_nothing() {
+    let cluster = start_funded_cluster().await;
+    for (row, expected) in [
+        ("sg:1:1,sg:2:1,\"1,000\",JPY,", "line 3: amount = \"1,000\": the separator can mean"),
+        ("sg:1:1,sg:2:1,1.2E+05,JPY,", "scientific notation"),
+        ("sg:1:1,sg:2:1,5,JPY,1.23457E+15", "reference = \"1.23457E+15\""),
+        ("sg:1:1,sg:2:1,5.5,JPY,", "JPY has at most 0 decimals"),
+        ("sg:1:1,xx:2:1,5,JPY,", "credit_account = \"xx:2:1\""),
+        ("sg:1:1,sg:9:1,5,JPY,", "line 3: credit_account = \"sg:9:1\": the ledger has no such"),
+        ("sg:1:1,sg:2:1,1.00,JPY,", "identical to line 2"),
+        ("Total,,1,,", "debit_account = \"Total\""),
+    ] {
+        let csv = format!("{HEADER}sg:1:1,sg:2:1,1,JPY,\n{row}\n");
+        assert_failure(&run_import(&cluster, "transfer", csv, &[]), expected);
+    }
+    let csv = format!("id,{HEADER}1.23457E+31,sg:1:1,sg:2:1,1,JPY,\n");
+    assert_failure(&run_import(&cluster, "transfer", csv, &[]), "id = \"1.23457E+31\": this is");
+    let csv = format!("{HEADER}sg:1:1,sg:2:1,\"1,000\",JPY,\n");
+    let options = ["--dry-run", "--json", "--decimal-separator=point"];
+    let output = run_import(&cluster, "transfer", csv, &options);
+    assert_eq!(list_members(&output, "amount"), json!(["1000"]));
+    assert_eq!(cluster.get_balances("sg:2:1").await, (0, 0));
+}
+
+#[tokio::test]
+async fn repeated_content_is_paid_again_only_on_request() {
+    let cluster = start_funded_cluster().await;
+    let import = |row_count: usize, options: &[&str]| {
+        let csv = format!("{HEADER}{}", "sg:1:1,sg:2:1,1,JPY,rent\n".repeat(row_count));
+        run_import(&cluster, "transfer", csv, &[options, &["--allow-identical-rows"]].concat())
+    };
+    assert!(import(2, &[]).status.success());
+    assert_failure(&import(2, &[]), "2 of 2 rows, from line 2 on, equal rows of an earlier import");
+    assert_failure(&import(3, &[]), "2 of 3 rows");
+    assert_eq!(cluster.get_balances("sg:2:1").await, (2, 0));
+    assert!(import(3, &["--resume"]).status.success());
+    assert_eq!(cluster.get_balances("sg:2:1").await, (3, 0));
+    for _ in 0..2 {
+        assert!(import(2, &["--label=april"]).status.success());
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (5, 0));
+
+    for (amount, status) in [(10, "settled"), (10, "settled"), (11, "id_conflict")] {
+        let csv =
+            format!("id,{HEADER}0c9f6d1e-5a53-4b0a-9d55-1f2e3d4c5b6a,sg:1:1,sg:2:1,{amount},JPY,");
+        let output = run_import(&cluster, "transfer", csv, &["--json"]);
+        assert_eq!(list_members(&output, "status"), json!([status]));
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (15, 0));
+}
+
+#[tokio::test]
+async fn unquoted_separator_in_a_row_that_omits_a_cell_is_refused() {
+    let cluster = start_funded_cluster().await;
+    let import = |columns: &str, cells: &str, options: &[&str]| {
+        let csv =
+            format!("debit_account,credit_account,currency,{columns}\nsg:1:1,sg:2:1,EUR,{cells}");
+        let options = [options, &["--dry-run", "--json", "--ignore-column=note"]].concat();
+        run_import(&cluster, "transfer", csv, &options)
+    };
+    for (columns, cells) in [
+        ("amount,reference", "3,400.75"),
+        ("amount,reference", "3,400"),
+        ("amount,reference", "34,75"),
+        ("amount,reference", "3.400,75"),
+        ("amount,reference", "3,400.75 eur"),
+        ("amount,reference", "34,75 \u{20ac}"),
+        ("amount,reference", "3400,000.75"),
+        ("amount,note", "3, 400.75"),
+        ("amount,reference,note", "3,400,000.75"),
+        ("reference,amount", "3,400.75"),
+    ] {
+        assert_failure(&import(columns, cells, &[]), "line 2: the amount is ambiguous");
+    }
+    for (cells, options, expected) in [
+        ("\"3,400.75\",", &[][..], "3400.75"),
+        ("\"3\",400", &[], "3.00"),
+        ("3,4711", &[], "3.00"),
+        ("3,12 High Street", &[], "3.00"),
+        ("3.50,400", &[], "3.50"),
+        ("3,400", &["--no-omitted-cells"], "3.00"),
+    ] {
+        let output = import("amount,reference", cells, options);
+        assert_eq!(list_members(&output, "amount"), json!([expected]), "{cells}");
+    }
+}
+
+/// Each import has a state directory of its own, as on another machine.
+fn run_import_on_new_machine(cluster: &TestCluster, rows: &str, options: &[&str]) -> Output {
+    let directory = tempfile::tempdir().unwrap();
+    let state_option = format!("--state-directory={}", directory.path().display());
+    let csv = format!("{},deadline\n{rows}", HEADER.trim_end());
+    run_import(cluster, "transfer", csv, &[options, &[&state_option]].concat())
+}
+
+#[tokio::test]
+async fn changed_row_under_a_used_label_is_paid_only_on_request() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    // The last two are the accounts of the label's marker.
+    for account in ["sg:1:1", "fra:1:1", "sg:1:99999999999998", "sg:1:99999999999999"] {
+        cluster.open_account(account, 1000).await;
+    }
+    cluster.open_account("sg:2:1", 0).await;
+    let (kept, original) = ("sg:1:1,sg:2:1,1,JPY,a,\n", "sg:1:1,sg:2:1,10,JPY,Zo\u{eb} B,\n");
+    let import = |rows: &str, options: &[&str]| run_import_on_new_machine(&cluster, rows, options);
+    assert!(import(kept, &["--label=wages", "--dry-run"]).status.success());
+    for rows in [format!("{kept}{original}"), format!("{original}{kept}"), kept.into()] {
+        assert!(import(&rows, &["--label=wages"]).status.success());
+    }
+    for changed in [
+        "sg:1:1,sg:2:1,10,JPY,Zoe\u{308} B,\n",
+        "sg:1:1,sg:2:1,10,JPY,Zo\u{eb}\u{a0}B,\n",
+        "sg:1:1,sg:2:1,10,JPY,Zo\u{eb} B,2999-01-01T00:00Z\n",
+        "fra:1:1,sg:2:1,10,JPY,Zo\u{eb} B,\n",
+    ] {
+        assert_failure(&import(changed, &["--label=wages"]), "1 of 1 rows, from line 2 on");
+        let rows = format!("{kept}{changed}");
+        assert_failure(&import(&rows, &["--label=wages", "--dry-run"]), "1 of 2 rows, from line 3");
+    }
+    for label in ["--label=Wages ", "--label=\u{feff}wa\u{200b}ges", "--label=\u{ff57}ages"] {
+        assert_failure(&import(original, &[label]), "was used before");
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (11, 0));
+
+    let extended = format!("{kept}{original}sg:1:1,sg:2:1,100,JPY,c,\n");
+    assert!(import(&extended, &["--label=wages", "--allow-new-rows"]).status.success());
+    assert!(import(&extended, &["--label=wages"]).status.success());
+    assert_eq!(cluster.get_balances("sg:2:1").await, (111, 0));
+    cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn respelled_row_without_a_label_is_paid_only_on_request() {
+    let cluster = start_funded_cluster().await;
+    let import = |cells: &str, options: &[&str]| {
+        let rows = format!("sg:1:1,sg:2:1,10,JPY,{cells}\n");
+        run_import_on_new_machine(&cluster, &rows, options)
+    };
+    // More than a page of the payer's statement precedes the row.
+    cluster.open_account("sg:2:2", 0).await;
+    let earlier: String = (0..20_000).map(|it| format!("sg:1:1,sg:2:2,1,JPY,{it},\n")).collect();
+    assert!(run_import_on_new_machine(&cluster, &earlier, &[]).status.success());
+    assert!(import("007 Zo\u{eb},", &[]).status.success());
+    for cells in
+        ["007 Zoe\u{308},", "007\u{a0}Zo\u{eb},", " 7 ZO\u{cb},", "007 Zo\u{eb},2999-01-01T00:00Z"]
+    {
+        for options in [&[][..], &["--resume"]] {
+            assert_failure(&import(cells, options), "line 2 equals transfer");
+        }
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (10, 0));
+    assert!(import("008 Zo\u{eb},", &[]).status.success());
+    assert!(import("007 Zoe\u{308},", &["--allow-new-rows"]).status.success());
+    assert_eq!(cluster.get_balances("sg:2:1").await, (30, 0));
+
+    // The match is beyond the limit, so the search has no result.
+    let limit = "--max-search-entries=10000";
+    assert_failure(&import("8 ZO\u{cb},", &[limit]), "bank 1 has more than 10000 entries");
+    assert_failure(&import("8 ZO\u{cb},", &["--search-days=1"]), "line 2 equals transfer");
+    assert_eq!(cluster.get_balances("sg:2:1").await, (30, 0));
+    assert!(import("009,", &[limit, "--search-days=0"]).status.success());
+    assert!(import("010,", &[limit, "--label=new"]).status.success());
+    assert_eq!(cluster.get_balances("sg:2:1").await, (50, 0));
+}
+
+#[tokio::test]
+async fn respelled_row_of_the_last_of_many_payers_is_found() {
+    let cluster = start_funded_cluster().await;
+    let payers: Vec<_> = (1000..1300).map(|number| AccountId::new("sg", 1_u16, number)).collect();
+    cluster.open_accounts(&payers, 100).await;
+    let format_row = |payer: &AccountId, reference| format!("{payer},sg:2:1,1,JPY,{reference},\n");
+    // The search reads the statements of few payers, and the feed for many.
+    for payer_count in [20, payers.len()] {
+        let (last, others) = payers[..payer_count].split_last().unwrap();
+        assert!(
+            run_import_on_new_machine(&cluster, &format_row(last, "a b"), &[]).status.success()
+        );
+        let rows: String = others.iter().map(|payer| format_row(payer, "new")).collect();
+        let rows = rows + &format_row(last, "a\u{a0}b");
+        let expected = format!("line {} equals transfer", payer_count + 1);
+        assert_failure(&run_import_on_new_machine(&cluster, &rows, &[]), &expected);
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (2, 0));
+}
+
+#[tokio::test]
+async fn label_needs_an_answer_from_every_region_that_is_not_skipped() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    for (account, balance) in [("sg:1:1", 100), ("fra:1:1", 100), ("sg:2:1", 0), ("fra:2:1", 0)] {
+        cluster.open_account(account, balance).await;
+    }
+    let import = |rows: &str, options: &[&str]| run_import_on_new_machine(&cluster, rows, options);
+    assert!(import("fra:1:1,fra:2:1,1,JPY,,\n", &["--label=a"]).status.success());
+    let row = "sg:1:1,sg:2:1,1,JPY,,\n";
+    // A cut link leaves both regions answering.
+    cluster.controller.cut(None, false).await.unwrap();
+    assert!(import(row, &["--label=b"]).status.success());
+
+    cluster.kill_replicas(&[cluster.wait_for_leader("fra", None).await]).await;
+    assert_failure(&import(row, &["--label=a"]), "pass --skip-region fra");
+    assert_failure(&import(row, &["--label=c", "--skip-region=fr"]), "no region \"fr\"");
+    assert_eq!(cluster.get_balances("sg:2:1").await, (1, 0));
+    assert!(import(row, &["--label=c", "--skip-region=fra"]).status.success());
+    // The same file continues without the option.
+    assert!(import(row, &["--label=c"]).status.success());
+    assert_eq!(cluster.get_balances("sg:2:1").await, (2, 0));
+}
+
+#[tokio::test]
+async fn label_that_was_used_without_a_marker_is_found() {
+    let cluster = start_set("0.1.0", |_| ()).await;
+    for (account, balance) in [("sg:1:71", 100), ("sg:1:72", 100), ("sg:2:71", 0)] {
+        cluster.open_account(account, balance).await;
+    }
+    let rows = "sg:1:71,sg:2:71,1,JPY,a,2999-01-01T00:00Z\nsg:1:71,sg:2:71,10,JPY,b,\n";
+    // Release 0.1.0 sent the same ids, and nothing else. Here it stops after the first row.
+    let output = run_import_on_new_machine(&cluster, rows, &["--label=old", "--dry-run", "--json"]);
+    let id = list_members(&output, "id")[0].as_str().unwrap().to_owned();
+    let send = "transfer send sg:1:71 sg:2:71 1 JPY --reference a --deadline 2999-01-01T00:00Z";
+    cluster.run_text(&format!("{send} --id {id}")).await;
+
+    for rows in [rows, &rows.replace("2999", "2998"), &rows.replace("sg:1:71", "sg:1:72")] {
+        assert_failure(
+            &run_import_on_new_machine(&cluster, rows, &["--label=old"]),
+            "was used before",
+        );
+    }
+    let output = run_import_on_new_machine(&cluster, rows, &["--label=old", "--allow-new-rows"]);
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(cluster.get_balances("sg:2:71").await, (11, 0));
+}
+
+#[tokio::test]
+async fn one_of_several_concurrent_files_under_a_label_is_paid() {
+    let cluster = start_funded_cluster().await;
+    let files =
+        ["a", "b", "c", "d"].map(|it| create_file(format!("{HEADER}sg:1:1,sg:2:1,1,JPY,{it}")));
+    let children = files.each_ref().map(|file| {
+        let arguments = ["transfer", "import", file.path().to_str().unwrap(), "--label=rent"];
+        cluster.build_command(&arguments).stdout(Stdio::null()).spawn().unwrap()
+    });
+    let statuses = children.map(|mut child| child.wait().unwrap());
+    assert_eq!(statuses.iter().filter(|status| status.success()).count(), 1);
+    assert_eq!(cluster.get_balances("sg:2:1").await, (1, 0));
+}
+
+#[tokio::test]
+async fn killed_import_finishes_when_it_is_run_again() {
+    assert_killed_import_finishes(&[]).await;
+}
+
+#[tokio::test]
+async fn killed_import_with_a_label_finishes_when_it_is_run_again() {
+    assert_killed_import_finishes(&["--label=invoices"]).await;
+}
+
+async fn assert_killed_import_finishes(options: &[&str]) {
+    const ROW_COUNT: u64 = 60_000;
+    let cluster = start_funded_cluster().await;
+    let rows = (0..ROW_COUNT).map(|number| format!("sg:1:1,sg:2:1,1,JPY,invoice {number}\n"));
+    let file = create_file(HEADER.to_owned() + &rows.collect::<String>());
+    let arguments = [&["transfer", "import", file.path().to_str().unwrap()], options].concat();
+    // Nothing reads the results, so the command cannot end before it is killed.
+    let mut command = cluster.build_command(&arguments);
+    let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
+    wait_until("a batch has settled", async || cluster.get_balances("sg:2:1").await.0 > 0).await;
+    child.kill().unwrap();
+    child.wait().unwrap();
+
+    let output = cluster.run_command(&arguments);
+    assert_eq!(String::from_utf8_lossy(&output.stderr), format!("Rows: {ROW_COUNT} settled\n"));
+    assert_eq!(cluster.get_balances("sg:2:1").await, (ROW_COUNT, 0));
+    cluster.check_invariants().await;
+}

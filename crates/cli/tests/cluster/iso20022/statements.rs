@@ -1,0 +1,93 @@
+//! Statements as camt.053, and their agreement with every route and format.
+
+use std::time::Duration;
+
+use jiff::Timestamp;
+use zledger_client::Method;
+use zledger_client::api::{ReceiptMode, Uuid};
+use zledger_testbed::ReplicaName;
+
+use super::payment::Payment;
+use super::{BICS, start_cluster};
+use crate::support::{TestCluster, build_transfer, wait_for_value, wait_until};
+
+/// Returns a time after everything so far, and before everything that follows.
+async fn end_period() -> Timestamp {
+    const MARGIN: Duration = Duration::from_millis(5);
+    tokio::time::sleep(MARGIN).await;
+    let time = Timestamp::now();
+    tokio::time::sleep(MARGIN).await;
+    time
+}
+
+/// Sends a transfer from `sg:1:1` by each route, and waits until all have settled.
+async fn send_by_each_route(cluster: &TestCluster, payee: &str, payee_bic: &str) -> [Uuid; 3] {
+    let [single, batched] = [1, 2].map(|amount| build_transfer("sg:1:1", payee, amount));
+    let payment = Payment::new(BICS[0], payee_bic, 3);
+    let batch = std::slice::from_ref(&batched);
+    cluster.send_transfer(&single).await;
+    cluster.get_client("bank-1").send_transfers(batch, ReceiptMode::Shared).await.unwrap();
+    wait_until("the resent payment has settled", async || {
+        cluster.send_payments(&[&payment]).await == ["ACSC"]
+    })
+    .await;
+    [single.id, batched.id, payment.uetr]
+}
+
+/// Reads a closed statement from every replica, and checks that they agree.
+async fn read_statement(cluster: &TestCluster, account: &str, query: &str) -> String {
+    let (region, path) =
+        (account.split(':').next().unwrap(), format!("/v1/accounts/{account}/statement?{query}"));
+    let mut statements = Vec::new();
+    for index in 0..cluster.topology.replica_count {
+        let client = cluster.pin_client("auditor", &ReplicaName::new(region, index));
+        let read = async || client.send_raw_request(region, Method::GET, &path, "").await.ok();
+        statements.push(wait_for_value(&format!("{path} is served"), read).await);
+    }
+    statements.dedup();
+    assert_eq!(statements.len(), 1, "{statements:?}");
+    String::from_utf8(statements[0].to_vec()).unwrap()
+}
+
+#[tokio::test]
+async fn transfer_of_each_route_is_on_exactly_one_statement() {
+    let cluster = start_cluster(3).await;
+    let mut periods = Vec::new();
+    let mut start = end_period().await;
+    for _ in 0..2 {
+        let local_ids = send_by_each_route(&cluster, "sg:2:1", BICS[1]).await;
+        let remote_ids = send_by_each_route(&cluster, "fra:3:1", BICS[2]).await;
+        let end = end_period().await;
+        periods.push((std::mem::replace(&mut start, end), end, local_ids, remote_ids));
+    }
+    for (from, to, local_ids, remote_ids) in periods {
+        let all_ids = [local_ids, remote_ids].concat();
+        for (account, ids) in
+            [("sg:1:1", &all_ids[..]), ("sg:2:1", &local_ids), ("fra:3:1", &remote_ids)]
+        {
+            let read = async |format| {
+                read_statement(&cluster, account, &format!("from={from}&to={to}&format={format}"))
+                    .await
+            };
+            let (json, csv, camt) = (read("json").await, read("csv").await, read("camt053").await);
+            assert_eq!(camt.matches("<Ntry>").count(), ids.len(), "{camt}");
+            assert_eq!(json.matches("\"direction\"").count(), ids.len(), "{json}");
+            for id in ids {
+                assert_eq!(
+                    camt.matches(&format!("<ClrSysRef>{}<", id.simple())).count(),
+                    1,
+                    "{camt}"
+                );
+                assert_eq!(json.matches(&format!("\"id\":\"{id}\"")).count(), 1, "{json}");
+                assert_eq!(csv.matches(&format!(",{id},")).count(), 1, "{csv}");
+            }
+            let command =
+                format!("account statement {account} --from {from} --to {to} --format camt053");
+            assert_eq!(cluster.run_text(&command).await, camt);
+            assert!(camt.contains("<Cd>CLBD</Cd>"), "{camt}");
+        }
+    }
+    let interim = cluster.run_text("account statement sg:1:1 --format camt053").await;
+    assert!(interim.contains("<Cd>ITBD</Cd>") && !interim.contains("CLBD"), "{interim}");
+    cluster.check_invariants().await;
+}

@@ -1,0 +1,43 @@
+//! End-to-end tests on real replica processes, through the public API and the `zledger` command.
+//!
+//! Amounts are in yen, which has no decimals, so a number in a test is a count of minor units.
+//! Tests poll for conditions under a generous timeout and assert nothing about speed.
+
+mod account_status;
+mod activity;
+mod administration;
+mod amounts;
+mod auditing;
+mod backup;
+mod bench_command;
+mod checkpoints;
+mod clocks;
+mod command_output;
+mod compatibility;
+mod credentials;
+mod deployment_guide;
+mod dev_command;
+mod double_rollback;
+mod drain_faults;
+mod failover;
+mod holds;
+mod hot_account;
+mod idempotency;
+mod imports;
+mod init_command;
+mod internal_ports;
+mod iso20022;
+mod limits;
+mod membership;
+mod overload;
+mod proofs;
+mod reconciliation;
+mod replica_faults;
+mod reports;
+mod rolling_restart;
+mod storage_faults;
+mod support;
+mod sync;
+mod tampering;
+mod upgrade;
+mod walk_through;

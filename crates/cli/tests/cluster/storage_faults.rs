@@ -1,0 +1,199 @@
+//! Damaged data directories of real processes, which no supervisor restarts.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::process::{Command, Output};
+
+use zledger_client::api::OutcomeStatus::Settled;
+use zledger_client::api::{Status, TransferRequest, TreeName};
+use zledger_testbed::ReplicaName;
+
+use crate::support::{
+    BINARY, TIMEOUT, TestCluster, assert_failure, assert_outcome, build_transfer, wait_for_value,
+    wait_until,
+};
+
+/// Enough for the bits that `corrupt_disk` flips on different replicas to be sectors apart.
+const TRANSFER_COUNT: u64 = 1000;
+
+fn run_server_command(cluster: &TestCluster, replica: &ReplicaName, arguments: &[&str]) -> Output {
+    let mut command = Command::new(BINARY);
+    command.args(["server", "--config"]).arg(cluster.get_replica_files(replica).config);
+    command.args(arguments).output().unwrap()
+}
+
+async fn wait_for_status(
+    cluster: &TestCluster,
+    replica: &ReplicaName,
+    condition: impl Fn(&Status) -> bool,
+) {
+    let client = cluster.pin_client("operator", replica);
+    wait_until(&format!("replica {replica} has the expected status"), async || {
+        client.get_status(&replica.region).await.is_ok_and(|status| condition(&status))
+    })
+    .await;
+}
+
+/// Moves the whole balance of `sg:1:1` to `sg:1:2`, and returns each transfer with its position.
+async fn send_transfers(cluster: &TestCluster) -> Vec<(TransferRequest, String)> {
+    cluster.open_account("sg:1:1", TRANSFER_COUNT).await;
+    cluster.open_account("sg:1:2", 0).await;
+    let send_transfer = async |_| {
+        let request = build_transfer("sg:1:1", "sg:1:2", 1);
+        let outcome = cluster.send_transfer(&request).await;
+        assert_outcome(&outcome, Settled, None);
+        (request, format!("{:?}", outcome.position))
+    };
+    let mut transfers = Vec::new();
+    for _ in 0..TRANSFER_COUNT / 5 {
+        transfers.extend(futures_util::future::join_all((0..5).map(send_transfer)).await);
+    }
+    transfers
+}
+
+/// Checks the positions and the balances on every replica, and that all have the same header at
+/// one height. Each header commits to all earlier events, and a ready replica has also matched its
+/// totals with a certified head.
+async fn check_replicas(cluster: &TestCluster, transfers: &[(TransferRequest, String)]) {
+    let replicas = cluster.topology.list_replicas();
+    for replica in &replicas {
+        wait_for_status(cluster, replica, |status| {
+            status.ready && status.storage.scrub_pass_count > 0
+        })
+        .await;
+    }
+    let height = cluster.get_client("operator").get_status("sg").await.unwrap().height;
+    let ids = Vec::from_iter(transfers.iter().map(|(request, _)| request.id));
+    let mut pages = BTreeSet::new();
+    for replica in &replicas {
+        let (bank, auditor) =
+            (cluster.pin_client("bank-1", replica), cluster.pin_client("auditor", replica));
+        let read = async || {
+            let found = bank.lookup_transfers("sg", &ids, None).await.ok()?;
+            let accounts = bank.lookup_accounts(&["sg:1:1".into(), "sg:1:2".into()]).await.ok()?;
+            Some((
+                found,
+                accounts,
+                auditor.get_page("sg", TreeName::Blocks, height, height).await.ok()?,
+            ))
+        };
+        let (found, accounts, page) =
+            wait_for_value(&format!("replica {replica} answers"), read).await;
+        let positions =
+            found.into_iter().map(|transfer| format!("{:?}", transfer.unwrap().position));
+        assert!(positions.eq(transfers.iter().map(|(_, position)| position.as_str())), "{replica}");
+        let balances = accounts.into_iter().map(|account| account.unwrap().available.to_string());
+        assert_eq!(
+            Vec::from_iter(balances),
+            ["0".to_owned(), TRANSFER_COUNT.to_string()],
+            "{replica}"
+        );
+        pages.insert(page);
+    }
+    assert_eq!(pages.len(), 1, "the replicas have different blocks at height {height}");
+}
+
+#[tokio::test]
+async fn flipped_truncated_wiped_and_interrupted_replicas_repair_themselves() {
+    let cluster = TestCluster::start(&["sg"], 7).await;
+    let replicas = cluster.topology.list_replicas();
+    let transfers = send_transfers(&cluster).await;
+
+    // A snapshot is unfinished for at least the time in which the id index is flushed.
+    let unfinished_snapshot = cluster.load_config(&replicas[3]).data_directory.join("snapshot.tmp");
+    wait_until("replica 3 is paused during a snapshot", async || {
+        cluster.open_account("sg:2:1", 0).await;
+        cluster.controller.pause(&replicas[3]).await.unwrap();
+        let is_unfinished = unfinished_snapshot.exists();
+        if !is_unfinished {
+            cluster.controller.resume(&replicas[3]).await.unwrap();
+        }
+        is_unfinished
+    })
+    .await;
+    cluster.kill_replicas(&replicas[..4]).await;
+    cluster.controller.corrupt_disk(&replicas[0]).await.unwrap();
+    let segment = cluster.load_config(&replicas[1]).data_directory.join("log-0000000000");
+    File::options().write(true).open(segment).unwrap().set_len(10_000).unwrap();
+
+    let directory = cluster.load_config(&replicas[2]).data_directory;
+    fs::remove_dir_all(&directory).unwrap();
+    assert_failure(&run_server_command(&cluster, &replicas[2], &[]), "--format replacement");
+    assert!(
+        run_server_command(&cluster, &replicas[2], &["--format", "replacement"]).status.success()
+    );
+
+    cluster.restart_replicas(&replicas[..4]).await;
+    check_replicas(&cluster, &transfers).await;
+    for replica in &replicas[..2] {
+        wait_for_status(&cluster, replica, |status| status.storage.damage_count > 0).await;
+    }
+    cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn scrub_repairs_flipped_bits_on_every_running_replica() {
+    let cluster = TestCluster::start(&["sg"], 3).await;
+    let transfers = send_transfers(&cluster).await;
+    let replicas = cluster.topology.list_replicas();
+    for replica in &replicas {
+        cluster.controller.corrupt_disk(replica).await.unwrap();
+    }
+    for replica in &replicas {
+        wait_for_status(&cluster, replica, |status| status.storage.damage_count > 0).await;
+    }
+    check_replicas(&cluster, &transfers).await;
+    cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn low_disk_space_refuses_only_cross_region_transfers() {
+    let cluster = TestCluster::start_with_options(&["sg", "fra"], 1, |options| {
+        options.min_available_bytes = Some(1 << 62);
+    })
+    .await;
+    cluster.open_accounts(&["sg:1:1".into(), "sg:1:2".into()], 10).await;
+    let client = cluster.pin_client("bank-1", &ReplicaName::new("sg", 0));
+    let error = client.send_transfer(&build_transfer("sg:1:1", "fra:1:1", 1)).await.unwrap_err();
+    assert!(
+        error.to_string().contains("429") && error.to_string().contains("min_available_bytes"),
+        "{error}"
+    );
+    cluster.settle_transfer("sg:1:1", "sg:1:2", 3).await;
+    assert_eq!(cluster.get_balances("sg:1:1").await, (7, 0));
+    cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn attested_majority_resumes_after_a_reboot() {
+    let cluster = TestCluster::start(&["sg"], 3).await;
+    let replicas = cluster.topology.list_replicas();
+    cluster.open_account("sg:1:1", 10).await;
+    let attest =
+        |replica| run_server_command(&cluster, replica, &["--attest-disk", "never restored"]);
+    assert_failure(&attest(&replicas[0]), "already proven");
+    cluster.kill_replicas(&replicas).await;
+    assert_failure(&attest(&replicas[0]), "it must be running");
+
+    for replica in &replicas[..2] {
+        fs::remove_dir_all(cluster.load_config(replica).runtime_directory).unwrap();
+        cluster.controller.restart(replica).await.unwrap();
+    }
+    let is_stuck =
+        |status: &Status| status.waiting_for.as_ref().is_some_and(|it| it.contains("2 unverified"));
+    for replica in &replicas[..2] {
+        wait_for_status(&cluster, replica, is_stuck).await;
+    }
+    for replica in &replicas[..2] {
+        assert!(attest(replica).status.success());
+    }
+    cluster.controller.wait_until_ready(&replicas[0], TIMEOUT).await.unwrap();
+    wait_until("both attestations are in the chain", async || {
+        let client = cluster.pin_client("auditor", &replicas[0]);
+        let height = client.get_status("sg").await.unwrap().height;
+        let page = client.get_page("sg", TreeName::Blocks, 1, height).await.unwrap();
+        String::from_utf8_lossy(&page).matches("never restored").count() >= 2
+    })
+    .await;
+    cluster.check_invariants().await;
+}

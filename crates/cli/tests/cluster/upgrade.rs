@@ -1,0 +1,281 @@
+//! A rolling upgrade of 21 replicas that the previous release created, wrote and runs.
+//!
+//! `checks/upgrade/run` builds that release from the repository's history, and runs this test.
+
+use std::cell::Cell;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use futures_util::future::join_all;
+use serde_json::json;
+use tempfile::TempDir;
+use zledger_client::api::{Outcome, OutcomeStatus, TransferRequest, Uuid};
+use zledger_config::ClusterFile;
+use zledger_testbed::{Controller, ReplicaAction, ReplicaName};
+
+use crate::support::{
+    BINARY, DevUp, Ledger, TIMEOUT, build_transfer, reserve_processes, wait_for_value,
+};
+
+const REGIONS: [&str; 3] = ["sg", "fra", "va"];
+const REPLICA_COUNT: u8 = 7;
+const SENDERS_PER_REGION: usize = 4;
+const BACKLOG_COUNT: usize = 300;
+const ONLINE: &str = "--cluster cluster.json --trust-root trust-root.json --timeout 90";
+
+/// The previous release's `dev up` supervises the replicas throughout, so they keep its
+/// configuration files. It starts whichever release is installed at its own path.
+struct Deployment {
+    ledger: Ledger,
+    controller: Controller,
+    old_binary: PathBuf,
+    installed_binary: PathBuf,
+    _supervisor: DevUp,
+    _directory: TempDir,
+}
+
+impl Deployment {
+    async fn start(old_binary: PathBuf) -> Self {
+        let directory = tempfile::tempdir().unwrap();
+        let [installed_binary, root] = ["zledger", "cluster"].map(|it| directory.path().join(it));
+        fs::copy(&old_binary, &installed_binary).unwrap();
+        let mut command = Command::new(&installed_binary);
+        command.args(["dev", "up", "--dir"]).arg(&root);
+        let supervisor = DevUp::start(command, &root).await;
+        Self {
+            ledger: Ledger::new(&ClusterFile::load(&root.join(ClusterFile::FILE_NAME)).unwrap()),
+            controller: Controller::new(root),
+            old_binary,
+            installed_binary,
+            _supervisor: supervisor,
+            _directory: directory,
+        }
+    }
+
+    fn install_binary(&self, binary: &Path) {
+        fs::remove_file(&self.installed_binary).unwrap();
+        std::os::unix::fs::symlink(binary, &self.installed_binary).unwrap();
+    }
+
+    async fn restart_replica(&self, replica: &ReplicaName, binary: &Path) {
+        self.install_binary(binary);
+        self.controller.apply_action(replica, ReplicaAction::Stop).await.unwrap();
+        self.controller.restart(replica).await.unwrap();
+        self.controller.wait_until_ready(replica, TIMEOUT).await.unwrap();
+    }
+
+    /// Runs a command in the cluster's directory. Returns whether it succeeded, and its output.
+    async fn try_command(&self, binary: &Path, arguments: &str) -> (bool, String) {
+        let mut command = tokio::process::Command::new(binary);
+        command.current_dir(self.controller.get_directory()).args(arguments.split(' '));
+        let output = command.output().await.unwrap();
+        (
+            output.status.success(),
+            String::from_utf8([output.stdout, output.stderr].concat()).unwrap(),
+        )
+    }
+
+    async fn run_command(&self, binary: &Path, arguments: &str) -> String {
+        let (is_success, output) = self.try_command(binary, arguments).await;
+        assert!(is_success, "{arguments}: {output}");
+        output
+    }
+
+    async fn assert_activation_is_refused(&self, expected_cause: &str) {
+        let arguments = "admin activate-version 2 --region sg";
+        let (is_success, output) = self.try_command(BINARY.as_ref(), arguments).await;
+        assert!(!is_success && output.contains(expected_cause), "{output}");
+    }
+
+    async fn get_protocol_version(&self, region: &str) -> u8 {
+        self.ledger.get_client("operator").get_settings(region).await.unwrap().protocol_version
+    }
+
+    /// Sends transfers from one region until `is_done`, every third to one of the others. None may
+    /// fail.
+    async fn send_transfers(&self, index: usize, is_done: &Cell<bool>) -> Vec<TransferRequest> {
+        let mut requests = Vec::new();
+        while !is_done.get() {
+            let offset = [0, 0, 1, 0, 0, 2][requests.len() % 6];
+            let request = build_payment(REGIONS[index % 3], REGIONS[(index + offset) % 3]);
+            let outcome = self.ledger.send_transfer(&request).await;
+            let is_accepted =
+                matches!(outcome.status, OutcomeStatus::Settled | OutcomeStatus::Held);
+            assert!(is_accepted, "{outcome:?}");
+            requests.push(request);
+        }
+        requests
+    }
+
+    /// Cuts `sg` off, and leaves holds open in both directions.
+    async fn create_backlog(&self) -> Vec<(TransferRequest, Outcome<Uuid>)> {
+        let mut backlog = Vec::new();
+        for peer in ["fra", "va"] {
+            self.controller.cut(Some(["sg", peer]), false).await.unwrap();
+        }
+        for index in 0..BACKLOG_COUNT {
+            let (source, destination) = [("sg", "fra"), ("sg", "va"), ("fra", "sg")][index % 3];
+            let request = build_payment(source, destination);
+            let outcome = self.ledger.send_transfer(&request).await;
+            assert_eq!(outcome.status, OutcomeStatus::Held);
+            backlog.push((request, outcome));
+        }
+        backlog
+    }
+
+    /// Saves a proof, a watch state, an export and a backup, and returns the proof's root.
+    async fn save_documents(&self) -> String {
+        let request = build_payment("sg", "fra");
+        self.ledger.send_transfer(&request).await;
+        self.ledger.wait_until_final(&request).await;
+        let proof = wait_for_value("a checkpoint covers the release", async || {
+            let client = self.ledger.get_client("bank-1");
+            let proof = json!(client.get_proof("sg", request.id, None, None).await.ok()?);
+            (proof["steps"][2]["kind"] == "release").then_some(proof)
+        })
+        .await;
+        fs::write(self.controller.get_directory().join("proof.json"), proof.to_string()).unwrap();
+        for arguments in [
+            format!("audit watch --once --state watch.json {ONLINE}"),
+            format!("audit export --output export {ONLINE}"),
+            "audit replay export --trust-root trust-root.json".to_owned(),
+            "backup create backup --region sg --timeout 90".to_owned(),
+        ] {
+            self.run_command(&self.old_binary, &arguments).await;
+        }
+        proof["root"].as_str().unwrap().to_owned()
+    }
+
+    /// Requires the present history to extend everything that the previous release saved.
+    async fn verify_documents(&self, root: &str) {
+        for arguments in [
+            format!("audit verify-proof proof.json --root {root}"),
+            "backup verify backup --trust-root trust-root.json".to_owned(),
+            "audit replay export --trust-root trust-root.json".to_owned(),
+            format!("audit verify-receipt receipts.jsonl {ONLINE}"),
+            format!("audit watch --once --state watch.json {ONLINE}"),
+            format!("audit export --output export {ONLINE}"),
+            "audit replay export --trust-root trust-root.json".to_owned(),
+            "backup create backup --region sg --timeout 90".to_owned(),
+            "backup verify backup --trust-root trust-root.json".to_owned(),
+        ] {
+            self.run_command(BINARY.as_ref(), &arguments).await;
+        }
+    }
+
+    async fn upgrade_replicas(&self, region: &str, indexes: impl IntoIterator<Item = u8>) {
+        for index in indexes {
+            self.restart_replica(&ReplicaName::new(region, index), BINARY.as_ref()).await;
+        }
+    }
+
+    async fn upgrade_cluster(&self, backlog: &[(TransferRequest, Outcome<Uuid>)]) {
+        self.upgrade_replicas("sg", 0..REPLICA_COUNT).await;
+        self.controller.heal(None, false).await.unwrap();
+        for (request, _) in backlog {
+            assert_eq!(self.ledger.wait_until_final(request).await, (OutcomeStatus::Settled, None));
+        }
+        self.assert_activation_is_refused("fra is unreachable, or its leader runs an older").await;
+
+        for region in ["fra", "va"] {
+            self.upgrade_replicas(region, 0..REPLICA_COUNT).await;
+        }
+        // Until the activation, a replica can return to the previous release.
+        let follower = self.find_follower("va").await;
+        self.restart_replica(&follower, &self.old_binary).await;
+        let cause = format!("replica {} of va supports only version 1", follower.index);
+        self.assert_activation_is_refused(&cause).await;
+        self.restart_replica(&follower, BINARY.as_ref()).await;
+
+        assert_eq!(self.get_protocol_version("sg").await, 1);
+        self.run_command(BINARY.as_ref(), "admin activate-version 2 --timeout 90").await;
+        for region in REGIONS {
+            assert_eq!(self.get_protocol_version(region).await, 2);
+        }
+    }
+
+    async fn find_follower(&self, region: &str) -> ReplicaName {
+        let leader = self.ledger.wait_for_leader(region, None).await;
+        ReplicaName::new(region, (leader.index + 1) % REPLICA_COUNT)
+    }
+
+    /// The previous release must refuse an activated directory without marking it as damaged.
+    async fn attempt_late_downgrade(&self) {
+        let replica = self.find_follower("fra").await;
+        let client = self.ledger.pin_client("operator", &replica).with_retries(true);
+        assert_eq!(client.get_settings("fra").await.unwrap().protocol_version, 2);
+        self.controller.apply_action(&replica, ReplicaAction::Stop).await.unwrap();
+        let arguments = format!("server --config replicas/fra-{}/server.toml", replica.index);
+        let (is_success, output) = self.try_command(&self.old_binary, &arguments).await;
+        assert!(!is_success && output.contains("format version 2 is not supported"), "{output}");
+        self.controller.restart(&replica).await.unwrap();
+        self.controller.wait_until_ready(&replica, TIMEOUT).await.unwrap();
+    }
+
+    /// A replica becomes ready only once its own execution has reproduced a certified head.
+    async fn reexecute_history(&self, backlog: &[(TransferRequest, Outcome<Uuid>)]) {
+        let replica = self.find_follower("sg").await;
+        self.controller.wipe(&replica).await.unwrap();
+        self.controller.wait_until_ready(&replica, TIMEOUT).await.unwrap();
+        let (request, first) = &backlog[0];
+        let client = self.ledger.pin_client("bank-1", &replica).with_retries(true);
+        let resent = client.send_transfer(request).await.unwrap();
+        assert_eq!((resent.status, &resent.position), (OutcomeStatus::Settled, &first.position));
+    }
+
+    async fn assert_replicas_are_intact(&self) {
+        let status = self.controller.get_status().await.unwrap();
+        assert!(status.list_exits().next().is_none(), "{status:?}");
+        for replica in &status.replicas {
+            let client = self.ledger.pin_client("operator", &replica.name).with_retries(true);
+            let status = client.get_status(&replica.name.region).await.unwrap();
+            assert!(status.alarms.is_empty() && status.storage.damage_count == 0, "{status:?}");
+            assert!(status.ready, "{status:?}");
+        }
+    }
+}
+
+fn build_payment(source: &str, destination: &str) -> TransferRequest {
+    let request = build_transfer(&format!("{source}:1:1"), &format!("{destination}:2:1"), 1);
+    TransferRequest { reference: Some("Rechnung für März".to_owned()), ..request }
+}
+
+#[tokio::test]
+#[ignore = "needs the previous release's binary; checks/upgrade/run builds it"]
+async fn previous_release_is_upgraded_under_load() {
+    let old_binary = std::env::var_os("ZLEDGER_PREVIOUS_BINARY").expect("ZLEDGER_PREVIOUS_BINARY");
+    let _permit = reserve_processes(REGIONS.len() * usize::from(REPLICA_COUNT)).await;
+    let deployment = Deployment::start(old_binary.into()).await;
+    let ledger = &deployment.ledger;
+    for region in REGIONS {
+        ledger.open_account(&format!("{region}:1:1"), 1_000_000_000).await;
+        ledger.open_account(&format!("{region}:2:1"), 0).await;
+    }
+    let root = deployment.save_documents().await;
+    let backlog = deployment.create_backlog().await;
+    let receipts: String = backlog.iter().map(|it| format!("{}\n", json!(it.1))).collect();
+    fs::write(deployment.controller.get_directory().join("receipts.jsonl"), receipts).unwrap();
+
+    let is_done = Cell::new(false);
+    let senders = (0..SENDERS_PER_REGION * 3).map(|it| deployment.send_transfers(it, &is_done));
+    let operator = async {
+        deployment.upgrade_cluster(&backlog).await;
+        deployment.attempt_late_downgrade().await;
+        deployment.reexecute_history(&backlog).await;
+        is_done.set(true);
+    };
+    let mut requests = tokio::join!(join_all(senders), operator).0.concat();
+    println!("{} transfers were sent during the upgrade", requests.len());
+
+    ledger.check_conservation().await;
+    requests.extend(backlog.into_iter().map(|(request, _)| request));
+    requests.push(build_payment("sg", "fra"));
+    for region in REGIONS {
+        let payee = format!("{region}:2:1");
+        let expected = requests.iter().filter(|it| *it.credit_account == *payee).count();
+        assert_eq!(ledger.get_balances(&payee).await, (expected as u64, 0), "{payee}");
+    }
+    deployment.verify_documents(&root).await;
+    deployment.assert_replicas_are_intact().await;
+}

@@ -1,0 +1,205 @@
+//! One HTTP/2 connection to one replica, established on demand.
+//!
+//! A replica that is slow still answers HTTP/2 pings and one that hangs does not, so pings decide
+//! when to fail over, and a large batch needs no timeout of its own. On a slow link, a ping waits
+//! behind the batch, so a connection for such links has no pings and times each step of a reply.
+
+use std::{io, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use http::{Request, Response, Uri, uri::Authority};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Body;
+use hyper::client::conn::http2::{Builder, SendRequest};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use parking_lot::Mutex;
+use rustls::pki_types::ServerName;
+use tokio::{net::TcpStream, sync::watch};
+use tokio_rustls::TlsConnector;
+
+use crate::Error;
+
+const MAX_REPLY_BYTES: usize = 64 << 20;
+const STREAM_WINDOW_BYTES: u32 = 8 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
+const MAX_FRAME_BYTES: u32 = 256 << 10;
+/// On a slow link, the longest time for the replica's work, or for one frame of its reply.
+const SLOW_STEP_TIMEOUT: Duration = Duration::from_secs(10);
+/// The lowest rate at which a slow link must carry a request: 256 kbit/s.
+const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 32_000.0;
+/// A handshake on a slow link waits behind the data of other connections.
+const SLOW_CONNECT_FACTOR: u32 = 4;
+
+type Sender = SendRequest<Full<Bytes>>;
+type ConnectResult = Result<Sender, Arc<io::Error>>;
+
+/// Why an attempt has no reply.
+pub(crate) enum TransportError {
+    /// The request was not sent.
+    NotSent(String),
+    /// The replica may have received the request.
+    NoReply(String),
+}
+
+/// Opens connections to one replica.
+#[derive(Clone)]
+pub(crate) struct Dialer {
+    pub authority: Authority,
+    server_name: ServerName<'static>,
+    tls: TlsConnector,
+    /// `None` disables pings and the connect timeout.
+    liveness_timeout: Option<Duration>,
+    is_for_slow_link: bool,
+}
+
+impl Dialer {
+    pub fn new(
+        url: &str,
+        tls: TlsConnector,
+        liveness_timeout: Option<Duration>,
+    ) -> Result<Self, Error> {
+        let invalid_url =
+            || Error::InvalidArgument(format!("replica URL {url:?} is not https://HOST[:PORT]"));
+        let uri: Uri = url.parse().map_err(|_| invalid_url())?;
+        let authority = uri.authority().filter(|_| uri.scheme_str() == Some("https"));
+        let authority = authority.ok_or_else(invalid_url)?.clone();
+        let host = authority.host().trim_matches(['[', ']']).to_owned();
+        let server_name = ServerName::try_from(host).map_err(|_| invalid_url())?;
+        Ok(Self { authority, server_name, tls, liveness_timeout, is_for_slow_link: false })
+    }
+
+    /// Returns a dialer whose connections tolerate a link that is slow.
+    pub fn adapt_to_slow_link(&self) -> Self {
+        let liveness_timeout =
+            self.liveness_timeout.map(|it| it.saturating_mul(SLOW_CONNECT_FACTOR));
+        Self { liveness_timeout, is_for_slow_link: true, ..self.clone() }
+    }
+
+    async fn connect_with_timeout(&self) -> io::Result<Sender> {
+        // TCP and TLS 1.3 take one round trip each.
+        let timeout = self.liveness_timeout.map_or(Duration::MAX, |timeout| 2 * timeout);
+        tokio::time::timeout(timeout, self.connect()).await?
+    }
+
+    async fn connect(&self) -> io::Result<Sender> {
+        let port = self.authority.port_u16().unwrap_or(443);
+        let stream = TcpStream::connect((&*self.server_name.to_str(), port)).await?;
+        stream.set_nodelay(true)?;
+        let stream = self.tls.connect(self.server_name.clone(), stream).await?;
+        let mut builder = Builder::new(TokioExecutor::new());
+        builder
+            .timer(TokioTimer::new())
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_frame_size(MAX_FRAME_BYTES);
+        if let Some(timeout) = self.liveness_timeout.filter(|_| !self.is_for_slow_link) {
+            builder.keep_alive_interval(timeout / 4).keep_alive_timeout(timeout);
+        }
+        let (sender, connection) =
+            builder.handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
+        // The task ends with the connection, and reports its error through pending requests.
+        tokio::spawn(connection);
+        Ok(sender)
+    }
+}
+
+/// A connection that is reopened by the first request after it closes.
+pub(crate) struct Connection {
+    pub dialer: Dialer,
+    /// The latest connect attempt, which concurrent requests share. Its value is `None` while it
+    /// is in progress.
+    attempt: Mutex<Option<watch::Receiver<Option<ConnectResult>>>>,
+}
+
+impl Connection {
+    pub fn new(dialer: Dialer) -> Self {
+        Self { dialer, attempt: Mutex::new(None) }
+    }
+
+    /// Returns whether the connection is open, and starts opening it in the background if not.
+    pub fn ensure_open(&self) -> bool {
+        matches!(*self.get_or_start_attempt().borrow(), Some(Ok(_)))
+    }
+
+    pub async fn wait_until_open(&self) -> Result<(), TransportError> {
+        self.get_sender().await.map(drop).map_err(TransportError::NotSent)
+    }
+
+    /// Sends `request` and reads the whole reply.
+    pub async fn send_request(
+        &self,
+        request: Request<Full<Bytes>>,
+        on_send: impl FnOnce(),
+    ) -> Result<Response<Bytes>, TransportError> {
+        let mut sender = self.get_sender().await.map_err(TransportError::NotSent)?;
+        on_send();
+        let upload_seconds =
+            request.body().size_hint().lower() as f64 / MIN_UPLOAD_BYTES_PER_SECOND;
+        let timeout = SLOW_STEP_TIMEOUT + Duration::from_secs_f64(upload_seconds);
+        let response = self.run_step(timeout, sender.try_send_request(request)).await?;
+        let response = response.map_err(|error| {
+            let cause = format_error_chain(error.error());
+            match error.message() {
+                Some(_) => TransportError::NotSent(cause),
+                None => TransportError::NoReply(cause),
+            }
+        })?;
+        let (parts, body) = response.into_parts();
+        let (mut body, mut chunks) = (Limited::new(body, MAX_REPLY_BYTES), Vec::new());
+        while let Some(frame) = self.run_step(SLOW_STEP_TIMEOUT, body.frame()).await? {
+            let frame =
+                frame.map_err(|error| TransportError::NoReply(format_error_chain(&*error)))?;
+            chunks.extend(frame.into_data());
+        }
+        let body = if chunks.len() == 1 { chunks.remove(0) } else { chunks.concat().into() };
+        Ok(Response::from_parts(parts, body))
+    }
+
+    /// Applies `timeout` only to a connection for a slow link, and replaces one that exceeds it.
+    async fn run_step<T>(
+        &self,
+        timeout: Duration,
+        step: impl Future<Output = T>,
+    ) -> Result<T, TransportError> {
+        if !self.dialer.is_for_slow_link {
+            return Ok(step.await);
+        }
+        tokio::time::timeout(timeout, step).await.map_err(|_| {
+            *self.attempt.lock() = None;
+            TransportError::NoReply(format!("the replica was silent for {timeout:.0?}"))
+        })
+    }
+
+    async fn get_sender(&self) -> Result<Sender, String> {
+        let mut attempt = self.get_or_start_attempt();
+        match attempt.wait_for(Option::is_some).await.as_deref() {
+            Ok(Some(Ok(sender))) => Ok(sender.clone()),
+            Ok(Some(Err(error))) => Err(format!("cannot connect: {error}")),
+            Ok(None) | Err(_) => Err("cannot connect: the runtime shut down".into()),
+        }
+    }
+
+    fn get_or_start_attempt(&self) -> watch::Receiver<Option<ConnectResult>> {
+        let mut latest = self.attempt.lock();
+        let is_usable = |attempt: &&watch::Receiver<Option<ConnectResult>>| match &*attempt.borrow()
+        {
+            Some(Ok(sender)) => !sender.is_closed(),
+            Some(Err(_)) => false,
+            None => attempt.has_changed().is_ok(),
+        };
+        if let Some(attempt) = latest.as_ref().filter(is_usable) {
+            return attempt.clone();
+        }
+        let (result, attempt) = watch::channel(None);
+        let dialer = self.dialer.clone();
+        tokio::spawn(async move {
+            result.send_replace(Some(dialer.connect_with_timeout().await.map_err(Arc::new)));
+        });
+        latest.insert(attempt).clone()
+    }
+}
+
+fn format_error_chain(error: &(dyn std::error::Error + 'static)) -> String {
+    let causes = std::iter::successors(Some(error), |error| error.source());
+    causes.map(ToString::to_string).collect::<Vec<_>>().join(": ")
+}

@@ -1,0 +1,400 @@
+//! One method for each route of the API.
+
+use std::fmt::Display;
+
+use bytes::Bytes;
+use http::{Method, uri::PathAndQuery};
+use serde::{Serialize, de::DeserializeOwned};
+use zledger_api::{
+    Account, AccountAction, AccountId, BatchReply, BulkIssuanceRequest, Checkpoint, LookupReply,
+    OpenAccountRequest, Outcome, Proof, ReceiptMode, Reconciliation, Status, StatusChangeRequest,
+    SupplyRequest, Transfer, TransferRequest, Uuid,
+};
+
+use crate::replies::{
+    accept_reply, check_account_read, check_field, check_lookup, check_option, check_transfer_key,
+    create_unverified_write_error,
+};
+use crate::{
+    Client, Error, client::parse_path, receipts::Sent, region::PriorityClass, retry::Call,
+};
+
+/// Writes. A batch goes to the region of its first item, and all its items must belong there.
+impl Client {
+    /// Opens an account.
+    pub async fn open_account(
+        &self,
+        request: &OpenAccountRequest,
+    ) -> Result<Outcome<AccountId>, Error> {
+        let call = build_json_write("/v1/accounts", request, PriorityClass::Single);
+        self.send_write(request.id.get_region(), call, (&request.id, Sent::Opening(request))).await
+    }
+
+    /// Opens up to 8,192 accounts.
+    pub async fn open_accounts(
+        &self,
+        items: &[OpenAccountRequest],
+        receipts: ReceiptMode,
+    ) -> Result<BatchReply<AccountId>, Error> {
+        let account = &get_first(items)?.id;
+        self.send_batch(account, "accounts", items, receipts, |it| (&it.id, Sent::Opening(it)))
+            .await
+    }
+
+    /// Freezes, unfreezes or closes an account, under a random id that all attempts share.
+    /// [`Error::OutcomeUnknown`] names that id, for [`Self::send_status_change`].
+    pub async fn change_account_status(
+        &self,
+        id: &AccountId,
+        action: AccountAction,
+    ) -> Result<Outcome<AccountId>, Error> {
+        self.send_status_change(id, action, Uuid::new_v4()).await
+    }
+
+    /// Freezes, unfreezes or closes an account. A resend with the same `change_id` returns the
+    /// original outcome and changes nothing.
+    pub async fn send_status_change(
+        &self,
+        id: &AccountId,
+        action: AccountAction,
+        change_id: Uuid,
+    ) -> Result<Outcome<AccountId>, Error> {
+        let path = parse_path(format!("{}/{}", format_account_path(id)?, action.as_str()))?;
+        let body = encode_json(&StatusChangeRequest { id: Some(change_id) });
+        let call = build_write(path, body, PriorityClass::Single);
+        let result = self
+            .send_write(id.get_region(), call, (id, Sent::StatusChange(change_id, id, action)))
+            .await;
+        result.map_err(|error| match error {
+            Error::OutcomeUnknown(cause) => {
+                Error::OutcomeUnknown(format!("status change {change_id}: {cause}"))
+            }
+            error => error,
+        })
+    }
+
+    /// Issues money into an account.
+    pub async fn issue_money(&self, request: &SupplyRequest) -> Result<Outcome<Uuid>, Error> {
+        let call = build_json_write("/v1/issuances", request, PriorityClass::Single);
+        self.send_write(request.account.get_region(), call, (&request.id, Sent::Issuance(request)))
+            .await
+    }
+
+    /// Sends up to 8,192 independent issuances.
+    pub async fn issue_batch(
+        &self,
+        items: &[SupplyRequest],
+        receipts: ReceiptMode,
+    ) -> Result<BatchReply<Uuid>, Error> {
+        let account = &get_first(items)?.account;
+        self.send_batch(account, "issuances", items, receipts, |it| (&it.id, Sent::Issuance(it)))
+            .await
+    }
+
+    /// Funds up to 8,192 accounts atomically under one id.
+    pub async fn issue_bulk(&self, request: &BulkIssuanceRequest) -> Result<Outcome<Uuid>, Error> {
+        let region = get_first(&request.items)?.account.get_region();
+        let call = build_json_write("/v1/issuances/bulk", request, PriorityClass::Batch);
+        self.send_write(region, call, (&request.id, Sent::BulkIssuance(request))).await
+    }
+
+    /// Redeems money from an account.
+    pub async fn redeem_money(&self, request: &SupplyRequest) -> Result<Outcome<Uuid>, Error> {
+        let call = build_json_write("/v1/redemptions", request, PriorityClass::Single);
+        self.send_write(
+            request.account.get_region(),
+            call,
+            (&request.id, Sent::Redemption(request)),
+        )
+        .await
+    }
+
+    /// Sends a transfer. A resend returns its current status with its original position.
+    pub async fn send_transfer(&self, request: &TransferRequest) -> Result<Outcome<Uuid>, Error> {
+        let call = build_json_write("/v1/transfers", request, PriorityClass::Single);
+        self.send_write(
+            request.debit_account.get_region(),
+            call,
+            (&request.id, Sent::Transfer(request)),
+        )
+        .await
+    }
+
+    /// Sends up to 8,192 independent transfers.
+    pub async fn send_transfers(
+        &self,
+        items: &[TransferRequest],
+        receipts: ReceiptMode,
+    ) -> Result<BatchReply<Uuid>, Error> {
+        let account = &get_first(items)?.debit_account;
+        self.send_batch(account, "transfers", items, receipts, |it| (&it.id, Sent::Transfer(it)))
+            .await
+    }
+
+    /// `expected` has the id of the reply, and the request that its receipt must contain.
+    pub(crate) async fn send_write<Id: DeserializeOwned + PartialEq + Display>(
+        &self,
+        region: &str,
+        call: Call,
+        expected: (&Id, Sent<'_>),
+    ) -> Result<Outcome<Id>, Error> {
+        let outcome = self.send_call(region, call).await?;
+        let check = self.check_outcome(region, &outcome, expected).await;
+        check.map(|()| outcome).map_err(create_unverified_write_error)
+    }
+
+    async fn send_batch<Item: Serialize, Id: DeserializeOwned + PartialEq + Display>(
+        &self,
+        account: &AccountId,
+        collection: &str,
+        items: &[Item],
+        receipts: ReceiptMode,
+        describe_item: fn(&Item) -> (&Id, Sent<'_>),
+    ) -> Result<BatchReply<Id>, Error> {
+        #[derive(Serialize)]
+        struct BorrowedBatch<'a, Item> {
+            items: &'a [Item],
+        }
+
+        let query = if receipts == ReceiptMode::Shared { "?receipts=shared" } else { "" };
+        let path = parse_path(format!("/v1/{collection}/batch{query}"))?;
+        let call = build_write(path, encode_json(&BorrowedBatch { items }), PriorityClass::Batch);
+        let reply = self.send_call(account.get_region(), call).await?;
+        let check =
+            self.check_batch_reply(account.get_region(), &reply, items, describe_item).await;
+        check.map(|()| reply).map_err(create_unverified_write_error)
+    }
+}
+
+/// Who sent a transfer, and from where. With the id, these identify it. An `Option<u16>` converts
+/// to the `bank` alone.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Origin<'a> {
+    /// The sending bank. Defaults to the caller.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bank: Option<u16>,
+    /// The debit account's region. Without it, a read fails with `ambiguous_id` if it matches
+    /// transfers from several regions.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub source_region: Option<&'a str>,
+}
+
+impl From<Option<u16>> for Origin<'_> {
+    fn from(bank: Option<u16>) -> Self {
+        Self { bank, source_region: None }
+    }
+}
+
+impl Origin<'_> {
+    fn list_parameters(self) -> [(&'static str, Option<String>); 2] {
+        let bank = self.bank.map(|bank| bank.to_string());
+        [("bank", bank), ("source_region", self.source_region.map(str::to_owned))]
+    }
+}
+
+/// Reads. For transfers, `region` is the one to ask: the debit or the credit account's.
+impl Client {
+    /// Reads an account in its own region, linearizably.
+    pub async fn get_account(&self, id: &AccountId) -> Result<Account, Error> {
+        self.get_account_via(id.get_region(), id).await
+    }
+
+    /// Reads an account through `region`. If the account belongs to another region, the reply is
+    /// as of a checkpoint that is no older than any that this client has read before.
+    pub async fn get_account_via(&self, region: &str, id: &AccountId) -> Result<Account, Error> {
+        let is_remote = self.get_answering_region(region).map(|it| it != id.get_region());
+        let min_checkpoint = if is_remote == Some(false) { 0 } else { self.load_min_checkpoint()? };
+        let parameters = [("min_checkpoint", Some(min_checkpoint).filter(|&number| number > 0))];
+        let result =
+            self.send_read(region, append_query(format_account_path(id)?, parameters)).await;
+        let checkpoint = check_account_read(&result, id, is_remote, min_checkpoint);
+        // The number is durable before the caller sees the state that it belongs to.
+        if let Some(checkpoint) = checkpoint.map_err(Error::InvalidReply)? {
+            self.store_min_checkpoint(checkpoint).await?;
+        }
+        result
+    }
+
+    /// Reads up to 8,192 accounts of one region in one linearizable read.
+    pub async fn lookup_accounts(&self, ids: &[AccountId]) -> Result<Vec<Option<Account>>, Error> {
+        let region = get_first(ids)?.get_region();
+        let accounts =
+            self.send_lookup(region, "/v1/accounts/lookup", ids, Origin::default()).await?;
+        accept_reply(accounts, |accounts| {
+            check_lookup(accounts, ids, |it: &Account, id| check_field("account", &it.id, id))
+        })
+    }
+
+    /// Reads a transfer with its current status and its receipt.
+    pub async fn get_transfer(
+        &self,
+        region: &str,
+        id: Uuid,
+        origin: impl Into<Origin<'_>>,
+    ) -> Result<Transfer, Error> {
+        let origin = origin.into();
+        let path = append_query(format!("/v1/transfers/{id}"), origin.list_parameters());
+        let transfer = accept_reply(self.send_read(region, path).await?, |it: &Transfer| {
+            check_transfer_key((it.id, &it.debit_account), id, origin)
+        })?;
+        self.check_transfer(region, &transfer).await.map_err(Error::InvalidReply)?;
+        Ok(transfer)
+    }
+
+    /// Reads up to 8,192 transfers with their current statuses, without receipts.
+    pub async fn lookup_transfers(
+        &self,
+        region: &str,
+        ids: &[Uuid],
+        origin: impl Into<Origin<'_>>,
+    ) -> Result<Vec<Option<Transfer>>, Error> {
+        let origin = origin.into();
+        let transfers = self.send_lookup(region, "/v1/transfers/lookup", ids, origin).await?;
+        let check_transfer = |it: &Transfer, &id: &Uuid| {
+            check_transfer_key((it.id, &it.debit_account), id, origin)?;
+            self.check_region(&it.position.region, region)
+        };
+        accept_reply(transfers, |transfers| check_lookup(transfers, ids, check_transfer))
+    }
+
+    /// Fetches a transfer's proof against `checkpoint`, by default the latest.
+    pub async fn get_proof(
+        &self,
+        region: &str,
+        id: Uuid,
+        origin: impl Into<Origin<'_>>,
+        checkpoint: Option<u64>,
+    ) -> Result<Proof, Error> {
+        let origin = origin.into();
+        let [bank, source_region] = origin.list_parameters();
+        let parameters = [bank, source_region, ("checkpoint", checkpoint.map(|it| it.to_string()))];
+        let path = append_query(format!("/v1/transfers/{id}/proof"), parameters);
+        accept_reply(self.send_read(region, path).await?, |proof: &Proof| {
+            check_transfer_key((proof.transfer.id, &proof.transfer.debit_account), id, origin)?;
+            check_option("checkpoint", proof.checkpoint, checkpoint)
+        })
+    }
+
+    /// Reads the checkpoint with `number`, by default the latest that `region` knows.
+    pub async fn get_checkpoint(
+        &self,
+        region: &str,
+        number: Option<u64>,
+    ) -> Result<Checkpoint, Error> {
+        let name = number.map_or("latest".into(), |number| number.to_string());
+        let checkpoint = self.send_read(region, format!("/v1/checkpoints/{name}")).await?;
+        accept_reply(checkpoint, |it: &Checkpoint| check_option("number", it.number, number))
+    }
+
+    /// Reads the reconciliation report of `bank`, or all that the credential may see, once a
+    /// checkpoint covers it. `region` waits a few seconds at most, and not at all while cut off.
+    pub async fn wait_for_reconciliation(
+        &self,
+        region: &str,
+        bank: Option<u16>,
+    ) -> Result<Reconciliation, Error> {
+        let filter = bank.map(|bank| format!("&bank={bank}")).unwrap_or_default();
+        let path = format!("/v1/reconciliation?wait_for_checkpoint=true{filter}");
+        self.read_reconciliation(region, path, bank).await
+    }
+
+    /// Reads the reconciliation report with the latest checkpoint that `region` knows.
+    pub async fn get_reconciliation(&self, region: &str) -> Result<Reconciliation, Error> {
+        self.read_reconciliation(region, "/v1/reconciliation".into(), None).await
+    }
+
+    /// Reads the status of one replica of `region`, usually the leader.
+    pub async fn get_status(&self, region: &str) -> Result<Status, Error> {
+        let status = self.send_read(region, "/v1/status".into()).await?;
+        accept_reply(status, |it: &Status| self.check_region(&it.region, region))
+    }
+
+    async fn read_reconciliation(
+        &self,
+        region: &str,
+        path: String,
+        bank: Option<u16>,
+    ) -> Result<Reconciliation, Error> {
+        accept_reply(self.send_read(region, path).await?, |report: &Reconciliation| {
+            report.banks.iter().try_for_each(|row| {
+                check_option("bank", row.bank, bank)?;
+                self.check_region(&row.source, region)
+            })
+        })
+    }
+
+    async fn send_read<Reply: DeserializeOwned>(
+        &self,
+        region: &str,
+        path: String,
+    ) -> Result<Reply, Error> {
+        let write = build_write(parse_path(path)?, Bytes::new(), PriorityClass::Single);
+        self.send_call(region, Call { method: Method::GET, is_write: false, ..write }).await
+    }
+
+    async fn send_lookup<Id: Serialize, Item: DeserializeOwned>(
+        &self,
+        region: &str,
+        path: &'static str,
+        ids: &[Id],
+        origin: Origin<'_>,
+    ) -> Result<Vec<Option<Item>>, Error> {
+        #[derive(Serialize)]
+        struct BorrowedLookup<'a, Id> {
+            ids: &'a [Id],
+            #[serde(flatten)]
+            origin: Origin<'a>,
+        }
+
+        let body = encode_json(&BorrowedLookup { ids, origin });
+        let write = build_write(PathAndQuery::from_static(path), body, PriorityClass::Batch);
+        let reply: LookupReply<Item> =
+            self.send_call(region, Call { is_write: false, ..write }).await?;
+        Ok(reply.results)
+    }
+}
+
+fn build_write(path: PathAndQuery, body: Bytes, lane: PriorityClass) -> Call {
+    Call { method: Method::POST, path, body, lane, is_write: true }
+}
+
+pub(crate) fn build_json_write(
+    path: &'static str,
+    request: &impl Serialize,
+    lane: PriorityClass,
+) -> Call {
+    build_write(PathAndQuery::from_static(path), encode_json(request), lane)
+}
+
+fn encode_json(document: &impl Serialize) -> Bytes {
+    let mut buffer = Vec::with_capacity(256);
+    serde_json::to_writer(&mut buffer, document).expect("request documents are serializable");
+    buffer.into()
+}
+
+fn get_first<Item>(items: &[Item]) -> Result<&Item, Error> {
+    items.first().ok_or_else(|| Error::InvalidArgument("the list of items is empty".into()))
+}
+
+/// Refuses characters that would make the id address another route.
+pub(crate) fn format_account_path(id: &AccountId) -> Result<String, Error> {
+    if id.contains(['/', '?', '#', '%']) {
+        return Err(Error::InvalidArgument(format!("account id {id:?} is not REGION:BANK:NUMBER")));
+    }
+    Ok(format!("/v1/accounts/{id}"))
+}
+
+fn append_query<const N: usize>(
+    mut path: String,
+    parameters: [(&str, Option<impl ToString>); N],
+) -> String {
+    let mut separator = '?';
+    for (name, value) in parameters {
+        if let Some(value) = value {
+            path += &format!("{separator}{name}=");
+            path.extend(form_urlencoded::byte_serialize(value.to_string().as_bytes()));
+            separator = '&';
+        }
+    }
+    path
+}

@@ -1,0 +1,225 @@
+//! Verifies that a reply's receipts are signed by the ledger, and prove its results and requests.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use base64::prelude::{BASE64_STANDARD, Engine as _};
+use serde::de::DeserializeOwned;
+use tokio::{sync::Mutex, time::Instant};
+use zledger_api::{self as api, OutcomeStatus, Uuid};
+use zledger_iso20022::convert_payment;
+use zledger_types::{
+    AccountAction, AccountId, Amount, Currency, Event, Genesis, Outcome, Receipt, ReceiptError,
+    RegionId, Request, SupplyChange, encoding::Format,
+};
+
+use crate::{Client, replies::Check};
+
+/// A retired key verifies until the client has the member set that retires it.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The request that a receipt must contain.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Sent<'a> {
+    Transfer(&'a api::TransferRequest),
+    /// A transfer that a reply shows with the ids of an ISO 20022 payment.
+    Payment(&'a api::TransferRequest, &'a api::Iso20022Payment),
+    Opening(&'a api::OpenAccountRequest),
+    StatusChange(Uuid, &'a api::AccountId, api::AccountAction),
+    Issuance(&'a api::SupplyRequest),
+    Redemption(&'a api::SupplyRequest),
+    BulkIssuance(&'a api::BulkIssuanceRequest),
+    /// Only the id is compared, because the replica derives the recorded form of the action.
+    AdminCommand(Uuid),
+}
+
+/// The trust root, and the member sets that the client has learned since.
+pub(crate) struct Verifier {
+    genesis: Genesis,
+    /// By region index: when its member sets were last asked for.
+    refresh_times: Vec<Mutex<Option<Instant>>>,
+}
+
+/// The events of one reply's verified receipts, by height and index.
+pub(crate) struct ProvenEvents<'a> {
+    genesis: &'a Genesis,
+    region: RegionId,
+    events: HashMap<(u64, u32), Event<'static>>,
+}
+
+impl Verifier {
+    pub fn new(genesis: Genesis) -> Self {
+        Self { refresh_times: genesis.region_ids().map(|_| Mutex::default()).collect(), genesis }
+    }
+
+    /// Verifies receipts of the region `name`. `client` fetches its member sets when needed.
+    pub async fn verify_receipts(
+        &self,
+        client: &Client,
+        name: &str,
+        texts: Vec<&str>,
+    ) -> Result<ProvenEvents<'_>, String> {
+        let genesis = &self.genesis;
+        let region = genesis.find_region(name);
+        let region = region.ok_or_else(|| format!("the trust root has no region {name:?}"))?;
+        let receipts: Vec<Receipt> =
+            texts.into_iter().map(decode_base64).collect::<Result<_, _>>()?;
+        if receipts.iter().any(|receipt| receipt.header.region != region) {
+            return Err(format!("a receipt is not of region {name}"));
+        }
+        self.refresh_member_sets(client, region).await;
+        let mut result = self.verify_signatures(&receipts);
+        if let Err(ReceiptError::Signature(_)) = result {
+            self.fetch_member_sets(&client.with_retries(true), name).await?;
+            result = self.verify_signatures(&receipts);
+        }
+        result.map_err(|error| format!("a receipt is invalid: {error}"))?;
+        let events =
+            receipts.into_iter().flat_map(|Receipt { header, first_index, events, .. }| {
+                (first_index..).map(move |index| (header.height, index)).zip(events)
+            });
+        Ok(ProvenEvents { genesis, region, events: events.collect() })
+    }
+
+    /// Verifies the signature of consecutive receipts of one block only once.
+    fn verify_signatures(&self, receipts: &[Receipt]) -> Result<(), ReceiptError> {
+        for run in receipts.chunk_by(|a, b| (a.header, &a.signature) == (b.header, &b.signature)) {
+            run[0].verify(&self.genesis)?;
+            run[1..].iter().try_for_each(Receipt::verify_events)?;
+        }
+        Ok(())
+    }
+
+    async fn refresh_member_sets(&self, client: &Client, region: RegionId) {
+        let mut refresh_time = self.refresh_times[region.index()].lock().await;
+        if refresh_time.is_none_or(|time| time.elapsed() >= REFRESH_INTERVAL) {
+            let client = client.with_timeout(client.get_timeout().min(REFRESH_TIMEOUT));
+            // A region that has just lost its quorum must not make a recorded outcome unknown.
+            _ = self.fetch_member_sets(&client, self.genesis.get_region_name(region)).await;
+            *refresh_time = Some(Instant::now());
+        }
+    }
+
+    async fn fetch_member_sets(&self, client: &Client, region: &str) -> Check {
+        let reply = client.get_member_sets(region).await;
+        let reply = reply.map_err(|error| format!("cannot read the member sets: {error}"))?;
+        for text in &reply.sets {
+            let result = self.genesis.add_member_set(&Arc::new(decode_base64(text)?));
+            result.map_err(|error| format!("a member set is invalid: {error}"))?;
+        }
+        Ok(())
+    }
+}
+
+impl ProvenEvents<'_> {
+    /// Checks that the event at the position of `outcome` has its status and the request `sent`.
+    pub fn check_outcome<Id>(&self, outcome: &api::Outcome<Id>, sent: Sent) -> Check {
+        let api::Position { region, height, index } = &outcome.position;
+        let event = self.events.get(&(*height, *index));
+        let event = event.filter(|_| *region == self.genesis.get_region_name(self.region));
+        let event = event.ok_or_else(|| format!("no receipt covers {:?}", outcome.position))?;
+        if !self.is_event_of(event, sent) {
+            return Err(format!("the receipt is of another request than {sent:?}"));
+        }
+        if !is_status_consistent(event, outcome) {
+            return Err(format!("the receipt contradicts the status {}", outcome.status));
+        }
+        Ok(())
+    }
+
+    /// Returns the transfer whose event has the position, the id and the status of `outcome`.
+    pub fn find_transfer(&self, outcome: &api::Outcome<Uuid>) -> Option<&zledger_types::Transfer> {
+        let api::Position { region, height, index } = &outcome.position;
+        let event = self.events.get(&(*height, *index))?;
+        let is_recovered = *region == self.genesis.get_region_name(self.region)
+            && is_status_consistent(event, outcome);
+        event.get_transfer().filter(|transfer| is_recovered && transfer.id == outcome.id.into())
+    }
+
+    fn is_event_of(&self, event: &Event, sent: Sent) -> bool {
+        let request = match (event, sent) {
+            (_, Sent::Payment(sent, ids)) => {
+                let recorded = event.get_transfer().and_then(|it| it.get_payment());
+                return recorded.map(convert_payment).as_deref() == Some(ids)
+                    && self.is_event_of(event, Sent::Transfer(sent));
+            }
+            (_, Sent::Transfer(sent)) => {
+                return event.get_transfer().is_some_and(|it| {
+                    it.id == sent.id.into()
+                        && self.is_account(it.debit_account, &sent.debit_account)
+                        && self.is_account(it.credit_account, &sent.credit_account)
+                        && is_money(it.amount, it.currency, &sent.amount, &sent.currency)
+                        && it.get_reference_text() == sent.reference.as_deref()
+                        && it.deadline_ms == sent.deadline.map(|time| time.as_millisecond() as u64)
+                });
+            }
+            (Event::Request { request, .. }, _) => &**request,
+            _ => return false,
+        };
+        match (request, sent) {
+            (Request::OpenAccount(account, currency), Sent::Opening(sent)) => {
+                self.is_account(*account, &sent.id) && sent.currency == currency.code()
+            }
+            (Request::ChangeAccount(change), Sent::StatusChange(id, account, action)) => {
+                let action = match action {
+                    api::AccountAction::Freeze => AccountAction::Freeze,
+                    api::AccountAction::Unfreeze => AccountAction::Unfreeze,
+                    api::AccountAction::Close => AccountAction::Close,
+                };
+                (change.id, change.action) == (id.into(), action)
+                    && self.is_account(change.account, account)
+            }
+            (Request::Issue(change), Sent::Issuance(sent))
+            | (Request::Redeem(change), Sent::Redemption(sent)) => {
+                let SupplyChange { id, account, amount, currency } = *change;
+                id == sent.id.into()
+                    && self.is_account(account, &sent.account)
+                    && is_money(amount, currency, &sent.amount, &sent.currency)
+            }
+            (Request::IssueBulk(bulk), Sent::BulkIssuance(sent)) => {
+                (bulk.id, bulk.items.len()) == (sent.id.into(), sent.items.len())
+                    && bulk.items.iter().zip(&sent.items).all(|(&(account, amount), item)| {
+                        self.is_account(account, &item.account)
+                            && is_money(amount, bulk.currency, &item.amount, &sent.currency)
+                    })
+            }
+            (Request::Administer(request), Sent::AdminCommand(id)) => request.id == id.into(),
+            _ => false,
+        }
+    }
+
+    fn is_account(&self, account: AccountId, text: &str) -> bool {
+        self.genesis.parse_account_id_with(text, |_| true).is_ok_and(|parsed| parsed == account)
+    }
+}
+
+fn is_money(amount: Amount, currency: Currency, amount_text: &str, code: &str) -> bool {
+    currency.code() == code && currency.parse_amount(amount_text) == Ok(amount)
+}
+
+/// A receipt covers only a transfer's first event. The end of a hold needs an inclusion proof.
+fn is_status_consistent<Id>(event: &Event, reply: &api::Outcome<Id>) -> bool {
+    let (status, reason) = match *event {
+        Event::Request { outcome: Outcome::Held { .. }, .. } => {
+            return reply.status != OutcomeStatus::Rejected;
+        }
+        // The destination reports its refusal as `held` until it learns of the refund.
+        Event::Decision { refusal: Some(_), .. } if reply.status == OutcomeStatus::Held => {
+            return true;
+        }
+        Event::Request { outcome: Outcome::Settled, .. }
+        | Event::Decision { refusal: None, .. } => (OutcomeStatus::Settled, None),
+        Event::Request { outcome: Outcome::Rejected(reason), .. } => {
+            (OutcomeStatus::Rejected, Some(reason))
+        }
+        Event::Decision { refusal, .. } => (OutcomeStatus::Refunded, refusal),
+        _ => return false,
+    };
+    reply.status == status
+        && reply.reason.map(|it| it.to_string()).as_deref() == reason.map(|it| it.as_str())
+}
+
+fn decode_base64<T: Format + DeserializeOwned>(text: &str) -> Result<T, String> {
+    let bytes = BASE64_STANDARD.decode(text).map_err(|error| format!("invalid base64: {error}"))?;
+    T::decode_canonical(&bytes).map_err(|error| format!("cannot decode the evidence: {error}"))
+}

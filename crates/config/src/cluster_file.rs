@@ -1,0 +1,82 @@
+//! `cluster.json`: the addresses and credentials that a client needs.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::error::ConfigError;
+use crate::files::{read_json, resolve_paths, write_json};
+
+/// The contents of `cluster.json`. On disk, paths are relative to the file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterFile {
+    /// The certificate authority's certificate, as PEM.
+    pub ca_certificate: PathBuf,
+    /// The genesis record, as JSON.
+    pub trust_root: PathBuf,
+    /// The regions by name. Their indexes are in the trust root.
+    pub regions: BTreeMap<String, RegionEntry>,
+    /// Client credentials by principal: `bank-17`, `treasury`, `operator` or `auditor`.
+    pub credentials: BTreeMap<String, Credential>,
+}
+
+/// One region of a [`ClusterFile`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegionEntry {
+    /// The numbers of the banks that are based in the region.
+    pub banks: Vec<u16>,
+    /// The replicas in index order.
+    pub replicas: Vec<ReplicaEntry>,
+}
+
+/// One replica of a [`ClusterFile`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaEntry {
+    /// The base URL of the HTTP API, such as `https://127.0.0.1:7100`.
+    pub url: String,
+    /// The replica's data directory, if it is on this machine.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub data_directory: Option<PathBuf>,
+}
+
+/// A certificate and its private key, as PEM files.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credential {
+    /// The certificate file.
+    pub certificate: PathBuf,
+    /// The private key file.
+    pub key: PathBuf,
+}
+
+impl ClusterFile {
+    /// The name of the file in a local cluster's directory.
+    pub const FILE_NAME: &str = "cluster.json";
+
+    /// Returns the path of the cluster file that `path` names: itself, or the one in that directory.
+    pub fn resolve_path(path: &Path) -> PathBuf {
+        if path.is_dir() { path.join(Self::FILE_NAME) } else { path.to_owned() }
+    }
+
+    /// Reads the file at `path` and makes every path in it absolute.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let mut file: Self = read_json(path)?;
+        let data_directories = file
+            .regions
+            .values_mut()
+            .flat_map(|region| &mut region.replicas)
+            .filter_map(|replica| replica.data_directory.as_mut());
+        let credentials = file
+            .credentials
+            .values_mut()
+            .flat_map(|credential| [&mut credential.certificate, &mut credential.key]);
+        let roots = [&mut file.ca_certificate, &mut file.trust_root];
+        resolve_paths(path, roots.into_iter().chain(data_directories).chain(credentials))?;
+        Ok(file)
+    }
+
+    /// Writes the file to `path` atomically, with its paths unchanged.
+    pub fn save(&self, path: &Path) -> Result<(), ConfigError> {
+        write_json(path, self)
+    }
+}

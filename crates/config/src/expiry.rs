@@ -1,0 +1,22 @@
+//! The end of a certificate's validity, for monitoring.
+
+use std::path::Path;
+
+use x509_parser::pem::Pem;
+
+use crate::error::{ConfigError, PathContext};
+use crate::files::read_file;
+
+/// Returns the Unix time in milliseconds at which the first certificate to expire in the PEM file
+/// at `path` does so.
+pub fn read_certificate_expiry(path: &Path) -> Result<u64, ConfigError> {
+    let mut expiries = Vec::new();
+    for pem in Pem::iter_from_buffer(&read_file(path)?) {
+        let pem = pem.with_path(path)?;
+        if pem.label == "CERTIFICATE" {
+            let seconds = pem.parse_x509().with_path(path)?.validity().not_after.timestamp();
+            expiries.push(u64::try_from(seconds).unwrap_or(0) * 1000);
+        }
+    }
+    expiries.into_iter().min().ok_or("file contains no PEM certificate").with_path(path)
+}

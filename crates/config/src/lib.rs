@@ -1,0 +1,46 @@
+//! Configuration files, certificates and TLS identities.
+//!
+//! A deployment has one certificate authority. Every connection uses mutual TLS, and the identity
+//! of each end is a DNS name in its certificate: see [`identify_client`] and [`identify_replica`].
+//! A replica reads a [`ServerConfig`]; a client reads a [`ClusterFile`].
+
+mod address;
+mod authority;
+mod cluster_file;
+mod deployment;
+mod error;
+mod expiry;
+mod files;
+mod identity;
+mod keys;
+pub mod layout;
+mod listing;
+mod provision;
+mod request;
+mod server_config;
+mod tls;
+
+pub use authority::{CertificateAuthority, MAX_VALIDITY_DAYS, Subject};
+pub use cluster_file::{ClusterFile, Credential, RegionEntry, ReplicaEntry};
+pub use deployment::initialize_deployment;
+pub use error::ConfigError;
+pub use expiry::read_certificate_expiry;
+pub use files::{
+    Access, create_directory, create_private_file, open_private_file, read_json, write_file,
+    write_json,
+};
+pub use identity::{
+    get_credential_name, get_replica_server_name, identify_client, identify_replica,
+    read_client_identity,
+};
+pub use keys::{
+    generate_signing_key, load_signing_key, load_signing_keys, load_trust_root, save_signing_key,
+    save_signing_keys,
+};
+pub use listing::ListingRecord;
+pub use provision::{NewLedger, NewRegion};
+pub use request::{SigningRequest, create_client_request, create_replica_request};
+pub use server_config::{
+    DEFAULT_ELECTION_TIMEOUT_MS, PeerConfig, RemoteRegionConfig, ServerConfig,
+};
+pub use tls::{load_certificates, load_client_tls, load_server_tls, verify_certificate};

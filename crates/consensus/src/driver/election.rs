@@ -1,0 +1,262 @@
+//! Election timeouts, fast failover, and the counting of votes.
+
+use std::ops::Range;
+
+use raft::StateRole;
+use raft::eraftpb::{self, MessageType};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{RngExt, SeedableRng};
+
+use super::voter_wait::PreVoteQuorum;
+use super::{Consensus, Sender};
+use crate::message::{Position, VoteKind};
+use crate::{Config, LogSource, RecoveryState};
+
+/// Ticks between the failover campaigns of consecutive members. Members tick out of phase, so 2
+/// is the least that leaves a whole tick between them.
+const FAILOVER_SPACING_TICKS: u32 = 2;
+
+/// For this many ticks after a disconnect, messages from that leader are taken to predate it. They
+/// would otherwise renew the lease of a dead leader, and cancel the failover.
+const DRAIN_TICKS: u32 = 2;
+
+/// An election that gave up waiting for a voter skips a random number of terms. If it repeated a
+/// term that only this voter remembers, different entries would pass as equal when it returns.
+const SKIPPED_TERM_COUNTS: Range<u64> = 1 << 10..1 << 20;
+
+pub(super) struct Election {
+    random: Xoshiro256PlusPlus,
+    timeout_ticks: usize,
+    failover: Option<Failover>,
+    /// The role and term of the campaign that `grants` belongs to.
+    campaign: (StateRole, u64),
+    /// Grants that raft-rs has not seen. It would win on any majority.
+    grants: Vec<Sender>,
+}
+
+/// Early campaigns after the leader's connection closed. Members campaign in turn, which avoids a
+/// split vote, and with a pre-vote, which members that still hear the leader ignore.
+struct Failover {
+    leader: u8,
+    remaining_drain_ticks: u32,
+    ticks_until_campaign: u32,
+    /// The delay that lets a campaign in progress finish.
+    retry_ticks: u32,
+    /// After this, only the election timeout applies.
+    remaining_ticks: u32,
+}
+
+impl Election {
+    pub fn new(config: &Config) -> Self {
+        // Members that share a seed must still draw different timeouts.
+        let seed = config.seed ^ u64::from(config.member).rotate_right(8);
+        Self {
+            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+            timeout_ticks: config.election_ticks as usize,
+            failover: None,
+            campaign: (StateRole::Follower, 0),
+            grants: Default::default(),
+        }
+    }
+
+    /// Returns whether messages from `member` are ignored, because it has just disconnected.
+    pub fn is_draining(&self, member: u8) -> bool {
+        self.failover.as_ref().is_some_and(|it| it.leader == member && it.remaining_drain_ticks > 0)
+    }
+
+    pub fn postpone_failover(&mut self) {
+        if let Some(failover) = &mut self.failover {
+            failover.ticks_until_campaign = failover.retry_ticks;
+        }
+    }
+
+    pub fn cancel_failover(&mut self) {
+        self.failover = None;
+    }
+
+    /// Advances the failover by one tick. Returns whether this member should campaign.
+    fn tick_failover(&mut self) -> bool {
+        self.failover.take_if(|failover| failover.remaining_ticks == 0);
+        let Some(failover) = &mut self.failover else { return false };
+        failover.remaining_ticks -= 1;
+        failover.remaining_drain_ticks = failover.remaining_drain_ticks.saturating_sub(1);
+        failover.ticks_until_campaign -= 1;
+        let is_due = failover.ticks_until_campaign == 0;
+        if is_due {
+            self.postpone_failover();
+        }
+        is_due
+    }
+}
+
+impl<L: LogSource> Consensus<L> {
+    /// Replaces raft-rs's tick of a non-leader, which draws timeouts from an unseeded generator.
+    pub(super) fn tick_election(&mut self) {
+        // A candidate's timeout starts once its vote is durable and its requests are sent.
+        if self.raft.state == StateRole::Candidate && !self.is_term_durable() {
+            return;
+        }
+        if self.raft.election_elapsed == 0 {
+            let minimum = self.config.election_ticks as u64;
+            self.election.timeout_ticks =
+                self.election.random.random_range(minimum..2 * minimum) as usize;
+        }
+        if self.get_leader().is_some() {
+            self.election.cancel_failover();
+        }
+        self.raft.election_elapsed += 1;
+        let is_timed_out = self.raft.election_elapsed >= self.election.timeout_ticks;
+        if self.election.tick_failover() || is_timed_out {
+            self.start_campaign();
+        }
+    }
+
+    pub(super) fn start_campaign(&mut self) {
+        self.raft.election_elapsed = 0;
+        self.raft.leader_id = raft::INVALID_ID;
+        self.election.grants = Default::default();
+        if !self.is_voter() {
+            return;
+        }
+        if self.is_only_voter() {
+            self.run_raft(|raft| raft.become_candidate());
+            if !self.rejoin.is_recovered() {
+                self.record_electorate(&[]);
+            }
+        } else {
+            self.step_raft(eraftpb::Message {
+                msg_type: MessageType::MsgHup,
+                ..Default::default()
+            });
+        }
+    }
+
+    /// Completes the election in a group of one. raft-rs would lead before its term is durable, and
+    /// so lead the same term again after a crash.
+    pub(super) fn finish_unopposed_election(&mut self) {
+        let is_unopposed = self.raft.state == StateRole::Candidate && self.is_only_voter();
+        if is_unopposed && self.is_term_durable() {
+            self.run_raft(|raft| raft.become_leader());
+        }
+    }
+
+    /// Gives up the lease of `leader`, and schedules this member's turn to campaign.
+    pub(super) fn start_failover(&mut self, leader: u8) {
+        let Config { member, heartbeat_ticks, election_ticks, .. } = self.config;
+        let voters = self.active_configuration.get_voters().without(leader).iter();
+        let rank = voters.filter(|voter| voter.wrapping_sub(leader) < member.wrapping_sub(leader));
+        let offset_ticks = rank.count() as u32 * FAILOVER_SPACING_TICKS;
+        self.raft.leader_id = raft::INVALID_ID;
+        self.election.failover = Some(Failover {
+            leader,
+            remaining_drain_ticks: DRAIN_TICKS,
+            ticks_until_campaign: 1 + offset_ticks,
+            retry_ticks: heartbeat_ticks.saturating_mul(2).saturating_add(offset_ticks),
+            remaining_ticks: election_ticks,
+        });
+    }
+
+    pub(super) fn handle_vote_request(&mut self, sender: Sender, kind: VoteKind, last: Position) {
+        // raft-rs repeats a vote for the same candidate. One that rolled back could then lead the
+        // same term twice, and create two entries with the same term and index.
+        let has_voted = sender.term == self.raft.term && self.raft.vote != raft::INVALID_ID;
+        if has_voted && kind != VoteKind::PreVote {
+            return;
+        }
+        let mut message = sender.create_message(match kind {
+            VoteKind::PreVote => MessageType::MsgRequestPreVote,
+            VoteKind::Vote | VoteKind::Transfer => MessageType::MsgRequestVote,
+        });
+        (message.index, message.log_term) = (last.index, last.term);
+        if kind == VoteKind::Transfer {
+            message.context = raft::CAMPAIGN_TRANSFER.into();
+        }
+        self.step_raft(message);
+    }
+
+    pub(super) fn handle_vote_reply(
+        &mut self,
+        sender: Sender,
+        is_pre_vote: bool,
+        is_granted: bool,
+    ) {
+        let (msg_type, role, term) = if is_pre_vote {
+            (MessageType::MsgRequestPreVoteResponse, StateRole::PreCandidate, self.raft.term + 1)
+        } else {
+            (MessageType::MsgRequestVoteResponse, StateRole::Candidate, self.raft.term)
+        };
+        if !is_granted {
+            self.step_raft(eraftpb::Message { reject: true, ..sender.create_message(msg_type) });
+            return;
+        }
+        // Vote requests wait for the log to be durable, so an earlier grant is malformed.
+        let is_solicited =
+            is_pre_vote || self.raft.raft_log.persisted == self.raft.raft_log.last_index();
+        if is_solicited && (self.raft.state, sender.term) == (role, term) {
+            self.record_grant(sender, msg_type);
+        }
+    }
+
+    pub(super) fn handle_timeout_now(&mut self, sender: Sender) {
+        if self.is_only_voter() && self.leadership.is_none() {
+            self.start_campaign();
+        } else if self.is_voter() {
+            self.step_raft(sender.create_message(MessageType::MsgTimeoutNow));
+        }
+    }
+
+    /// Records a grant for the current campaign, and advances the campaign once it has a quorum.
+    fn record_grant(&mut self, voter: Sender, msg_type: MessageType) {
+        let election = &mut self.election;
+        let campaign = (self.raft.state, self.raft.term);
+        if std::mem::replace(&mut election.campaign, campaign) != campaign {
+            election.grants = Default::default();
+        }
+        election.grants.retain(|grant| grant.member != voter.member);
+        election.grants.push(voter);
+        let grants = &self.election.grants;
+        if self.raft.state == StateRole::PreCandidate {
+            if let Some(quorum) = self.evaluate_pre_vote(grants) {
+                self.start_vote(quorum);
+            }
+            return;
+        }
+        let get_recovery_state = |member| {
+            Some(self.get_counted_recovery_state(member, self.find_grant(grants, member)?))
+        };
+        if self.count_missing(get_recovery_state) == 0 {
+            for voter in std::mem::take(&mut self.election.grants) {
+                self.step_raft(voter.create_message(msg_type));
+            }
+        }
+    }
+
+    /// Follows a successful pre-vote with the vote.
+    fn start_vote(&mut self, quorum: PreVoteQuorum) {
+        let grants = std::mem::take(&mut self.election.grants);
+        if quorum == PreVoteQuorum::AfterTimeout {
+            let term = self.raft.term + self.election.random.random_range(SKIPPED_TERM_COUNTS);
+            self.run_raft(|raft| raft.become_follower(term, raft::INVALID_ID));
+        }
+        self.run_raft(|raft| raft.campaign(raft::CAMPAIGN_ELECTION));
+        if quorum != PreVoteQuorum::Recovered {
+            self.record_electorate(&grants);
+        }
+    }
+
+    fn is_term_durable(&self) -> bool {
+        self.writes.get_durable_state().term == self.raft.term
+    }
+
+    fn is_voter(&self) -> bool {
+        self.active_configuration.get_voters().contains(self.config.member)
+            && self.is_counted(self.rejoin.get_recovery_state())
+    }
+
+    /// Returns whether the vote of a member with `trust` can complete a quorum.
+    pub(super) fn is_counted(&self, recovery_state: RecoveryState) -> bool {
+        self.active_configuration
+            .list_groups()
+            .any(|voters| self.get_rule(voters).is_voter(recovery_state))
+    }
+}

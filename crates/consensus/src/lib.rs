@@ -1,0 +1,42 @@
+//! Sans-IO Raft driver with linearizable reads and safe rejoin.
+//!
+//! [`Consensus`] is one member of a group of 1 to 9 voters. It reads no clock and performs no
+//! write or send, and its output is a function of its inputs and [`Config::seed`]. After each
+//! batch of inputs, the caller:
+//!
+//! 1. calls [`Consensus::poll_output`],
+//! 2. stores [`Output::marker`], and only then sends [`Output::messages`] and starts
+//!    [`Output::write`],
+//! 3. applies the entries from [`Consensus::take_committed`],
+//! 4. calls [`Consensus::handle_persisted`] when a write is durable.
+//!
+//! raft-rs owns terms, votes, log matching and flow control. The driver owns every decision that
+//! counts members (election, commit, read confirmation and check-quorum), because raft-rs assumes
+//! that no member ever loses durable state. [`Trust`] describes the rule that replaces this
+//! assumption.
+//!
+//! The members change through [`Consensus::propose_configuration`]. Snapshot transfer is omitted:
+//! the log is never compacted, so a new member copies all of it.
+
+mod config;
+mod configuration;
+mod driver;
+mod log;
+mod message;
+mod output;
+mod quorum;
+mod rejoin;
+mod resumption;
+mod send_queue;
+mod store;
+mod writes;
+
+pub use config::{Config, DiskOrigin, Error, MAX_MEMBER_COUNT, Recovered, RejoinConfig};
+pub use configuration::{Configuration, MemberMask};
+pub use driver::Consensus;
+pub use log::{Entry, HardState, LogSource};
+pub use message::{Message, Promise, Urgency};
+pub use output::{Output, ReadGrant, Status, WriteBatch};
+pub use quorum::{QuorumRule, RecoveryState, Tally};
+pub use rejoin::{RejoinWait, Watermark};
+pub use resumption::Resumption;

@@ -1,0 +1,62 @@
+//! An in-memory log that holds only durable state.
+
+use std::cell::RefCell;
+use std::io;
+use std::rc::Rc;
+
+use zledger_consensus::{DiskOrigin, Entry, HardState, LogSource, WriteBatch};
+
+#[derive(Clone)]
+pub struct Disk {
+    pub origin: DiskOrigin,
+    pub hard_state: HardState,
+    pub entries: Vec<Entry>,
+    pub read_byte_count: usize,
+    pub is_unreadable: bool,
+}
+
+impl Disk {
+    pub fn format(origin: DiskOrigin) -> Self {
+        let hard_state = HardState::default();
+        Self { origin, hard_state, entries: Vec::new(), read_byte_count: 0, is_unreadable: false }
+    }
+
+    pub fn write(&mut self, batch: WriteBatch) {
+        if let Some(first) = batch.entries.first() {
+            assert!(first.index <= self.entries.len() as u64 + 1, "write leaves a gap");
+            self.entries.truncate(first.index as usize - 1);
+        }
+        self.entries.extend(batch.entries);
+        self.hard_state = batch.hard_state;
+        assert!(self.hard_state.commit_index <= self.entries.len() as u64);
+    }
+
+    fn check_readable(&self) -> io::Result<()> {
+        if self.is_unreadable { Err(io::Error::other("injected read error")) } else { Ok(()) }
+    }
+}
+
+#[derive(Clone)]
+pub struct SharedDisk(pub Rc<RefCell<Disk>>);
+
+impl LogSource for SharedDisk {
+    fn read_entries(&self, first: u64, end: u64, max_bytes: u64) -> io::Result<Vec<Entry>> {
+        let mut disk = self.0.borrow_mut();
+        disk.check_readable()?;
+        let mut byte_count = 0;
+        let range = disk.entries[first as usize - 1..end as usize - 1].iter();
+        let fitting = range.take_while(|entry| {
+            byte_count += entry.payload.len() as u64;
+            entry.index == first || byte_count <= max_bytes
+        });
+        let entries: Vec<Entry> = fitting.cloned().collect();
+        disk.read_byte_count += entries.iter().map(|entry| entry.payload.len()).sum::<usize>();
+        Ok(entries)
+    }
+
+    fn get_term(&self, index: u64) -> io::Result<u64> {
+        let disk = self.0.borrow();
+        disk.check_readable()?;
+        Ok(disk.entries[index as usize - 1].term)
+    }
+}

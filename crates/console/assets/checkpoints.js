@@ -1,0 +1,83 @@
+// Renders the latest checkpoints and the conservation of money.
+
+import { Age } from "./age.js";
+import { createBadge, createElement, createTable, updateElement } from "./dom.js";
+import { formatAmount, formatCount, formatTime } from "./format.js";
+
+/** @import { State, Totals } from "./types.js" */
+
+/** @param {State} state */
+export function renderCheckpoints(state) {
+  updateElement("checkpoints", createCheckpointTable(state));
+  updateElement("conservation", ...createConservation(state));
+}
+
+/** @param {State} state */
+function createCheckpointTable({ now, overview, checkpoints }) {
+  const names = Object.keys(overview.regions);
+  const rows = checkpoints.map(({ number, time, root, heads }, index) => [
+    formatCount(number),
+    formatTime(time),
+    index === 0 ? new Age(now, time).createLabel() : "",
+    Object.assign(createElement("code", "", `${root.slice(0, 16)}…`), { title: root }),
+    ...names.map((name) => formatCount(heads[name]?.height)),
+  ]);
+  const heights = names.map((name) => `${name} height`);
+  return createTable(["Number", "UTC", "Age", "Root"], heights, rows);
+}
+
+/** @param {State} state */
+function createConservation({ now, overview, checkpoints: [checkpoint], checkpoint_fault }) {
+  if (!checkpoint) return [createElement("p", "muted", "There is no checkpoint yet.")];
+  if (checkpoint.are_totals_withheld) {
+    return [createElement("p", "muted", "Not checked: a bank's credential gets no totals.")];
+  }
+  // A checkpoint repeats the last head of a region that is cut off, so each head has its own age.
+  const heads = Object.keys(overview.regions).map((name) => {
+    const time = checkpoint.heads[name]?.time;
+    return { name, age: time === undefined ? null : new Age(now, time) };
+  });
+  const isStale = heads.some(({ age }) => age?.isStale ?? true);
+  const hasAlarm =
+    checkpoint_fault !== null || overview.notices.some((it) => it.alert === "ZledgerTamperAlarm");
+  const rows = Object.entries(checkpoint.totals).map(([currency, totals]) => [
+    currency,
+    createVerdict(totals, hasAlarm, isStale),
+    ...[totals.issued, totals.redeemed, totals.available, totals.in_flight].map((amount) =>
+      createElement("span", isStale ? "outdated" : "", formatAmount(amount)),
+    ),
+  ]);
+  const equation = `issued − redeemed = available + in flight, at checkpoint ${checkpoint.number}`;
+  const ages = heads.map(({ name, age }) =>
+    createElement("span", "", `${name} `, age?.createLabel() ?? createBadge("warning", "missing")),
+  );
+  return [
+    createTable(["Currency", "Equation"], ["Issued", "Redeemed", "Available", "In flight"], rows),
+    createElement("p", "muted", equation),
+    createElement("p", "ages", "Figures of", ...ages),
+  ];
+}
+
+/**
+ * After an alarm, a checkpoint balances although a region's accounts may differ from its last head.
+ * @param {Totals} totals
+ * @param {boolean} hasAlarm
+ * @param {boolean} isStale
+ */
+function createVerdict(totals, hasAlarm, isStale) {
+  if (!isConserved(totals)) return createBadge("critical", "violated");
+  if (hasAlarm) return createBadge("critical", "unproven: alarm");
+  return isStale ? createBadge("warning", "stale") : createBadge("good", "holds");
+}
+
+/**
+ * The amounts of one currency have the same number of decimals.
+ * @param {Totals} totals
+ */
+function isConserved(totals) {
+  /** @param {keyof Totals} name */
+  const getUnits = (name) => BigInt(totals[name].replace(".", ""));
+  return (
+    getUnits("issued") - getUnits("redeemed") === getUnits("available") + getUnits("in_flight")
+  );
+}

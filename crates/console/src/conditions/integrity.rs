@@ -1,0 +1,30 @@
+//! Conditions of the signed and stored history.
+
+use zledger_client::api::{Alarm, Status};
+
+use super::{Check, Condition, Urgency, name_replica};
+
+pub(super) const CONDITIONS: &[Condition] = &[TAMPER_ALARM];
+
+pub(crate) const TAMPER_ALARM: Condition = Condition {
+    name: "ZledgerTamperAlarm",
+    urgency: Urgency::Critical,
+    threshold: 0.0,
+    expression: "max by (region) (zledger_alarms) > 0",
+    delay: "0s",
+    summary: "{{ $labels.region }} reports a fork, a rollback or a quarantined replica",
+    check: Check::Ledger(|overview, _| {
+        (overview.iter_statuses())
+            .flat_map(|status| status.alarms.iter().map(|alarm| describe_alarm(status, alarm)))
+            .collect()
+    }),
+};
+
+fn describe_alarm(status: &Status, alarm: &Alarm) -> String {
+    let Alarm { region, kind, .. } = alarm;
+    let effect = match alarm.stops_region() {
+        true => format!("No transfer passes to or from {region}."),
+        false => format!("{} is quarantined.", name_replica(status)),
+    };
+    format!("ALARM in {}: {kind} of {region}. {effect}", status.region)
+}

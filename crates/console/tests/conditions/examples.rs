@@ -1,0 +1,163 @@
+//! At least one example of each condition, and of values just inside the thresholds.
+
+use std::collections::BTreeSet;
+
+use serde_json::{Value, json};
+
+use crate::ledger::Edit;
+
+const GIB: i64 = 1 << 30;
+
+/// A state of the ledger, and exactly what it must give as notices and as alerts.
+pub struct Example {
+    pub edits: Vec<Edit>,
+    pub alerts: BTreeSet<&'static str>,
+    /// Part of the text of exactly one notice. Without alerts, it names the example.
+    pub text: &'static str,
+}
+
+pub fn list_examples() -> Vec<Example> {
+    let mut examples = Vec::new();
+    let mut add = |alerts: &[&'static str], text, edits: &[Edit]| {
+        let alerts = alerts.iter().copied().collect();
+        examples.push(Example { edits: edits.to_vec(), alerts, text });
+    };
+    let change = |start: i64, step: i64| json!({"start": start, "per_minute": step});
+    let expiry = || json!("1970-01-20T00:00:00Z");
+
+    add(&[], "healthy", &[]);
+    add(
+        &[],
+        "inside every threshold",
+        &[
+            ("/va/1/head_age_ms", json!(10_000)),
+            ("/sg/*/links/va/buffered_count", json!(500_000)),
+            ("/sg/*/links/va/buffered_amounts", json!({"EUR": "1000000000.00"})),
+            ("/sg/*/links/va/oldest_held_age_ms", json!(3_600_000)),
+            ("/va/*/checkpoint_age_ms", json!(60_000)),
+            ("/va/1/storage/damage_count", json!(1)),
+            ("/va/1/storage/damage_age_ms", json!(3_600_000)),
+            ("/va/1/certificate_expiries/replica", json!("1970-01-31T00:20:00Z")),
+        ],
+    );
+
+    let [lost, zero, down] = ["ZledgerQuorumLost", "ZledgerQuorumMarginZero", "ZledgerReplicaDown"];
+    add(&[zero, down], "stops the writes of sg: 2 of 3", &[("/sg/2", Value::Null)]);
+    // The leader commits, so the observer is what cannot reach the others.
+    add(
+        &[zero, down],
+        "2 replicas are unreachable",
+        &[("/sg/1", Value::Null), ("/sg/2", Value::Null)],
+    );
+    let no_quorum = [("/sg/*/ready", json!(false)), ("/sg/2", Value::Null)];
+    add(&[lost, down], "sg has no quorum", &no_quorum);
+    let hung_disks = [("/sg/*/ready", json!(false)), ("/sg/*/head_age_ms", json!(11_000))];
+    add(&[lost, down], "0 of 3 replicas are ready", &hung_disks);
+    add(&[lost, down], "No replica of sg answers", &[("/sg/*", Value::Null)]);
+    add(&["ZledgerReplicaLag"], "1 of va lags by 12 s", &[("/va/1/head_age_ms", json!(12_000))]);
+
+    let memory = json!({"total_bytes": GIB, "available_bytes": GIB / 8, "is_low": true});
+    add(&["ZledgerMemoryLow"], "1 of va has 128 MiB of memory left", &[("/va/1/memory", memory)]);
+    let limits = json!({
+        "banks": {"7": {"max_accounts": {"used": 8, "capacity": 10}}},
+        "near_limit_counts": {"max_accounts": 1, "write_burst": 0},
+        "refusal_counts": {},
+    });
+    add(&["ZledgerBankNearLimit"], "max_accounts is used by bank 7", &[("/sg/*/limits", limits)]);
+    let inactive = [("/va/*/protocol_version", json!(1))];
+    add(&["ZledgerUpgradeIncomplete"], "va is still at protocol version 1", &inactive);
+
+    let link = "ZledgerLinkAutonomous";
+    let with_outage = |edits: &[Edit]| {
+        let modes = ["/sg/*/links/va/mode", "/va/*/links/sg/mode"];
+        [&modes.map(|path| (path, json!("autonomous"))), edits].concat()
+    };
+    let silent = ["/va/0/links/sg/is_receiving", "/sg/0/links/va/is_receiving"]
+        .map(|path| (path, json!(false)));
+    add(&[link], "is down from sg to va", &with_outage(&silent[..1]));
+    add(&[link], "is down from va to sg", &with_outage(&silent[1..]));
+    add(&[link], "is down in both directions", &with_outage(&silent));
+    add(&[link], "not yet stable", &with_outage(&[]));
+    let with_drain = |count| {
+        [("/sg/*/links/va/mode", json!("reconciling")), ("/sg/*/links/va/buffered_count", count)]
+    };
+    add(&[link], "6000 transfers are not yet final", &with_drain(change(26_000, -1000)));
+    add(&[link, "ZledgerDrainSlow"], "60 more minutes", &with_drain(change(8000, -100)));
+    add(&[link, "ZledgerDrainSlow"], "does not shrink", &with_drain(json!(6000)));
+    let pause = json!({"transfers_per_second": 0, "expires_at": expiry()});
+    add(&["ZledgerDrainLimited"], "va to sg is paused", &[("/sg/*/links/va/drain_limit", pause)]);
+    add(
+        &["ZledgerBacklogCount"],
+        "500001 transfers for va",
+        &[("/sg/*/links/va/buffered_count", json!(500_001))],
+    );
+    add(
+        &["ZledgerBacklogValue"],
+        "sg holds 1000000000.01 EUR for va",
+        &[("/sg/*/links/va/buffered_amounts", json!({"EUR": "1000000000.01", "JPY": "5"}))],
+    );
+    add(
+        &["ZledgerBacklogAge"],
+        "held for 61 min",
+        &[("/sg/*/links/va/oldest_held_age_ms", json!(3_660_000))],
+    );
+    let stale = "ZledgerCheckpointStale";
+    add(&[stale], "checkpoint in va", &[("/va/*/checkpoint_age_ms", json!(61_000))]);
+    let no_checkpoint = [("/sg/*/checkpoint", json!(0)), ("/sg/*/checkpoint_age_ms", Value::Null)];
+    add(&[stale], "checkpoint in sg", &no_checkpoint);
+
+    add(&["ZledgerDiskLow"], "low on disk", &[("/va/1/storage/is_low_on_space", json!(true))]);
+    let [headroom, filling] = ["ZledgerDiskHeadroom", "ZledgerDiskFilling"];
+    let available = "/va/1/storage/available_bytes";
+    add(&[headroom, filling], "has 9.0 GiB", &[(available, json!(9 * GIB))]);
+    add(&[filling], "limit in 108 min", &[(available, change(1024 * GIB, -8 * GIB))]);
+    add(&[], "a disk that lasts over 4 hours", &[(available, change(1024 * GIB, -3 * GIB))]);
+    let corruption = [
+        ("/va/1/storage/damage_count", json!(1)),
+        ("/va/1/storage/last_damage", json!("log-3 is corrupt")),
+        ("/va/1/storage/damage_age_ms", json!(3_599_000)),
+    ];
+    add(&["ZledgerStorageDamage"], "1 of va found damaged files: log-3", &corruption);
+    add(&["ZledgerStorageDamage"], "damaged files", &corruption[..2]);
+    add(
+        &["ZledgerCertificateExpiring"],
+        "replica certificate expires at 1970-01-20",
+        &[("/va/1/certificate_expiries/replica", expiry())],
+    );
+    add(
+        &["ZledgerCredentialExpiring"],
+        "role bank expires at",
+        &[("/va/*/certificate_expiries/bank", expiry())],
+    );
+    add(
+        &["ZledgerListingNotEnforced"],
+        "va accepts credentials and replicas",
+        &[("/va/*/is_listing_enforced", json!(false))],
+    );
+
+    let with_clock = |field, value| {
+        let clock = json!({
+            "time": "1970-01-01T00:20:00Z", "source": "majority", "skew_ms": 500,
+            "region_skew_ms": -1000, "sampled_region_count": 1, "ledger_lead_ms": 5000,
+            "checkpoint_lead_ms": 5000,
+        });
+        [("/sg/*/clock", clock), (field, value)]
+    };
+    add(&[], "skews at their thresholds", &with_clock("/sg/1/clock/source", json!("none")));
+    for (alert, text, field, value) in [
+        ("ZledgerClockSkewed", "0.6 s behind its region's", "/sg/2/clock/skew_ms", json!(-600)),
+        ("ZledgerLedgerTimePaused", "time is paused", "/sg/*/clock/source", json!("none")),
+        ("ZledgerRegionClocksSkewed", "9.0 s ahead", "/sg/*/clock/region_skew_ms", json!(9000)),
+        ("ZledgerTimeDiffersFromObserver", "this machine's", "/sg/*/clock/time", expiry()),
+        ("ZledgerLedgerTimeAhead", "ledger time", "/sg/*/clock/ledger_lead_ms", json!(6000)),
+        ("ZledgerLedgerTimeAhead", "checkpoint", "/sg/*/clock/checkpoint_lead_ms", json!(6000)),
+    ] {
+        add(&[alert], text, &with_clock(field, value));
+    }
+
+    let fork = json!([{"region": "va", "kind": "fork", "evidence": "AA=="}]);
+    add(&["ZledgerTamperAlarm"], "fork of va. No transfer passes", &[("/sg/*/alarms", fork)]);
+    let divergence = json!([{"region": "sg", "kind": "divergence"}]);
+    add(&["ZledgerTamperAlarm"], "2 of sg is quarantined", &[("/sg/2/alarms", divergence)]);
+    examples
+}

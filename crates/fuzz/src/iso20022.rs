@@ -1,0 +1,89 @@
+//! The target for ISO 20022 messages.
+
+use zledger_iso20022::{
+    Body, PaymentStatus, ReportContext, ReportSummary, Router, RoutingContext, StatusReport,
+    TransactionReport, parse_message,
+};
+use zledger_types::{BankId, Directory, MAX_REFERENCE_BYTES, ProtocolVersion, RegionId, Status};
+
+use crate::edit::{Edits, select_item};
+use crate::fixture::FIXTURE;
+
+const MESSAGES: [&str; 3] = [
+    "<?xml version='1.0' encoding='ISO-8859-1'?><E><AppHdr/>\
+     <Document xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08'><FIToFICstmrCdtTrf><GrpHdr>\
+     <MsgId>M&amp;1</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr><CdtTrfTxInf><PmtId>\
+     <EndToEndId>EEEEEEEEEEEEEEEEEEEEEEEEEEEEEE&#233;</EndToEndId>\
+     <UETR>0f8fad5b-d9cb-469f-a165-70867728950e</UETR></PmtId>\
+     <IntrBkSttlmAmt Ccy='EUR'>1234567890123.50</IntrBkSttlmAmt>\
+     <IntrBkSttlmDt>2027-01-15</IntrBkSttlmDt><SttlmTmReq><RjctTm>23:00:00+08:00</RjctTm></SttlmTmReq>\
+     <DbtrAcct><Id><Othr><Id>r0:1:1000</Id></Othr></Id></DbtrAcct>\
+     <CdtrAcct><Id><Othr><Id>r1:2:1000</Id></Othr></Id></CdtrAcct>\
+     </CdtTrfTxInf></FIToFICstmrCdtTrf></Document></E>",
+    "<FICdtTrf xmlns:p='urn:pacs.009.001.08'><p:GrpHdr><MsgId>M</MsgId><NbOfTxs>1</NbOfTxs>\
+     <CtrlSum>7.0</CtrlSum></p:GrpHdr><CdtTrfTxInf><PmtId><EndToEndId><![CDATA[E]]></EndToEndId>\
+     </PmtId><IntrBkSttlmAmt Ccy='JPY'>7</IntrBkSttlmAmt>\
+     <Dbtr><FinInstnId><BICFI>AAAASGSG001</BICFI></FinInstnId></Dbtr></CdtTrfTxInf></FICdtTrf>",
+    "<FIToFIPmtStsReq><GrpHdr><MsgId>Q</MsgId></GrpHdr><TxInf><OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId>\
+     <OrgnlMsgNmId>pacs.008</OrgnlMsgNmId></OrgnlGrpInf><OrgnlEndToEndId>E</OrgnlEndToEndId></TxInf>\
+     </FIToFIPmtStsReq>",
+];
+
+/// A message debits only its sender, is recognized when resent, and gets a well-formed report.
+pub fn translate_message((selector, edits): (u8, Edits)) {
+    let bytes = edits.apply(select_item(&MESSAGES, selector).as_bytes());
+    let Ok(message) = parse_message(&bytes).map_err(|error| error.to_string()) else { return };
+    let version = if selector < 128 { ProtocolVersion::V1 } else { ProtocolVersion::V2 };
+    let transactions = message.body.map(|body| answer_body(body, version));
+    let report = StatusReport { original: message.header, transactions, receipts: Vec::new() };
+    let ((id, time), genesis) = (Default::default(), &FIXTURE.genesis);
+    let summary = ReportSummary::parse(&report.encode(ReportContext {
+        id,
+        time,
+        genesis,
+        region: RegionId(0),
+    }));
+    assert_eq!(summary.unwrap().transactions.len(), report.transactions.map_or(0, |it| it.len()));
+}
+
+fn answer_body(body: Body, version: ProtocolVersion) -> Vec<TransactionReport> {
+    let (genesis, sender) = (&FIXTURE.genesis, BankId(1));
+    let payments = match body {
+        Body::Payments(payments) => payments,
+        Body::StatusQueries(queries) => {
+            return queries
+                .into_iter()
+                .map(|query| query.create_report(&[], sender, genesis))
+                .collect();
+        }
+    };
+    let (directory, time_ms) = (&Directory::new(genesis), 1_800_000_000_000);
+    let router =
+        Router::new(RoutingContext { genesis, directory, version, time_ms }, sender).unwrap();
+    let reports = payments.into_iter().map(|payment| {
+        let status = payment.instruction.map_or_else(PaymentStatus::Rejected, |instruction| {
+            let transfer = router.route_payment(&instruction).create_transfer(&instruction, true);
+            let reference = transfer.get_reference_text().unwrap();
+            assert_eq!(transfer.get_version(), version);
+            assert!(
+                reference.len() <= MAX_REFERENCE_BYTES && !reference.contains(char::is_control)
+            );
+            assert_eq!(transfer.debit_account.bank(), sender);
+            assert_ne!(transfer.debit_account, transfer.credit_account);
+            assert_eq!(
+                instruction.get_status(Some((&transfer, Status::Held))),
+                PaymentStatus::Held
+            );
+            PaymentStatus::Held
+        });
+        TransactionReport {
+            ids: payment.ids,
+            original: None,
+            transfer_id: None,
+            status,
+            record: None,
+            is_received: false,
+        }
+    });
+    reports.collect()
+}

@@ -1,0 +1,329 @@
+//! The gateway's inputs and outputs, and their dispatch to its parts.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use zledger_merkle::hash_leaf;
+use zledger_types::encoding::Format;
+use zledger_types::{Cut, Genesis, LinkSettings, Now, PriorityClass, RegionId, RegionView, Signer};
+
+use crate::global::GlobalMember;
+use crate::heads::{HeadAcceptance, HeadReceiver};
+use crate::members::MemberExchange;
+use crate::message::{Content, Epoch, Message};
+use crate::output::Outputs;
+use crate::peer::Peer;
+use crate::rollback::RollbackDetector;
+use crate::routing::Router;
+use crate::{GatewayOutput, GatewayStore};
+
+/// The largest payload of [`Gateway::send_routed`].
+pub const MAX_ROUTED_BYTES: usize = 4 << 20;
+
+/// The parameters of a [`Gateway`].
+#[derive(Clone, Debug)]
+pub struct GatewayConfig {
+    /// The trust root.
+    pub genesis: Arc<Genesis>,
+    /// This replica's identity, which also gives the gateway's region.
+    pub signer: Arc<Signer>,
+    /// The thresholds of the link modes.
+    pub settings: LinkSettings,
+    /// Seeds the global election timeouts.
+    pub seed: u64,
+    /// The height of the first block after the region's last restore from a backup, or 0.
+    pub restore_height: u64,
+}
+
+/// A region's interface to the other regions, for one term of one regional leader.
+///
+/// The driver calls [`poll_output`](Self::poll_output) after each batch of inputs.
+pub struct Gateway<S: GatewayStore> {
+    genesis: Arc<Genesis>,
+    region: RegionId,
+    store: S,
+    view: Arc<RegionView>,
+    /// This region's newest certified head, and the foreign heads that it depends on.
+    cut: Cut,
+    peers: BTreeMap<RegionId, Peer>,
+    heads: HeadReceiver,
+    acceptance: HeadAcceptance,
+    members: MemberExchange,
+    rollback: RollbackDetector,
+    router: Router,
+    global: GlobalMember<S>,
+    outputs: Outputs,
+    /// The highest monotonic time so far.
+    monotonic_us: u64,
+}
+
+impl<S: GatewayStore> Gateway<S> {
+    /// Starts from `view`, which must include the blocks of all earlier regional terms.
+    pub fn new(
+        config: GatewayConfig,
+        store: S,
+        view: Arc<RegionView>,
+        now: Now,
+    ) -> io::Result<Self> {
+        let GatewayConfig { genesis, signer, settings, seed, restore_height } = config;
+        let region = signer.region;
+        let genesis = Arc::new(genesis.with_member_history(view.membership.history.clone()));
+        let incarnation = derive_incarnation([seed, view.height, now.unix_ms, now.monotonic_us]);
+        let peers = (genesis.region_ids().filter(|id| *id != region))
+            .map(|id| (id, Peer::new((region, id), incarnation, settings, &view, now)));
+        Ok(Self {
+            region,
+            cut: Cut::new(genesis.regions().len()),
+            peers: peers.collect(),
+            heads: HeadReceiver::new(&genesis, region, &view, incarnation as Epoch),
+            global: GlobalMember::new(
+                region,
+                incarnation,
+                restore_height,
+                store.clone(),
+                view.clone(),
+            )?,
+            members: MemberExchange::new(genesis.clone(), region),
+            acceptance: HeadAcceptance::default(),
+            rollback: RollbackDetector::default(),
+            router: Router::new(genesis.clone(), signer),
+            genesis,
+            outputs: Outputs::default(),
+            monotonic_us: now.monotonic_us,
+            store,
+            view,
+        })
+    }
+
+    /// Takes the state after a block that has a command or a seal.
+    pub fn handle_view(&mut self, view: Arc<RegionView>) {
+        self.global.handle_view(view.clone());
+        if !Arc::ptr_eq(&self.view.membership, &view.membership) {
+            self.members.handle_membership(&view.membership, &mut self.heads, &mut self.outputs);
+        }
+        self.heads.alarms.adopt_recorded(&view);
+        self.view = view;
+    }
+
+    /// Replaces the key that signs relayed messages.
+    pub fn set_signer(&mut self, signer: Arc<Signer>) {
+        self.router.signer = signer;
+    }
+
+    /// Takes this region's newest certified head, with [`RegionView::foreign_heads`] as of its
+    /// seal. The view at that height must have come first.
+    pub fn handle_head(&mut self, cut: Cut) {
+        if let Some(own_head) = &cut.0[self.region.index()] {
+            self.heads.handle_own_head(own_head);
+            self.acceptance.handle_own_head(own_head.head.height());
+        }
+        self.cut = cut;
+    }
+
+    /// Reports a new session with `region`. It replaces any earlier one.
+    pub fn handle_connected(&mut self, now: Now, region: RegionId) {
+        let now = self.advance_clock(now);
+        if let Some(peer) = self.peers.get_mut(&region) {
+            peer.open_session(now);
+            self.heads.open_session(region, false);
+            self.members.open_session(region);
+        }
+    }
+
+    /// Like [`Self::handle_connected`], for a replica that `region` has removed. It leads again if
+    /// the region was rolled back, so its session carries the evidence of that, and nothing else.
+    pub fn handle_retired_connected(&mut self, region: RegionId) {
+        if let Some(peer) = self.peers.get_mut(&region) {
+            peer.open_retired_session();
+            self.heads.open_session(region, true);
+            self.members.open_session(region);
+        }
+    }
+
+    /// Reports the end of the session with `region`.
+    pub fn handle_disconnected(&mut self, region: RegionId) {
+        if let Some(peer) = self.peers.get_mut(&region) {
+            peer.close_session();
+            self.router.remove_neighbor(region);
+            self.members.close_session(region);
+        }
+    }
+
+    /// Reports a measurement of the direct link to `region`.
+    pub fn handle_probe_reply(&mut self, now: Now, region: RegionId, round_trip: Duration) {
+        let now = self.advance_clock(now);
+        if let Some(peer) = self.peers.get_mut(&region).filter(|it| !it.has_retired_session()) {
+            peer.link.handle_probe_reply(now, round_trip.as_millis() as u64);
+        }
+    }
+
+    /// Processes a message from the direct session with `from`. A malformed message is dropped,
+    /// and so is every message of a stopped region, other than an alarm, an admission and the
+    /// member sets that verify those.
+    pub fn handle_message(&mut self, now: Now, from: RegionId, payload: Bytes) {
+        let now = self.advance_clock(now);
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        match Message::decode(&payload) {
+            Ok(Message::Alarm(alarm)) => self.heads.alarms.handle_alarm(from, alarm),
+            Ok(Message::RollbackAdmission(it)) => self.heads.alarms.handle_admission(it),
+            Ok(Message::MemberCursors(cursors)) => {
+                self.members.handle_cursors(from, &cursors, &mut self.outputs);
+            }
+            Ok(Message::MemberSet(endorsed)) => {
+                self.members.handle_set(&endorsed, &mut self.heads, &mut self.outputs);
+            }
+            _ if self.heads.alarms.is_stopped(from) => {}
+            Ok(Message::Status(_) | Message::Range(_)) if peer.has_retired_session() => {}
+            Ok(Message::Status(_) | Message::Head(_) | Message::KnownHead(_))
+                if !self.members.is_synchronized(from, &self.heads) => {}
+            Ok(Message::Status(status)) => {
+                self.acceptance.handle_cursor(from, &status.report.heads);
+                if let Some(advertisement) = peer.handle_status(now, status) {
+                    self.router.handle_advertisement(now, from, advertisement);
+                }
+            }
+            Ok(Message::Head(update)) => {
+                if let Some(certified) = self.heads.handle_update(&self.view, from, update) {
+                    peer.handle_verified_head(&certified);
+                }
+            }
+            Ok(Message::KnownHead(certified)) => {
+                if self.heads.verify_own_head(&certified) {
+                    self.rollback.handle_own_height(certified.head.height(), &self.view);
+                }
+            }
+            Ok(Message::Consistency(proof)) => self.heads.handle_proof(from, &proof),
+            Ok(Message::Range(range)) => peer.handle_range(range),
+            Ok(Message::Direct(_) | Message::Relayed(_))
+                if !self.heads.is_session_verified(from) => {}
+            Ok(Message::Direct(content)) => self.handle_content(from, content),
+            Ok(Message::Relayed(signed)) => {
+                if let Some(envelope) = self.router.handle_relayed(signed, &mut self.outputs) {
+                    self.handle_content(envelope.origin, envelope.content);
+                }
+            }
+            Err(error) => tracing::warn!(%from, %error, "dropped a message"),
+        }
+    }
+
+    /// Sends `payload` to the leader of region `to`, through other regions if necessary. It may be
+    /// lost, duplicated or reordered, and is dropped if it exceeds [`MAX_ROUTED_BYTES`].
+    pub fn send_routed(&mut self, to: RegionId, priority_class: PriorityClass, payload: Bytes) {
+        if payload.len() > MAX_ROUTED_BYTES {
+            tracing::warn!(%to, length = payload.len(), "dropped an oversized routed payload");
+        } else if to == self.region {
+            self.outputs.push(GatewayOutput::Routed { from: to, payload });
+        } else if self.peers.contains_key(&to) {
+            self.router.send(to, priority_class, Content::Application(payload), &mut self.outputs);
+        }
+    }
+
+    /// Advances the timers. Call it about every 10 ms.
+    pub fn tick(&mut self, now: Now) {
+        let now = self.advance_clock(now);
+        self.router.expire_neighbors(now);
+        if !self.heads.alarms.is_stopped(self.region) {
+            self.global.tick(now);
+        }
+    }
+
+    /// Does a bounded amount of work, and returns the effects of all inputs so far. After an error
+    /// from the store, the gateway must be dropped.
+    pub fn poll_output(&mut self, now: Now) -> io::Result<Vec<GatewayOutput>> {
+        let now = self.advance_clock(now);
+        self.members.poll_cursors(now, &mut self.outputs);
+        if !self.heads.alarms.is_stopped(self.region) {
+            self.rollback.poll_alarm(now, &self.genesis, &self.view, &mut self.outputs);
+        }
+        let Self { store, view, cut, peers, heads, router, global, outputs, .. } = self;
+        for (&id, peer) in peers {
+            peer.poll_commands(now, view, cut, store, heads, outputs)?;
+            if heads.alarms.is_stopped(id) {
+                peer.close_session();
+            }
+            let is_verified = heads.is_session_verified(id);
+            router.set_verified(id, is_verified);
+            if peer.has_session()
+                && let Some(certified) = heads.poll_known_head(now, id)
+            {
+                outputs.send(id, PriorityClass::Control, &Message::KnownHead(certified));
+            }
+            peer.poll_status(now, heads, || router.create_advertisement(id), outputs);
+            peer.poll_heads(now, cut, store, outputs)?;
+            if is_verified {
+                peer.poll_ranges(now, store, outputs)?;
+            }
+        }
+        if !heads.alarms.is_stopped(self.region) {
+            global.poll_output(now, cut, heads, router, outputs)?;
+        }
+        heads.poll_checkpoint_forks(now, view.global.get_checkpoint_number(), store)?;
+        heads.poll_records(now, outputs);
+        heads.alarms.poll_output(now, &router.signer, outputs);
+        Ok(outputs.take_all())
+    }
+
+    /// Returns whether a peer has shown a head or a member set of this region that its chain lacks.
+    /// The region was then rolled back, unless this leader is deposed.
+    pub fn has_lost_history(&self) -> bool {
+        self.rollback.has_lost_history()
+    }
+
+    /// Returns whether an alarm names this region. It may not be recorded yet.
+    pub fn is_stopped(&self) -> bool {
+        self.heads.alarms.is_stopped(self.region)
+    }
+
+    /// Returns whether each region that is not stopped has proven that a head of this gateway
+    /// extends all heads that it knew of this region.
+    pub fn is_head_accepted_by_peers(&self) -> bool {
+        let mut peers = self.peers.keys();
+        peers
+            .all(|&peer| self.acceptance.is_accepted_by(peer) || self.heads.alarms.is_stopped(peer))
+    }
+
+    /// Returns a counter whose slope is the rate at which new deliveries become due: the holds that
+    /// the peers create, and an outcome for each hold that this region creates.
+    pub fn count_arrivals(&self) -> u64 {
+        let counts = self.peers.iter().flat_map(|(id, peer)| {
+            [peer.arrivals.get_count(), self.view.peers[id.index()].sent_count]
+        });
+        counts.fold(0, u64::saturating_add)
+    }
+
+    /// Returns the recent median round trip to `region`, or `None` if the link is silent.
+    pub fn get_rtt_ms(&self, region: RegionId) -> Option<u32> {
+        let rtt_ms = self.peers.get(&region)?.link.get_rtt_ms()?;
+        Some(rtt_ms.try_into().unwrap_or(u32::MAX))
+    }
+
+    /// Keeps time from decreasing, since inputs that different threads stamped can be out of order.
+    fn advance_clock(&mut self, now: Now) -> Now {
+        self.monotonic_us = self.monotonic_us.max(now.monotonic_us);
+        Now { monotonic_us: self.monotonic_us, ..now }
+    }
+
+    fn handle_content(&mut self, from: RegionId, content: Content) {
+        match content {
+            _ if self.heads.alarms.is_stopped(from) => {}
+            Content::Consensus(summary, message) => {
+                self.global.handle_message(from, summary, message, false);
+            }
+            Content::ProvisionalPromise(summary, message) => {
+                self.global.handle_message(from, summary, message, true);
+            }
+            Content::Application(payload) => {
+                self.outputs.push(GatewayOutput::Routed { from, payload });
+            }
+        }
+    }
+}
+
+/// Returns a number that differs between a region's gateways, even if they share a seed.
+fn derive_incarnation(inputs: [u64; 4]) -> u64 {
+    let hash = hash_leaf(inputs.map(u64::to_le_bytes).as_flattened());
+    u64::from_le_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes"))
+}

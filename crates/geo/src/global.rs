@@ -1,0 +1,429 @@
+//! This region's member of the global consensus group, whose entries become checkpoints.
+//!
+//! The member's term, vote and entries are stored through the regional log, so the region acts as
+//! one member whose storage never rolls back, and a regional leader change is a restart of that
+//! member. A deposed regional leader cannot commit a write, and so can neither vote nor
+//! acknowledge an entry.
+//!
+//! A region that is restored from a backup is the exception: it has forgotten votes and entries. It
+//! [abstains](GlobalMember::must_abstain) until the others have made up for that.
+//!
+//! The global leader proposes its own newest head with the foreign heads recorded at that seal.
+//! Heads already travel with their dependencies, so no region needs to report to it.
+
+mod divergence;
+mod log;
+mod time;
+mod unanimity;
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use zledger_consensus::{Config, Consensus, Entry, HardState, Message, Recovered, WriteBatch};
+use zledger_types::encoding::Format;
+use zledger_types::{
+    CheckpointProposal, Control, Cut, GlobalBase, GlobalEntry, GlobalState, Now, PriorityClass,
+    RegionId, RegionView,
+};
+
+use self::divergence::Relation;
+use self::log::{GlobalLog, decode_entry};
+use self::time::compute_checkpoint_time;
+use self::unanimity::UnanimityGate;
+use crate::GatewayStore;
+use crate::heads::HeadReceiver;
+use crate::message::{Content, LogSummary};
+use crate::output::Outputs;
+use crate::routing::Router;
+
+const TICK_MS: u64 = 100;
+const HEARTBEAT_TICKS: u32 = 5;
+/// Exceeds the round trip over two links of 700 ms each.
+const ELECTION_TICKS: u32 = 20;
+const CHECKPOINT_INTERVAL_MS: u64 = 1000;
+/// A leader that cannot commit stops proposing at this many entries.
+const MAX_UNCOMMITTED_COUNT: u64 = 4;
+/// About 25 entries of three regions, whose certificates take about 15 ms to verify.
+const MAX_MESSAGE_BYTES: u64 = 64 << 10;
+const MAX_INFLIGHT_MESSAGES: usize = 8;
+const CACHE_BYTES: u64 = 1 << 20;
+/// Bounds the messages that wait for verification. Raft repeats those that are dropped.
+const MAX_INBOX_LENGTH: usize = 128;
+/// A poll takes no further message once it has verified this many entries.
+const MAX_ENTRIES_PER_POLL: usize = 8;
+/// The number of entries below a base that one block stores and commits.
+const MAX_FILL_COUNT: u64 = 16;
+/// A base is at most this far above the checkpoints of every known head.
+const MAX_BASE_DISTANCE: u64 = 1024;
+
+/// The reason why a message's entries cannot be stored.
+#[derive(PartialEq, Eq)]
+enum Refusal {
+    /// No honest leader sends them.
+    Invalid,
+    /// A stopped region signed one of their heads with the keys of another fork of its members.
+    /// The sender cannot retract them, so both logs must resume at a base.
+    UnverifiableFork,
+}
+
+pub(crate) struct GlobalMember<S: GatewayStore> {
+    region: RegionId,
+    seed: u64,
+    /// See [`GatewayConfig::restore_height`](crate::GatewayConfig::restore_height).
+    restore_height: u64,
+    /// The result of [`Self::must_abstain`] at the last poll.
+    is_abstaining: bool,
+    consensus: Consensus<GlobalLog<S>>,
+    log: GlobalLog<S>,
+    /// The view's `write_count` before this member's first write.
+    initial_write_count: u64,
+    /// The highest index for which a commit was proposed.
+    commit_index: u64,
+    /// The base that the log is being filled up to. Meanwhile `consensus` is obsolete and idle.
+    pending_base: Option<GlobalBase>,
+    unanimity: UnanimityGate,
+    /// The arguments of [`Self::handle_message`].
+    inbox: VecDeque<(RegionId, LogSummary, Message, bool)>,
+    /// Whether each region was reachable at the last poll.
+    reachability: Vec<bool>,
+    next_tick_ms: u64,
+    next_proposal_ms: u64,
+}
+
+impl<S: GatewayStore> GlobalMember<S> {
+    pub fn new(
+        region: RegionId,
+        seed: u64,
+        restore_height: u64,
+        store: S,
+        view: Arc<RegionView>,
+    ) -> io::Result<Self> {
+        let config = Config {
+            member: region.0,
+            member_count: view.peers.len() as u8,
+            heartbeat_ticks: HEARTBEAT_TICKS,
+            election_ticks: ELECTION_TICKS,
+            max_message_bytes: MAX_MESSAGE_BYTES,
+            max_inflight_messages: MAX_INFLIGHT_MESSAGES,
+            cache_bytes: CACHE_BYTES,
+            seed,
+            rejoin: None,
+        };
+        let GlobalState { term, vote, write_count, ref uncommitted, base, .. } = view.global;
+        let commit_index = view.global.get_checkpoint_number();
+        let recovered = Recovered {
+            hard_state: HardState {
+                term,
+                vote: vote.map(|region| region.0),
+                commit_index,
+                configuration_index: 0,
+            },
+            last_index: commit_index + uncommitted.len() as u64,
+            applied_index: commit_index,
+        };
+        let reachability = vec![false; view.peers.len()];
+        let log = GlobalLog::new(store, view);
+        Ok(Self {
+            region,
+            seed,
+            restore_height,
+            is_abstaining: false,
+            consensus: Consensus::new(config, recovered, log.clone())?,
+            log,
+            initial_write_count: write_count,
+            commit_index,
+            pending_base: (commit_index < base.number).then_some(base),
+            unanimity: UnanimityGate::default(),
+            inbox: VecDeque::new(),
+            reachability,
+            next_tick_ms: 0,
+            next_proposal_ms: 0,
+        })
+    }
+
+    pub fn handle_view(&mut self, view: Arc<RegionView>) {
+        let durable_count = view.global.write_count - self.initial_write_count;
+        self.log.set_view(view);
+        if self.pending_base.is_none() {
+            self.consensus.handle_persisted(durable_count);
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        from: RegionId,
+        summary: LogSummary,
+        message: Message,
+        is_provisional: bool,
+    ) {
+        if self.inbox.len() < MAX_INBOX_LENGTH {
+            self.inbox.push_back((from, summary, message, is_provisional));
+        }
+    }
+
+    pub fn tick(&mut self, now: Now) {
+        if now.monotonic_ms() >= self.next_tick_ms && self.pending_base.is_none() {
+            self.next_tick_ms = now.monotonic_ms() + TICK_MS;
+            self.consensus.tick();
+        }
+    }
+
+    /// Processes received messages, and proposes `cut` if this region leads and it is time.
+    pub fn poll_output(
+        &mut self,
+        now: Now,
+        cut: &Cut,
+        heads: &mut HeadReceiver,
+        router: &Router,
+        outputs: &mut Outputs,
+    ) -> io::Result<()> {
+        let must_abstain = self.must_abstain(heads);
+        if std::mem::replace(&mut self.is_abstaining, must_abstain) != must_abstain {
+            tracing::info!(must_abstain, "the restored region's part in the global vote changed");
+        }
+        self.process_inbox(cut, heads, outputs)?;
+        if let Some(base) = self.pending_base {
+            return self.fill_log(base, outputs);
+        }
+        self.propose_checkpoint(now, cut);
+        self.flush_consensus(router, outputs)?;
+        if self.update_reachability(router) {
+            self.start_campaign(router, outputs)?;
+        }
+        // The durable index counts only entries that are stored and not being replaced.
+        let status = self.consensus.get_status();
+        let commit_index = status.commit_index.min(status.durable_index);
+        if commit_index > self.commit_index {
+            self.commit_index = commit_index;
+            outputs.propose_control(Control::CommitGlobalLog(commit_index));
+        }
+        Ok(())
+    }
+
+    /// Returns whether this region counts only in a [unanimous](unanimity) quorum.
+    ///
+    /// That lasts from a restore until a checkpoint has a head from after it. A majority of the
+    /// others stored that entry, later than all that this region forgot. So its log again has every
+    /// entry that it acknowledged, and a candidate with a forgotten vote can no longer win.
+    ///
+    /// If the other regions that are not stopped are no majority, every majority includes all of
+    /// them. They remember, so this region may vote.
+    fn must_abstain(&self, heads: &HeadReceiver) -> bool {
+        let view = self.log.get_view();
+        let checkpoint = view.global.latest_checkpoint.as_ref();
+        checkpoint.map_or(0, |it| it.cut.get_height(self.region)) < self.restore_height
+            && 2 * self.list_other_regions(heads).len() > view.peers.len()
+    }
+
+    /// Omits the stopped regions.
+    fn list_other_regions(&self, heads: &HeadReceiver) -> Vec<RegionId> {
+        let regions = (0..self.reachability.len() as u8).map(RegionId);
+        regions.filter(|&it| it != self.region && !heads.alarms.is_stopped(it)).collect()
+    }
+
+    /// An abstaining region withholds every promise, because consensus would add its own to it.
+    fn deliver_message(
+        &mut self,
+        from: RegionId,
+        message: Message,
+        is_provisional: bool,
+        heads: &HeadReceiver,
+    ) {
+        let is_withheld = is_provisional || self.is_abstaining;
+        self.unanimity.record_message(from, &message, is_withheld);
+        let (has_promise, commit_index) =
+            (message.get_promise().is_some(), self.consensus.get_status().commit_index);
+        let message =
+            if is_withheld { message.remove_promise(commit_index) } else { Some(message) };
+        message.into_iter().for_each(|message| self.consensus.handle_message(from.0, message));
+        if has_promise {
+            for (region, message) in
+                self.unanimity.release_messages(&self.list_other_regions(heads))
+            {
+                self.consensus.handle_message(region.0, message);
+            }
+        }
+    }
+
+    fn process_inbox(
+        &mut self,
+        cut: &Cut,
+        heads: &mut HeadReceiver,
+        outputs: &mut Outputs,
+    ) -> io::Result<()> {
+        let mut entry_count = 0;
+        while entry_count < MAX_ENTRIES_PER_POLL
+            && self.pending_base.is_none()
+            && let Some((from, summary, message, is_provisional)) = self.inbox.pop_front()
+        {
+            entry_count += message.get_entries().len();
+            let admission = self.admit_entries(message.get_entries(), heads);
+            if admission == Err(Refusal::Invalid) {
+                tracing::warn!(%from, "dropped global entries with an invalid cut");
+            } else if !heads.alarms.is_stopped(from) {
+                let (view, term) = (self.log.get_view(), self.consensus.get_status().term);
+                match summary.compare_log(&view.global, term, &self.log.store)? {
+                    Relation::Compatible if admission.is_ok() => {
+                        self.deliver_message(from, message, is_provisional, heads);
+                    }
+                    Relation::Outdated => {}
+                    // Without an alarm, the sender may be the faulty region itself.
+                    Relation::Diverged if !heads.alarms.has_alarm() => {
+                        tracing::error!(%from, "dropped a message of a diverged global log");
+                    }
+                    Relation::Compatible | Relation::Diverged => {
+                        self.propose_base(&summary, cut, outputs);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn propose_base(&mut self, summary: &LogSummary, cut: &Cut, outputs: &mut Outputs) {
+        let (own_base, term) = (self.log.get_view().global.base, self.consensus.get_status().term);
+        let base = summary.choose_base(own_base, self.commit_index, term);
+        let known_count = cut.iter().map(|certified| certified.head.checkpoints.size).max();
+        if base.number.saturating_sub(known_count.unwrap_or(0)) <= MAX_BASE_DISTANCE {
+            tracing::error!(?base, "the global logs diverged; resuming at a common base");
+            self.pending_base = Some(base);
+            outputs.propose_control(Control::SetGlobalBase(base));
+        }
+    }
+
+    /// Commits the next entries below `base`, or restarts the member once all are committed.
+    fn fill_log(&mut self, base: GlobalBase, outputs: &mut Outputs) -> io::Result<()> {
+        let view = self.log.get_view();
+        let number = view.global.get_checkpoint_number();
+        if number >= base.number {
+            *self = Self::new(
+                self.region,
+                self.seed,
+                self.restore_height,
+                self.log.store.clone(),
+                view,
+            )?;
+        } else if number >= self.commit_index {
+            let (term, count) = (base.term, MAX_FILL_COUNT.min(base.number - number));
+            let entries = vec![GlobalEntry { term, proposal: None }; count as usize];
+            self.commit_index = number + count;
+            let write =
+                Control::WriteGlobalLog { term, vote: None, first_index: number + 1, entries };
+            outputs.propose_control(write);
+            outputs.propose_control(Control::CommitGlobalLog(self.commit_index));
+        }
+        Ok(())
+    }
+
+    fn admit_entries(&self, entries: &[Entry], heads: &mut HeadReceiver) -> Result<(), Refusal> {
+        entries.iter().try_for_each(|entry| {
+            let GlobalEntry { proposal, .. } = decode_entry(entry).ok_or(Refusal::Invalid)?;
+            proposal.map_or(Ok(()), |proposal| self.admit_cut(&proposal.cut, heads))
+        })
+    }
+
+    fn admit_cut(&self, cut: &Cut, heads: &mut HeadReceiver) -> Result<(), Refusal> {
+        let region_count = self.reachability.len();
+        if cut.0.len() != region_count {
+            return Err(Refusal::Invalid);
+        }
+        match cut.iter().find(|certified| !heads.admit_relayed(certified)).map(|it| it.head.region)
+        {
+            None => cut.reconcile().map(drop).map_err(|_| Refusal::Invalid),
+            Some(region) if region.index() < region_count && heads.alarms.is_stopped(region) => {
+                Err(Refusal::UnverifiableFork)
+            }
+            Some(_) => Err(Refusal::Invalid),
+        }
+    }
+
+    fn propose_checkpoint(&mut self, now: Now, cut: &Cut) {
+        let status = self.consensus.get_status();
+        let is_due = status.is_leader
+            && now.monotonic_ms() >= self.next_proposal_ms
+            && status.durable_index == status.last_index
+            && status.last_index - status.commit_index < MAX_UNCOMMITTED_COUNT
+            && cut.get_head(self.region).is_some();
+        if !is_due {
+            return;
+        }
+        let cut = self.log.merge_cut(cut);
+        let Some(time_ms) = compute_checkpoint_time(&cut, now.unix_ms) else { return };
+        self.next_proposal_ms = now.monotonic_ms() + CHECKPOINT_INTERVAL_MS;
+        let Some(cut) = self.log.select_mergeable(cut) else { return };
+        if let Err(error) = cut.reconcile() {
+            tracing::error!(%error, "skipped a checkpoint");
+            return;
+        }
+        self.consensus.propose(CheckpointProposal { time_ms, cut }.encode().into());
+    }
+
+    /// Tells consensus about lost regions. Returns whether this region should campaign at once: a
+    /// majority has just become reachable, and no reachable region has a lower index.
+    fn update_reachability(&mut self, router: &Router) -> bool {
+        let had_majority = self.has_majority();
+        for (member, was_reachable) in (0..).zip(&mut self.reachability) {
+            let is_reachable = router.is_reachable(RegionId(member));
+            if std::mem::replace(was_reachable, is_reachable) && !is_reachable {
+                self.consensus.handle_disconnect(member);
+            }
+        }
+        let is_lowest = !self.reachability[..self.region.index()].contains(&true);
+        !had_majority && self.has_majority() && is_lowest
+    }
+
+    fn has_majority(&self) -> bool {
+        2 * self.reachability.iter().filter(|is_reachable| **is_reachable).count()
+            > self.reachability.len()
+    }
+
+    /// Skips the rest of the election timeout. The pre-vote keeps this from deposing a leader.
+    fn start_campaign(&mut self, router: &Router, outputs: &mut Outputs) -> io::Result<()> {
+        for _ in 0..2 * ELECTION_TICKS {
+            if self.consensus.get_status().leader.is_some() {
+                break;
+            }
+            self.consensus.tick();
+            if self.flush_consensus(router, outputs)? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether consensus had any output.
+    fn flush_consensus(&mut self, router: &Router, outputs: &mut Outputs) -> io::Result<bool> {
+        let output = self.consensus.poll_output()?;
+        let has_output = !output.is_empty();
+        for (member, message) in output.messages {
+            let status = self.consensus.get_status();
+            let summary = LogSummary::new(&self.log.get_view().global, &status);
+            let mut send =
+                |content| router.send(RegionId(member), PriorityClass::Control, content, outputs);
+            if !self.is_abstaining || message.get_promise().is_none() {
+                send(Content::Consensus(summary, message));
+                continue;
+            }
+            // A leader at version 1 gets only this one, which lets it send the committed entries.
+            if let Some(message) = message.clone().remove_promise(status.commit_index) {
+                send(Content::Consensus(summary.clone(), message));
+            }
+            send(Content::ProvisionalPromise(summary, message));
+        }
+        if let Some(batch) = output.write {
+            outputs.propose_control(convert_write(&batch));
+        }
+        Ok(has_output)
+    }
+}
+
+fn convert_write(batch: &WriteBatch) -> Control {
+    let entries = batch.entries.iter().map(decode_entry);
+    Control::WriteGlobalLog {
+        term: batch.hard_state.term,
+        vote: batch.hard_state.vote.map(RegionId),
+        first_index: batch.entries.first().map_or(0, |entry| entry.index),
+        entries: entries.collect::<Option<_>>().expect("entries are validated on arrival"),
+    }
+}

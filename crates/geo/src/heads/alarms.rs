@@ -1,0 +1,144 @@
+//! The alarms that this region has raised or adopted, and their distribution.
+//!
+//! An alarm goes to every peer, the accused one included. Each recipient verifies it and records it
+//! too, so all honest regions stop the faulty one, and a region learns of its own rollback.
+
+use std::sync::Arc;
+
+use zledger_types::{
+    Alarm, AlarmKind, CertifiedHead, Control, Genesis, Now, PriorityClass, RegionId, RegionView,
+    Signer,
+};
+
+use crate::message::Message;
+use crate::output::Outputs;
+use crate::rollback::RollbackAdmission;
+
+/// Alarms are never acknowledged, and are repeated at this interval.
+const BROADCAST_INTERVAL_MS: u64 = 1000;
+
+pub(crate) struct Alarms {
+    genesis: Arc<Genesis>,
+    region: RegionId,
+    /// Whether an alarm names the region, indexed by region.
+    is_named: Vec<bool>,
+    /// The alarms and admissions that other regions can verify.
+    portable: Vec<Message>,
+    /// An alarm about this region that proves nothing by itself.
+    own_alarm: Option<Arc<Alarm>>,
+    unproposed: Vec<Arc<Alarm>>,
+    next_broadcast_ms: u64,
+}
+
+impl Alarms {
+    pub fn new(genesis: Arc<Genesis>, region: RegionId, view: &RegionView) -> Self {
+        let mut alarms = Self {
+            genesis,
+            region,
+            is_named: vec![false; view.peers.len()],
+            portable: Vec::new(),
+            own_alarm: None,
+            unproposed: Vec::new(),
+            next_broadcast_ms: 0,
+        };
+        alarms.adopt_recorded(view);
+        alarms
+    }
+
+    /// Takes the alarms that the regional log has committed.
+    pub fn adopt_recorded(&mut self, view: &RegionView) {
+        view.peers
+            .iter()
+            .filter_map(|it| it.alarm.as_ref())
+            .for_each(|it| _ = self.insert_alarm(it));
+    }
+
+    /// Returns whether an alarm names `region` or this region.
+    pub fn is_stopped(&self, region: RegionId) -> bool {
+        self.is_named[region.index()] || self.is_named[self.region.index()]
+    }
+
+    /// Returns whether an alarm names any region.
+    pub fn has_alarm(&self) -> bool {
+        self.is_named.contains(&true)
+    }
+
+    /// Stops the channels with `alarm.region`, or all channels if that is this region.
+    pub fn raise_alarm(&mut self, alarm: impl Into<Arc<Alarm>>) {
+        let alarm = alarm.into();
+        if self.insert_alarm(&alarm) {
+            self.unproposed.push(alarm);
+        }
+    }
+
+    /// Returns whether `alarm` is the first about its region.
+    fn insert_alarm(&mut self, alarm: &Arc<Alarm>) -> bool {
+        let (region, kind) = (alarm.region, alarm.kind.as_str());
+        if std::mem::replace(&mut self.is_named[region.index()], true) {
+            return false;
+        }
+        if region == self.region {
+            tracing::error!(
+                kind,
+                "this region contradicts its certified history; channels stopped"
+            );
+        } else {
+            tracing::error!(%region, kind, "a region contradicts its certified history");
+        }
+        if alarm.verify(&self.genesis).is_ok() {
+            self.portable.push(Message::Alarm(alarm.clone()));
+        } else if region == self.region {
+            self.own_alarm = Some(alarm.clone());
+        }
+        self.schedule_broadcast();
+        true
+    }
+
+    /// Stops the channels with the region of a head that is invalid, or has wrong channel totals.
+    pub fn raise_invalid_head(&mut self, certified: Arc<CertifiedHead>) {
+        let (region, kind) = (certified.head.region, AlarmKind::InvalidHead);
+        self.raise_alarm(Alarm { region, kind, evidence: vec![certified], proof: None });
+    }
+
+    /// Adopts another region's alarm if its evidence is valid.
+    pub fn handle_alarm(&mut self, from: RegionId, alarm: Arc<Alarm>) {
+        if self.is_named.get(alarm.region.index()) == Some(&false) {
+            match alarm.verify(&self.genesis) {
+                Ok(()) => self.raise_alarm(alarm),
+                Err(error) => tracing::warn!(%from, %error, "dropped an alarm"),
+            }
+        }
+    }
+
+    /// Adopts a valid admission, and passes it on.
+    pub fn handle_admission(&mut self, admission: RollbackAdmission) {
+        if self.is_named.get(admission.region.index()) == Some(&false)
+            && let Some(alarm) = admission.verify(&self.genesis)
+        {
+            self.portable.push(Message::RollbackAdmission(admission));
+            self.raise_alarm(alarm);
+        }
+    }
+
+    pub fn schedule_broadcast(&mut self) {
+        self.next_broadcast_ms = 0;
+    }
+
+    /// Proposes new alarms, and sends the portable ones when they are due.
+    pub fn poll_output(&mut self, now: Now, signer: &Signer, outputs: &mut Outputs) {
+        for alarm in self.unproposed.drain(..) {
+            outputs.propose_control(Control::RaiseAlarm(alarm));
+        }
+        if now.monotonic_ms() < self.next_broadcast_ms {
+            return;
+        }
+        self.next_broadcast_ms = now.monotonic_ms() + BROADCAST_INTERVAL_MS;
+        let admission =
+            self.own_alarm.as_ref().and_then(|it| RollbackAdmission::create(it, signer));
+        for message in self.portable.iter().chain(&admission.map(Message::RollbackAdmission)) {
+            for peer in self.genesis.region_ids().filter(|peer| *peer != self.region) {
+                outputs.send(peer, PriorityClass::Control, message);
+            }
+        }
+    }
+}

@@ -1,0 +1,423 @@
+//! Verifies the heads of all other regions, and proposes to record them.
+
+use std::io;
+use std::sync::Arc;
+
+use zledger_types::{
+    CertifiedHead, ChannelSummary, Control, Cut, Genesis, Now, RegionId, RegionView, Stream,
+};
+
+use super::alarms::Alarms;
+use super::certificates::CertificateCache;
+use super::chain::Chain;
+use crate::GatewayStore;
+use crate::amounts::are_flows_supplied;
+use crate::message::{ConsistencyProof, Epoch, HeadCursor, HeadUpdate, get_tree_sizes, list_trees};
+use crate::output::Outputs;
+
+/// The interval between records that no delivery needs, while the peer's accounts change. Each
+/// head costs about 800 bytes of log.
+const ACTIVE_RECORD_INTERVAL_MS: u64 = 250;
+/// The same while they do not.
+const IDLE_RECORD_INTERVAL_MS: u64 = 1000;
+/// The interval between comparisons of unproven heads with this region's checkpoints.
+const FORK_CHECK_INTERVAL_MS: u64 = 1000;
+/// A region that was rolled back finds an honest peer's totals wrong too. It waits this long for
+/// the peer's alarm before it raises its own.
+const OVERSTATEMENT_DELAY_MS: u64 = 3000;
+/// The interval at which an unverified session's peer is sent its own highest head.
+const KNOWN_HEAD_INTERVAL_MS: u64 = 1000;
+
+/// "Recorded" includes what is proposed and not yet committed, since no later command overtakes it.
+pub(crate) struct HeadReceiver {
+    region: RegionId,
+    certificates: CertificateCache,
+    /// Indexed by region. The region's own stays empty.
+    origins: Vec<Origin>,
+    /// The highest recorded head of each other region.
+    recorded: Cut,
+    next_fork_check_ms: u64,
+    pub alarms: Alarms,
+}
+
+struct Origin {
+    epoch: Epoch,
+    chain: Chain,
+    /// With `recorded`, covers the dependencies of the chain's latest head.
+    dependencies: Cut,
+    /// The highest recorded head that was proven.
+    recorded_head: Option<Arc<CertifiedHead>>,
+    next_record_ms: u64,
+    session: SessionState,
+    next_known_head_ms: u64,
+    /// A head that consumed more money than this region supplied, and when its alarm is due.
+    overstated: Option<(Arc<CertifiedHead>, Option<u64>)>,
+}
+
+/// The progress of the verification of the current session.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum SessionState {
+    Opened,
+    /// The peer has shown the chain's latest head, which may still pass an unproven one.
+    HeadReceived,
+    Verified,
+    /// The peer is a removed replica. Its session is never verified.
+    Retired,
+}
+
+impl HeadReceiver {
+    pub fn new(genesis: &Arc<Genesis>, region: RegionId, view: &RegionView, epoch: Epoch) -> Self {
+        let known = view.collect_known_heads();
+        let heads = view.foreign_heads.0.iter().zip(&known.0);
+        let origins = view.peers.iter().zip(heads).map(|(peer, (recorded, highest))| {
+            let mut chain = Chain::default();
+            if let Some(recorded_head) = &peer.recorded_head {
+                chain.push_verified(recorded_head);
+            }
+            recorded.iter().chain(highest).for_each(|it| chain.insert_relayed(it));
+            Origin {
+                epoch,
+                chain,
+                dependencies: Cut::new(view.peers.len()),
+                recorded_head: peer.recorded_head.clone(),
+                next_record_ms: 0,
+                session: SessionState::Opened,
+                next_known_head_ms: 0,
+                overstated: None,
+            }
+        });
+        Self {
+            region,
+            certificates: CertificateCache::new(genesis.clone()),
+            origins: origins.collect(),
+            recorded: view.foreign_heads.clone(),
+            next_fork_check_ms: 0,
+            alarms: Alarms::new(genesis.clone(), region, view),
+        }
+    }
+
+    pub fn open_session(&mut self, region: RegionId, is_retired: bool) {
+        let origin = &mut self.origins[region.index()];
+        origin.session = if is_retired { SessionState::Retired } else { SessionState::Opened };
+        origin.next_known_head_ms = 0;
+        self.alarms.schedule_broadcast();
+    }
+
+    /// Returns whether the session with `region` may carry parcels and routed messages.
+    pub fn is_session_verified(&self, region: RegionId) -> bool {
+        self.origins[region.index()].session == SessionState::Verified
+            && !self.alarms.is_stopped(region)
+    }
+
+    pub fn get_cursor(&self, region: RegionId) -> HeadCursor {
+        let Origin { epoch, chain, .. } = &self.origins[region.index()];
+        let latest = chain.get_latest();
+        HeadCursor {
+            epoch: *epoch,
+            verified_sizes: latest.map_or([0; 3], |it| get_tree_sizes(&it.head, self.region)),
+            unverified_heights: chain.list_unverified_heights(),
+        }
+    }
+
+    /// Returns the highest known head of `region` if it is due to be shown to that region, which
+    /// has yet to extend it in this session.
+    pub fn poll_known_head(&mut self, now: Now, region: RegionId) -> Option<Arc<CertifiedHead>> {
+        let origin = &mut self.origins[region.index()];
+        if origin.session >= SessionState::Verified
+            || now.monotonic_ms() < origin.next_known_head_ms
+        {
+            return None;
+        }
+        origin.next_known_head_ms = now.monotonic_ms() + KNOWN_HEAD_INTERVAL_MS;
+        origin.chain.get_highest().cloned()
+    }
+
+    /// Returns whether `certified` is a head that a majority of this region signed.
+    pub fn verify_own_head(&mut self, certified: &Arc<CertifiedHead>) -> bool {
+        certified.head.region == self.region && self.certificates.verify_certificate(certified)
+    }
+
+    /// Notes a head of this region, whose certificate needs no check when a checkpoint repeats it.
+    pub fn handle_own_head(&mut self, certified: &Arc<CertifiedHead>) {
+        self.certificates.insert_verified(certified);
+    }
+
+    /// Returns the head if it extends the proven chain of `from`.
+    pub fn handle_update(
+        &mut self,
+        view: &RegionView,
+        from: RegionId,
+        update: HeadUpdate,
+    ) -> Option<Arc<CertifiedHead>> {
+        let (epoch, certified) = (update.epoch, update.head.clone());
+        // A head for an earlier session can cross into this one, ahead of the member set that
+        // verifies it. The sender repeats it in the current epoch.
+        let origin = &self.origins[from.index()];
+        if origin.session == SessionState::Opened && epoch != origin.epoch {
+            return None;
+        }
+        if certified.head.region != from {
+            return None;
+        }
+        if !self.admit_head(&certified) {
+            self.check_retired_extension(update);
+            return None;
+        }
+        let verified_height = self.origins[from.index()].chain.get_verified_height();
+        if self.alarms.is_stopped(from) || certified.head.height() < verified_height {
+            return None;
+        }
+        let is_new = certified.head.height() > verified_height;
+        let is_recovered = !is_new || self.extend_chain(view, update);
+        let origin = &mut self.origins[from.index()];
+        if is_recovered {
+            origin.advance_session(SessionState::HeadReceived);
+        } else {
+            origin.restart_sender(epoch);
+        }
+        (is_new && is_recovered).then_some(certified)
+    }
+
+    /// Raises an alarm if the update's head has retired keys, and its proofs show a fork from the
+    /// proven chain. Such a head never joins that chain.
+    fn check_retired_extension(&mut self, update: HeadUpdate) {
+        let HeadUpdate { epoch, head: certified, base_height, proofs, .. } = update;
+        if !self.certificates.has_retired_certificate(&certified) {
+            return;
+        }
+        let origin = &mut self.origins[certified.head.region.index()];
+        let proofs = list_trees(self.region).into_iter().zip(proofs);
+        if base_height != origin.chain.get_verified_height() {
+            origin.restart_sender(epoch);
+        } else if let Err(alarm) = origin.chain.check_extension(&certified, proofs) {
+            self.alarms.raise_alarm(alarm);
+        }
+    }
+
+    /// Returns whether the update's head, which is above the proven chain, was appended to it.
+    fn extend_chain(&mut self, view: &RegionView, update: HeadUpdate) -> bool {
+        let HeadUpdate { head: certified, base_height, proofs, dependencies, .. } = update;
+        let index = certified.head.region.index();
+        let chain = &mut self.origins[index].chain;
+        if base_height != chain.get_verified_height() {
+            return false;
+        }
+        match chain.check_extension(&certified, list_trees(self.region).into_iter().zip(proofs)) {
+            Ok(true) if self.admit_dependencies(view, &certified, &dependencies) => {
+                self.origins[index].chain.push_verified(&certified);
+                return true;
+            }
+            Ok(true) => {}
+            // The head is certified, so later ones must be proven to extend it.
+            Ok(false) => self.origins[index].chain.insert_relayed(&certified),
+            Err(alarm) => self.alarms.raise_alarm(alarm),
+        }
+        false
+    }
+
+    pub fn handle_proof(&mut self, from: RegionId, message: &ConsistencyProof) {
+        let ConsistencyProof { old_height, new_height, proof } = message;
+        let chain = &mut self.origins[from.index()].chain;
+        if let Err(alarm) = chain.prove_relayed(*old_height, *new_height, proof) {
+            self.alarms.raise_alarm(alarm);
+        }
+        self.origins[from.index()].advance_session(SessionState::Opened);
+    }
+
+    /// Returns whether a head that came through another region is certified and valid. If it is
+    /// unknown, its origin will be asked for a proof.
+    pub fn admit_relayed(&mut self, certified: &Arc<CertifiedHead>) -> bool {
+        let is_admitted = self.admit_head(certified);
+        let region = certified.head.region;
+        if is_admitted && region != self.region {
+            self.origins[region.index()].chain.insert_relayed(certified);
+        }
+        is_admitted
+    }
+
+    /// Returns the anchor if it covers `transfer_count` transfers of the region's `stream`, after
+    /// recording a new one if necessary.
+    pub fn acquire_recorded_head(
+        &mut self,
+        now: Now,
+        (region, stream): (RegionId, Stream),
+        transfer_count: u64,
+        outputs: &mut Outputs,
+    ) -> Option<Arc<CertifiedHead>> {
+        let own_index = self.region.index();
+        let is_covering = |certified: &&Arc<CertifiedHead>| {
+            certified.head.channels[own_index].get_count(stream) >= transfer_count
+        };
+        let origin = &self.origins[region.index()];
+        if let Some(recorded_head) = origin.recorded_head.as_ref().filter(is_covering) {
+            return Some(recorded_head.clone());
+        }
+        let latest = origin.chain.get_recordable().filter(is_covering).cloned();
+        latest.inspect(|latest| self.record_head(now, latest.clone(), outputs))
+    }
+
+    /// Raises an alarm about each region whose heads commit to two chains of checkpoints.
+    pub fn poll_checkpoint_forks(
+        &mut self,
+        now: Now,
+        checkpoint_count: u64,
+        store: &impl GatewayStore,
+    ) -> io::Result<()> {
+        if now.monotonic_ms() < self.next_fork_check_ms {
+            return Ok(());
+        }
+        self.next_fork_check_ms = now.monotonic_ms() + FORK_CHECK_INTERVAL_MS;
+        for (region, Origin { chain, .. }) in (0..).map(RegionId).zip(&self.origins) {
+            if !self.alarms.is_stopped(region)
+                && let Some(alarm) = chain.find_checkpoint_fork(checkpoint_count, store)?
+            {
+                self.alarms.raise_alarm(alarm);
+            }
+        }
+        Ok(())
+    }
+
+    /// Raises the alarms that are due, and proposes the heads whose record interval has passed.
+    pub fn poll_records(&mut self, now: Now, outputs: &mut Outputs) {
+        for (certified, due_ms) in self.origins.iter_mut().filter_map(|it| it.overstated.as_mut()) {
+            let due_ms = *due_ms.get_or_insert(now.monotonic_ms() + OVERSTATEMENT_DELAY_MS);
+            if now.monotonic_ms() >= due_ms && !self.alarms.is_stopped(certified.head.region) {
+                self.alarms.raise_invalid_head(certified.clone());
+            }
+        }
+        for region in (0..self.origins.len() as u8).map(RegionId) {
+            if !self.alarms.is_stopped(region)
+                && let Some(latest) = self.origins[region.index()].get_due_head(now)
+            {
+                self.record_head(now, latest, outputs);
+            }
+        }
+    }
+
+    fn record_head(&mut self, now: Now, head: Arc<CertifiedHead>, outputs: &mut Outputs) {
+        let index = head.head.region.index();
+        let dependencies = self.origins[index].dependencies.iter();
+        let dependencies: Vec<_> =
+            dependencies.filter(|it| self.is_above_recorded(it)).cloned().collect();
+        dependencies
+            .iter()
+            .chain([&head])
+            .for_each(|certified| self.recorded.raise_head(certified));
+        let origin = &mut self.origins[index];
+        origin.recorded_head = Some(head.clone());
+        origin.next_record_ms = now.monotonic_ms() + ACTIVE_RECORD_INTERVAL_MS;
+        outputs.propose_control(Control::RecordHeads { head, dependencies });
+    }
+
+    fn is_above_recorded(&self, certified: &CertifiedHead) -> bool {
+        certified.head.height() > self.recorded.get_height(certified.head.region)
+    }
+
+    /// Returns whether the head is certified and valid. One that contradicts a known head raises
+    /// an alarm but is admitted, since an honest region may already depend on it. One with retired
+    /// keys can raise that alarm too, and is never admitted.
+    fn admit_head(&mut self, certified: &Arc<CertifiedHead>) -> bool {
+        let is_certified = self.certificates.verify_certificate(certified);
+        if !is_certified && !self.certificates.has_retired_certificate(certified) {
+            return false;
+        }
+        let region = certified.head.region;
+        if !certified.head.is_valid(self.origins.len()) {
+            self.alarms.raise_invalid_head(certified.clone());
+            return false;
+        }
+        if let Err(alarm) = self.origins[region.index()].chain.check_head(certified) {
+            self.alarms.raise_alarm(alarm);
+        }
+        is_certified
+    }
+
+    /// Stores `dependencies` if they are certified and complete for `head`.
+    fn admit_dependencies(
+        &mut self,
+        view: &RegionView,
+        dependent: &Arc<CertifiedHead>,
+        dependencies: &[Arc<CertifiedHead>],
+    ) -> bool {
+        let head = &dependent.head;
+        if dependencies.len() >= self.origins.len() {
+            return false;
+        }
+        let mut cut = self.origins[head.region.index()].dependencies.clone();
+        self.recorded.iter().for_each(|recorded| cut.raise_head(recorded));
+        for certified in dependencies {
+            let region = certified.head.region;
+            if region == self.region || region == head.region {
+                return false;
+            }
+            if self.admit_relayed(certified) {
+                cut.raise_head(certified);
+            } else if region.index() >= self.origins.len() || !self.alarms.is_stopped(region) {
+                // Only a stopped region can have signed with keys of another fork of its members.
+                return false;
+            }
+        }
+        let is_closed = self.check_closure(view, dependent, &cut);
+        if is_closed {
+            self.origins[head.region.index()].dependencies = cut;
+        }
+        is_closed
+    }
+
+    /// Returns whether `cut` and `view` include every hold and outcome that `certified` consumed,
+    /// by count and by amount. It is false on a deposed leader, whose view is behind its region.
+    fn check_closure(
+        &mut self,
+        view: &RegionView,
+        certified: &Arc<CertifiedHead>,
+        cut: &Cut,
+    ) -> bool {
+        let (index, empty) = (certified.head.region.index(), ChannelSummary::default());
+        (0..).map(RegionId).zip(&certified.head.channels).all(|(region, side)| {
+            let (sent_count, decided_count, flows) = if region == self.region {
+                let peer = &view.peers[index];
+                (peer.sent_count, peer.decided_count, &view.channels[index].flows)
+            } else {
+                let other = cut.get_head(region).map_or(&empty, |it| &it.channels[index]);
+                (other.sent_count, other.decided_count, &other.flows)
+            };
+            let has_counts =
+                side.decided_count <= sent_count && side.resolved_count <= decided_count;
+            let has_amounts = are_flows_supplied(&side.flows, flows);
+            // Of two other regions, either may be the one with the wrong totals.
+            if has_counts && !has_amounts && region == self.region {
+                self.origins[index].overstated.get_or_insert_with(|| (certified.clone(), None));
+            }
+            self.alarms.is_stopped(region) || (has_counts && has_amounts)
+        })
+    }
+}
+
+impl Origin {
+    /// Makes the sender start again from the proven chain, unless `failed_epoch` has already ended.
+    fn restart_sender(&mut self, failed_epoch: Epoch) {
+        if failed_epoch == self.epoch {
+            self.epoch = failed_epoch.wrapping_add(1);
+        }
+    }
+
+    /// Raises the session's state to `state`, and to `Verified` once no head blocks the latest.
+    fn advance_session(&mut self, state: SessionState) {
+        self.session = self.session.max(state);
+        if self.session == SessionState::HeadReceived && self.chain.get_recordable().is_some() {
+            self.session = SessionState::Verified;
+        }
+    }
+
+    fn get_due_head(&self, now: Now) -> Option<Arc<CertifiedHead>> {
+        let latest = self.chain.get_recordable()?;
+        let due_ms = match self.recorded_head.as_ref().map(|recorded_head| &recorded_head.head) {
+            Some(recorded_head) if recorded_head.height() == latest.head.height() => return None,
+            Some(recorded_head) if recorded_head.accounts_height == latest.head.accounts_height => {
+                self.next_record_ms + (IDLE_RECORD_INTERVAL_MS - ACTIVE_RECORD_INTERVAL_MS)
+            }
+            _ => self.next_record_ms,
+        };
+        (now.monotonic_ms() >= due_ms).then(|| latest.clone())
+    }
+}

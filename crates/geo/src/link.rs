@@ -1,0 +1,210 @@
+//! Link modes: the hysteresis that decides when new holds wait in the outbox.
+//!
+//! ```text
+//!             silence or high median          hold-down passed
+//! Connected ------------------------> Autonomous ------------> Reconciling
+//!     ^                                    ^--------------------'  |
+//!     '------------------- all buffered holds are final -----------'
+//! ```
+//!
+//! The mode gates nothing but the sending of holds, so no sequence of modes can lose or repeat a
+//! transfer. The monitor is a function of probe replies and outbox counters alone.
+
+use std::collections::VecDeque;
+
+use zledger_types::{LinkMode, LinkSettings, LinkState, Now, PeerView};
+
+/// The hold-down is judged on the median of this many samples, so an outlier does not restart it.
+const HOLD_DOWN_SAMPLE_COUNT: usize = 5;
+/// Bounds memory if probes are far more frequent than the window assumes.
+const MAX_SAMPLE_COUNT: usize = 1024;
+
+/// One end of a link.
+pub(crate) struct LinkMonitor {
+    settings: LinkSettings,
+    /// Includes the changes that are proposed and not yet committed.
+    state: LinkState,
+    /// The probe replies of the last `rtt_window_ms`, oldest first.
+    samples: VecDeque<Sample>,
+    /// The median of `samples`.
+    median_rtt_ms: u64,
+    /// The start of the current run of replies without a silence timeout.
+    sampling_since_ms: u64,
+    /// The last probe reply, new session, or the monitor's start.
+    last_contact_ms: u64,
+    /// The first probe reply of the current hold-down.
+    hold_down_start_ms: Option<u64>,
+    /// A `sent_count`, and a monotonic time by which that many holds existed.
+    backlog_mark: Option<(u64, u64)>,
+}
+
+#[derive(Clone, Copy)]
+struct Sample {
+    time_ms: u64,
+    rtt_ms: u64,
+}
+
+impl LinkMonitor {
+    pub fn new(settings: LinkSettings, state: LinkState, now: Now) -> Self {
+        Self {
+            settings,
+            state,
+            samples: VecDeque::new(),
+            median_rtt_ms: 0,
+            sampling_since_ms: now.monotonic_ms(),
+            last_contact_ms: now.monotonic_ms(),
+            hold_down_start_ms: None,
+            backlog_mark: None,
+        }
+    }
+
+    pub fn set_settings(&mut self, settings: LinkSettings) {
+        self.settings = settings;
+    }
+
+    /// Returns the median round trip, unless the link is silent.
+    pub fn get_rtt_ms(&self) -> Option<u64> {
+        (!self.samples.is_empty()).then_some(self.median_rtt_ms)
+    }
+
+    /// Includes the changes that are proposed and not yet committed.
+    pub fn state(&self) -> LinkState {
+        self.state
+    }
+
+    /// Gives a new session the whole silence timeout for its first probe reply.
+    pub fn handle_connected(&mut self, now: Now) {
+        self.record_contact(now.monotonic_ms());
+    }
+
+    pub fn handle_probe_reply(&mut self, now: Now, rtt_ms: u64) {
+        let time_ms = now.monotonic_ms();
+        self.record_contact(time_ms);
+        if self.samples.is_empty() {
+            self.sampling_since_ms = time_ms;
+        }
+        let window_ms = self.settings.rtt_window_ms;
+        self.samples.retain(|sample| time_ms - sample.time_ms < window_ms);
+        if self.samples.len() == MAX_SAMPLE_COUNT {
+            self.samples.pop_front();
+        }
+        self.samples.push_back(Sample { time_ms, rtt_ms });
+        self.median_rtt_ms = compute_median(self.samples.iter());
+        self.update_hold_down(time_ms);
+    }
+
+    /// Returns the new state if it changed.
+    pub fn poll_state(&mut self, now: Now, peer: &PeerView) -> Option<LinkState> {
+        let previous = self.state;
+        let is_silent = self.expire_samples(now.monotonic_ms());
+        let backlog_age_ms = self.measure_backlog_age(now, peer);
+        let is_target_final = peer.resolved_count >= self.state.target_count;
+        match self.state.mode {
+            LinkMode::Autonomous if self.is_hold_down_over() => self.leave_autonomous(now, peer),
+            LinkMode::Autonomous => {
+                let is_due = backlog_age_ms.is_some_and(|age| age >= self.settings.flush_age_ms);
+                if is_due && is_target_final && !self.samples.is_empty() {
+                    self.state.target_count = peer.sent_count;
+                }
+            }
+            _ if is_silent || self.is_slow(now) => self.enter_autonomous(now, peer),
+            LinkMode::Reconciling if is_target_final => self.set_mode(now, LinkMode::Connected, 0),
+            LinkMode::Connected | LinkMode::Reconciling => {}
+        }
+        (self.state != previous).then_some(self.state)
+    }
+
+    fn record_contact(&mut self, time_ms: u64) {
+        self.expire_samples(time_ms);
+        self.last_contact_ms = time_ms;
+    }
+
+    /// Discards all measurements if the silence timeout has passed. Returns whether it has.
+    fn expire_samples(&mut self, time_ms: u64) -> bool {
+        let is_silent = time_ms - self.last_contact_ms >= self.settings.silence_timeout_ms;
+        if is_silent {
+            self.samples.clear();
+            self.hold_down_start_ms = None;
+        }
+        is_silent
+    }
+
+    fn is_slow(&self, now: Now) -> bool {
+        let is_window_full =
+            now.monotonic_ms() - self.sampling_since_ms >= self.settings.rtt_window_ms;
+        is_window_full && self.get_rtt_ms().is_some_and(|rtt| rtt > self.settings.enter_rtt_ms)
+    }
+
+    /// Starts the hold-down at a good sample, and cancels it when the samples since then turn bad.
+    fn update_hold_down(&mut self, time_ms: u64) {
+        let start_ms = self.hold_down_start_ms.unwrap_or(time_ms);
+        let recent = self.samples.iter().rev().take(HOLD_DOWN_SAMPLE_COUNT);
+        let rtt_ms = compute_median(recent.filter(|sample| sample.time_ms >= start_ms));
+        let is_good = self.state.mode == LinkMode::Autonomous
+            && (rtt_ms < self.settings.leave_rtt_ms || self.is_first_contact());
+        self.hold_down_start_ms = is_good.then_some(start_ms);
+    }
+
+    /// Returns whether the link is autonomous only because the peer had not started yet.
+    fn is_first_contact(&self) -> bool {
+        self.state.autonomous_entries == 0
+    }
+
+    /// Elapsed time is measured up to the last reply, so that silence cannot end a hold-down.
+    fn is_hold_down_over(&self) -> bool {
+        let required_ms = if self.is_first_contact() { 0 } else { self.get_hold_down_ms() };
+        (self.hold_down_start_ms.zip(self.samples.back()))
+            .is_some_and(|(start_ms, last)| last.time_ms - start_ms >= required_ms)
+    }
+
+    fn get_hold_down_ms(&self) -> u64 {
+        let factor = self.settings.hold_down_factor.saturating_pow(self.state.relapse_count);
+        self.settings.hold_down_ms.saturating_mul(factor).min(self.settings.max_hold_down_ms)
+    }
+
+    fn enter_autonomous(&mut self, now: Now, peer: &PeerView) {
+        if !self.is_first_contact() {
+            let stable_ms = now.unix_ms.saturating_sub(self.state.changed_at_ms);
+            let decay = stable_ms.checked_div(self.settings.relapse_decay_ms).unwrap_or(u64::MAX);
+            let penalty = u32::from(self.get_hold_down_ms() < self.settings.max_hold_down_ms);
+            self.state.relapse_count = (self.state.relapse_count.saturating_add(penalty))
+                .saturating_sub(decay.try_into().unwrap_or(u32::MAX));
+        }
+        if peer.recorded_head.is_some() || !self.samples.is_empty() || !self.is_first_contact() {
+            self.state.autonomous_entries += 1;
+        }
+        self.set_mode(now, LinkMode::Autonomous, 0);
+    }
+
+    /// Discards the samples from before the hold-down, which could otherwise cause a relapse.
+    fn leave_autonomous(&mut self, now: Now, peer: &PeerView) {
+        let start_ms = self.hold_down_start_ms.take().expect("the hold-down has started");
+        self.samples.retain(|sample| sample.time_ms >= start_ms);
+        self.median_rtt_ms = compute_median(self.samples.iter());
+        self.sampling_since_ms = start_ms;
+        self.set_mode(now, LinkMode::Reconciling, peer.sent_count);
+    }
+
+    fn set_mode(&mut self, now: Now, mode: LinkMode, target_count: u64) {
+        self.state = LinkState { mode, changed_at_ms: now.unix_ms, target_count, ..self.state };
+    }
+
+    /// Returns the age of the oldest unresolved hold. The monotonic clock gives a lower bound, so
+    /// that a Unix clock that was set back cannot postpone a flush.
+    fn measure_backlog_age(&mut self, now: Now, peer: &PeerView) -> Option<u64> {
+        self.backlog_mark.take_if(|(sent_count, _)| *sent_count <= peer.resolved_count);
+        let recorded_age_ms = now.unix_ms.saturating_sub(peer.oldest_held_time_ms?);
+        let (_, marked_ms) = self.backlog_mark.get_or_insert((peer.sent_count, now.monotonic_ms()));
+        Some(recorded_age_ms.max(now.monotonic_ms() - *marked_ms))
+    }
+}
+
+/// Returns the lower median round trip of `samples`, which must not be empty.
+fn compute_median<'a>(samples: impl Iterator<Item = &'a Sample>) -> u64 {
+    let mut round_trips: Vec<_> = samples.map(|sample| sample.rtt_ms).collect();
+    let middle = (round_trips.len() - 1) / 2;
+    *round_trips.select_nth_unstable(middle).1
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,188 @@
+use super::*;
+
+const STEP_MS: u64 = 10;
+const PROBE_INTERVAL_MS: u64 = 100;
+/// The time from sending a hold until it is final.
+const FINALITY_MS: u64 = 1000;
+
+/// Drives a monitor with a latency trace and one new hold per step.
+struct Trace {
+    monitor: LinkMonitor,
+    time_ms: u64,
+    /// Added to the monotonic time to give the Unix time.
+    clock_offset_ms: u64,
+    peer: PeerView,
+    /// The monotonic and Unix time of each unresolved hold.
+    holds: VecDeque<(u64, u64)>,
+    /// The arrival time and round trip of each probe in transit.
+    replies: Vec<(u64, u64)>,
+    /// The times at which `resolved_count` reaches each value.
+    resolutions: VecDeque<(u64, u64)>,
+    max_age_ms: u64,
+}
+
+impl Trace {
+    fn new(state: LinkState) -> Self {
+        Self {
+            monitor: LinkMonitor::new(LinkSettings::default(), state, Now::default()),
+            time_ms: 0,
+            clock_offset_ms: 0,
+            peer: PeerView::default(),
+            holds: VecDeque::new(),
+            replies: Vec::new(),
+            resolutions: VecDeque::new(),
+            max_age_ms: 0,
+        }
+    }
+
+    /// Returns a trace whose link has been healthy for 10 s.
+    fn connect() -> Self {
+        let mut trace = Self::new(LinkState::default());
+        trace.run_for(10_000, |_| Some(200));
+        trace
+    }
+
+    /// Makes the link autonomous by latency, since these traces record no anchor.
+    fn degrade_link(&mut self) {
+        self.run_until_mode(LinkMode::Autonomous, |_| Some(700));
+    }
+
+    fn run_step(&mut self, rtt_ms: Option<u64>) {
+        self.time_ms += STEP_MS;
+        let time_ms = self.time_ms;
+        let now = Now { monotonic_us: time_ms * 1000, unix_ms: time_ms + self.clock_offset_ms };
+        if time_ms.is_multiple_of(PROBE_INTERVAL_MS) {
+            self.replies.extend(rtt_ms.map(|rtt_ms| (time_ms + rtt_ms, rtt_ms)));
+        }
+        for (_, rtt_ms) in self.replies.extract_if(.., |(due_ms, _)| *due_ms <= time_ms) {
+            self.monitor.handle_probe_reply(now, rtt_ms);
+        }
+        self.holds.push_back((time_ms, now.unix_ms));
+        self.peer.sent_count += 1;
+        if rtt_ms.is_some() {
+            let count = self.monitor.state().get_send_limit().unwrap_or(self.peer.sent_count);
+            self.resolutions.push_back((time_ms + FINALITY_MS, count));
+        }
+        while let Some((_, count)) = self.resolutions.pop_front_if(|(due, _)| *due <= time_ms) {
+            self.holds.drain(..count.saturating_sub(self.peer.resolved_count) as usize);
+            self.peer.resolved_count = self.peer.resolved_count.max(count);
+        }
+        self.peer.oldest_held_time_ms = Some(self.holds[0].1);
+        self.max_age_ms = self.max_age_ms.max(time_ms - self.holds[0].0);
+        self.monitor.poll_state(now, &self.peer);
+    }
+
+    /// `get_rtt_ms` takes the time since the call.
+    fn run_for(&mut self, duration_ms: u64, get_rtt_ms: impl Fn(u64) -> Option<u64>) {
+        (0..duration_ms / STEP_MS).for_each(|step| self.run_step(get_rtt_ms(step * STEP_MS)));
+    }
+
+    /// Returns the elapsed time.
+    fn run_until_mode(&mut self, mode: LinkMode, get_rtt_ms: impl Fn(u64) -> Option<u64>) -> u64 {
+        let start_ms = self.time_ms;
+        while self.monitor.state.mode != mode {
+            assert!(self.time_ms - start_ms < 600_000, "the link never became {mode:?}");
+            self.run_step(get_rtt_ms(self.time_ms - start_ms));
+        }
+        self.time_ms - start_ms
+    }
+
+    /// Returns the time that a healthy link needs to leave autonomous mode, in whole seconds.
+    fn measure_hold_down_seconds(&mut self) -> u64 {
+        self.run_until_mode(LinkMode::Reconciling, |_| Some(200)) / 1000
+    }
+}
+
+#[test]
+fn new_leader_waits_for_the_whole_silence_timeout() {
+    let mut trace = Trace::new(LinkState::default());
+    assert_eq!(trace.run_until_mode(LinkMode::Autonomous, |_| None), 3000);
+}
+
+#[test]
+fn late_first_contact_has_no_hold_down_and_no_penalty() {
+    let mut trace = Trace::new(LinkState::default());
+    trace.run_for(8000, |_| None);
+    assert!(trace.run_until_mode(LinkMode::Reconciling, |_| Some(450)) <= 550);
+    assert_eq!(trace.monitor.state.autonomous_entries, 0);
+    trace.degrade_link();
+    assert_eq!(trace.measure_hold_down_seconds(), 2);
+}
+
+#[test]
+fn latency_between_the_thresholds_keeps_the_mode() {
+    let mut trace = Trace::connect();
+    trace.run_for(60_000, |_| Some(450));
+    assert_eq!(trace.monitor.state.mode, LinkMode::Connected);
+    trace.degrade_link();
+    trace.run_for(60_000, |_| Some(450));
+    assert_eq!(trace.monitor.state.mode, LinkMode::Autonomous);
+}
+
+#[test]
+fn outliers_neither_trip_the_link_nor_restart_the_hold_down() {
+    let get_rtt_ms = |time_ms| Some(if time_ms % 1000 < 100 { 900 } else { 200 });
+    let mut trace = Trace::connect();
+    trace.run_for(60_000, get_rtt_ms);
+    assert_eq!(trace.monitor.state.autonomous_entries, 0);
+    trace.degrade_link();
+    assert!(trace.run_until_mode(LinkMode::Reconciling, get_rtt_ms) < 3000);
+}
+
+#[test]
+fn silence_does_not_complete_a_hold_down() {
+    let mut trace = Trace::connect();
+    trace.degrade_link();
+    trace.run_for(60_000, |time_ms| (time_ms % 5000 < 1000).then_some(200));
+    assert_eq!(trace.monitor.state.mode, LinkMode::Autonomous);
+    assert_eq!(trace.monitor.state.autonomous_entries, 1);
+}
+
+#[test]
+fn relapses_lengthen_the_hold_down_and_stability_resets_it() {
+    let mut trace = Trace::connect();
+    let mut measure_outage = |stable_ms| {
+        trace.run_for(stable_ms, |_| Some(200));
+        trace.degrade_link();
+        trace.measure_hold_down_seconds()
+    };
+    let stable_times_ms = [0, 0, 0, 0, 0, 0, 130_000, 300_000];
+    assert_eq!(stable_times_ms.map(&mut measure_outage), [2, 8, 32, 128, 300, 300, 32, 2]);
+}
+
+#[test]
+fn reconciling_ends_when_the_buffered_holds_are_final() {
+    let mut trace = Trace::connect();
+    trace.degrade_link();
+    trace.measure_hold_down_seconds();
+    assert_eq!(trace.monitor.state.target_count, trace.peer.sent_count);
+    assert_eq!(trace.run_until_mode(LinkMode::Connected, |_| Some(200)), FINALITY_MS + STEP_MS);
+}
+
+#[test]
+fn slow_link_is_flushed_even_after_the_clock_is_set_back() {
+    let mut trace = Trace::connect();
+    trace.clock_offset_ms = 3_600_000;
+    trace.run_for(20_000, |_| Some(700));
+    trace.clock_offset_ms = 0;
+    trace.run_for(600_000, |_| Some(700));
+    assert_eq!(trace.monitor.state.autonomous_entries, 1);
+    assert!((30_000..33_000).contains(&trace.max_age_ms), "{}", trace.max_age_ms);
+}
+
+#[test]
+fn square_waves_cause_few_mode_changes_and_strand_nothing() {
+    for period_ms in [1000, 3000, 5000, 9000, 16_000, 20_000, 40_000, 60_000] {
+        for phase_ms in (0..period_ms).step_by(period_ms as usize / 8) {
+            let is_low = |time_ms| (time_ms + phase_ms) % period_ms < period_ms / 2;
+            let mut trace = Trace::connect();
+            trace.degrade_link();
+            trace.run_for(300_000, |time_ms| Some(if is_low(time_ms) { 300 } else { 700 }));
+            let entry_count = trace.monitor.state.autonomous_entries;
+            let recovery_ms = trace.run_until_mode(LinkMode::Connected, |_| Some(250));
+            let figures = (period_ms, phase_ms, entry_count, trace.max_age_ms, recovery_ms);
+            assert!(entry_count <= 4, "{figures:?}");
+            assert!(trace.max_age_ms <= 33_000 && recovery_ms <= 34_000, "{figures:?}");
+        }
+    }
+}

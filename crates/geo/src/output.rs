@@ -1,0 +1,46 @@
+//! The effects that a gateway asks of its driver.
+
+use bytes::Bytes;
+use zledger_types::encoding::Format;
+use zledger_types::{Command, Control, PriorityClass, RegionId};
+
+use crate::message::Message;
+
+/// One effect. The driver performs effects in order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum GatewayOutput {
+    /// Sends a message over the direct session with the region.
+    Send(RegionId, PriorityClass, Bytes),
+    /// Orders a command in the regional log. Within the term, no command may be dropped, none may
+    /// overtake a control command, and deliveries of one stream keep their order.
+    Propose(Command),
+    /// Delivers what another region passed to [`send_routed`](crate::Gateway::send_routed).
+    Routed {
+        /// The authenticated origin.
+        from: RegionId,
+        /// The origin's payload.
+        payload: Bytes,
+    },
+}
+
+/// The effects since the last poll.
+#[derive(Default)]
+pub(crate) struct Outputs(Vec<GatewayOutput>);
+
+impl Outputs {
+    pub fn push(&mut self, output: GatewayOutput) {
+        self.0.push(output);
+    }
+
+    pub fn send(&mut self, peer: RegionId, priority_class: PriorityClass, message: &Message) {
+        self.push(GatewayOutput::Send(peer, priority_class, message.encode().into()));
+    }
+
+    pub fn propose_control(&mut self, control: Control) {
+        self.push(GatewayOutput::Propose(Command::Control(control)));
+    }
+
+    pub fn take_all(&mut self) -> Vec<GatewayOutput> {
+        std::mem::take(&mut self.0)
+    }
+}

@@ -1,0 +1,274 @@
+//! The link to one other region: its sessions, statuses, streams and mode.
+//!
+//! The receiver drives each session. It sends a status, and the sender sends no head or range
+//! until the first one arrives, so every session resumes at the receiver's cursors.
+
+use std::io;
+use std::sync::Arc;
+
+use zledger_types::{
+    CertifiedHead, Control, Cut, LinkSettings, Now, PriorityClass, RegionId, RegionView, Stream,
+};
+
+use crate::GatewayStore;
+use crate::arrivals::ArrivalCounter;
+use crate::flush::FlushExtent;
+use crate::heads::{HeadReceiver, HeadSender, LinkLoad};
+use crate::lag::LagDetector;
+use crate::link::LinkMonitor;
+use crate::message::{Advertisement, ChannelBatchRange, Epoch, Message, Report, Status};
+use crate::output::Outputs;
+use crate::restart_limiter::RestartLimiter;
+use crate::stream::{StreamReceiver, StreamSender};
+use crate::throttle::DrainThrottle;
+
+/// The interval between statuses while the report does not change.
+const MAX_STATUS_INTERVAL_MS: u64 = 250;
+/// The interval while it does. Statuses are not on the path of a transfer.
+const MIN_STATUS_INTERVAL_MS: u64 = 20;
+/// The same while the link lags. The window of holds lasts longer than this at 1 Gbit/s.
+const LAGGING_STATUS_INTERVAL_MS: u64 = 60;
+/// A link lags by two round trips, which allow for one retransmission, and this.
+const LAG_MARGIN_MS: u64 = 250;
+
+pub(crate) struct Peer {
+    region: RegionId,
+    id: RegionId,
+    incarnation: u64,
+    /// The number of the last status sent.
+    status_number: u64,
+    pub link: LinkMonitor,
+    pub arrivals: ArrivalCounter,
+    holds: StreamReceiver,
+    outcomes: StreamReceiver,
+    throttle: DrainThrottle,
+    flush_extent: FlushExtent,
+    session: Option<Session>,
+}
+
+#[derive(Default)]
+struct Session {
+    /// The last report sent, and its time.
+    last_report: Option<(Report, u64)>,
+    /// Present once the peer's first status has arrived.
+    senders: Option<Senders>,
+    restarts: RestartLimiter,
+    /// For outgoing holds, incoming holds and outgoing heads.
+    lag_detectors: [LagDetector; 3],
+    is_lagging: bool,
+    /// Whether the peer is a removed replica, which only gets statuses.
+    is_retired: bool,
+}
+
+struct Senders {
+    /// The incarnation and number of the last status received.
+    status_id: (u64, u64),
+    /// The epochs of its heads, holds and outcomes.
+    epochs: [Epoch; 3],
+    heads: HeadSender,
+    holds: StreamSender,
+    outcomes: StreamSender,
+}
+
+impl Peer {
+    pub fn new(
+        (region, id): (RegionId, RegionId),
+        incarnation: u64,
+        settings: LinkSettings,
+        view: &RegionView,
+        now: Now,
+    ) -> Self {
+        let create_receiver =
+            |stream| StreamReceiver::new((region, id), stream, view, incarnation as Epoch);
+        Self {
+            region,
+            id,
+            incarnation,
+            status_number: 0,
+            link: LinkMonitor::new(settings, view.peers[id.index()].link, now),
+            arrivals: ArrivalCounter::default(),
+            holds: create_receiver(Stream::Holds),
+            outcomes: create_receiver(Stream::Outcomes),
+            throttle: DrainThrottle::default(),
+            flush_extent: FlushExtent::default(),
+            session: None,
+        }
+    }
+
+    pub fn open_session(&mut self, now: Now) {
+        self.session = Some(Session::default());
+        self.holds.open_session();
+        self.outcomes.open_session();
+        self.link.handle_connected(now);
+    }
+
+    /// The statuses make a rolled-back region send its heads. The link stays silent.
+    pub fn open_retired_session(&mut self) {
+        self.session = Some(Session { is_retired: true, ..Session::default() });
+    }
+
+    pub fn has_session(&self) -> bool {
+        self.session.is_some()
+    }
+
+    pub fn has_retired_session(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.is_retired)
+    }
+
+    pub fn close_session(&mut self) {
+        self.session = None;
+    }
+
+    /// Returns the status's advertisement, unless the status is outdated. A restart that comes too
+    /// soon is ignored, and a later status repeats it.
+    pub fn handle_status(&mut self, now: Now, status: Status) -> Option<Advertisement> {
+        let Status { incarnation, number, report } = status;
+        let Session { senders, restarts, .. } = self.session.as_mut()?;
+        let epochs = [report.heads.epoch, report.holds.epoch, report.outcomes.epoch];
+        let current = senders.as_mut().filter(|senders| senders.status_id.0 == incarnation);
+        if current.as_ref().is_some_and(|senders| number <= senders.status_id.1) {
+            return None;
+        }
+        let is_restart = current.as_ref().is_none_or(|senders| senders.epochs != epochs);
+        match current {
+            _ if is_restart && !restarts.try_acquire(now.monotonic_ms()) => {}
+            Some(senders) => {
+                (senders.status_id.1, senders.epochs) = (number, epochs);
+                senders.heads.handle_cursor(&report.heads);
+                senders.holds.handle_cursor(report.holds);
+                senders.outcomes.handle_cursor(report.outcomes);
+            }
+            None => {
+                *senders = Some(Senders {
+                    status_id: (incarnation, number),
+                    epochs,
+                    heads: HeadSender::new(self.region, self.id, &report.heads),
+                    holds: StreamSender::new(self.id, Stream::Holds, report.holds),
+                    outcomes: StreamSender::new(self.id, Stream::Outcomes, report.outcomes),
+                });
+            }
+        }
+        Some(report.routes)
+    }
+
+    pub fn handle_verified_head(&mut self, certified: &Arc<CertifiedHead>) {
+        self.arrivals.handle_head(&certified.head, self.region);
+        self.holds.handle_verified_head(certified);
+        self.outcomes.handle_verified_head(certified);
+    }
+
+    pub fn handle_range(&mut self, range: ChannelBatchRange) {
+        match range.stream {
+            Stream::Holds => self.holds.handle_range(range),
+            Stream::Outcomes => self.outcomes.handle_range(range),
+        }
+    }
+
+    /// Proposes the link's new state and the parcels that are ready.
+    pub fn poll_commands(
+        &mut self,
+        now: Now,
+        view: &RegionView,
+        cut: &Cut,
+        store: &impl GatewayStore,
+        heads: &mut HeadReceiver,
+        outputs: &mut Outputs,
+    ) -> io::Result<()> {
+        if let Some(settings) = view.administration.link {
+            self.link.set_settings(settings);
+        }
+        let drain_limit = view.administration.get_drain_limit(self.id, now.unix_ms);
+        let (region_view, view) = (view, &view.peers[self.id.index()]);
+        if let Some(state) = self.link.poll_state(now, view) {
+            tracing::info!(peer = %self.id, ?state, "link state changed");
+            outputs.propose_control(Control::SetLinkState(self.id, state));
+        }
+        self.flush_extent.handle_state(self.link.state(), region_view, self.id);
+        // The state machine ignores an outcome of a hold whose parcel is open.
+        let own_head = cut.get_head(self.region);
+        let sealed_count = own_head.map_or(0, |head| head.channels[self.id.index()].sent_count);
+        let closed_count = sealed_count.min(region_view.channels[self.id.index()].closed_count);
+        self.outcomes.poll_deliveries(now, view, closed_count, store, heads, outputs)?;
+        let max_sequence = self.throttle.poll_max_sequence(now, drain_limit, view.decided_count);
+        self.holds.poll_deliveries(now, view, max_sequence, store, heads, outputs)
+    }
+
+    /// Sends this region's head in `cut`.
+    pub fn poll_heads(
+        &mut self,
+        now: Now,
+        cut: &Cut,
+        store: &impl GatewayStore,
+        outputs: &mut Outputs,
+    ) -> io::Result<()> {
+        let Some(Session { senders: Some(senders), lag_detectors, is_lagging, .. }) =
+            &mut self.session
+        else {
+            return Ok(());
+        };
+        let summary = cut.get_head(self.region).map(|head| &head.channels[self.id.index()]);
+        let outgoing = summary.map_or((0, 0), |it| (it.sent_count, it.resolved_count));
+        let progress = [outgoing, self.holds.get_progress(), senders.heads.get_progress()];
+        let max_lag_ms = 2 * self.link.get_rtt_ms().unwrap_or(0) + LAG_MARGIN_MS;
+        *is_lagging = false;
+        for (detector, counts) in lag_detectors.iter_mut().zip(progress) {
+            *is_lagging |= detector.poll_is_lagging(now.monotonic_ms(), counts, max_lag_ms);
+        }
+        let can_send_holds =
+            self.link.state().get_send_limit().is_none() && !senders.holds.is_backlogged();
+        let load = LinkLoad { can_send_holds, is_lagging: *is_lagging };
+        senders.heads.poll_messages(now, cut, load, store, outputs)
+    }
+
+    /// Sends the parcels that the last head sent covers.
+    pub fn poll_ranges(
+        &mut self,
+        now: Now,
+        store: &impl GatewayStore,
+        outputs: &mut Outputs,
+    ) -> io::Result<()> {
+        let Some(Session { senders: Some(senders), .. }) = &mut self.session else { return Ok(()) };
+        let Some(head) = senders.heads.get_shared_head() else { return Ok(()) };
+        let summary = &head.channels[self.id.index()];
+        let outcome_count = summary.outcomes.size;
+        let rtt_ms = self.link.get_rtt_ms().unwrap_or(0);
+        senders.outcomes.poll_ranges(
+            now,
+            (outcome_count, outcome_count),
+            rtt_ms,
+            store,
+            outputs,
+        )?;
+        let end_index = self.flush_extent.poll_end_index(head, self.id);
+        senders.holds.poll_ranges(now, (end_index, summary.holds.size), rtt_ms, store, outputs)
+    }
+
+    /// Sends a status if one is due.
+    pub fn poll_status(
+        &mut self,
+        now: Now,
+        heads: &HeadReceiver,
+        create_advertisement: impl FnOnce() -> Advertisement,
+        outputs: &mut Outputs,
+    ) {
+        let Some(Session { last_report, is_lagging, .. }) = &mut self.session else { return };
+        let age_ms = last_report.as_ref().map_or(u64::MAX, |(_, time)| now.monotonic_ms() - time);
+        if age_ms < if *is_lagging { LAGGING_STATUS_INTERVAL_MS } else { MIN_STATUS_INTERVAL_MS } {
+            return;
+        }
+        let report = Report {
+            heads: heads.get_cursor(self.id),
+            holds: self.holds.get_cursor(),
+            outcomes: self.outcomes.get_cursor(),
+            routes: create_advertisement(),
+        };
+        let is_changed = last_report.as_ref().is_none_or(|(last, _)| *last != report);
+        if is_changed || age_ms >= MAX_STATUS_INTERVAL_MS {
+            *last_report = Some((report.clone(), now.monotonic_ms()));
+            self.status_number += 1;
+            let status =
+                Status { incarnation: self.incarnation, number: self.status_number, report };
+            outputs.send(self.id, PriorityClass::Control, &Message::Status(status));
+        }
+    }
+}

@@ -1,0 +1,32 @@
+//! The gateway's read access to its region's history.
+
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+use zledger_types::{Checkpoint, Hash, PrefixProof, RegionId, Stream, Tree};
+
+/// This region's derived files. They cover every view and head that the gateway has received, and
+/// the gateway asks for nothing beyond those.
+pub trait GatewayStore: Clone {
+    /// Returns the encoding of parcel `index` of the `stream` to `peer`. The parcel's leaf is the
+    /// leaf hash of these bytes. A hold parcel that was resolved and discarded must give
+    /// [`io::ErrorKind::NotFound`], which is not fatal.
+    fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes>;
+
+    /// Returns the range proof of the non-empty `range` in the stream's tree of `size` parcels.
+    fn prove_channel_batches(
+        &self,
+        peer: RegionId,
+        stream: Stream,
+        range: Range<u64>,
+        size: u64,
+    ) -> io::Result<Vec<Hash>>;
+
+    /// Proves the root of `tree` at `old_size` in that tree at `new_size`, for
+    /// `0 < old_size < new_size`.
+    fn prove_prefix(&self, tree: Tree, old_size: u64, new_size: u64) -> io::Result<PrefixProof>;
+
+    /// Returns checkpoint `number`, counted from 1.
+    fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint>;
+}

@@ -1,0 +1,67 @@
+//! Enforces an operator's [`DrainLimit`] on the holds that arrive from one region.
+//!
+//! Holds beyond the limit are not proposed. They fill the receiver's window, after which the rest
+//! stays in the sender's outbox. Outcomes, heads and global consensus are never limited.
+
+use zledger_types::{DrainLimit, MAX_CHANNEL_BATCH_SIZE, Now};
+
+/// Unused allowance accumulates for this long, which must exceed the commit latency.
+const BURST_US: u64 = 250_000;
+const MICROS_PER_SECOND: u128 = 1_000_000;
+
+/// A token bucket whose balance is a sequence number.
+#[derive(Default)]
+pub(crate) struct DrainThrottle {
+    /// The allowed sequence number in millionths, and the time of its last update.
+    allowance: Option<(u128, u64)>,
+}
+
+impl DrainThrottle {
+    /// Returns the sequence number up to which holds may be proposed.
+    pub fn poll_max_sequence(
+        &mut self,
+        now: Now,
+        limit: Option<DrainLimit>,
+        decided_count: u64,
+    ) -> u64 {
+        let Some(rate) = limit.map(|limit| u128::from(limit.transfers_per_second)) else {
+            self.allowance = None;
+            return u64::MAX;
+        };
+        let decided = u128::from(decided_count) * MICROS_PER_SECOND;
+        let (allowance, updated_at_us) =
+            (self.allowance.filter(|_| rate > 0)).unwrap_or((decided, now.monotonic_us));
+        let refill = rate * u128::from(now.monotonic_us - updated_at_us);
+        // A parcel is indivisible, so the bucket holds a full one at any rate.
+        let capacity =
+            MAX_CHANNEL_BATCH_SIZE as u128 * MICROS_PER_SECOND + rate * u128::from(BURST_US);
+        let allowance = (allowance + refill).clamp(decided, decided + capacity);
+        self.allowance = Some((allowance, now.monotonic_us));
+        (allowance / MICROS_PER_SECOND) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns how many holds of an endless backlog are delivered in 100 s.
+    fn count_deliveries(transfers_per_second: u32) -> u64 {
+        let limit = Some(DrainLimit { transfers_per_second, expires_at_ms: u64::MAX });
+        let (mut throttle, mut decided_count) = (DrainThrottle::default(), 0);
+        for monotonic_us in (0..=100_000_000).step_by(10_000) {
+            let now = Now { monotonic_us, unix_ms: 0 };
+            let max_sequence = throttle.poll_max_sequence(now, limit, decided_count);
+            decided_count = max_sequence - max_sequence % MAX_CHANNEL_BATCH_SIZE as u64;
+        }
+        decided_count
+    }
+
+    #[test]
+    fn deliveries_follow_the_limit_to_within_one_parcel() {
+        for rate in [0, 10, 1000, 200_000] {
+            let expected = 100 * u64::from(rate);
+            assert_eq!(count_deliveries(rate), expected - expected % MAX_CHANNEL_BATCH_SIZE as u64);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! A region's derived files, in memory.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use zledger_geo::GatewayStore;
+use zledger_merkle::{MemoryTree, prove_range};
+use zledger_state::{Execution, Ledger, Outbox};
+use zledger_types::encoding::Format;
+use zledger_types::{Checkpoint, Hash, HoldBatch, PrefixProof, RegionId, Stream, Tree, TreeHead};
+
+pub type ChannelBatchEdit = fn(&mut [HoldBatch]);
+
+#[derive(Clone, Default)]
+pub struct History(Rc<RefCell<Files>>);
+
+#[derive(Default)]
+struct Files {
+    headers: MemoryTree,
+    streams: BTreeMap<(RegionId, Stream), (Vec<Bytes>, MemoryTree)>,
+    /// For each peer, the hold parcels below this index are discarded.
+    first_hold_indexes: Vec<u64>,
+    checkpoints: Vec<Checkpoint>,
+    checkpoint_tree: MemoryTree,
+}
+
+impl History {
+    /// Discards resolved parcels at once, which is the earliest that a replica may.
+    pub fn append_block(&self, ledger: &Ledger, execution: &Execution) {
+        let files = &mut *self.0.borrow_mut();
+        files.headers.push(execution.header_hash);
+        files.checkpoints.extend(execution.checkpoints.iter().map(|it| Checkpoint::clone(it)));
+        execution.checkpoints.iter().for_each(|it| files.checkpoint_tree.push(it.compute_hash()));
+        files.first_hold_indexes = ledger.get_first_unresolved_channel_batches();
+    }
+
+    /// Edits the hold parcels for `peer`, and rebuilds their tree.
+    pub fn rewrite_holds(&self, peer: RegionId, edit_channel_batches: ChannelBatchEdit) {
+        let streams = &mut self.0.borrow_mut().streams;
+        let (channel_batches, tree) = streams.get_mut(&(peer, Stream::Holds)).unwrap();
+        let mut decoded: Vec<_> =
+            channel_batches.iter().map(|it| HoldBatch::decode(it).unwrap()).collect();
+        edit_channel_batches(&mut decoded);
+        *channel_batches =
+            decoded.iter().map(|channel_batch| channel_batch.encode().into()).collect();
+        *tree = MemoryTree::from_leaves(decoded.iter().map(Format::compute_hash).collect());
+    }
+
+    pub fn get_hold_tree(&self, peer: RegionId) -> TreeHead {
+        let streams = &self.0.borrow().streams;
+        streams.get(&(peer, Stream::Holds)).map(|(_, tree)| tree.head()).unwrap_or_default()
+    }
+}
+
+impl Outbox for History {
+    fn append_channel_batch(
+        &mut self,
+        peer: RegionId,
+        stream: Stream,
+        channel_batch: &[u8],
+        leaf: Hash,
+    ) -> io::Result<()> {
+        let streams = &mut self.0.borrow_mut().streams;
+        let (channel_batches, tree) = streams.entry((peer, stream)).or_default();
+        channel_batches.push(Bytes::copy_from_slice(channel_batch));
+        tree.push(leaf);
+        Ok(())
+    }
+
+    fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+        GatewayStore::read_channel_batch(self, peer, stream, index)
+    }
+}
+
+impl GatewayStore for History {
+    fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+        let files = self.0.borrow();
+        if stream == Stream::Holds && index < files.first_hold_indexes[peer.index()] {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        Ok(files.streams[&(peer, stream)].0[index as usize].clone())
+    }
+
+    fn prove_channel_batches(
+        &self,
+        peer: RegionId,
+        stream: Stream,
+        range: Range<u64>,
+        size: u64,
+    ) -> io::Result<Vec<Hash>> {
+        let Ok(proof) = prove_range(&self.0.borrow().streams[&(peer, stream)].1, range, size);
+        Ok(proof)
+    }
+
+    fn prove_prefix(&self, tree: Tree, old_size: u64, new_size: u64) -> io::Result<PrefixProof> {
+        let files = self.0.borrow();
+        let source = match tree {
+            Tree::Blocks => &files.headers,
+            Tree::Checkpoints => &files.checkpoint_tree,
+            Tree::Stream(peer, stream) => &files.streams[&(peer, stream)].1,
+        };
+        let Ok(proof) = PrefixProof::create(source, old_size, new_size);
+        Ok(proof)
+    }
+
+    fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {
+        self.0
+            .borrow()
+            .checkpoints
+            .get(number as usize - 1)
+            .cloned()
+            .ok_or(io::ErrorKind::InvalidData.into())
+    }
+}

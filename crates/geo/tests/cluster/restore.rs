@@ -1,0 +1,173 @@
+//! A region that is restored to the highest head that its peers know. That raises no alarm, and yet
+//! it has forgotten the global votes and entries in its later blocks.
+
+use zledger_types::{Checkpoint, RegionId};
+
+use crate::harness::Cluster;
+
+const RESTORED: usize = 0;
+
+/// Returns the highest height of `RESTORED` that another region has in its chain.
+fn get_known_height(cluster: &Cluster) -> u64 {
+    let known = cluster.regions[1..].iter().map(|region| region.view.collect_known_heads());
+    known.map(|cut| cut.get_height(RegionId(RESTORED as u8))).max().unwrap()
+}
+
+/// Cuts all links, and restores `RESTORED`. Unless `is_marked`, its gateways do not know of that.
+fn restore_to_known_height(cluster: &mut Cluster, is_marked: bool) {
+    cluster.network.cut_links(|_, _| true);
+    cluster.run_for(4000);
+    let height = get_known_height(cluster);
+    cluster.regions[RESTORED].config.restore_height = if is_marked { height + 1 } else { 0 };
+    cluster.restore_region(RESTORED, height);
+}
+
+/// Loses `RESTORED` `delay_ms` after it has committed a checkpoint with region 1, and then connects
+/// it to region 2 alone, which has missed several checkpoints.
+fn restore_between_partitions(seed: u64, delay_ms: u64, is_marked: bool) -> Cluster {
+    let mut cluster = Cluster::new(3, 200, seed);
+    cluster.step_ms = 20;
+    // The seed's parity decides which of the two regions leads.
+    cluster.network.isolate_region(if seed.is_multiple_of(2) { 2 } else { RESTORED });
+    cluster.run_for(5000);
+    cluster.network.heal_links();
+    cluster.run_for(3000);
+    cluster.network.isolate_region(2);
+    let number = cluster.get_checkpoint_number(1) + 3;
+    cluster.run_until(20_000, |cluster| cluster.get_checkpoint_number(1) >= number);
+    cluster.run_for(delay_ms);
+    restore_to_known_height(&mut cluster, is_marked);
+    cluster.allow_divergent_checkpoints();
+    cluster.network.isolate_region(1);
+    cluster.run_for(15_000);
+    assert!(cluster.regions.iter().flat_map(|it| &it.view.peers).all(|it| it.alarm.is_none()));
+    cluster
+}
+
+fn list_cases() -> impl Iterator<Item = (u64, u64)> {
+    (0..4).flat_map(|seed| (0..1000).step_by(200).map(move |delay_ms| (seed, delay_ms)))
+}
+
+fn has_diverged(cluster: &Cluster) -> bool {
+    let [first, second]: [Vec<Checkpoint>; 2] =
+        [1, 2].map(|region| cluster.regions[region].list_checkpoints());
+    first.iter().zip(&second).any(|(first, second)| first != second)
+}
+
+#[test]
+fn region_that_does_not_know_of_its_restore_splits_the_checkpoints() {
+    let is_split =
+        |(seed, delay_ms)| has_diverged(&restore_between_partitions(seed, delay_ms, false));
+    assert!(list_cases().any(is_split));
+}
+
+#[test]
+fn restored_region_completes_a_majority_only_after_the_others_have_committed() {
+    for (seed, delay_ms) in list_cases() {
+        let mut cluster = restore_between_partitions(seed, delay_ms, true);
+        // Region 0 relays, and its new leader must abstain too.
+        cluster.change_leader(RESTORED);
+        cluster.run_for(8000);
+        assert!(cluster.get_checkpoint_number(2) <= cluster.get_checkpoint_number(1));
+        cluster.network.cut_links(|low, _| low != RESTORED);
+        cluster.wait_for_covering_checkpoint(20_000);
+
+        cluster.network.isolate_region(1);
+        let number = cluster.get_checkpoint_number(1);
+        cluster.run_until(20_000, |cluster| cluster.get_checkpoint_number(2) > number + 3);
+        cluster.network.heal_links();
+        cluster.wait_for_covering_checkpoint(20_000);
+        assert!(!has_diverged(&cluster), "seed {seed}, delay_ms {delay_ms}");
+    }
+}
+
+#[test]
+fn checkpoints_resume_after_a_restore_with_any_region_count() {
+    for region_count in [2, 4, 5] {
+        let mut cluster = Cluster::new(region_count, 200, 1);
+        cluster.step_ms = 20;
+        cluster.run_for(5000);
+        restore_to_known_height(&mut cluster, true);
+        cluster.network.heal_links();
+        cluster.wait_for_covering_checkpoint(20_000);
+    }
+}
+
+#[test]
+fn checkpoints_resume_only_with_all_regions_after_several_restores() {
+    for (restored_count, lagging) in [(2, 0), (2, 1), (2, 2), (3, 0), (3, 2)] {
+        let mut cluster = Cluster::start();
+        cluster.step_ms = 20;
+        cluster.network.isolate_region(lagging);
+        cluster.run_for(8000);
+        cluster.network.cut_links(|_, _| true);
+        cluster.run_for(4000);
+        let now = cluster.get_now();
+        for (index, region) in cluster.regions.iter_mut().enumerate().take(restored_count) {
+            region.config.restore_height = region.view.height + 1;
+            region.restore_backup(region.view.height, now);
+            cluster.network.close_sessions(index, now.monotonic_ms());
+        }
+        let list_numbers = |it: &Cluster| [0, 1, 2].map(|region| it.get_checkpoint_number(region));
+        let numbers = list_numbers(&cluster);
+        for absent in 0..3 {
+            cluster.network.isolate_region(absent);
+            cluster.run_for(10_000);
+            assert_eq!(list_numbers(&cluster), numbers, "without region {absent}");
+            cluster.network.cut_links(|_, _| true);
+            cluster.run_for(4000);
+        }
+        cluster.network.heal_links();
+        cluster.wait_for_covering_checkpoint(20_000);
+        cluster.network.isolate_region(2);
+        let number = cluster.get_checkpoint_number(0);
+        cluster.run_until(20_000, |cluster| cluster.get_checkpoint_number(0) > number + 3);
+    }
+}
+
+#[test]
+fn restored_region_catches_up_on_many_checkpoints_while_it_abstains() {
+    let mut cluster = Cluster::start();
+    cluster.step_ms = 100;
+    restore_to_known_height(&mut cluster, true);
+    cluster.network.isolate_region(RESTORED);
+    cluster.run_for(300_000);
+    cluster.step_ms = 10;
+    cluster.network.heal_links();
+    cluster.wait_for_covering_checkpoint(6000);
+}
+
+/// The global leader's head reaches a checkpoint before the other regions record it.
+#[test]
+fn loss_of_a_head_that_only_the_global_log_has_raises_an_alarm() {
+    let mut cluster = Cluster::start();
+    let get_recorded_height = |cluster: &Cluster| {
+        let cuts = cluster.regions[1..].iter().map(|region| &region.view.foreign_heads);
+        cuts.map(|cut| cut.get_height(RegionId(RESTORED as u8))).max().unwrap()
+    };
+    cluster.run_until(10_000, |cluster| get_known_height(cluster) > get_recorded_height(cluster));
+    cluster.network.cut_links(|_, _| true);
+    for region in [1, 2] {
+        cluster.regions[region].pending.commands.clear();
+        cluster.change_leader(region);
+    }
+    cluster.restore_region(RESTORED, get_recorded_height(&cluster));
+    cluster.run_for(10_000);
+    cluster.network.heal_links();
+    cluster.run_until(5000, |it| it.regions[1].view.peers[RESTORED].alarm.is_some());
+}
+
+/// Its heads are then lower and older than the known ones, like those of a deposed leader.
+#[test]
+fn rollback_together_with_the_clocks_raises_an_alarm_in_every_region() {
+    let mut cluster = Cluster::start();
+    let height = cluster.regions[RESTORED].view.height;
+    cluster.network.cut_links(|low, _| low != RESTORED);
+    cluster.run_for(60_000);
+    cluster.clock_offsets_ms[RESTORED] = -60_000;
+    cluster.restore_region(RESTORED, height);
+    cluster.run_until(1000, |cluster| cluster.regions[RESTORED].gateway.has_lost_history());
+    cluster.run_until(3000, |cluster| {
+        cluster.regions.iter().all(|region| region.view.peers[RESTORED].alarm.is_some())
+    });
+}

@@ -1,0 +1,65 @@
+//! Routed payloads reach any region to which a path exists.
+
+use bytes::Bytes;
+use zledger_geo::MAX_ROUTED_BYTES;
+use zledger_types::{PriorityClass, RegionId};
+
+use crate::harness::Cluster;
+
+const PAYLOAD: Bytes = Bytes::from_static(b"mirror delta");
+
+fn start_with_cut_link() -> Cluster {
+    let mut cluster = Cluster::start();
+    cluster.network.cut_links(|low, high| (low, high) == (0, 2));
+    cluster.run_for(2500);
+    cluster
+}
+
+#[test]
+fn payload_is_relayed_around_a_cut_link() {
+    let mut cluster = start_with_cut_link();
+    for region in [0, 1, 2, 9] {
+        cluster.regions[0].gateway.send_routed(
+            RegionId(region),
+            PriorityClass::Background,
+            PAYLOAD,
+        );
+    }
+    cluster.run_for(300);
+    assert_eq!(cluster.routed, [(0, 0, PAYLOAD), (0, 1, PAYLOAD), (0, 2, PAYLOAD)]);
+}
+
+#[test]
+fn payload_above_the_limit_is_dropped() {
+    let mut cluster = start_with_cut_link();
+    for length in [MAX_ROUTED_BYTES + 1, MAX_ROUTED_BYTES] {
+        cluster.regions[0].gateway.send_routed(
+            RegionId(2),
+            PriorityClass::Bulk,
+            vec![0; length].into(),
+        );
+    }
+    cluster.run_for(300);
+    let lengths: Vec<_> = cluster.routed.iter().map(|(.., payload)| payload.len()).collect();
+    assert_eq!(lengths, [MAX_ROUTED_BYTES]);
+}
+
+#[test]
+fn payload_that_a_relay_altered_is_dropped() {
+    let mut cluster = start_with_cut_link();
+    cluster.network.capture = Some(Vec::new());
+    cluster.regions[0].gateway.send_routed(RegionId(2), PriorityClass::Control, PAYLOAD);
+    cluster.run_for(300);
+    let messages = cluster.network.capture.take().unwrap();
+    let mut relayed = messages.iter().filter(|(from, ..)| *from == 1);
+    let altered = relayed.find_map(|(.., bytes)| {
+        let offset = bytes.windows(PAYLOAD.len()).position(|window| PAYLOAD == window)?;
+        let mut bytes = bytes.to_vec();
+        bytes[offset] ^= 1;
+        Some(bytes)
+    });
+    let now = cluster.get_now();
+    cluster.regions[2].gateway.handle_message(now, RegionId(1), altered.unwrap().into());
+    cluster.run_for(300);
+    assert_eq!(cluster.routed, [(0, 2, PAYLOAD)]);
+}

@@ -1,0 +1,108 @@
+//! What each role may do.
+
+use zledger_api::{self as api, Problem, ProblemCode};
+use zledger_types::{AccountId, BankId, Principal, Status, TransferRecord};
+
+use crate::error::{Error, Result};
+
+/// An operation that some roles may not perform. Every role may read checkpoints, the
+/// status and the metrics, which hold only aggregates.
+#[derive(Clone, Copy)]
+pub(crate) enum Operation {
+    OpenAccount,
+    ChangeAccount,
+    SendTransfer,
+    ChangeSupply,
+    ReadTransfer,
+    ReadActivity,
+    ExportBlocks,
+    Administer,
+    AddBank,
+    ChangeRouting,
+    BackUp,
+    ReadSettings,
+}
+
+impl Operation {
+    /// Whoever chooses the account that a BIC stands for can take the payments to it. That is the
+    /// treasury, which can already redeem from any account and issue to any other.
+    pub fn classify_action(action: &api::AdminAction) -> Self {
+        match action {
+            api::AdminAction::ChangeDirectory { changes } => {
+                match changes.iter().any(api::DirectoryChange::affects_routing) {
+                    true => Self::ChangeRouting,
+                    false => Self::AddBank,
+                }
+            }
+            _ => Self::Administer,
+        }
+    }
+}
+
+/// Checks the role alone. A bank is further limited by [`can_access_account`] and
+/// [`can_read_transfer`].
+pub(crate) fn check_role(principal: Principal, operation: Operation) -> Result<()> {
+    use Principal::{Auditor, Bank, Operator, Treasury};
+
+    let is_bank = matches!(principal, Bank(_));
+    let (is_permitted, rule) = match operation {
+        Operation::OpenAccount => (is_bank, "only a bank may open an account"),
+        Operation::ChangeAccount => (
+            is_bank || principal == Operator,
+            "only its bank or the operator may freeze, unfreeze or close an account",
+        ),
+        Operation::SendTransfer => (is_bank, "only a bank may send a transfer"),
+        Operation::ChangeSupply => {
+            (principal == Treasury, "only the treasury may issue or redeem money")
+        }
+        Operation::ExportBlocks => (principal == Auditor, "only the auditor may export blocks"),
+        Operation::ReadActivity => (
+            principal != Treasury,
+            "only a bank, the operator or the auditor may read a feed or a statement",
+        ),
+        Operation::Administer => (principal == Operator, "only the operator may administer"),
+        Operation::AddBank => (
+            matches!(principal, Operator | Treasury),
+            "only the operator or the treasury may send an administration command",
+        ),
+        Operation::ChangeRouting => {
+            (principal == Treasury, "only the treasury may change a BIC or a settlement account")
+        }
+        Operation::BackUp => (principal == Operator, "only the operator may back up a region"),
+        Operation::ReadSettings => (
+            matches!(principal, Operator | Auditor),
+            "only the operator or the auditor may read the settings",
+        ),
+        Operation::ReadTransfer => {
+            (principal != Treasury, "only a bank, the operator or the auditor may read a transfer")
+        }
+    };
+    if is_permitted {
+        return Ok(());
+    }
+    let detail = format!("{rule}; the credential is {principal}");
+    Err(Error::new(ProblemCode::Forbidden, detail))
+}
+
+/// Depends on the id alone, so that a refusal does not reveal whether the account exists.
+pub(crate) fn can_access_account(principal: Principal, account: AccountId) -> bool {
+    !matches!(principal, Principal::Bank(bank) if bank != account.bank())
+}
+
+/// A receiving bank cannot read a rejected transfer, whose reason describes the payer's account.
+pub(crate) fn can_read_transfer(principal: Principal, record: &TransferRecord) -> bool {
+    let is_rejected = matches!(record.status, Status::Rejected(_));
+    can_access_account(principal, record.transfer.debit_account)
+        || (!is_rejected && can_access_account(principal, record.transfer.credit_account))
+}
+
+/// Returns the sender of a transfer that is read without a `bank` parameter.
+pub(crate) fn get_default_sender(principal: Principal) -> Result<BankId> {
+    match principal {
+        Principal::Bank(bank) => Ok(bank),
+        _ => {
+            let detail = "the bank is required unless the credential is a bank's";
+            Err(Problem::new(ProblemCode::InvalidRequest, detail).with_field("bank").into())
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! The text of cursors.
+//!
+//! A cursor has no secret and grants no access: the credential and the path select the data. Its
+//! checksum makes a damaged cursor, or one of another ledger, region or bank, an explicit error
+//! instead of a silent gap.
+
+use std::fmt::Write;
+
+use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
+use zledger_types::{AccountEntry, BankId, Genesis, RegionId, StatementCursor, encoding::Format};
+
+use crate::error::{Error, Result};
+
+const CHECKSUM_SIZE: usize = 4;
+const MAX_FEED_CURSOR_LENGTH: usize = 63;
+
+fn compute_checksum(genesis: &Genesis, data: &[u8]) -> [u8; CHECKSUM_SIZE] {
+    let hash = zledger_merkle::hash_leaf(&[&genesis.id().0, data].concat());
+    *hash.0.first_chunk().expect("a hash has 32 bytes")
+}
+
+/// An event of a feed, or by default its start.
+///
+/// A region that is restored from a backup gives the sequence numbers of its lost events to new
+/// ones. The height and time of the event's block tell the two apart.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct FeedPosition {
+    pub height: u64,
+    pub time_ms: u64,
+    pub sequence: u64,
+}
+
+impl FeedPosition {
+    pub fn new(entry: &AccountEntry, sequence: u64) -> Self {
+        Self { height: entry.position.height, time_ms: entry.time_ms, sequence }
+    }
+}
+
+/// The cursors of one feed: its identity and a [`FeedPosition`], separated by hyphens.
+#[derive(Clone)]
+pub(crate) struct FeedCursors {
+    prefix: String,
+}
+
+impl FeedCursors {
+    pub fn new(genesis: &Genesis, region: RegionId, bank: BankId) -> Self {
+        let [high, low] = bank.0.to_be_bytes();
+        let checksum = compute_checksum(genesis, &[region.0, high, low]);
+        Self { prefix: format!("{:08x}-", u32::from_be_bytes(checksum)) }
+    }
+
+    pub fn encode(&self, FeedPosition { height, time_ms, sequence }: FeedPosition) -> String {
+        // `format!` would grow its string several times, for every event.
+        let mut text = String::with_capacity(MAX_FEED_CURSOR_LENGTH);
+        write!(text, "{}{height:x}-{time_ms:x}-{sequence}", self.prefix)
+            .expect("a string accepts every write");
+        text
+    }
+
+    /// The empty string and `0` are the start of every feed.
+    pub fn decode(&self, text: &str) -> Result<FeedPosition> {
+        if matches!(text, "" | "0") {
+            return Ok(FeedPosition::default());
+        }
+        let parse_position = || {
+            let (height, rest) = text.strip_prefix(&self.prefix)?.split_once('-')?;
+            let (time_ms, sequence) = rest.split_once('-')?;
+            let position = FeedPosition {
+                height: u64::from_str_radix(height, 16).ok()?,
+                time_ms: u64::from_str_radix(time_ms, 16).ok()?,
+                sequence: sequence.parse().ok()?,
+            };
+            ((position.height == 0) == (position.sequence == 0)).then_some(position)
+        };
+        parse_position().ok_or_else(|| {
+            let detail = "expected a cursor of this bank's feed in this region of this ledger";
+            Error::for_invalid_field("cursor", text, detail)
+        })
+    }
+}
+
+pub(crate) fn encode_statement_cursor(genesis: &Genesis, cursor: &StatementCursor) -> String {
+    let mut bytes = cursor.encode();
+    bytes.extend(compute_checksum(genesis, &bytes));
+    BASE64_URL_SAFE_NO_PAD.encode(bytes)
+}
+
+pub(crate) fn decode_statement_cursor(genesis: &Genesis, text: &str) -> Result<StatementCursor> {
+    let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
+    let cursor = bytes
+        .split_last_chunk()
+        .filter(|&(data, checksum)| compute_checksum(genesis, data) == *checksum)
+        .and_then(|(data, _)| StatementCursor::decode(data).ok());
+    cursor.ok_or_else(|| {
+        let detail = "expected the next_cursor of a statement of this ledger";
+        Error::for_invalid_field("cursor", text, detail)
+    })
+}

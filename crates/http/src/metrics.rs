@@ -1,0 +1,267 @@
+//! Prometheus metrics. Each role gets those of the status that it may read.
+//!
+//! Every series has the labels `region` and `replica`, so that the alert rules depend on no label
+//! of the scrape configuration. Apart from those of requests and of resource usage, each is a
+//! field of the status.
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    time::Duration,
+};
+
+use axum::http::StatusCode;
+use prometheus::{
+    CounterVec, GaugeVec, Histogram, HistogramOpts, HistogramVec, IntCounter, IntCounterVec, Opts,
+    Registry, TextEncoder, core::Collector, exponential_buckets,
+};
+use zledger_api::{LimitStatus, LimitUsage, Link, LinkMode, ReplicaRole, Status, TimeSource};
+
+use crate::usage::Usage;
+
+pub(crate) const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+
+/// A metric's name, its help text, and the function that reads its value, if it has one. A name
+/// that ends in `_total` is a counter, and any other a gauge.
+type Definition<Source> = (&'static str, &'static str, fn(&Source) -> Option<f64>);
+
+#[rustfmt::skip]
+const REPLICA_METRICS: &[Definition<Status>] = &[
+    ("ready", "1 if the replica is caught up and knows a leader", |it| Some(it.ready.into())),
+    ("leader", "1 if the replica leads", |it| Some((it.role == ReplicaRole::Leader).into())),
+    ("listing_enforced", "1 if only listed credentials and replicas work", |it| Some(it.is_listing_enforced.into())),
+    ("quorum_size", "Replicas that the region needs to commit", |it| Some(it.quorum_size.into())),
+    ("term", "Regional consensus term", |it| Some(it.term as f64)),
+    ("height", "Last applied block", |it| Some(it.height as f64)),
+    ("head_age_seconds", "Age of the last applied seal", |it| it.head_age_ms.map(convert_ms)),
+    ("checkpoint", "Latest checkpoint", |it| Some(it.checkpoint as f64)),
+    ("checkpoint_age_seconds", "Age of the latest checkpoint", |it| it.checkpoint_age_ms.map(convert_ms)),
+    ("readable_checkpoint", "Checkpoint of remote reads", |it| Some(it.readable_checkpoint as f64)),
+    ("pacer_rate_per_second", "Incoming holds and outcomes that the leader's pacer allows", |it| Some(it.pacer_rate? as f64)),
+    ("protocol_version", "Active protocol version", |it| Some(it.protocol_version.into())),
+    ("max_protocol_version", "Highest supported protocol version", |it| Some(it.max_protocol_version.into())),
+    ("alarms", "Active alarms", |it| Some(it.alarms.len() as f64)),
+    ("clock_time_seconds", "The region's time", |it| Some(it.clock.as_ref()?.time.as_millisecond() as f64 / 1000.0)),
+    ("clock_skew_seconds", "Own clock minus the voters' median", |it| Some(it.clock.as_ref()?.skew_ms? as f64 / 1000.0)),
+    ("clock_region_skew_seconds", "The voters' median minus the other regions' time", |it| Some(it.clock.as_ref()?.region_skew_ms? as f64 / 1000.0)),
+    ("clock_paused", "1 if no majority of the voters' clocks agrees", |it| Some((it.clock.as_ref()?.source == TimeSource::None).into())),
+    ("clock_ledger_lead_seconds", "Ledger time minus the region's time, or 0", |it| Some(convert_ms(it.clock.as_ref()?.ledger_lead_ms))),
+    ("clock_checkpoint_lead_seconds", "Checkpoint time minus the region's time, or 0", |it| Some(convert_ms(it.clock.as_ref()?.checkpoint_lead_ms))),
+    ("disk_available_bytes", "Free disk space", |it| Some(it.storage.available_bytes as f64)),
+    ("disk_headroom_bytes", "Free disk space above the limit", |it| Some(it.storage.get_headroom_bytes() as f64)),
+    ("disk_low", "1 if free disk space is below the limit", |it| Some(it.storage.is_low_on_space.into())),
+    ("memory_available_bytes", "Free or reclaimable memory of the machine or cgroup", |it| Some(it.memory?.available_bytes as f64)),
+    ("memory_low", "1 if less than a fifth and less than 1 GiB is available", |it| Some(it.memory?.is_low.into())),
+    ("scrub_passes_total", "Complete passes of the scrub", |it| Some(it.storage.scrub_pass_count as f64)),
+    ("storage_damages_total", "Detections of damaged files", |it| Some(it.storage.damage_count as f64)),
+    ("storage_damage_age_seconds", "Time since the latest damage, or since a later start", |it| it.storage.damage_age_ms.map(convert_ms)),
+    ("quarantined", "1 if the replica is quarantined", |it| Some(it.storage.quarantine.is_some().into())),
+];
+
+#[rustfmt::skip]
+const LINK_METRICS: &[Definition<Link>] = &[
+    ("link_rtt_seconds", "Median round trip", |it| it.rtt_ms.map(|ms| convert_ms(ms.into()))),
+    ("link_receiving", "1 if the leader receives datagrams from the peer", |it| it.is_receiving.map(f64::from)),
+    ("link_buffered_transfers", "Outgoing transfers not yet final", |it| Some(it.buffered_count as f64)),
+    ("link_buffered_parcels", "Closed parcels that store those transfers", |it| Some(it.buffered_parcel_count? as f64)),
+    ("link_max_buffered_transfers", "Backlog at which new transfers are refused", |it| Some(it.max_buffered_count as f64)),
+    ("link_oldest_held_age_seconds", "Age of the oldest hold, or 0", |it| Some(it.oldest_held_age_ms.map_or(0.0, convert_ms))),
+    ("link_sent_transfers_total", "Outgoing transfers held", |it| Some(it.sent_count as f64)),
+    ("link_resolved_transfers_total", "Outgoing transfers now final", |it| Some(it.resolved_count as f64)),
+    ("link_refunded_transfers_total", "Outgoing transfers refunded", |it| Some(it.refunded_count as f64)),
+    ("link_received_transfers_total", "Incoming transfers decided", |it| Some(it.received_count as f64)),
+    ("link_autonomous_entries_total", "Entries into autonomous mode", |it| Some(it.autonomous_entries as f64)),
+    ("link_drain_limit_transfers_per_second", "The operator's limit on incoming transfers", |it| Some(it.drain_limit?.transfers_per_second.into())),
+];
+
+#[rustfmt::skip]
+const USAGE_METRICS: &[Definition<Usage>] = &[
+    ("process_cpu_user_seconds_total", "CPU time in user mode", |it| it.user_seconds),
+    ("process_cpu_system_seconds_total", "CPU time in kernel mode", |it| it.system_seconds),
+    ("process_start_since_boot_seconds", "Start of the process after the host's boot", |it| it.start_seconds),
+    ("process_peak_resident_bytes", "Highest resident set size", |it| it.peak_resident_bytes),
+    ("process_disk_read_bytes_total", "Bytes read from a device, not from the page cache", |it| it.disk_read_bytes),
+    ("process_disk_written_bytes_total", "Bytes written directly, or made dirty in the page cache", |it| it.disk_written_bytes),
+    ("process_read_calls_total", "Calls of read, readv, pread and preadv", |it| it.read_call_count),
+    ("process_write_calls_total", "Calls of write, writev, pwrite and pwritev", |it| it.write_call_count),
+    ("host_cpu_seconds_total", "Time of all of the host's CPUs, in any state", |it| Some(it.host?.total_seconds)),
+    ("host_cpu_steal_seconds_total", "The part of it that the hypervisor withheld", |it| Some(it.host?.steal_seconds)),
+];
+
+fn convert_ms(milliseconds: u64) -> f64 {
+    milliseconds as f64 / 1000.0
+}
+
+/// The metrics of one replica.
+pub struct Metrics {
+    labels: HashMap<String, String>,
+    requests: IntCounterVec,
+    request_durations: HistogramVec,
+    transfer_durations: Histogram,
+    pub(crate) delayed_requests: IntCounter,
+}
+
+impl Metrics {
+    /// Starts without any recorded request.
+    pub fn new(region: &str, replica: u8) -> Self {
+        Self::try_new(region, replica).expect("the definitions are valid")
+    }
+
+    fn try_new(region: &str, replica: u8) -> prometheus::Result<Self> {
+        let labels = [("region".into(), region.into()), ("replica".into(), replica.to_string())];
+        let labels = HashMap::from(labels);
+        let describe = |name, help| Opts::new(name, help).const_labels(labels.clone());
+        let requests = describe("http_requests_total", "Answered requests");
+        let delayed_requests = describe(
+            "http_delayed_requests_total",
+            "Requests that waited for their bank's CPU budget",
+        );
+        let request_durations = HistogramOpts {
+            common_opts: describe("http_request_duration_seconds", "Time to answer a request"),
+            buckets: exponential_buckets(0.000_25, 2.0, 16)?,
+        };
+        // Steps of 19 percent from 0.25 ms to 8 s resolve a rise of the p99 by half.
+        let transfer_durations = HistogramOpts {
+            common_opts: describe("transfer_duration_seconds", "Time to commit a single transfer"),
+            buckets: (0..=60)
+                .map(|i| (250.0 * (f64::from(i) / 4.0).exp2()).round() / 1e6)
+                .collect(),
+        };
+        Ok(Self {
+            requests: IntCounterVec::new(requests, &["route", "status"])?,
+            request_durations: HistogramVec::new(request_durations, &["route"])?,
+            transfer_durations: Histogram::with_opts(transfer_durations)?,
+            delayed_requests: IntCounter::with_opts(delayed_requests)?,
+            labels,
+        })
+    }
+
+    pub(crate) fn record_request(&self, route: &str, status: StatusCode, latency: Duration) {
+        self.requests.with_label_values(&[route, status.as_str()]).inc();
+        self.request_durations.with_label_values(&[route]).observe(latency.as_secs_f64());
+        // A refused request never reaches the log, and would make the latency look better.
+        if route == "/v1/transfers" && !status.is_client_error() {
+            self.transfer_durations.observe(latency.as_secs_f64());
+        }
+    }
+
+    /// Encodes the request metrics and the values of `status` in the Prometheus text format.
+    pub fn encode_text(&self, status: &Status) -> String {
+        self.encode_text_with_usage(status, &Usage::default())
+    }
+
+    pub(crate) fn encode_text_with_usage(&self, status: &Status, usage: &Usage) -> String {
+        self.try_encode_text(status, usage).expect("the definitions are valid")
+    }
+
+    fn try_encode_text(&self, status: &Status, usage: &Usage) -> prometheus::Result<String> {
+        let registry = Registry::new_custom(Some("zledger".into()), None)?;
+        registry.register(Box::new(self.requests.clone()))?;
+        registry.register(Box::new(self.request_durations.clone()))?;
+        registry.register(Box::new(self.transfer_durations.clone()))?;
+        registry.register(Box::new(self.delayed_requests.clone()))?;
+        let families = [
+            self.collect_scalars(REPLICA_METRICS, status)?,
+            self.collect_scalars(USAGE_METRICS, usage)?,
+            self.collect_status(status)?,
+            self.collect_links(status)?,
+            self.collect_limits(status)?,
+        ];
+        for family in families.into_iter().flatten() {
+            registry.register(family)?;
+        }
+        TextEncoder::new().encode_to_string(&registry.gather())
+    }
+
+    fn collect_scalars<Source>(
+        &self,
+        definitions: &[Definition<Source>],
+        source: &Source,
+    ) -> prometheus::Result<Vec<Box<dyn Collector>>> {
+        let scalars = definitions.iter().map(|&(name, help, get_value)| {
+            self.build_family(name, help, [], get_value(source).map(|value| ([], value)))
+        });
+        scalars.collect()
+    }
+
+    fn collect_status(&self, status: &Status) -> prometheus::Result<Vec<Box<dyn Collector>>> {
+        let alarms = status.alarms.iter().map(|it| ([it.kind.as_str(), it.region.as_str()], 1.0));
+        let help = "1 for each alarm, with the region that it is about";
+        let alarms = self.build_family("alarm", help, ["kind", "subject"], alarms);
+        let expiries = status.certificate_expiries.iter();
+        let expiries = expiries.map(|(name, time)| ([name.as_str()], time.as_second() as f64));
+        let (name, help) =
+            ("certificate_expiry_timestamp_seconds", "End of a certificate's validity");
+        Ok(vec![alarms?, self.build_family(name, help, ["certificate"], expiries)?])
+    }
+
+    fn collect_limits(&self, status: &Status) -> prometheus::Result<Vec<Box<dyn Collector>>> {
+        let LimitStatus { banks, near_limit_counts, refusal_counts } = &status.limits;
+        let build_counts = |name, help, counts: &BTreeMap<String, u64>| {
+            let series = counts.iter().map(|(limit, &count)| ([limit.as_str()], count as f64));
+            self.build_family(name, help, ["limit"], series)
+        };
+        let build_usage = |name, help, get_value: fn(&LimitUsage) -> u64| {
+            let series = banks.iter().flat_map(|(bank, limits)| {
+                limits.iter().map(move |(limit, it)| ([bank.as_str(), limit], get_value(it) as f64))
+            });
+            self.build_family(name, help, ["bank", "limit"], series)
+        };
+        Ok(vec![
+            build_counts(
+                "banks_near_limit",
+                "Banks that have used 80% of a limit",
+                near_limit_counts,
+            )?,
+            build_counts("limit_refusals_total", "Requests refused at a limit", refusal_counts)?,
+            build_usage("bank_limit_used", "The used part of a bank's limit", |it| it.used)?,
+            build_usage("bank_limit_capacity", "The value of a bank's limit", |it| it.capacity)?,
+        ])
+    }
+
+    fn collect_links(&self, status: &Status) -> prometheus::Result<Vec<Box<dyn Collector>>> {
+        let links = || status.links.iter().map(|(peer, link)| (peer.as_str(), link));
+        let scalars = LINK_METRICS.iter().map(|&(name, help, get_value)| {
+            let series = links().filter_map(|(peer, link)| Some(([peer], get_value(link)?)));
+            self.build_family(name, help, ["peer"], series)
+        });
+        let modes = [LinkMode::Connected, LinkMode::Autonomous, LinkMode::Reconciling];
+        let modes = modes.map(|mode| (mode, mode.to_string()));
+        let modes = links().flat_map(|(peer, link)| {
+            modes.iter().map(move |(mode, name)| ([peer, name], f64::from(link.mode == *mode)))
+        });
+        let modes =
+            self.build_family("link_mode", "1 for the current mode", ["peer", "mode"], modes);
+        let amounts = links().flat_map(|(peer, link)| {
+            link.buffered_amounts.iter().filter_map(move |(currency, amount)| {
+                Some(([peer, currency.as_str()], amount.parse().ok()?))
+            })
+        });
+        let help = "Sum of the outgoing transfers not yet final, in major units";
+        let amounts = self.build_family("link_buffered_value", help, ["peer", "currency"], amounts);
+        let causes: Vec<_> =
+            links().filter_map(|(peer, link)| Some((peer, link.blocked_by?.to_string()))).collect();
+        let causes = causes.iter().map(|(peer, cause)| ([*peer, cause], 1.0));
+        let help = "1 while no transfer can pass, however well the network works";
+        let causes = self.build_family("link_blocked", help, ["peer", "cause"], causes);
+        scalars.chain([modes, amounts, causes]).collect()
+    }
+
+    fn build_family<'a, const N: usize>(
+        &self,
+        name: &str,
+        help: &str,
+        label_names: [&str; N],
+        series: impl IntoIterator<Item = ([&'a str; N], f64)>,
+    ) -> prometheus::Result<Box<dyn Collector>> {
+        let options = Opts::new(name, help).const_labels(self.labels.clone());
+        let series = series.into_iter();
+        if name.ends_with("_total") {
+            let family = CounterVec::new(options, &label_names)?;
+            series.for_each(|(labels, value)| family.with_label_values(&labels).inc_by(value));
+            return Ok(Box::new(family));
+        }
+        let family = GaugeVec::new(options, &label_names)?;
+        series.for_each(|(labels, value)| family.with_label_values(&labels).set(value));
+        Ok(Box::new(family))
+    }
+}

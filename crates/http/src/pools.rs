@@ -1,0 +1,111 @@
+//! The limits on requests in flight: which pool a route draws on, and what a request costs there.
+
+use std::sync::Arc;
+
+use axum::http::Method;
+use zledger_api::{MAX_BATCH_BODY_BYTES, MAX_PAGE_ITEMS, MAX_SINGLE_BODY_BYTES, ProblemCode};
+use zledger_types::Principal;
+
+use crate::admission::{FairPool, Permit};
+use crate::error::{Error, Result};
+
+/// The capacity for writes that hold no list of items.
+pub(crate) const SINGLE_CAPACITY_REQUESTS: usize = 32_768;
+/// The capacity for the other writes, in body bytes: about 400,000 transfers.
+const BATCH_CAPACITY_BYTES: usize = 64 << 20;
+const MIN_BATCH_COST_BYTES: usize = 4 << 10;
+/// The capacity for reads of one item.
+const READ_CAPACITY_REQUESTS: usize = 8192;
+/// The capacity for lookups, proofs and audit reads, each of which may occupy a thread.
+const LARGE_READ_CAPACITY_BYTES: usize = 8 << 20;
+const MIN_LARGE_READ_COST_BYTES: usize = 64 << 10;
+/// The capacity for feeds and statements, each of which holds a few pages.
+const ACTIVITY_CAPACITY_REQUESTS: usize = 128;
+/// The items that one caller's feed and statement replies may hold: about 64 MiB of JSON. The share
+/// is fixed, because the reservations of other banks' idle streams occupy no memory.
+const MAX_BUFFERED_ITEMS: usize = 24 * MAX_PAGE_ITEMS;
+/// The pages that a stream holds while its client does not read.
+const STREAM_PAGE_COUNT: usize = 5;
+
+/// Separate pools, so that a bank's reads and batches cannot starve its own single writes.
+pub(crate) struct Pools {
+    single: Arc<FairPool<Principal>>,
+    batch: Arc<FairPool<Principal>>,
+    read: Arc<FairPool<Principal>>,
+    large_read: Arc<FairPool<Principal>>,
+    activity: Arc<FairPool<Principal>>,
+    buffered_items: Arc<FairPool<Principal>>,
+}
+
+impl Pools {
+    pub fn new() -> Self {
+        Self {
+            single: FairPool::new(SINGLE_CAPACITY_REQUESTS),
+            batch: FairPool::new(BATCH_CAPACITY_BYTES),
+            read: FairPool::new(READ_CAPACITY_REQUESTS),
+            large_read: FairPool::new(LARGE_READ_CAPACITY_BYTES),
+            activity: FairPool::new(ACTIVITY_CAPACITY_REQUESTS),
+            buffered_items: FairPool::with_max_share(usize::MAX, MAX_BUFFERED_ITEMS),
+        }
+    }
+
+    /// Returns how many feed and statement requests `principal` has in flight, streams included.
+    pub fn count_activity_requests(&self, principal: Principal) -> usize {
+        self.activity.count_held_units(principal)
+    }
+
+    /// Reserves the memory of one page, or of a stream, with `page_items` items in each page.
+    pub fn reserve_pages(
+        &self,
+        principal: Principal,
+        page_items: usize,
+        is_paged: bool,
+    ) -> Result<Permit<Principal>> {
+        let item_count = page_items * if is_paged { 1 } else { STREAM_PAGE_COUNT };
+        self.buffered_items.try_acquire(principal, item_count).ok_or_else(|| {
+            let detail = format!(
+                "the feed and statement replies in flight to {principal} would exceed \
+                 {MAX_BUFFERED_ITEMS} items; read or close them, or pass a smaller limit"
+            );
+            Error::new(ProblemCode::Overloaded, detail)
+        })
+    }
+
+    /// Returns `None` if `principal` has used its share of the route's pool.
+    pub fn try_acquire(
+        &self,
+        principal: Principal,
+        method: &Method,
+        route: &str,
+        body_bytes: usize,
+    ) -> Option<Permit<Principal>> {
+        let last_segment = get_last_segment(route);
+        let is_large_read = matches!(last_segment, "lookup" | "proof" | "log" | "reconciliation")
+            || route.starts_with("/v1/audit/");
+        let (pool, cost) = if is_large_read {
+            (&self.large_read, body_bytes.max(MIN_LARGE_READ_COST_BYTES))
+        } else if matches!(last_segment, "events" | "statement") {
+            (&self.activity, 1)
+        } else if takes_list(route) {
+            (&self.batch, body_bytes.max(MIN_BATCH_COST_BYTES))
+        } else if method == Method::POST {
+            (&self.single, 1)
+        } else {
+            (&self.read, 1)
+        };
+        pool.try_acquire(principal, cost)
+    }
+}
+
+/// Returns the size of the largest body that `route` accepts.
+pub(crate) fn get_max_body_bytes(route: &str) -> usize {
+    if takes_list(route) { MAX_BATCH_BODY_BYTES } else { MAX_SINGLE_BODY_BYTES }
+}
+
+pub(crate) fn takes_list(route: &str) -> bool {
+    matches!(get_last_segment(route), "batch" | "bulk" | "lookup" | "iso20022")
+}
+
+fn get_last_segment(route: &str) -> &str {
+    route.rsplit_once('/').map_or(route, |(_, segment)| segment)
+}

@@ -1,0 +1,160 @@
+//! A replica's status and a region's settings.
+
+use zledger_api as api;
+use zledger_types::{
+    Alarm, ClockStatus, DrainLimit, HostStatus, LinkMode, LinkStatus, ProtocolVersion,
+    RegionSettings, ReplicaStatus, StorageStatus, TimeSource,
+};
+
+use super::{Renderer, convert_time, encode_base64};
+use crate::limits::{render_limit_settings, render_limit_status, render_memory};
+use crate::link_settings::render_link_settings;
+
+impl Renderer {
+    /// Without `shows_transfers`, the status has no evidence that contains a transfer.
+    pub fn render_status(
+        &self,
+        status: ReplicaStatus,
+        host: HostStatus,
+        leader_url: Option<String>,
+        shows_transfers: bool,
+    ) -> api::Status {
+        let alarms = status.alarms.iter().map(|alarm| self.render_alarm(alarm, shows_transfers));
+        let alarms = alarms.chain(self.render_quarantine(&status)).collect();
+        let is_leader = status.leader == Some(status.replica);
+        let links = status.links.iter().map(|link| {
+            let is_receiving = is_leader.then(|| host.receiving_regions.contains(&link.region));
+            (self.get_region_name(link.region), render_link(link, is_receiving))
+        });
+        let expiries = host.certificate_expiries.iter();
+        let expiries = expiries.map(|&(name, time_ms)| (name.into(), convert_time(time_ms)));
+        api::Status {
+            region: self.get_region_name(status.region),
+            replica: status.replica,
+            role: if is_leader { api::ReplicaRole::Leader } else { api::ReplicaRole::Follower },
+            leader: status.leader,
+            leader_url,
+            term: status.term,
+            height: status.height,
+            members: status.members,
+            quorum_size: status.quorum_size,
+            head_age_ms: status.head_age_ms,
+            ready: status.waiting_for.is_none(),
+            waiting_for: status.waiting_for,
+            has_background_work: status.has_background_work,
+            pacer_rate: status.pacer_rate,
+            checkpoint: status.checkpoint,
+            checkpoint_age_ms: status.checkpoint_age_ms,
+            readable_checkpoint: status.readable_checkpoint,
+            protocol_version: status.protocol_version.0,
+            max_protocol_version: ProtocolVersion::LATEST.0,
+            alarms,
+            clock: Some(render_clock(status.clock)),
+            limits: render_limit_status(&status.limits),
+            memory: status.limits.memory.map(render_memory),
+            storage: render_storage(status.storage),
+            links: links.collect(),
+            is_listing_enforced: host.is_listing_enforced,
+            certificate_expiries: expiries.collect(),
+        }
+    }
+
+    pub fn render_settings(&self, settings: &RegionSettings) -> api::Settings {
+        let RegionSettings { administration, link, time_ms } = settings;
+        let drain_limits = self.genesis.region_ids().filter_map(|source| {
+            let limit = administration.get_drain_limit(source, *time_ms)?;
+            Some((self.get_region_name(source), render_drain_limit(limit)))
+        });
+        api::Settings {
+            region: self.get_region_name(self.region),
+            changed_height: administration.changed_height,
+            link: render_link_settings(link),
+            drain_limits: drain_limits.collect(),
+            limits: render_limit_settings(&administration.bank_limits),
+            protocol_version: administration.protocol_version.0,
+        }
+    }
+
+    fn render_alarm(&self, alarm: &Alarm, shows_transfers: bool) -> api::Alarm {
+        let is_evidence_withheld = alarm.contains_transfers() && !shows_transfers;
+        api::Alarm {
+            region: self.get_region_name(alarm.region),
+            kind: alarm.kind.as_str().into(),
+            evidence: (!is_evidence_withheld).then(|| encode_base64(alarm)),
+            is_evidence_withheld,
+        }
+    }
+
+    /// A quarantine is listed as an alarm about the replica's own region.
+    fn render_quarantine(&self, status: &ReplicaStatus) -> Option<api::Alarm> {
+        status.storage.quarantine.as_ref().map(|quarantine| api::Alarm {
+            region: self.get_region_name(status.region),
+            kind: quarantine.kind.as_str().into(),
+            evidence: None,
+            is_evidence_withheld: false,
+        })
+    }
+}
+
+fn render_clock(clock: ClockStatus) -> api::Clock {
+    api::Clock {
+        time: convert_time(clock.unix_ms),
+        source: match clock.source {
+            TimeSource::Majority => api::TimeSource::Majority,
+            TimeSource::OtherRegions => api::TimeSource::OtherRegions,
+            TimeSource::Minority => api::TimeSource::Minority,
+            TimeSource::None => api::TimeSource::None,
+        },
+        skew_ms: clock.skew_ms,
+        region_skew_ms: clock.region_skew_ms,
+        sampled_region_count: clock.sampled_region_count,
+        ledger_lead_ms: clock.ledger_lead_ms,
+        checkpoint_lead_ms: clock.checkpoint_lead_ms,
+    }
+}
+
+fn render_storage(storage: StorageStatus) -> api::Storage {
+    api::Storage {
+        available_bytes: storage.available_bytes,
+        min_available_bytes: storage.min_available_bytes,
+        is_low_on_space: storage.is_low_on_space,
+        scrub_pass_count: storage.scrub_pass_count,
+        damage_count: storage.damage_count,
+        last_damage: storage.last_damage,
+        damage_age_ms: storage.damage_age_ms,
+        quarantine: storage.quarantine.map(|quarantine| quarantine.cause),
+    }
+}
+
+fn render_link(link: &LinkStatus, is_receiving: Option<bool>) -> api::Link {
+    let amounts = link.buffered_amounts.iter();
+    api::Link {
+        mode: match link.state.mode {
+            LinkMode::Connected => api::LinkMode::Connected,
+            LinkMode::Autonomous => api::LinkMode::Autonomous,
+            LinkMode::Reconciling => api::LinkMode::Reconciling,
+        },
+        blocked_by: None,
+        rtt_ms: link.rtt_ms,
+        buffered_count: link.sent_count.saturating_sub(link.resolved_count),
+        buffered_parcel_count: Some(link.buffered_parcel_count),
+        is_receiving,
+        buffered_amounts: amounts
+            .map(|(it, &sum)| (it.code().into(), it.format_amount(sum).into()))
+            .collect(),
+        are_amounts_withheld: false,
+        max_buffered_count: link.max_buffered_count,
+        sent_count: link.sent_count,
+        resolved_count: link.resolved_count,
+        refunded_count: link.refunded_count,
+        received_count: link.received_count,
+        oldest_held_age_ms: link.oldest_held_age_ms,
+        autonomous_entries: link.state.autonomous_entries,
+        drain_limit: link.drain_limit.map(render_drain_limit),
+    }
+}
+
+fn render_drain_limit(limit: DrainLimit) -> api::DrainLimit {
+    let DrainLimit { transfers_per_second, expires_at_ms } = limit;
+    api::DrainLimit { transfers_per_second, expires_at: convert_time(expires_at_ms) }
+}

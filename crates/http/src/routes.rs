@@ -1,0 +1,135 @@
+//! The routes. Each handler's documentation is also its OpenAPI description.
+
+pub(crate) mod accounts;
+pub(crate) mod admin;
+pub(crate) mod audit;
+pub(crate) mod backup;
+pub(crate) mod checkpoints;
+pub(crate) mod credentials;
+pub(crate) mod directory;
+pub(crate) mod feed;
+pub(crate) mod iso20022;
+pub(crate) mod members;
+pub(crate) mod monitoring;
+pub(crate) mod reconciliation;
+pub(crate) mod statements;
+pub(crate) mod supply;
+pub(crate) mod transfers;
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use axum::{
+    Extension, Router,
+    extract::{DefaultBodyLimit, State},
+    http::{Method, Uri},
+    middleware,
+    routing::{get, post},
+};
+use serde::Deserialize;
+use utoipa::IntoParams;
+use zledger_api::{ProblemCode, ReceiptMode};
+use zledger_types::{ClientIdentity, Principal};
+
+use crate::{
+    Backend,
+    error::{Error, Result},
+    guard::guard_request,
+    service::Service,
+};
+
+type Shared<B> = State<Arc<Service<B>>>;
+type Caller = Extension<Principal>;
+/// The caller of a write, which the replica refuses if the credential is revoked.
+type Writer = Extension<ClientIdentity>;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct BatchQuery {
+    /// Where the reply holds its receipts.
+    #[serde(default)]
+    receipts: ReceiptMode,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct PageQuery {
+    /// The height or number at which the page starts, from 1.
+    #[param(minimum = 1)]
+    first: u64,
+    /// The page ends here, or earlier if it is full.
+    #[param(minimum = 1)]
+    last: u64,
+}
+
+impl PageQuery {
+    fn to_range(&self) -> Result<RangeInclusive<u64>> {
+        let Self { first, last } = *self;
+        if !(1..=last).contains(&first) {
+            return Err(Error::for_invalid_field("first", first, format!("expected 1 to {last}")));
+        }
+        Ok(first..=last)
+    }
+}
+
+pub(crate) fn build_router<B: Backend>(service: Arc<Service<B>>) -> Router {
+    Router::new()
+        .route("/v1/accounts", post(accounts::open_account))
+        .route("/v1/accounts/batch", post(accounts::open_accounts))
+        .route("/v1/accounts/lookup", post(accounts::lookup_accounts))
+        .route("/v1/accounts/{id}", get(accounts::get_account))
+        .route("/v1/accounts/{id}/freeze", post(accounts::freeze_account))
+        .route("/v1/accounts/{id}/unfreeze", post(accounts::unfreeze_account))
+        .route("/v1/accounts/{id}/close", post(accounts::close_account))
+        .route("/v1/accounts/{id}/statement", get(statements::get_account_statement))
+        .route("/v1/events", get(feed::get_events))
+        .route("/v1/issuances", post(supply::issue_money))
+        .route("/v1/issuances/batch", post(supply::issue_batch))
+        .route("/v1/issuances/bulk", post(supply::issue_bulk))
+        .route("/v1/redemptions", post(supply::redeem_money))
+        .route("/v1/transfers", post(transfers::send_transfer))
+        .route("/v1/transfers/batch", post(transfers::send_transfers))
+        .route("/v1/transfers/lookup", post(transfers::lookup_transfers))
+        .route("/v1/transfers/{id}", get(transfers::get_transfer))
+        .route("/v1/transfers/{id}/proof", get(transfers::get_proof))
+        .route("/v1/iso20022", post(iso20022::send_message))
+        .route("/v1/directory", get(directory::get_directory))
+        .route("/v1/checkpoints/latest", get(checkpoints::get_latest_checkpoint))
+        .route("/v1/checkpoints/{number}", get(checkpoints::get_checkpoint))
+        .route("/v1/reconciliation", get(reconciliation::get_reconciliation))
+        .route("/v1/audit/head", get(audit::get_head))
+        .route("/v1/audit/statement", get(audit::get_statement))
+        .route("/v1/audit/headers", get(audit::get_headers))
+        .route("/v1/audit/consistency", get(audit::get_consistency))
+        .route("/v1/audit/checkpoints", get(audit::export_checkpoints))
+        .route("/v1/audit/blocks", get(audit::export_blocks))
+        .route("/v1/admin/commands", post(admin::send_command))
+        .route("/v1/admin/credentials", get(credentials::list_credentials))
+        .route("/v1/admin/log", get(backup::read_log))
+        .route("/v1/admin/recorded-heads", get(backup::list_recorded_heads))
+        .route("/v1/admin/settings", get(admin::get_settings))
+        .route("/v1/member-sets", get(members::get_member_sets))
+        .route("/v1/admin/enrollments", post(members::enroll_key))
+        .route("/v1/status", get(monitoring::get_status))
+        .route("/metrics", get(monitoring::get_metrics))
+        .route("/healthz", get(monitoring::check_health))
+        .route("/readyz", get(monitoring::check_readiness))
+        .route("/openapi.json", get(monitoring::get_openapi))
+        .fallback(refuse_route)
+        .method_not_allowed_fallback(refuse_method)
+        // The guard applies each route's own limit.
+        .layer(DefaultBodyLimit::disable())
+        .layer(middleware::from_fn_with_state(service.clone(), guard_request::<B>))
+        .with_state(service)
+}
+
+async fn refuse_route(uri: Uri) -> Error {
+    let detail = "no such route; /openapi.json lists the routes";
+    Error::for_field(ProblemCode::NotFound, "path", uri.path(), detail)
+}
+
+async fn refuse_method(method: Method, uri: Uri) -> Error {
+    let detail = format!("{} does not accept this method; see the Allow header", uri.path());
+    Error::for_field(ProblemCode::MethodNotAllowed, "method", method, detail)
+}

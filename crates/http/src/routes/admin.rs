@@ -1,0 +1,64 @@
+//! Administration: one route for all commands, and the settings that they produce.
+
+use axum::{Extension, extract::State, response::Response};
+use bytes::Bytes;
+use zledger_api::{self as api, Outcome};
+use zledger_types::{AdminRequest, ClientIdentity, Request};
+
+use super::{Caller, Shared};
+use crate::{
+    Backend,
+    access::{Operation, check_role},
+    credentials::CredentialCheck,
+    decode::{Query, decode_json},
+    error::Result,
+    render::encode_json,
+};
+
+/// Records a command in this region's chain, with the sender's credential id.
+///
+/// Only the treasury may change BICs and settlement accounts, and it may add banks too. Every other
+/// command is the operator's.
+#[utoipa::path(
+    post, path = "/v1/admin/commands", request_body = api::AdminRequest,
+    responses((status = OK, description = "The recorded outcome", body = Outcome<String>))
+)]
+pub(crate) async fn send_command<B: Backend>(
+    State(service): Shared<B>,
+    Extension(principal): Caller,
+    Extension(identity): Extension<ClientIdentity>,
+    _: Query,
+    body: Bytes,
+) -> Result<Response> {
+    // A role that may not add a bank may send no command, whatever its body.
+    check_role(principal, Operation::AddBank)?;
+    let api::AdminRequest { id, action } = decode_json(&body)?;
+    check_role(principal, Operation::classify_action(&action))?;
+    let action = service.create_validator(principal).validate_action(action)?;
+    let operator = identity.credential;
+    let check = CredentialCheck { backend: service.backend.clone(), identity };
+    let request = AdminRequest { id: id.into(), operator, action };
+    match request.is_self_issuance() {
+        // The first operator, or the successor of a lost one, has nobody else to record it.
+        true => check.require_admission().await?,
+        false => check.require_active().await?,
+    }
+    let action = request.action.get_name();
+    tracing::info!(%id, %operator, action, "received an administration command");
+    service.submit_request(operator, id, Request::Administer(Box::new(request))).await
+}
+
+/// Reads this region's present settings, linearizably.
+#[utoipa::path(
+    get, path = "/v1/admin/settings",
+    responses((status = OK, description = "The settings", body = api::Settings))
+)]
+pub(crate) async fn get_settings<B: Backend>(
+    State(service): Shared<B>,
+    Extension(principal): Caller,
+    _: Query,
+) -> Result<Response> {
+    check_role(principal, Operation::ReadSettings)?;
+    let settings = service.backend.read_settings().await?;
+    Ok(encode_json(&service.renderer.render_settings(&settings)))
+}

@@ -1,0 +1,201 @@
+//! Account statements.
+
+use std::sync::Arc;
+
+use axum::{Extension, extract::State, response::Response};
+use jiff::Timestamp;
+use serde::Deserialize;
+use utoipa::IntoParams;
+use zledger_api::{self as api, CsvEncoder, StatementEncoder, StatementFormat, StatementLine};
+use zledger_iso20022::Camt053Encoder;
+use zledger_types::{
+    AccountId, Direction, StatementCursor, StatementPage, StatementQuery, StatementSection,
+};
+
+use super::{Caller, Shared};
+use crate::{
+    Backend,
+    access::{Operation, check_role},
+    activity::{
+        JsonPage, NdjsonEncoder, PageKey, PageSource, PageStart, create_page_buffer,
+        decode_statement_cursor, serve_page, stream_pages, validate_limit,
+    },
+    decode::{PathParameter, Query},
+    error::{Error, Result},
+    guard::attach_permit,
+    render::{Renderer, append_json_line, convert_time},
+    service::Service,
+};
+
+/// Takes the time of the request.
+type CreateEncoder = fn(Timestamp) -> Box<dyn StatementEncoder>;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct StatementParameters {
+    /// The inclusive start of the period. Defaults to the start of the ledger.
+    from: Option<Timestamp>,
+    /// The exclusive end of the period. Defaults to now.
+    to: Option<Timestamp>,
+    /// Lists only the entries in this direction. Open holds count as debits.
+    direction: Option<api::Direction>,
+    /// One page, or a stream of the whole statement.
+    #[serde(default)]
+    format: StatementFormat,
+    /// The most entries and open holds in a page, by default 1,000. Only for `format=json`.
+    #[param(minimum = 1, maximum = 8192)]
+    limit: Option<usize>,
+    /// The `next_cursor` of the previous page, which keeps `from`, `to` and `direction`. Only for
+    /// `format=json`.
+    cursor: Option<String>,
+}
+
+/// Reads the balances, entries and open holds of an account of this region for a period.
+#[utoipa::path(
+    get, path = "/v1/accounts/{id}/statement",
+    params(("id" = api::AccountId, Path), StatementParameters),
+    responses((status = OK, description = "The statement", content(
+        (api::StatementPage = "application/json"),
+        (String = "application/x-ndjson"),
+        (String = "application/xml"),
+        (String = "text/csv"),
+    )))
+)]
+pub(crate) async fn get_account_statement<B: Backend>(
+    State(service): Shared<B>,
+    Extension(principal): Caller,
+    PathParameter(id): PathParameter,
+    Query(parameters): Query<StatementParameters>,
+) -> Result<Response> {
+    check_role(principal, Operation::ReadActivity)?;
+    let account = service.validate(principal, |it| it.parse_local_account("id", &id)).await?;
+    let query = parameters.to_query(account)?;
+    let request_time = convert_time(service.backend.get_unix_ms());
+    let create_encoder: Option<CreateEncoder> = match parameters.format {
+        StatementFormat::Json => None,
+        StatementFormat::Ndjson => Some(|_| Box::new(NdjsonEncoder)),
+        StatementFormat::Camt053 => Some(|time| Box::new(Camt053Encoder::new(time))),
+        StatementFormat::Csv => Some(|_| Box::new(CsvEncoder::default())),
+    };
+    let request_count = service.pools.count_activity_requests(principal);
+    let limit = validate_limit(parameters.limit, create_encoder.is_none(), request_count)?;
+    let permit = service.pools.reserve_pages(principal, limit, create_encoder.is_none())?;
+    let cursor_text = parameters.cursor.as_deref().filter(|text| !text.is_empty());
+    let cursor = match cursor_text {
+        None => service.read_queue.run_in_turn(service.backend.open_statement(query)).await?,
+        Some(text) if create_encoder.is_none() => resume_statement(&service, text, query)?,
+        Some(text) => {
+            return Err(Error::for_invalid_field("cursor", text, "only format=json has pages"));
+        }
+    };
+    let key = PageKey { start: PageStart::Statement(cursor.clone()), limit };
+    let reader = StatementReader { service: service.clone(), cursor, limit, is_first: true };
+    let renderer = service.renderer.clone();
+    let Some(create_encoder) = create_encoder else {
+        let encode_page = move |(page, _)| encode_document(&renderer, page, limit);
+        let response = serve_page(service, key, cursor_text.is_some(), reader, encode_page).await?;
+        return Ok(attach_permit(response, permit).await);
+    };
+    let encode_page = move |(page, is_first)| {
+        encode_lines(&renderer, &mut *create_encoder(request_time), page, is_first)
+    };
+    let content_type = create_encoder(request_time).get_content_type();
+    let response = stream_pages(service, content_type, reader, encode_page).await?;
+    Ok(attach_permit(response, permit).await)
+}
+
+impl StatementParameters {
+    fn to_query(&self, account: AccountId) -> Result<StatementQuery> {
+        if let Some((from, to)) = self.from.zip(self.to).filter(|(from, to)| from > to) {
+            return Err(Error::for_invalid_field("from", from, format!("expected at most {to}")));
+        }
+        let direction = self.direction.map(|direction| match direction {
+            api::Direction::Credit => Direction::Credit,
+            api::Direction::Debit => Direction::Debit,
+        });
+        let [from_ms, to_ms] = [self.from, self.to].map(|time| time.map(round_up_to_ms));
+        Ok(StatementQuery { account, from_ms, to_ms, direction })
+    }
+}
+
+/// Block times are whole milliseconds from 1970 on, so the result selects the same blocks.
+fn round_up_to_ms(time: Timestamp) -> u64 {
+    u128::try_from(time.as_nanosecond()).map_or(0, |time_ns| time_ns.div_ceil(1_000_000) as u64)
+}
+
+/// Decodes a cursor, and checks that it agrees with every parameter that was given.
+fn resume_statement<B>(
+    service: &Service<B>,
+    text: &str,
+    given: StatementQuery,
+) -> Result<StatementCursor> {
+    let cursor = decode_statement_cursor(&service.renderer.genesis, text)?;
+    let completed = StatementQuery {
+        account: given.account,
+        from_ms: given.from_ms.or(cursor.query.from_ms),
+        to_ms: given.to_ms.or(cursor.query.to_ms),
+        direction: given.direction.or(cursor.query.direction),
+    };
+    if completed != cursor.query {
+        let detail =
+            "the cursor belongs to a statement with another account, from, to or direction";
+        return Err(Error::for_invalid_field("cursor", text, detail));
+    }
+    Ok(cursor)
+}
+
+fn count_items(page: &StatementPage) -> usize {
+    page.entries.len() + page.open_holds.len()
+}
+
+fn encode_document(renderer: &Renderer, page: StatementPage, limit: usize) -> JsonPage {
+    let next_key = (page.cursor.section != StatementSection::End)
+        .then(|| PageKey { start: PageStart::Statement(page.cursor.clone()), limit });
+    let mut body = create_page_buffer(count_items(&page));
+    append_json_line(&renderer.render_statement_page(page), &mut body);
+    JsonPage { body, next_key }
+}
+
+/// Every page has its own `encoder`, which needs the summary even if an earlier page has sent it.
+fn encode_lines(
+    renderer: &Renderer,
+    encoder: &mut dyn StatementEncoder,
+    page: StatementPage,
+    is_first: bool,
+) -> Vec<u8> {
+    let mut output = create_page_buffer(count_items(&page));
+    for line in renderer.render_statement_page(page).into_lines(true) {
+        encoder.encode_line(&line, &mut output);
+        if !is_first && matches!(line, StatementLine::Summary(_)) {
+            output.clear();
+        }
+    }
+    output
+}
+
+struct StatementReader<B> {
+    service: Arc<Service<B>>,
+    cursor: StatementCursor,
+    limit: usize,
+    is_first: bool,
+}
+
+impl<B: Backend> PageSource for StatementReader<B> {
+    /// A page, and whether it is the reader's first.
+    type Page = (StatementPage, bool);
+
+    async fn read_next_page(&mut self) -> Result<Option<Self::Page>> {
+        if !self.is_first && self.cursor.section == StatementSection::End {
+            return Ok(None);
+        }
+        let read = self.service.backend.read_statement(self.cursor.clone(), self.limit);
+        let page = self.service.read_queue.run_in_turn(read).await?;
+        self.cursor = page.cursor.clone();
+        Ok(Some((page, std::mem::take(&mut self.is_first))))
+    }
+
+    fn count_items((page, _): &Self::Page) -> usize {
+        count_items(page)
+    }
+}

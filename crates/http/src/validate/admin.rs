@@ -1,0 +1,186 @@
+//! An operator's commands.
+
+use base64::prelude::{BASE64_STANDARD, Engine as _};
+use jiff::Timestamp;
+use zledger_api as api;
+use zledger_types::{
+    AdminAction, BankId, BankIdentifier, CredentialId, DirectoryChange, DrainLimit, Enrollment,
+    Genesis, Hash, InitialCredential, IssuedCredential, MAX_HOLDER_BYTES, MemberChange, Principal,
+    ProtocolVersion, RegionId, encoding::Format,
+};
+
+use super::{Validator, convert_timestamp, parse_currency, validate_list};
+use crate::{
+    error::{Error, Result},
+    limits::validate_limit_change,
+    link_settings::validate_link_settings,
+};
+
+impl Validator {
+    pub fn validate_action(&self, action: api::AdminAction) -> Result<AdminAction> {
+        Ok(match action {
+            api::AdminAction::SetLinkSettings(document) => {
+                AdminAction::SetLinkSettings(validate_link_settings(&document)?)
+            }
+            api::AdminAction::LimitDrain { source, transfers_per_second, duration_seconds } => {
+                let duration_ms = validate_drain_duration(duration_seconds)?;
+                let source = self.parse_peer(source)?;
+                AdminAction::LimitDrain { source, transfers_per_second, duration_ms }
+            }
+            api::AdminAction::ResumeDrain { source } => {
+                AdminAction::ResumeDrain(self.parse_peer(source)?)
+            }
+            api::AdminAction::SetLimits { bank, limits } => {
+                AdminAction::SetLimits(validate_limit_change(bank, limits)?)
+            }
+            api::AdminAction::ChangeDirectory { changes } => {
+                let validate = |change| validate_directory_change(&self.genesis, change);
+                AdminAction::ChangeDirectory(validate_list("changes", changes, validate)?)
+            }
+            api::AdminAction::AddLearner { enrollment } => {
+                AdminAction::ChangeMembers(MemberChange::AddLearner(parse_enrollment(&enrollment)?))
+            }
+            api::AdminAction::PromoteLearner { replica } => {
+                AdminAction::ChangeMembers(MemberChange::Promote(replica))
+            }
+            api::AdminAction::RemoveReplica { replica } => {
+                AdminAction::ChangeMembers(MemberChange::Remove(replica))
+            }
+            api::AdminAction::RotateKey { enrollment } => {
+                AdminAction::ChangeMembers(MemberChange::RotateKey(parse_enrollment(&enrollment)?))
+            }
+            api::AdminAction::TransferLeadership { replica } => {
+                AdminAction::TransferLeadership(replica)
+            }
+            api::AdminAction::ResumeLocalWrites {} => AdminAction::ResumeLocalWrites,
+            api::AdminAction::ResetTime {} => AdminAction::ResetTime,
+            api::AdminAction::ActivateProtocolVersion { version } => {
+                AdminAction::ActivateProtocolVersion(validate_new_version(version)?)
+            }
+            api::AdminAction::IssueCredential {
+                credential,
+                principal,
+                holder,
+                expires_at,
+                replaces,
+            } => AdminAction::IssueCredential {
+                credential: parse_credential_id("credential", &credential)?,
+                record: validate_credential(&principal, holder, expires_at)?,
+                replaces: replaces.map(|id| parse_credential_id("replaces", &id)).transpose()?,
+            },
+            api::AdminAction::RecordInitialCredentials { credentials } => {
+                let credentials = credentials.into_iter().map(validate_initial_credential);
+                AdminAction::RecordInitialCredentials(credentials.collect::<Result<_>>()?)
+            }
+            api::AdminAction::RevokeCredential { credential } => {
+                AdminAction::RevokeCredential(parse_credential_id("credential", &credential)?)
+            }
+        })
+    }
+
+    fn parse_peer(&self, name: Option<api::RegionName>) -> Result<Option<RegionId>> {
+        let Some(name) = name else { return Ok(None) };
+        match self.genesis.find_region(&name) {
+            Some(source) if source != self.region => Ok(Some(source)),
+            _ => {
+                Err(Error::for_invalid_field("source", name, "expected the name of another region"))
+            }
+        }
+    }
+}
+
+/// Returns the duration in milliseconds.
+fn validate_drain_duration(duration_seconds: u32) -> Result<u64> {
+    let duration_ms = u64::from(duration_seconds) * 1000;
+    if !(1..=DrainLimit::MAX_DURATION_MS).contains(&duration_ms) {
+        let detail = format!("expected 1 to {}", DrainLimit::MAX_DURATION_MS / 1000);
+        return Err(Error::for_invalid_field("duration_seconds", duration_seconds, detail));
+    }
+    Ok(duration_ms)
+}
+
+fn validate_new_version(number: u8) -> Result<ProtocolVersion> {
+    let (version, latest) = (ProtocolVersion(number), ProtocolVersion::LATEST);
+    (ProtocolVersion::V2..=latest).contains(&version).then_some(version).ok_or_else(|| {
+        let detail = format!("expected at least 2, and this replica supports up to {latest}");
+        Error::for_invalid_field("version", number, detail)
+    })
+}
+
+fn parse_enrollment(text: &str) -> Result<Box<Enrollment>> {
+    let refuse = |cause: String| Error::for_invalid_field("enrollment", text, cause);
+    let bytes = BASE64_STANDARD.decode(text).map_err(|error| refuse(error.to_string()))?;
+    Enrollment::decode_canonical(&bytes).map(Box::new).map_err(|error| refuse(error.to_string()))
+}
+
+fn parse_credential_id(field: &str, text: &str) -> Result<CredentialId> {
+    text.parse().map_err(|detail| Error::for_invalid_field(field, text, detail))
+}
+
+fn parse_principal(text: &str) -> Result<Principal> {
+    text.parse().map_err(|detail| Error::for_invalid_field("principal", text, detail))
+}
+
+fn validate_initial_credential(document: api::InitialCredential) -> Result<InitialCredential> {
+    Ok(InitialCredential {
+        id: Hash(parse_credential_id("credential", &document.credential)?.0),
+        principal: parse_principal(&document.principal)?,
+        expires_at_ms: convert_timestamp("expires_at", document.expires_at)?,
+    })
+}
+
+fn validate_credential(
+    principal: &str,
+    holder: String,
+    expires_at: Timestamp,
+) -> Result<IssuedCredential> {
+    if !(1..=MAX_HOLDER_BYTES).contains(&holder.len()) || holder.contains(char::is_control) {
+        let detail = format!("expected 1 to {MAX_HOLDER_BYTES} bytes without control characters");
+        return Err(Error::for_invalid_field("holder", holder, detail));
+    }
+    Ok(IssuedCredential {
+        principal: parse_principal(principal)?,
+        holder,
+        expires_at_ms: convert_timestamp("expires_at", expires_at)?,
+    })
+}
+
+/// Checks what no state of the directory could make valid.
+fn validate_directory_change(
+    genesis: &Genesis,
+    change: api::DirectoryChange,
+) -> Result<DirectoryChange> {
+    Ok(match change {
+        api::DirectoryChange::AddBank { bank, home_region: name } => {
+            let home_region = genesis.find_region(&name).ok_or_else(|| {
+                Error::for_invalid_field("home_region", &name, "the ledger has no such region")
+            })?;
+            DirectoryChange::AddBank { bank: validate_bank(bank)?, home_region }
+        }
+        api::DirectoryChange::AddIdentifier { bank, identifier } => {
+            DirectoryChange::AddIdentifier(validate_bank(bank)?, parse_identifier(&identifier)?)
+        }
+        api::DirectoryChange::RemoveIdentifier { bank, identifier } => {
+            DirectoryChange::RemoveIdentifier(validate_bank(bank)?, parse_identifier(&identifier)?)
+        }
+        api::DirectoryChange::SetSettlementAccount { account, currency } => {
+            let id = genesis.parse_account_id_with(&account, BankId::is_valid_member);
+            let id = id.map_err(|error| Error::for_invalid_field("account", account, error))?;
+            DirectoryChange::SetSettlementAccount(id, parse_currency(&currency)?)
+        }
+        api::DirectoryChange::RemoveSettlementAccount { bank, currency } => {
+            let currency = parse_currency(&currency)?;
+            DirectoryChange::RemoveSettlementAccount(validate_bank(bank)?, currency)
+        }
+    })
+}
+
+fn validate_bank(number: u16) -> Result<BankId> {
+    Some(BankId(number)).filter(|bank| bank.is_valid_member()).ok_or_else(|| {
+        Error::for_invalid_field("bank", number, format!("expected 1 to {}", BankId::MAX))
+    })
+}
+
+fn parse_identifier(text: &str) -> Result<BankIdentifier> {
+    text.parse().map_err(|error| Error::for_invalid_field("identifier", text, error))
+}

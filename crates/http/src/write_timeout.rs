@@ -1,0 +1,201 @@
+//! Ends a reply that its client has stopped reading.
+//!
+//! hyper has no write timeout, and does not poll a body while the client's window is closed. So the
+//! task that writes the reply is dropped instead. That closes an HTTP/1.1 connection, and resets
+//! only the one stream of an HTTP/2 connection.
+
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use bytes::Bytes;
+use hyper::body::{Frame, SizeHint};
+use tokio::time::{Instant, sleep_until};
+
+/// The time in which a client must read the next [`MAX_FRAME_BYTES`] of a reply.
+pub const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_FRAME_BYTES: usize = 256 << 10;
+
+tokio::task_local! {
+    /// Present while the task's reply waits for its client.
+    static WRITE_DEADLINE: Cell<Option<Instant>>;
+}
+
+/// Runs `task`, which writes [`TimedBody`]s, until it ends or one of them times out.
+pub(crate) async fn run_with_write_timeout<T>(task: impl Future<Output = T>) -> Option<T> {
+    let (mut task, mut timer) = (pin!(task), pin!(None));
+    let poll_task = poll_fn(|context| {
+        if let Poll::Ready(output) = task.as_mut().poll(context) {
+            return Poll::Ready(Some(output));
+        }
+        timer.set(WRITE_DEADLINE.with(Cell::get).map(sleep_until));
+        let Some(timer) = timer.as_mut().as_pin_mut() else { return Poll::Pending };
+        ready!(timer.poll(context));
+        tracing::debug!(?WRITE_TIMEOUT, "a client stopped reading its reply");
+        Poll::Ready(None)
+    });
+    WRITE_DEADLINE.scope(Cell::new(None), poll_task).await
+}
+
+/// Runs each HTTP/2 stream's task with [`run_with_write_timeout`].
+#[derive(Clone)]
+pub(crate) struct StreamExecutor;
+
+impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for StreamExecutor {
+    fn execute(&self, task: F) {
+        tokio::spawn(run_with_write_timeout(task));
+    }
+}
+
+/// A body whose write deadline runs whenever it is not waiting for its own data.
+pub(crate) struct TimedBody {
+    body: Body,
+    /// The rest of a frame that exceeded [`MAX_FRAME_BYTES`].
+    remainder: Bytes,
+}
+
+impl TimedBody {
+    pub fn new(body: Body) -> Self {
+        set_waiting_for_client(true);
+        Self { body, remainder: Bytes::new() }
+    }
+}
+
+impl HttpBody for TimedBody {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        if self.remainder.is_empty() {
+            set_waiting_for_client(false);
+            match ready!(Pin::new(&mut self.body).poll_frame(context)?).map(Frame::into_data) {
+                Some(Ok(data)) => self.remainder = data,
+                Some(Err(trailers)) => return Poll::Ready(Some(Ok(trailers))),
+                None => return Poll::Ready(None),
+            }
+        }
+        set_waiting_for_client(true);
+        let length = self.remainder.len().min(MAX_FRAME_BYTES);
+        Poll::Ready(Some(Ok(Frame::data(self.remainder.split_to(length)))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.remainder.is_empty() && self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        let length = self.body.size_hint().exact().map(|it| it + self.remainder.len() as u64);
+        length.map_or_else(SizeHint::new, SizeHint::with_exact)
+    }
+}
+
+impl Drop for TimedBody {
+    fn drop(&mut self) {
+        set_waiting_for_client(false);
+    }
+}
+
+fn set_waiting_for_client(is_waiting: bool) {
+    _ = WRITE_DEADLINE.try_with(|it| it.set(is_waiting.then(|| Instant::now() + WRITE_TIMEOUT)));
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use axum::http::{Request, Response};
+    use futures_util::{StreamExt, stream};
+    use http_body_util::BodyExt;
+    use hyper::body::Incoming;
+    use hyper::client::conn::{http1, http2};
+    use hyper::service::service_fn;
+    use hyper_util::rt::{TokioExecutor, TokioIo};
+    use hyper_util::server::conn::auto::Builder;
+    use tokio::io::DuplexStream;
+    use tokio::sync::mpsc;
+    use tokio::time::sleep;
+
+    use super::*;
+
+    const CHUNK_BYTES: usize = 8 << 20;
+    const CHUNK_COUNT: usize = 3;
+
+    /// Serves replies whose source pauses between its chunks. The receiver gets a message whenever
+    /// the server drops a reply.
+    fn start_server() -> (TokioIo<DuplexStream>, mpsc::UnboundedReceiver<()>) {
+        struct DropNotifier(mpsc::UnboundedSender<()>);
+
+        impl Drop for DropNotifier {
+            fn drop(&mut self) {
+                _ = self.0.send(());
+            }
+        }
+
+        let ((client, server), (sender, drops)) =
+            (tokio::io::duplex(4096), mpsc::unbounded_channel());
+        let service = service_fn(move |_| {
+            let notifier = DropNotifier(sender.clone());
+            let chunks = stream::iter(0..CHUNK_COUNT).then(move |index| {
+                let _notifier = &notifier;
+                async move {
+                    sleep(if index == 0 { Duration::ZERO } else { 2 * WRITE_TIMEOUT }).await;
+                    Ok::<_, Infallible>(vec![0; CHUNK_BYTES])
+                }
+            });
+            async { Ok::<_, Infallible>(Response::new(TimedBody::new(Body::from_stream(chunks)))) }
+        });
+        tokio::spawn(run_with_write_timeout(async {
+            Builder::new(StreamExecutor).serve_connection(TokioIo::new(server), service).await
+        }));
+        (TokioIo::new(client), drops)
+    }
+
+    fn build_request() -> Request<Body> {
+        Request::get("https://localhost/").body(Body::empty()).unwrap()
+    }
+
+    async fn assert_timeout(reply: Response<Incoming>, drops: &mut mpsc::UnboundedReceiver<()>) {
+        let start_time = Instant::now();
+        tokio::time::timeout(2 * WRITE_TIMEOUT, drops.recv()).await.unwrap();
+        assert!(start_time.elapsed() >= WRITE_TIMEOUT);
+        assert!(reply.into_body().collect().await.is_err(), "a cut reply must not look complete");
+    }
+
+    /// Takes far longer than [`WRITE_TIMEOUT`] for each chunk.
+    async fn assert_slow_read_completes(mut reply: Response<Incoming>) {
+        let mut byte_count = 0;
+        while let Some(frame) = reply.frame().await {
+            let length = frame.unwrap().into_data().unwrap().len();
+            sleep(Duration::from_micros(10 * length as u64)).await;
+            byte_count += length;
+        }
+        assert_eq!(byte_count, CHUNK_COUNT * CHUNK_BYTES);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn http1_reply_times_out_only_if_it_is_not_read() {
+        let (stream, mut drops) = start_server();
+        let (mut client, connection) = http1::handshake(stream).await.unwrap();
+        tokio::spawn(connection);
+        assert_slow_read_completes(client.send_request(build_request()).await.unwrap()).await;
+        drops.recv().await;
+        sleep(2 * WRITE_TIMEOUT).await;
+        assert_timeout(client.send_request(build_request()).await.unwrap(), &mut drops).await;
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn unread_http2_stream_times_out_and_its_connection_stays_usable() {
+        let (stream, mut drops) = start_server();
+        let (mut client, connection) =
+            http2::handshake(TokioExecutor::new(), stream).await.unwrap();
+        tokio::spawn(connection);
+        assert_timeout(client.send_request(build_request()).await.unwrap(), &mut drops).await;
+        assert_slow_read_completes(client.send_request(build_request()).await.unwrap()).await;
+    }
+}

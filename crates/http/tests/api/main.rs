@@ -1,0 +1,10 @@
+//! Tests of the server and the client together, over TLS, against an in-memory backend.
+
+mod documents;
+mod limits;
+mod replies;
+mod retries;
+mod roles;
+mod slow_link;
+mod support;
+mod validation;

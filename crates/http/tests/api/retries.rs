@@ -1,0 +1,117 @@
+//! The client's routing, failover and classification of failures.
+
+use std::time::{Duration, Instant};
+
+use zledger_client::{Error, api::ProblemCode};
+use zledger_types::{BankId, ServiceError};
+
+use crate::support::{Cluster, build_transfer};
+
+#[tokio::test]
+async fn client_moves_to_the_leader() {
+    let cluster = Cluster::start();
+    cluster.lock_state("sg").leader = Some(2);
+    let client = cluster.create_client("bank-1");
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while cluster.lock_state("sg").submissions.last() != Some(&2) {
+        assert!(Instant::now() < deadline, "no request reached the leader");
+        client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap();
+    }
+    assert!(!cluster.lock_state("sg").submissions.contains(&1));
+}
+
+#[tokio::test]
+async fn client_fails_over_from_a_killed_and_then_a_paused_replica() {
+    let mut cluster = Cluster::start();
+    let client = cluster.create_client("bank-1");
+    let send = async || client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap();
+    send().await;
+    cluster.kill_replica("sg", 0);
+    send().await;
+    let _pause = cluster.pause_replica("sg", 1);
+    send().await;
+    // Replies still name replica 0 as the leader, which must not attract requests.
+    send().await;
+    assert_eq!(cluster.lock_state("sg").submissions, [0, 1, 2, 2]);
+}
+
+#[tokio::test]
+async fn unknown_outcome_is_resolved_by_resending_the_same_id() {
+    let cluster = Cluster::start();
+    let failures = [
+        ServiceError::UnknownOutcome("the leader changed".into()),
+        ServiceError::Unavailable("no quorum".into()),
+    ];
+    cluster.lock_state("sg").failures.extend(failures);
+    let client = cluster.create_client("bank-1");
+    let outcome = client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap();
+    let state = cluster.lock_state("sg");
+    assert_eq!((outcome.position.height, state.log.len()), (1, 1));
+    assert_eq!(state.submissions, [0, 1, 2]);
+}
+
+#[tokio::test]
+async fn pinned_client_makes_one_attempt_and_classifies_it() {
+    let mut cluster = Cluster::start();
+    let client = cluster.create_client("bank-1").pin_replica("sg", 1).unwrap();
+    let send =
+        async || client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap_err();
+    let failures =
+        [ServiceError::UnknownOutcome, ServiceError::Unavailable, ServiceError::Overloaded];
+    cluster.lock_state("sg").failures.extend(failures.map(|failure| failure("cause".into())));
+    assert!(matches!(send().await, Error::OutcomeUnknown(_)));
+    assert!(matches!(send().await, Error::Unavailable(_)));
+    assert!(send().await.has_code(ProblemCode::Overloaded));
+    assert_eq!(cluster.lock_state("sg").submissions, [1, 1, 1]);
+
+    cluster.kill_replica("sg", 2);
+    let client = cluster.create_client("bank-1").pin_replica("sg", 2).unwrap();
+    let result = client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await;
+    assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+}
+
+#[tokio::test]
+async fn timeout_after_sending_is_an_unknown_outcome() {
+    let cluster = Cluster::start();
+    let client = cluster.create_client("bank-1");
+    client.get_status("sg").await.unwrap();
+    cluster.lock_state("sg").blocked_bank.send_replace(Some(BankId(1)));
+    let client = client.with_timeout(Duration::from_millis(200));
+    let error = client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap_err();
+    assert!(error.is_outcome_unknown(), "{error}");
+}
+
+#[tokio::test]
+async fn later_refusals_do_not_hide_an_unknown_outcome() {
+    for failure in [ServiceError::Unavailable, ServiceError::Overloaded] {
+        let cluster = Cluster::start();
+        let client = cluster.create_client("bank-1");
+        client.get_status("sg").await.unwrap();
+        cluster.lock_state("sg").failures.push_back(ServiceError::UnknownOutcome("cause".into()));
+        cluster.lock_state("sg").failures.extend(vec![failure("cause".into()); 1000]);
+        let client = client.with_timeout(Duration::from_millis(500));
+        let error = client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap_err();
+        assert!(error.is_outcome_unknown(), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn stopped_channel_is_not_retried() {
+    let cluster = Cluster::start();
+    cluster.lock_state("sg").failures.push_back(ServiceError::Stopped("cause".into()));
+    let client = cluster.create_client("bank-1");
+    let error = client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap_err();
+    assert!(error.has_code(ProblemCode::ChannelStopped), "{error}");
+    assert_eq!(cluster.lock_state("sg").submissions, [0]);
+}
+
+#[tokio::test]
+async fn client_waits_for_retry_after() {
+    let cluster = Cluster::start();
+    cluster.lock_state("sg").failures.push_back(ServiceError::Overloaded("queue is full".into()));
+    let client = cluster.create_client("bank-1");
+    let start_time = Instant::now();
+    client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap();
+    assert!(start_time.elapsed() >= Duration::from_secs(1));
+    assert_eq!(cluster.lock_state("sg").submissions, [0, 0]);
+}

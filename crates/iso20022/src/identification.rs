@@ -1,0 +1,153 @@
+//! The ids in a message, and the ledger's transfer id that follows from them.
+
+use std::borrow::Cow;
+
+use uuid::Uuid;
+use zledger_api::Iso20022Payment;
+use zledger_types::{MAX_PAYMENT_ID_LENGTH, PaymentDetails, PaymentType, TransferId};
+
+use crate::digest::Digester;
+use crate::xml::Element;
+use crate::{ReasonCode, StatusReason};
+
+/// What senders put into an id that they do not have, in upper case and without punctuation.
+const PLACEHOLDERS: [&str; 14] = [
+    "NOTPROVIDED",
+    "NOTAVAILABLE",
+    "NOTAPPLICABLE",
+    "NOTSPECIFIED",
+    "NOTUSED",
+    "NONREF",
+    "NOREF",
+    "NOREFERENCE",
+    "NONE",
+    "NULL",
+    "NIL",
+    "NA",
+    "UNKNOWN",
+    "UNDEFINED",
+];
+
+/// The content of `PmtId`. Each text has 1 to 35 characters.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PaymentIds {
+    /// `InstrId`.
+    pub instruction_id: Option<String>,
+    /// `EndToEndId`.
+    pub end_to_end_id: Option<String>,
+    /// `TxId`.
+    pub transaction_id: Option<String>,
+    /// `UETR`, a version 4 UUID.
+    pub uetr: Option<Uuid>,
+}
+
+impl PaymentIds {
+    /// Reads the children of `parent`, whose names start with `prefix`.
+    pub(crate) fn read(parent: &Element, prefix: &str) -> Result<Self, StatusReason> {
+        let read_field = |name| read_id(parent, &format!("{prefix}{name}"));
+        let uetr = parent.find_text(&format!("{prefix}UETR"))?;
+        Ok(Self {
+            instruction_id: read_field("InstrId")?,
+            end_to_end_id: read_field("EndToEndId")?,
+            transaction_id: read_field("TxId")?,
+            uetr: uetr.map(parse_uetr).transpose()?,
+        })
+    }
+
+    /// Returns the transfer id that the UETR, or else `TxId`, determines.
+    pub(crate) fn derive_transfer_id(&self, payment_type: PaymentType) -> Option<TransferId> {
+        match (self.uetr, &self.transaction_id) {
+            (Some(uetr), _) if payment_type == PaymentType::Customer => Some(uetr.into()),
+            (Some(uetr), _) => Some(hash_ids(&[payment_type.as_str(), "UETR", &uetr.to_string()])),
+            (None, Some(id)) if !is_placeholder(id) => Some(hash_transaction_id(payment_type, id)),
+            (None, _) => None,
+        }
+    }
+
+    /// Returns the transfer id that `TxId` would determine, if the UETR determines another.
+    pub(crate) fn derive_id_without_uetr(&self, payment_type: PaymentType) -> Option<TransferId> {
+        let id =
+            self.transaction_id.as_deref().filter(|id| self.uetr.is_some() && !is_placeholder(id));
+        id.map(|id| hash_transaction_id(payment_type, id))
+    }
+
+    /// Returns the transfer id that release 0.1 derived from a placeholder in `TxId`.
+    pub(crate) fn derive_placeholder_id(&self, payment_type: PaymentType) -> Option<TransferId> {
+        let id =
+            self.transaction_id.as_deref().filter(|id| self.uetr.is_none() && is_placeholder(id));
+        id.map(|id| hash_transaction_id(payment_type, id))
+    }
+}
+
+/// Returns the ids of a recorded payment as the API shows them.
+pub fn convert_payment(payment: Cow<'_, PaymentDetails>) -> Box<Iso20022Payment> {
+    let payment = payment.into_owned();
+    Box::new(Iso20022Payment {
+        message_type: payment.payment_type.as_str().to_owned(),
+        end_to_end_id: Some(payment.end_to_end_id).filter(|id| !id.is_empty()),
+        instruction_id: payment.instruction_id,
+        transaction_id: payment.transaction_id,
+        uetr: payment.uetr.map(Uuid::from_bytes),
+        rejection_code: payment.rejection_code,
+    })
+}
+
+/// Returns whether `id` stands for the absence of an id, as `NOTPROVIDED`, `n/a`, `-` and `000` do.
+/// Transfer ids depend on the result, so it must never change.
+pub(crate) fn is_placeholder(id: &str) -> bool {
+    let characters = id.chars().filter(|it| !it.is_ascii_punctuation() && *it != ' ');
+    let word: String = characters.map(|it| it.to_ascii_uppercase()).collect();
+    word.bytes().all(|byte| byte == b'0') || PLACEHOLDERS.contains(&word.as_str())
+}
+
+fn hash_transaction_id(payment_type: PaymentType, id: &str) -> TransferId {
+    hash_ids(&[payment_type.as_str(), "TxId", id])
+}
+
+/// Returns the transfer id of a payment that has neither UETR nor `TxId`. `repeat_count` is the
+/// number of such payments with the same `end_to_end_id` that precede it in its message.
+pub(crate) fn derive_fallback_id(
+    payment_type: PaymentType,
+    message_id: &str,
+    end_to_end_id: &str,
+    repeat_count: usize,
+) -> TransferId {
+    hash_ids(&[
+        payment_type.as_str(),
+        "MsgId",
+        message_id,
+        end_to_end_id,
+        &repeat_count.to_string(),
+    ])
+}
+
+/// Reads a `Max35Text` id, which a report must be able to repeat unchanged.
+pub(crate) fn read_id(parent: &Element, path: &str) -> Result<Option<String>, StatusReason> {
+    match parent.find_text(path)? {
+        Some(id) if !is_valid_id(id) => Err(ReasonCode::InvalidFileFormat.with_detail(format!(
+            "{path} must have at most {MAX_PAYMENT_ID_LENGTH} characters and no control character: {id:?}"
+        ))),
+        id => Ok(id.map(str::to_owned)),
+    }
+}
+
+fn is_valid_id(id: &str) -> bool {
+    (1..=MAX_PAYMENT_ID_LENGTH).contains(&id.chars().count()) && !id.contains(char::is_control)
+}
+
+pub(crate) fn is_uetr(uuid: &Uuid) -> bool {
+    uuid.get_version_num() == 4 && uuid.get_variant() == uuid::Variant::RFC4122
+}
+
+fn parse_uetr(text: &str) -> Result<Uuid, StatusReason> {
+    text.parse().ok().filter(is_uetr).ok_or_else(|| {
+        ReasonCode::InvalidFileFormat.with_detail(format!("UETR is not a version 4 UUID: {text:?}"))
+    })
+}
+
+/// Returns a version 8 UUID, which therefore equals no UETR.
+pub(crate) fn hash_ids(parts: &[&str]) -> TransferId {
+    let mut digester = Digester::default();
+    parts.iter().for_each(|part| digester.add_text(part));
+    uuid::Builder::from_custom_bytes(digester.finish()).into_uuid().into()
+}

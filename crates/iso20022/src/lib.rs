@@ -1,0 +1,40 @@
+//! Translation between ISO 20022 messages and the ledger's types. It performs no I/O.
+//!
+//! [`parse_message`] reads a pacs.008, pacs.009 or pacs.028. A [`Router`] turns each payment into
+//! an ordinary [`Transfer`](zledger_types::Transfer), and a [`StatusReport`] is the pacs.002 that
+//! answers the message. [`Camt053Encoder`] writes statements.
+//!
+//! The reader is strict about meaning and tolerant of form. It ignores envelopes, prefixes,
+//! versions and element order, but refuses whatever has two readings, such as a repeated amount.
+
+mod amount;
+mod digest;
+mod envelope;
+mod identification;
+mod instruction;
+mod message;
+mod party;
+mod payment;
+mod report;
+mod routing;
+mod schedule;
+mod statement;
+mod status;
+mod status_query;
+mod summary;
+mod terms;
+mod xml;
+
+pub use identification::{PaymentIds, convert_payment};
+pub use instruction::{Instruction, Payment, adopt_placeholder_record};
+pub use message::{Body, Message, MessageError, MessageHeader, parse_message};
+pub use report::{ReportContext, StatusReport, TransactionReport};
+pub use routing::{Route, Router, RoutingContext};
+pub use statement::Camt053Encoder;
+pub use status::{PaymentStatus, ReasonCode, StatusReason};
+pub use status_query::StatusQuery;
+pub use summary::{ReportMismatch, ReportSummary, TransactionSummary};
+pub use xml::{MAX_DEPTH, MAX_ELEMENT_COUNT, XmlError};
+
+/// The media type of every message that this crate writes.
+pub const CONTENT_TYPE: &str = "application/xml";

@@ -1,0 +1,101 @@
+//! Finds the one business message in a document, whatever wraps it.
+
+use zledger_types::PaymentType;
+
+use crate::envelope::Envelope;
+use crate::identification::read_id;
+use crate::payment::read_payments;
+use crate::status_query::read_status_queries;
+use crate::xml::{Element, parse_document};
+use crate::{Payment, StatusQuery, StatusReason, XmlError};
+
+/// A pacs.008, pacs.009 or pacs.028.
+#[derive(Debug)]
+pub struct Message {
+    /// What identifies the message.
+    pub header: MessageHeader,
+    /// The content, or the reason why the whole message is rejected.
+    pub body: Result<Body, StatusReason>,
+}
+
+/// What a report needs to refer to a message.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MessageHeader {
+    /// `MsgId`.
+    pub id: String,
+    /// The type and version, such as `pacs.008.001.08`.
+    pub name: String,
+}
+
+/// The transactions of a message: at least one, and at most `MAX_BATCH_SIZE`.
+#[derive(Debug)]
+pub enum Body {
+    /// From a pacs.008 or pacs.009.
+    Payments(Vec<Payment>),
+    /// From a pacs.028.
+    StatusQueries(Vec<StatusQuery>),
+}
+
+/// The reason why a document has no message to which a report could refer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum MessageError {
+    #[error(transparent)]
+    Xml(#[from] XmlError),
+    #[error("the document has {0} ISO 20022 messages; expected one pacs.008, pacs.009 or pacs.028")]
+    MessageCount(usize),
+    #[error("{name} in namespace {namespace:?} is not a pacs.008, pacs.009 or pacs.028")]
+    Unsupported { name: String, namespace: String },
+    #[error("{}", .0.detail)]
+    Header(#[from] StatusReason),
+}
+
+/// Parses a document in any common encoding.
+pub fn parse_message(bytes: &[u8]) -> Result<Message, MessageError> {
+    let root = parse_document(bytes)?;
+    let mut messages = Vec::new();
+    collect_messages(&root, &mut messages);
+    let [element] = messages[..] else { return Err(MessageError::MessageCount(messages.len())) };
+    // Some envelopes put the message's own element in their namespace, but never its content.
+    let namespace = &*element.find_element("GrpHdr")?.unwrap_or(element).namespace;
+    let (payment_type, name) = identify_message(&element.name, namespace).ok_or_else(|| {
+        MessageError::Unsupported { name: element.name.to_string(), namespace: namespace.into() }
+    })?;
+    let id = read_id(element, "GrpHdr/MsgId")?;
+    let id = id.ok_or_else(|| element.describe_absence("GrpHdr/MsgId"))?;
+    let body = match payment_type {
+        Some(payment_type) => {
+            read_payments(element, &Envelope::read(&root, element), payment_type, &id)
+                .map(Body::Payments)
+        }
+        None => read_status_queries(element).map(Body::StatusQueries),
+    };
+    Ok(Message { header: MessageHeader { id, name }, body })
+}
+
+/// Collects messages of every type, so that none is silently dropped. It does not search inside
+/// a message or header, where a payment would only be quoted.
+fn collect_messages<'a>(element: &'a Element, messages: &mut Vec<&'a Element>) {
+    let is_iso_document = element.name == "Document" && element.namespace.contains(":xsd:");
+    if element.list_children("GrpHdr").next().is_some() {
+        messages.push(element);
+    } else if is_iso_document && element.list_children("AppHdr").next().is_none() {
+        messages.extend(&element.children);
+    } else if element.name != "AppHdr" {
+        element.children.iter().for_each(|child| collect_messages(child, messages));
+    }
+}
+
+/// Returns the payment type, which a pacs.028 lacks, and the name of a supported message.
+fn identify_message(element_name: &str, namespace: &str) -> Option<(Option<PaymentType>, String)> {
+    let (payment_type, default_name) = match element_name {
+        "FIToFICstmrCdtTrf" => (Some(PaymentType::Customer), "pacs.008.001.08"),
+        "FICdtTrf" | "FinInstnCdtTrf" => (Some(PaymentType::Institution), "pacs.009.001.08"),
+        "FIToFIPmtStsReq" => (None, "pacs.028.001.03"),
+        _ => return None,
+    };
+    // National schemes have namespaces of their own, which contain the ISO name.
+    let source = if namespace.is_empty() { default_name } else { namespace };
+    let start = source.find(&default_name[.."pacs.008.".len()])?;
+    Some((payment_type, source.get(start..start + default_name.len())?.to_owned()))
+}

@@ -1,0 +1,220 @@
+//! Reads the transactions of a pacs.008 or pacs.009.
+//!
+//! Only direct children of `CdtTrfTxInf` are interpreted, so the underlying payment of a cover
+//! payment is never booked.
+
+use std::collections::{HashMap, HashSet};
+
+use uuid::Uuid;
+use zledger_types::{MAX_BATCH_SIZE, PaymentDetails, PaymentType, TransferId};
+
+use crate::amount::{Decimal, read_amount};
+use crate::digest::{compute_digest, extend_digest};
+use crate::envelope::Envelope;
+use crate::identification::{derive_fallback_id, is_placeholder, read_id};
+use crate::party::Party;
+use crate::terms::Terms;
+use crate::xml::Element;
+use crate::{Instruction, Payment, PaymentIds, ReasonCode, StatusReason};
+
+pub(crate) fn read_payments(
+    message: &Element,
+    envelope: &Envelope<'_>,
+    payment_type: PaymentType,
+    message_id: &str,
+) -> Result<Vec<Payment>, StatusReason> {
+    let header = message.require_element("GrpHdr")?;
+    let transactions = list_transactions(message, "CdtTrfTxInf")?;
+    check_count(header, transactions.len())?;
+    let amounts =
+        transactions.iter().map(|transaction| transaction.require_element("IntrBkSttlmAmt"));
+    check_totals(header, &amounts.collect::<Result<Vec<_>, _>>()?)?;
+    let reader = PaymentReader {
+        envelope,
+        payment_type,
+        group_agents: [header.find_element("InstgAgt")?, header.find_element("InstdAgt")?],
+        group_date: read_id(header, "IntrBkSttlmDt")?,
+        group_terms: Terms::read_group(header, envelope),
+    };
+    reader.check_group_agents()?;
+    let all_ids = transactions.iter().map(|it| read_payment_ids(it));
+    let all_ids = all_ids.collect::<Result<Vec<_>, _>>()?;
+    let transfer_ids = assign_transfer_ids(&all_ids, payment_type, message_id);
+    let items = transactions.into_iter().zip(all_ids).zip(transfer_ids);
+    let payments = items.map(|((transaction, ids), id)| reader.read_payment(transaction, ids, id));
+    let mut payments = payments.collect::<Result<Vec<_>, _>>()?;
+    reject_repeats(&mut payments);
+    Ok(payments)
+}
+
+fn read_payment_ids(transaction: &Element) -> Result<PaymentIds, StatusReason> {
+    let ids = PaymentIds::read(transaction.require_element("PmtId")?, "")?;
+    let is_complete = ids.end_to_end_id.is_some();
+    is_complete.then_some(ids).ok_or_else(|| transaction.describe_absence("PmtId/EndToEndId"))
+}
+
+/// Payments with a placeholder in `TxId` are counted last, so that those without a `TxId` have the
+/// ids that release 0.1 gave them.
+fn assign_transfer_ids(
+    all_ids: &[PaymentIds],
+    payment_type: PaymentType,
+    message_id: &str,
+) -> Vec<TransferId> {
+    let mut transfer_ids: Vec<_> =
+        all_ids.iter().map(|it| it.derive_transfer_id(payment_type)).collect();
+    let mut indexes: Vec<_> = (0..all_ids.len()).filter(|&it| transfer_ids[it].is_none()).collect();
+    indexes.sort_by_key(|&index| all_ids[index].transaction_id.is_some());
+    let mut repeat_counts = HashMap::new();
+    for index in indexes {
+        let end_to_end_id = all_ids[index].end_to_end_id.as_deref().unwrap_or_default();
+        let count = repeat_counts.entry(end_to_end_id).or_default();
+        transfer_ids[index] =
+            Some(derive_fallback_id(payment_type, message_id, end_to_end_id, *count));
+        *count += 1;
+    }
+    transfer_ids.into_iter().flatten().collect()
+}
+
+/// The ledger would take a second payment with one id for a resend, and report it as settled too.
+fn reject_repeats(payments: &mut [Payment]) {
+    let mut used_ids = HashSet::new();
+    for payment in payments {
+        if payment.instruction.as_ref().is_ok_and(|it| !used_ids.insert(it.id)) {
+            let name = if payment.ids.uetr.is_some() { "UETR" } else { "TxId" };
+            let detail = format!("an earlier payment of this message has the same {name}");
+            payment.instruction = Err(ReasonCode::Duplication.with_detail(detail));
+        }
+    }
+}
+
+/// Returns the children called `name`, of which there must be 1 to [`MAX_BATCH_SIZE`].
+pub(crate) fn list_transactions<'a>(
+    message: &'a Element,
+    name: &str,
+) -> Result<Vec<&'a Element>, StatusReason> {
+    let transactions: Vec<_> = message.list_children(name).collect();
+    match transactions.len() {
+        0 => Err(message.describe_absence(name)),
+        1..=MAX_BATCH_SIZE => Ok(transactions),
+        count => Err(ReasonCode::InvalidNumberOfTransactions
+            .with_detail(format!("the message has {count} {name}; the limit is {MAX_BATCH_SIZE}"))),
+    }
+}
+
+fn check_count(header: &Element, count: usize) -> Result<(), StatusReason> {
+    let stated = header.require_element("NbOfTxs")?.get_value()?;
+    if stated.parse() == Ok(count) {
+        return Ok(());
+    }
+    let detail = format!("the message has {count} CdtTrfTxInf, but NbOfTxs is {stated:?}");
+    Err(ReasonCode::InvalidNumberOfTransactions.with_detail(detail))
+}
+
+/// `CtrlSum` adds up the amounts regardless of currency. `TtlIntrBkSttlmAmt` also fixes it.
+fn check_totals(header: &Element, amounts: &[&Element]) -> Result<(), StatusReason> {
+    let read_units = |element: &Element| Decimal::parse(element.get_value().ok()?)?.to_sum_units();
+    let sum = amounts.iter().try_fold(0_u128, |sum, amount| sum.checked_add(read_units(amount)?));
+    for (name, has_currency) in [("CtrlSum", false), ("TtlIntrBkSttlmAmt", true)] {
+        let Some(total) = header.find_element(name)? else { continue };
+        let detail = if sum.is_none() || read_units(total) != sum {
+            format!("{name} is not the sum of IntrBkSttlmAmt: {:?}", total.get_text())
+        } else if has_currency && amounts.iter().any(|amount| amount.currency != total.currency) {
+            format!("not every IntrBkSttlmAmt has the currency of {name}: {:?}", total.currency)
+        } else {
+            continue;
+        };
+        return Err(ReasonCode::InvalidControlSum.with_detail(detail));
+    }
+    Ok(())
+}
+
+struct PaymentReader<'a> {
+    envelope: &'a Envelope<'a>,
+    payment_type: PaymentType,
+    /// The instructing and instructed agents of transactions that name none.
+    group_agents: [Option<&'a Element>; 2],
+    /// The settlement date of transactions that have none.
+    group_date: Option<String>,
+    group_terms: Result<Terms, StatusReason>,
+}
+
+impl PaymentReader<'_> {
+    /// Every transaction hashes the group's agents, so their size multiplies the work.
+    fn check_group_agents(&self) -> Result<(), StatusReason> {
+        const MAX_AGENT_BYTES: usize = 4096;
+        let mut agents = self.group_agents.into_iter().flatten();
+        agents.find(|agent| agent.compute_size() > MAX_AGENT_BYTES).map_or(Ok(()), |agent| {
+            let detail = format!("GrpHdr/{} exceeds {MAX_AGENT_BYTES} bytes", agent.name);
+            Err(ReasonCode::InvalidFileFormat.with_detail(detail))
+        })
+    }
+
+    /// A structural error rejects the whole message, and an invalid amount only its payment.
+    fn read_payment(
+        &self,
+        transaction: &Element,
+        ids: PaymentIds,
+        id: TransferId,
+    ) -> Result<Payment, StatusReason> {
+        let payment_type = self.payment_type;
+        let end_to_end_id = ids.end_to_end_id.clone().unwrap_or_default();
+        let instructing_agent = transaction.find_element("InstgAgt")?.or(self.group_agents[0]);
+        let instructed_agent = transaction.find_element("InstdAgt")?.or(self.group_agents[1]);
+        let debtor = Party::read_debtor(transaction, instructing_agent)?;
+        let creditor = Party::read_creditor(transaction, instructed_agent)?;
+        let agents = [instructing_agent, instructed_agent];
+        // A UETR is unique forever. A bank may use its other ids again on another day.
+        let date = transaction.find_text("IntrBkSttlmDt")?.or(self.group_date.as_deref());
+        let date = date.filter(|_| ids.uetr.is_none());
+        let hash_content = |id| compute_digest(id, &end_to_end_id, transaction, agents, date);
+        let summary_digest = hash_content(id);
+        let placeholder_key =
+            ids.derive_placeholder_id(payment_type).map(|id| (id, hash_content(id)));
+        let has_own_id = ids.derive_transfer_id(payment_type).is_some();
+        // Without any other id, `InstrId` is all that tells two equal payments apart.
+        let instruction_id =
+            ids.instruction_id.as_deref().filter(|_| !has_own_id && is_placeholder(&end_to_end_id));
+        let accounts = self.group_terms.iter().flat_map(|terms| &terms.settlement_accounts);
+        let digest =
+            extend_digest(summary_digest, accounts.map(|it| it.id.as_str()).chain(instruction_id));
+        let terms = self.group_terms.as_ref().map_err(Clone::clone);
+        let amount = read_amount(transaction.require_element("IntrBkSttlmAmt")?);
+        let instruction = amount.map(|(amount, currency)| Instruction {
+            id,
+            amount,
+            currency,
+            debtor,
+            creditor,
+            terms: terms.and_then(|terms| terms.add_transaction(transaction)),
+            duplicate_rejection: self.check_duplicate_flags(has_own_id).err(),
+            id_without_uetr: (self.envelope.duplicate_flag)
+                .and_then(|_| ids.derive_id_without_uetr(payment_type)),
+            details: PaymentDetails {
+                payment_type,
+                end_to_end_id,
+                instruction_id: ids.instruction_id.clone(),
+                transaction_id: ids.transaction_id.clone(),
+                uetr: ids.uetr.map(Uuid::into_bytes),
+                digest,
+                rejection_code: None,
+            },
+            summary_digest,
+            placeholder_key,
+        });
+        Ok(Payment { ids, instruction })
+    }
+
+    /// Without its own id, a payment's original may be recorded under any other `MsgId`.
+    fn check_duplicate_flags(&self, has_own_id: bool) -> Result<(), StatusReason> {
+        match self.envelope.duplicate_flag {
+            Some(flag) if !has_own_id => Err(ReasonCode::Duplication.with_detail(format!(
+                "{flag} is set, and without a UETR or TxId only MsgId identifies the original, which \
+                 may have settled; this copy is not paid. Query the original with its MsgId"
+            ))),
+            _ if self.envelope.is_copy => Err(ReasonCode::TransactionNotSupported.with_detail(
+                "CpyDplct marks the message as a copy for information, and no original is recorded",
+            )),
+            _ => Ok(()),
+        }
+    }
+}

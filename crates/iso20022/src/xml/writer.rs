@@ -1,0 +1,96 @@
+//! Writes a document piece by piece into a buffer that the caller can drain at any point.
+
+use quick_xml::escape::partial_escape;
+
+use super::is_xml_character;
+
+const NAMESPACE_PREFIX: &str = "urn:iso:std:iso:20022:tech:xsd:";
+const SUPPLEMENT_NAMESPACE: &str = "urn:zledger:pacs.002:1";
+
+/// A writer whose `path` parameters are constant element names separated by `/`.
+///
+/// Its methods are inlined, so that the compiler can split those constants.
+pub(crate) struct XmlWriter<'a>(pub &'a mut Vec<u8>);
+
+impl XmlWriter<'_> {
+    /// Opens `Document` in the namespace of `message_name`, such as `pacs.002.001.10`.
+    pub fn open_document(&mut self, message_name: &str) {
+        let declaration = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n";
+        self.append([declaration, "<Document xmlns=\"", NAMESPACE_PREFIX, message_name, "\">"]);
+    }
+
+    #[inline(always)]
+    pub fn open(&mut self, path: &str) {
+        for name in path.as_bytes().split(|&byte| byte == b'/') {
+            self.0.push(b'<');
+            self.0.extend_from_slice(name);
+            self.0.push(b'>');
+        }
+    }
+
+    /// Closes what [`Self::open`] opened with the same `path`.
+    #[inline(always)]
+    pub fn close(&mut self, path: &str) {
+        for name in path.as_bytes().rsplit(|&byte| byte == b'/') {
+            self.0.extend_from_slice(b"</");
+            self.0.extend_from_slice(name);
+            self.0.push(b'>');
+        }
+    }
+
+    pub fn end_line(&mut self) {
+        self.0.push(b'\n');
+    }
+
+    /// Writes the elements of `path` around whatever `write_content` writes.
+    #[inline(always)]
+    pub fn write_element(&mut self, path: &str, write_content: impl FnOnce(&mut Self)) {
+        self.open(path);
+        write_content(self);
+        self.close(path);
+    }
+
+    /// Writes the elements of `path` around `text`, with U+FFFD for what XML cannot represent.
+    #[inline(always)]
+    pub fn write_text(&mut self, path: &str, text: &str) {
+        self.open(path);
+        self.append_escaped(text);
+        self.close(path);
+    }
+
+    #[inline(always)]
+    pub fn write_optional_text(&mut self, path: &str, text: Option<&str>) {
+        if let Some(text) = text {
+            self.write_text(path, text);
+        }
+    }
+
+    /// Writes the amount element `name`. Neither value may need escaping.
+    pub fn write_amount(&mut self, name: &str, amount: &str, currency: &str) {
+        self.append(["<", name, " Ccy=\"", currency, "\">", amount, "</", name, ">"]);
+    }
+
+    /// Writes `SplmtryData` with the element `name`, in the ledger's own namespace.
+    pub fn write_supplement(&mut self, name: &str, write_content: impl FnOnce(&mut Self)) {
+        self.write_element("SplmtryData/Envlp", |writer| {
+            writer.append(["<", name, " xmlns=\"", SUPPLEMENT_NAMESPACE, "\">"]);
+            write_content(writer);
+            writer.close(name);
+        });
+    }
+
+    fn append_escaped(&mut self, text: &str) {
+        let is_plain = |byte| matches!(byte, b' '..=b'~') & !matches!(byte, b'<' | b'>' | b'&');
+        // Without an early exit, the compiler vectorizes the test.
+        if text.bytes().fold(true, |result, byte| result & is_plain(byte)) {
+            return self.append([text]);
+        }
+        for (index, part) in text.split(|it| !is_xml_character(it)).enumerate() {
+            self.append([if index == 0 { "" } else { "\u{fffd}" }, &partial_escape(part)]);
+        }
+    }
+
+    fn append<const COUNT: usize>(&mut self, parts: [&str; COUNT]) {
+        parts.into_iter().for_each(|part| self.0.extend_from_slice(part.as_bytes()));
+    }
+}

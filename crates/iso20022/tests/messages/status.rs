@@ -1,0 +1,210 @@
+//! Resends, status queries and reports.
+
+use jiff::Timestamp;
+use uuid::Uuid;
+use zledger_iso20022::{
+    Body, PaymentStatus, ReportContext, ReportSummary, StatusQuery, StatusReport, parse_message,
+};
+use zledger_types::{BankId, Position, Reason, RegionId, Status, Transfer, TransferRecord};
+
+use crate::support::{
+    Ledger, UETR, edit_message, format_account, format_message, format_status, format_transaction,
+    parse_instruction, parse_payments,
+};
+
+fn parse_query(content: &str) -> StatusQuery {
+    let message = format!(
+        "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.028.001.03'><FIToFIPmtStsReq>\
+         <GrpHdr><MsgId>Q-1</MsgId></GrpHdr><TxInf>{content}</TxInf></FIToFIPmtStsReq></Document>"
+    );
+    match parse_message(message.as_bytes()).unwrap().body {
+        Ok(Body::StatusQueries(mut queries)) => queries.remove(0),
+        other => panic!("expected status queries: {other:?}"),
+    }
+}
+
+fn respond_to_query(content: &str, settled: &[Transfer]) -> String {
+    let query = parse_query(content);
+    let matches = settled.iter().filter(|it| query.list_transfer_ids().any(|id| id == it.id));
+    let position = Position { height: 1, index: 0 };
+    let create_record =
+        |it: &Transfer| TransferRecord { transfer: it.clone(), status: Status::Settled, position };
+    let records: Vec<_> = matches.map(create_record).collect();
+    let records = Vec::from_iter(&records);
+    format_status(&query.create_report(&records, BankId(1), &Ledger::new().genesis).status)
+}
+
+#[test]
+fn outcomes_map_to_codes() {
+    let instruction = parse_instruction(edit_message(&[])).unwrap();
+    let transfer = Ledger::new().create_transfer(&instruction);
+    for (status, expected) in [
+        (Status::Settled, "ACSC"),
+        (Status::Held, "PDNG"),
+        (Status::Rejected(Reason::InsufficientFunds), "RJCT AM04"),
+        (Status::Rejected(Reason::AccountNotFound), "RJCT AC03"),
+        (Status::Rejected(Reason::AccountFrozen), "RJCT AC06"),
+        (Status::Rejected(Reason::CurrencyMismatch), "RJCT AM03"),
+        (Status::Refunded(Reason::AccountClosed), "RJCT AC04"),
+        (Status::Refunded(Reason::DeadlineExpired), "RJCT TM01"),
+    ] {
+        assert_eq!(format_status(&instruction.get_status(Some((&transfer, status)))), expected);
+    }
+}
+
+#[test]
+fn other_content_under_the_same_id_is_a_duplicate() {
+    let original = Ledger::new().create_transfer(&parse_instruction(edit_message(&[])).unwrap());
+    assert!(!format!("{original:?}").contains("Muster"));
+    for edit in
+        [("12.50", "12.51"), ("EUR", "USD"), ("Erika", "Max"), ("CCCC", "BBBB"), ("E-1", "E-2")]
+    {
+        let instruction = parse_instruction(edit_message(&[edit])).unwrap();
+        let status = instruction.get_status(Some((&original, Status::Settled)));
+        assert_eq!(format_status(&status), "RJCT AM05", "{edit:?}");
+    }
+}
+
+#[test]
+fn another_settlement_date_is_a_resend_only_with_a_uetr() {
+    let uetr = format!("<UETR>{UETR}</UETR>");
+    for (id, expected) in [(&*uetr, "ACSC"), ("<TxId>T-1</TxId>", "RJCT AM05"), ("", "RJCT AM05")] {
+        // The first successor is in the transaction, and the second in the group header.
+        let parse_dated = |successor: &str, day: u8| {
+            let date = format!("<IntrBkSttlmDt>2026-03-0{day}</IntrBkSttlmDt>{successor}");
+            parse_instruction(edit_message(&[(&uetr, id), (successor, &date)])).unwrap()
+        };
+        let original = Ledger::new().create_transfer(&parse_dated("<ChrgBr>", 1));
+        for successor in ["<ChrgBr>", "<SttlmInf>"] {
+            let statuses = [1, 2].map(|day| {
+                let recorded = Some((&original, Status::Settled));
+                format_status(&parse_dated(successor, day).get_status(recorded))
+            });
+            assert_eq!(statuses, ["ACSC", expected], "{id} {successor}");
+        }
+    }
+}
+
+#[test]
+fn queries_find_payments_and_never_reject_unknown_ones() {
+    let ledger = Ledger::new();
+    let create_transfers = |message: String| -> Vec<_> {
+        let payments = parse_payments(message).unwrap().into_iter();
+        payments.map(|payment| ledger.create_transfer(&payment.instruction.unwrap())).collect()
+    };
+    let group = "<OrgnlGrpInf><OrgnlMsgId>M-1</OrgnlMsgId>\
+                 <OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf>";
+    let by_uetr = format!("<OrgnlUETR>{UETR}</OrgnlUETR>");
+    let mut transfers = create_transfers(edit_message(&[]));
+    assert_eq!(respond_to_query(&by_uetr, &[]), "PDNG AG09");
+    assert_eq!(respond_to_query(&by_uetr, &transfers), "ACSC");
+    assert_eq!(respond_to_query("<OrgnlEndToEndId>E-1</OrgnlEndToEndId>", &transfers), "PDNG NARR");
+
+    let cover = edit_message(&[("FIToFICstmrCdtTrf", "FICdtTrf"), ("pacs.008", "pacs.009")]);
+    transfers.extend(create_transfers(cover));
+    assert_eq!(respond_to_query(&by_uetr, &transfers), "PDNG NARR");
+    assert_eq!(respond_to_query(&format!("{group}{by_uetr}"), &transfers), "ACSC");
+
+    let by_message = format!("{group}<OrgnlEndToEndId>E-1</OrgnlEndToEndId>");
+    let transfers =
+        create_transfers(format_message(&vec![format_transaction().replace(UETR, ""); 2]));
+    assert_eq!(respond_to_query(&by_message, &transfers[..1]), "ACSC");
+    assert_eq!(respond_to_query(&by_message, &transfers[1..]), "PDNG NARR");
+    assert_eq!(respond_to_query(&by_message, &transfers), "PDNG NARR");
+}
+
+#[test]
+fn a_report_keeps_text_and_has_a_group_status() {
+    let genesis = &Ledger::new().genesis;
+    let create_report = |status| {
+        let query = parse_query("<OrgnlTxId>&lt;a&gt; &amp; b</OrgnlTxId>");
+        zledger_iso20022::TransactionReport {
+            status,
+            ..query.create_report(&[], BankId(1), genesis)
+        }
+    };
+    let reason = parse_instruction(edit_message(&[("12.50", &"x ".repeat(200))])).unwrap_err();
+    let transactions = [PaymentStatus::Settled, PaymentStatus::Rejected(reason.clone())];
+    let report = StatusReport {
+        original: parse_message(edit_message(&[]).as_bytes()).unwrap().header,
+        transactions: Ok(transactions.map(create_report).into()),
+        receipts: Vec::new(),
+    };
+    let (id, time, region) = (Uuid::nil(), Timestamp::UNIX_EPOCH, RegionId(0));
+    let summary =
+        ReportSummary::parse(&report.encode(ReportContext { id, time, genesis, region })).unwrap();
+    assert_eq!((&*summary.group.original_id, &*summary.group.status), ("M-1", "PART"));
+    assert_eq!(summary.transactions[0].original_id, "<a> & b");
+    assert_eq!(summary.transactions[1].reason.as_deref(), Some("AM12"));
+    assert_eq!(summary.transactions[1].detail.as_deref(), Some(reason.detail.trim_end()));
+}
+
+#[test]
+fn a_query_for_a_whole_message_is_not_rejected() {
+    let message = "<FIToFIPmtStsReq><GrpHdr><MsgId>Q</MsgId></GrpHdr><OrgnlGrpInf><OrgnlMsgId>M\
+                   </OrgnlMsgId><OrgnlMsgNmId>pacs.008</OrgnlMsgNmId></OrgnlGrpInf></FIToFIPmtStsReq>";
+    let body = parse_message(message.as_bytes()).unwrap().body;
+    let Ok(Body::StatusQueries(mut queries)) = body else { panic!("{body:?}") };
+    let report = queries.remove(0).create_report(&[], BankId(1), &Ledger::new().genesis);
+    assert_eq!(format_status(&report.status), "PDNG NARR");
+}
+
+#[test]
+fn a_query_is_answered_only_about_the_payment_that_it_describes() {
+    let transfers = [Ledger::new().create_transfer(&parse_instruction(edit_message(&[])).unwrap())];
+    let describe = |content: &str| format!("<OrgnlTxRef>{content}</OrgnlTxRef>");
+    for (content, expected) in [
+        ("<OrgnlEndToEndId>E-1</OrgnlEndToEndId>".to_owned(), "ACSC"),
+        ("<OrgnlEndToEndId>NOTPROVIDED</OrgnlEndToEndId>".to_owned(), "ACSC"),
+        ("<OrgnlEndToEndId>E-2</OrgnlEndToEndId>".to_owned(), "PDNG NARR"),
+        (describe("<IntrBkSttlmAmt Ccy='EUR'>12.5</IntrBkSttlmAmt>"), "ACSC"),
+        (describe("<IntrBkSttlmAmt Ccy='EUR'>125</IntrBkSttlmAmt>"), "PDNG NARR"),
+        (describe(&format_account("DbtrAcct", "sg:1:10")), "ACSC"),
+        (describe(&format_account("DbtrAcct", "sg:2:20")), "PDNG NARR"),
+        (describe(&format_account("CdtrAcct", "fra:3:31")), "PDNG NARR"),
+    ] {
+        let query = format!("<OrgnlUETR>{UETR}</OrgnlUETR>{content}");
+        assert_eq!(respond_to_query(&query, &transfers), expected, "{content}");
+    }
+    let by_ledger_id = format!("<ClrSysRef>{}</ClrSysRef>", UETR.replace('-', ""));
+    assert_eq!(respond_to_query(&by_ledger_id, &transfers), "ACSC");
+}
+
+#[test]
+fn a_query_for_too_many_messages_is_not_shortened() {
+    let group =
+        "<OrgnlGrpInf><OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>p</OrgnlMsgNmId></OrgnlGrpInf>";
+    let groups = group.repeat(zledger_types::MAX_BATCH_SIZE + 1);
+    let message =
+        format!("<FIToFIPmtStsReq><GrpHdr><MsgId>Q</MsgId></GrpHdr>{groups}</FIToFIPmtStsReq>");
+    assert_eq!(parse_message(message.as_bytes()).unwrap().body.unwrap_err().code.as_str(), "AM18");
+}
+
+#[test]
+fn a_report_is_proven_only_by_one_receipt_for_each_of_its_payments() {
+    let ledger = Ledger::new();
+    let transfer = ledger.create_transfer(&parse_instruction(edit_message(&[])).unwrap());
+    let check_report = |message: &str, count| {
+        let position = Position { height: 1, index: 0 };
+        let record =
+            TransferRecord { transfer: transfer.clone(), status: Status::Settled, position };
+        let query = || parse_query(&format!("<OrgnlUETR>{UETR}</OrgnlUETR>"));
+        let reports =
+            (0..count).map(|_| query().create_report(&[&record], BankId(1), &ledger.genesis));
+        let original = parse_message(edit_message(&[]).as_bytes()).unwrap().header;
+        let report =
+            StatusReport { original, transactions: Ok(reports.collect()), receipts: Vec::new() };
+        let (id, time, region) = (Uuid::nil(), Timestamp::UNIX_EPOCH, RegionId(0));
+        let bytes = report.encode(ReportContext { id, time, genesis: &ledger.genesis, region });
+        ReportSummary::parse(&bytes)
+            .unwrap()
+            .check_message(message.as_bytes(), |_| Some(&transfer))
+            .is_ok()
+    };
+    assert!(check_report(&edit_message(&[]), 1));
+    assert!(!check_report(&edit_message(&[]), 0));
+    assert!(!check_report(&format_message(&[format_transaction(), format_transaction()]), 2));
+    for edit in [("M-1", "M-2"), ("12.50", "125.00"), ("Erika", "Max"), ("0f8f", "1f8f")] {
+        assert!(!check_report(&edit_message(&[edit]), 1), "{edit:?}");
+    }
+}

@@ -1,0 +1,168 @@
+//! The holder: applies what its leader sends to the [`Store`], and reports its progress.
+
+use std::collections::VecDeque;
+use std::io;
+
+use crate::change_buffer::Delta;
+use crate::message::{
+    MirrorReplicaMessage, MirrorReplicaStatus, OriginStatus, ScanChunk, SessionId,
+};
+use crate::pacer::Pacer;
+use crate::store::{LayerWriter, Store};
+use crate::target::Target;
+
+/// The leader's windows keep the queue far shorter. Further messages are dropped.
+const MAX_QUEUED_MESSAGES: usize = 64;
+const STATUS_INTERVAL_MS: u64 = 250;
+/// Changes that no checkpoint has committed are committed after this long.
+const COMMIT_DELAY_MS: u64 = 3000;
+const SCAN_TIMEOUT_MS: u64 = 30_000;
+
+/// A scan whose chunks are being written.
+struct ScanWriter {
+    id: SessionId,
+    writer: LayerWriter,
+    written_count: u64,
+    written_at_ms: u64,
+}
+
+/// See the module documentation.
+pub struct MirrorReplica {
+    store: Store,
+    pacer: Pacer,
+    queue: VecDeque<MirrorReplicaMessage>,
+    target: Option<Target>,
+    /// Indexed by origin.
+    scans: Vec<Option<ScanWriter>>,
+    clean_at_ms: u64,
+    sent_status: Option<(MirrorReplicaStatus, u64)>,
+}
+
+impl MirrorReplica {
+    pub fn new(store: Store, region_count: usize) -> Self {
+        Self {
+            store,
+            pacer: Pacer::default(),
+            queue: VecDeque::new(),
+            target: None,
+            scans: (0..region_count).map(|_| None).collect(),
+            clean_at_ms: 0,
+            sent_status: None,
+        }
+    }
+
+    pub fn handle_message(&mut self, message: MirrorReplicaMessage) {
+        let is_valid = match &message {
+            MirrorReplicaMessage::Target(target) => target.heads.len() == self.scans.len(),
+            MirrorReplicaMessage::Delta { origin, .. }
+            | MirrorReplicaMessage::ScanChunk { origin, .. } => origin.index() < self.scans.len(),
+        };
+        if is_valid && self.queue.len() < MAX_QUEUED_MESSAGES {
+            self.queue.push_back(message);
+        }
+    }
+
+    pub fn set_write_rate(&mut self, bytes_per_second: u64) {
+        self.pacer.set_rate(bytes_per_second);
+    }
+
+    /// Applies queued messages and then merges, as far as the pacer allows.
+    pub fn run_step(&mut self, now_ms: u64, readable: u64, defer_large: bool) -> io::Result<()> {
+        self.store.set_readable_checkpoint(readable);
+        self.store.discard_corrupted_layers();
+        self.pacer.refill(now_ms);
+        while self.pacer.has_budget()
+            && let Some(message) = self.queue.pop_front()
+        {
+            self.apply_message(now_ms, message)?;
+        }
+        while self.pacer.has_budget() && self.store.run_merge_step(&mut self.pacer, defer_large)? {}
+        for scan in &mut self.scans {
+            scan.take_if(|scan| now_ms >= scan.written_at_ms + SCAN_TIMEOUT_MS);
+        }
+        if self.store.is_dirty() && now_ms >= self.clean_at_ms + COMMIT_DELAY_MS {
+            self.store.commit()?;
+        }
+        if !self.store.is_dirty() {
+            self.clean_at_ms = now_ms;
+        }
+        Ok(())
+    }
+
+    fn apply_message(&mut self, now_ms: u64, message: MirrorReplicaMessage) -> io::Result<()> {
+        match message {
+            MirrorReplicaMessage::Target(target) => self.target = Some(target),
+            MirrorReplicaMessage::Delta { origin, delta } => {
+                self.apply_delta(origin.index(), &delta)?
+            }
+            MirrorReplicaMessage::ScanChunk { origin, chunk } => {
+                self.apply_scan_chunk(now_ms, origin.index(), &chunk)?;
+            }
+        }
+        if let Some(target) = &self.target {
+            self.store.pin_if_reached(target)?;
+        }
+        if !self.store.is_dirty() {
+            self.clean_at_ms = now_ms;
+        }
+        Ok(())
+    }
+
+    fn apply_delta(&mut self, origin: usize, delta: &Delta) -> io::Result<()> {
+        if !self.store.can_apply(origin, delta.since_height, delta.height) {
+            return Ok(());
+        }
+        self.scans[origin] = None;
+        self.pacer.charge(&delta.accounts);
+        let mut writer = self.store.create_writer(false)?;
+        writer.append(&delta.accounts)?;
+        self.store.push_layer(origin, writer, delta.height)
+    }
+
+    fn apply_scan_chunk(
+        &mut self,
+        now_ms: u64,
+        origin: usize,
+        chunk: &ScanChunk,
+    ) -> io::Result<()> {
+        if !self.store.can_apply(origin, chunk.since_height, chunk.height) {
+            return Ok(());
+        }
+        let slot = &mut self.scans[origin];
+        if chunk.index == 0 && slot.as_ref().is_none_or(|scan| scan.id < chunk.scan) {
+            let writer = self.store.create_writer(!chunk.is_last)?;
+            *slot = Some(ScanWriter { id: chunk.scan, writer, written_count: 0, written_at_ms: 0 });
+        }
+        let is_next =
+            |scan: &&mut ScanWriter| (scan.id, scan.written_count) == (chunk.scan, chunk.index);
+        let Some(scan) = slot.as_mut().filter(is_next) else { return Ok(()) };
+        self.pacer.charge(&chunk.accounts);
+        scan.writer.append(&chunk.accounts)?;
+        scan.written_count += 1;
+        scan.written_at_ms = now_ms;
+        match slot.take_if(|_| chunk.is_last) {
+            Some(scan) => self.store.push_layer(origin, scan.writer, chunk.height),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the status if it changed or is due again.
+    pub fn poll_status(&mut self, now_ms: u64) -> Option<MirrorReplicaStatus> {
+        let origins = self.scans.iter().enumerate().map(|(origin, scan)| OriginStatus {
+            height: self.store.get_height(origin),
+            scan: scan.as_ref().map(|scan| (scan.id, scan.written_count)),
+        });
+        let status = MirrorReplicaStatus {
+            target_number: self.target.as_ref().map_or(0, |target| target.number),
+            checkpoints: self.store.get_checkpoint_numbers(),
+            origins: origins.collect(),
+        };
+        let is_due = (self.sent_status.as_ref())
+            .is_none_or(|(sent, at_ms)| *sent != status || now_ms >= at_ms + STATUS_INTERVAL_MS);
+        is_due.then(|| self.sent_status.insert((status, now_ms)).0.clone())
+    }
+
+    pub fn has_background_work(&self) -> bool {
+        self.scans.iter().any(Option::is_some) || self.store.has_large_merge()
+    }
+}

@@ -1,0 +1,256 @@
+//! A holder's disk state: one stack of layers per origin, and the checkpoints pinned in them.
+//!
+//! Changes take effect in memory, and become durable together in [`Store::commit`]. After an I/O
+//! error the store must be dropped and opened again.
+
+mod contents;
+mod files;
+mod layer;
+mod manifest;
+mod merge;
+
+use std::io;
+use std::sync::Arc;
+
+use zledger_storage::Disk;
+use zledger_types::Hash;
+
+pub use self::contents::Contents;
+use self::contents::{PinnedCheckpoint, PinnedHead};
+use self::files::FileSet;
+use self::layer::Layer;
+pub use self::layer::LayerWriter;
+use self::manifest::{Manifest, ManifestSlots};
+use self::merge::{Merge, MergePlan};
+use crate::pacer::Pacer;
+use crate::target::{Target, TargetHead};
+use crate::{MirrorConfig, MirrorReader};
+
+const FILE_PREFIX: &str = "mirror-";
+const MAX_PINNED_CHECKPOINTS: usize = 16;
+/// An origin with this many layers takes no delta until a merge ends.
+const MAX_LAYER_COUNT: usize = 256;
+
+/// See the module documentation.
+pub struct Store {
+    ledger: Hash,
+    own_region: usize,
+    reader: MirrorReader,
+    files: FileSet,
+    manifest_slots: ManifestSlots,
+    manifest_sequence: u64,
+    contents: Contents,
+    /// For each origin, the highest height known to have the same accounts as the top layer.
+    heights: Vec<u64>,
+    merge: Option<Merge>,
+    is_dirty: bool,
+}
+
+impl Store {
+    /// Loads the latest manifest, without the layers that are damaged or missing.
+    pub fn open(
+        config: &MirrorConfig,
+        disk: &Arc<dyn Disk>,
+        reader: MirrorReader,
+    ) -> io::Result<Self> {
+        let (ledger, region_count) = (config.genesis.id(), config.genesis.regions().len());
+        let manifest_slots = ManifestSlots::open(disk.as_ref())?;
+        let manifest = manifest_slots.recover_latest(ledger)?;
+        let files = FileSet::open(disk.clone())?;
+        let mut contents = Contents {
+            layers: vec![Vec::new(); region_count],
+            checkpoints: manifest.checkpoints,
+            readable_checkpoint: 0,
+        };
+        for (origin, descriptors) in manifest.layers.into_iter().enumerate() {
+            let layers = descriptors.into_iter().map_while(|descriptor| {
+                Layer::open(&files, descriptor)
+                    .inspect_err(
+                        |error| tracing::warn!(%error, origin, "discarding a mirror layer"),
+                    )
+                    .ok()
+            });
+            contents.layers[origin] = layers.map(Arc::new).collect();
+            contents.truncate(origin, contents.layers[origin].len());
+        }
+        reader.publish(contents.clone());
+        Ok(Self {
+            ledger,
+            own_region: config.region.index(),
+            reader,
+            files,
+            manifest_slots,
+            manifest_sequence: manifest.sequence,
+            heights: (0..region_count).map(|origin| contents.get_top_height(origin)).collect(),
+            contents,
+            merge: None,
+            is_dirty: true,
+        })
+    }
+
+    /// Returns whether `disk` has the files of a store.
+    pub fn has_files(disk: &dyn Disk) -> io::Result<bool> {
+        Ok(disk.list()?.iter().any(|name| name.starts_with(FILE_PREFIX)))
+    }
+
+    /// Removes the files of a store that is not open. The manifests go first.
+    pub fn remove_files(disk: &dyn Disk, reader: &MirrorReader) -> io::Result<()> {
+        reader.publish(Contents::default());
+        let mut names = disk.list()?;
+        names.retain(|name| name.starts_with(FILE_PREFIX));
+        names.sort_by_key(|name| !name.contains("manifest"));
+        names.iter().try_for_each(|name| disk.remove(name).and_then(|()| disk.sync_directory()))
+    }
+
+    /// Returns the highest height at which the store has the exact accounts of `origin`.
+    pub fn get_height(&self, origin: usize) -> u64 {
+        self.heights[origin]
+    }
+
+    /// Returns the numbers of the pinned checkpoints, all of which are durable.
+    pub fn get_checkpoint_numbers(&self) -> Vec<u64> {
+        self.contents.checkpoints.iter().map(|pinned| pinned.number).collect()
+    }
+
+    /// Returns whether the changes in `(since_height, height]` would give a newer exact state.
+    pub fn can_apply(&self, origin: usize, since_height: u64, height: u64) -> bool {
+        (since_height..height).contains(&self.heights[origin])
+            && self.contents.layers[origin].len() < MAX_LAYER_COUNT
+    }
+
+    pub fn create_writer(&mut self, is_large: bool) -> io::Result<LayerWriter> {
+        let file = if is_large { self.files.create_file() } else { self.files.get_shared_file() };
+        self.is_dirty = true;
+        file.map(LayerWriter::new)
+    }
+
+    /// Adds a layer, for whose heights [`Self::can_apply`] must hold.
+    pub fn push_layer(
+        &mut self,
+        origin: usize,
+        writer: LayerWriter,
+        height: u64,
+    ) -> io::Result<()> {
+        self.contents.layers[origin].push(Arc::new(writer.finish(height)?));
+        self.heights[origin] = height;
+        self.is_dirty = true;
+        Ok(())
+    }
+
+    /// Pins and commits `target` if every origin's top layer has the accounts of its head, or
+    /// that head is optional.
+    pub fn pin_if_reached(&mut self, target: &Target) -> io::Result<()> {
+        let heads: Vec<_> = (target.heads.iter().enumerate())
+            .map(|(origin, head)| self.match_head(origin, head.as_ref()?))
+            .collect();
+        let checkpoints = &mut self.contents.checkpoints;
+        let is_reached = (0..heads.len()).all(|origin| {
+            origin == self.own_region
+                || heads[origin].is_some()
+                || target.heads[origin].is_none_or(|head| head.is_optional)
+        });
+        let is_new = checkpoints.last().is_none_or(|last| last.number < target.number);
+        if !is_reached || !is_new || target.number < self.contents.readable_checkpoint {
+            return Ok(());
+        }
+        if checkpoints.len() == MAX_PINNED_CHECKPOINTS {
+            // The first one may be the readable checkpoint.
+            checkpoints.remove(1);
+        }
+        checkpoints.push(PinnedCheckpoint { number: target.number, heads });
+        self.commit()
+    }
+
+    /// Matches only the top layer, which is never an inner boundary of the merge in progress.
+    fn match_head(&mut self, origin: usize, head: &TargetHead) -> Option<PinnedHead> {
+        let layer_height = self.contents.get_top_height(origin);
+        if origin == self.own_region || head.height < layer_height {
+            return None;
+        }
+        let height = &mut self.heights[origin];
+        if !head.has_accounts_of(head.height.min(*height)) {
+            return None;
+        }
+        *height = head.height.max(*height);
+        Some(PinnedHead { layer_height, time_ms: head.time_ms })
+    }
+
+    /// Unpins the checkpoints below `number`.
+    pub fn set_readable_checkpoint(&mut self, number: u64) {
+        if number > self.contents.readable_checkpoint {
+            self.contents.readable_checkpoint = number;
+            self.contents.checkpoints.retain(|pinned| pinned.number >= number);
+            self.reader.publish(self.contents.clone());
+        }
+    }
+
+    /// Discards each layer that failed a read, together with the layers above it.
+    pub fn discard_corrupted_layers(&mut self) {
+        for origin in 0..self.heights.len() {
+            if let Some(index) = self.contents.layers[origin].iter().position(|l| l.is_corrupted())
+            {
+                self.contents.truncate(origin, index);
+                self.heights[origin] = self.contents.get_top_height(origin);
+                self.merge = None;
+                self.files.close_shared_file();
+                self.is_dirty = true;
+                self.reader.publish(self.contents.clone());
+            }
+        }
+    }
+
+    /// Merges one chunk. Returns `false` if no merge is due.
+    pub fn run_merge_step(&mut self, pacer: &mut Pacer, defer_large: bool) -> io::Result<bool> {
+        if self.merge.is_none() {
+            let plan = MergePlan::find_all(&self.contents).find(|p| !(defer_large && p.is_large()));
+            let Some(plan) = plan else { return Ok(false) };
+            let writer = self.create_writer(plan.is_large())?;
+            self.merge = Some(Merge::new(plan, &self.contents, writer));
+        }
+        if let Some(merge) = &mut self.merge {
+            let chunk = merge.read_chunk();
+            pacer.charge(&chunk);
+            merge.writer.append(&chunk)?;
+        }
+        self.discard_corrupted_layers();
+        let finished = self.merge.take_if(|merge| merge.is_finished());
+        if let Some((plan, writer)) = finished.map(Merge::into_output) {
+            let layers = &mut self.contents.layers[plan.origin];
+            let merged = writer.finish(layers[plan.layers.end - 1].height())?;
+            layers.splice(plan.layers.clone(), [Arc::new(merged)]);
+            self.is_dirty = true;
+            // The inputs occupy the disk until the next commit.
+            if plan.is_large() {
+                self.commit()?;
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns whether a large merge is in progress or due.
+    pub fn has_large_merge(&self) -> bool {
+        self.merge.as_ref().is_some_and(|merge| merge.plan.is_large())
+            || MergePlan::find_all(&self.contents).any(|plan| plan.is_large())
+    }
+
+    /// Returns whether a commit would store or remove anything.
+    pub fn is_dirty(&self) -> bool {
+        self.is_dirty
+    }
+
+    /// Makes the layers and checkpoints durable, publishes them, and removes unused files.
+    pub fn commit(&mut self) -> io::Result<()> {
+        self.files.sync()?;
+        self.manifest_sequence += 1;
+        let describe = |layers: &Vec<Arc<Layer>>| layers.iter().map(|l| l.descriptor).collect();
+        self.manifest_slots.write(&Manifest {
+            ledger: self.ledger,
+            sequence: self.manifest_sequence,
+            layers: self.contents.layers.iter().map(describe).collect(),
+            checkpoints: self.contents.checkpoints.clone(),
+        })?;
+        self.is_dirty = false;
+        self.reader.publish(self.contents.clone());
+        self.files.remove_unused()
+    }
+}

@@ -1,0 +1,104 @@
+//! Finds the transfers of a release, whose event has only their sequence numbers.
+//!
+//! The outbox discards resolved parcels, so the transfers come from the blocks that held them.
+//! Holds are resolved in order, so one segment's holds serve many releases.
+
+use std::io;
+use std::ops::Range;
+
+use zledger_types::{BankId, EntryKind, MAX_REGION_COUNT, Transfer};
+
+use super::ActivityReader;
+use super::entries::{Release, Subject, visit_entries};
+use crate::history::create_rewritten_block_error;
+
+/// The holds of one segment in one channel.
+#[derive(Default)]
+struct Window {
+    segment: u64,
+    sequences: Range<u64>,
+    /// The selected holds, in the order of their sequence numbers.
+    holds: Vec<(u64, Transfer)>,
+}
+
+pub(super) struct HoldFinder {
+    /// Selects the holds of one bank.
+    bank: Option<BankId>,
+    /// By destination.
+    windows: [Window; MAX_REGION_COUNT],
+}
+
+impl HoldFinder {
+    pub fn new(bank: Option<BankId>) -> Self {
+        Self { bank, windows: Default::default() }
+    }
+
+    /// Calls `visit` with each selected transfer of `release`. Releases must come in order.
+    pub fn visit_transfers(
+        &mut self,
+        reader: &ActivityReader<'_>,
+        release: &Release,
+        mut visit: impl FnMut(&Transfer),
+    ) -> io::Result<()> {
+        let Range { mut start, end } = release.sequences;
+        while start < end {
+            let Some(window) = self.windows.get_mut(release.destination.index()) else {
+                return Err(create_missing_hold_error(release, start));
+            };
+            if !window.sequences.contains(&start) {
+                window.load(reader, self.bank, release, start)?;
+            }
+            let holds = &window.holds[window.holds.partition_point(|hold| hold.0 < start)..];
+            holds.iter().take_while(|hold| hold.0 < end).for_each(|hold| visit(&hold.1));
+            start = window.sequences.end;
+        }
+        Ok(())
+    }
+}
+
+impl Window {
+    /// Moves to the segment that has the hold `sequence` of `release`.
+    fn load(
+        &mut self,
+        reader: &ActivityReader<'_>,
+        bank: Option<BankId>,
+        release: &Release,
+        sequence: u64,
+    ) -> io::Result<()> {
+        let channel = release.destination.index();
+        let segment =
+            reader.find_segment(self.segment, |end| end.sent_counts[channel] > sequence)?;
+        let (first_sequence, start) = (segment.start.sent_counts[channel], &segment.start);
+        (self.segment, self.sequences) = (segment.index, first_sequence..first_sequence);
+        self.holds.clear();
+        if let (Some(bank), Some(end)) = (bank, &segment.end)
+            && end.get_entry_count(bank) == start.get_entry_count(bank)
+        {
+            self.sequences.end = end.sent_counts[channel];
+            return Ok(());
+        }
+        let last_height = segment.end.as_ref().map_or(release.position.height, |end| end.height);
+        for block in reader.read_blocks(start.height + 1..=last_height) {
+            visit_entries(&*block?, |entry| {
+                if let (EntryKind::Hold, Some((destination, sequence)), Subject::Transfer(transfer)) =
+                    (entry.kind, entry.hold, entry.subject)
+                    && destination == release.destination
+                {
+                    self.sequences.end = sequence.saturating_add(1);
+                    if bank.is_none_or(|bank| bank == entry.account.bank()) {
+                        self.holds.push((sequence, transfer.clone()));
+                    }
+                }
+            });
+        }
+        match self.sequences.contains(&sequence) {
+            true => Ok(()),
+            false => Err(create_missing_hold_error(release, sequence)),
+        }
+    }
+}
+
+fn create_missing_hold_error(release: &Release, sequence: u64) -> io::Error {
+    let cause = format!("it releases the hold {sequence}, which no earlier block has");
+    create_rewritten_block_error(release.position.height, cause)
+}

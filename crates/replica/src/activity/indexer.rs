@@ -1,0 +1,132 @@
+//! Groups executed blocks into segments, and segments into leaves.
+
+use std::io;
+use std::sync::Arc;
+
+use zledger_types::EntryKind;
+use zledger_types::encoding::Format;
+
+use super::consensus_actor::{NodeWriter, Posting};
+use super::entries::{Activity, visit_activity};
+use super::holds::HoldFinder;
+use super::tree::FANOUT;
+use super::{ActivityIndex, ActivityReader, BalanceChange, Boundary, Version};
+use crate::history::{ExecutedBlock, History};
+
+/// A segment ends with the block that takes it to this weight. It is the least that a statement
+/// decodes for one entry. It is part of the stored format.
+const SEGMENT_WEIGHT: usize = 1024;
+/// One step takes about 2 ms.
+const STEP_WEIGHT: usize = 16 << 10;
+
+/// The segment that is being built.
+pub(super) struct Indexer {
+    /// The counts after the last indexed block.
+    boundary: Boundary,
+    weight: usize,
+    changes: Vec<BalanceChange>,
+    holds: HoldFinder,
+}
+
+/// The result of one step.
+pub(super) struct Progress {
+    /// The weight of the blocks that it read.
+    pub weight: usize,
+    /// Whether it reached the requested height.
+    pub is_current: bool,
+}
+
+impl ActivityIndex {
+    /// Indexes some of the blocks up to the executed `height`. Any thread may call it.
+    pub(super) fn index_blocks(&self, history: &History, height: u64) -> io::Result<Progress> {
+        let mut slot = self.indexer.lock();
+        // After a failure, the next step starts again from the last boundary.
+        let mut indexer = slot.take().unwrap_or_else(|| Indexer::new(&self.get_version()));
+        let (mut reader, mut weight) = (ActivityReader::new(history), 0);
+        let mut blocks = history.scan_blocks(indexer.boundary.height + 1..=height);
+        while let Some(block) = blocks.next().transpose()? {
+            weight += indexer.add_block(&reader, &block)?;
+            if indexer.weight >= SEGMENT_WEIGHT {
+                self.append_segment(&reader.version, &mut indexer)?;
+                reader = ActivityReader::new(history);
+            }
+            if weight >= STEP_WEIGHT {
+                break;
+            }
+        }
+        let is_current = slot.insert(indexer).boundary.height >= height;
+        Ok(Progress { weight, is_current })
+    }
+
+    /// A failed append fails all later ones, so no version ever includes a partial result.
+    fn append_segment(&self, version: &Version, indexer: &mut Indexer) -> io::Result<()> {
+        let record = indexer.boundary.encode();
+        self.boundaries.append(&record)?;
+        self.count_written_bytes(record.len() as u64);
+        let mut segments = version.recent_segments.clone();
+        segments.push(indexer.changes.drain(..).collect());
+        indexer.weight = 0;
+        let is_leaf_full = segments.len() as u64 == FANOUT;
+        if is_leaf_full {
+            self.append_leaf(version, &std::mem::take(&mut segments))?;
+        }
+        self.update_version(|version| {
+            version.tree.levels[0].node_count += u64::from(is_leaf_full);
+            (version.last_boundary, version.recent_segments) = (indexer.boundary.clone(), segments);
+        });
+        Ok(())
+    }
+
+    fn append_leaf(&self, version: &Version, segments: &[Arc<[BalanceChange]>]) -> io::Result<()> {
+        let mut postings = Vec::with_capacity(segments.iter().map(|changes| changes.len()).sum());
+        for (child, changes) in segments.iter().enumerate() {
+            let create_posting =
+                |&(account, change)| Posting { account, children: 1 << child, change };
+            postings.extend(changes.iter().map(create_posting));
+        }
+        postings.sort_by_key(|posting| posting.account);
+        let mut writer = NodeWriter::new(version.tree.levels[0].clone());
+        postings.into_iter().try_for_each(|posting| writer.add_posting(posting))?;
+        writer.finish()?;
+        self.count_written_bytes(writer.byte_count);
+        Ok(())
+    }
+}
+
+impl Indexer {
+    fn new(version: &Version) -> Self {
+        let boundary = version.last_boundary.clone();
+        Self { boundary, weight: 0, changes: Vec::new(), holds: HoldFinder::new(None) }
+    }
+
+    /// Returns the weight of `block`.
+    fn add_block(
+        &mut self,
+        reader: &ActivityReader<'_>,
+        block: &ExecutedBlock,
+    ) -> io::Result<usize> {
+        let (boundary, mut releases) = (&mut self.boundary, Vec::new());
+        visit_activity(block, |activity| {
+            activity.update_resolved_counts(&mut boundary.resolved_counts);
+            match activity {
+                Activity::Release(release) => releases.push(release),
+                Activity::Entry(entry) => {
+                    boundary.count_entry(entry.account.bank());
+                    self.changes.extend(entry.get_balance_change().map(|it| (entry.account, it)));
+                    if let (EntryKind::Hold, Some((destination, _))) = (entry.kind, entry.hold) {
+                        boundary.sent_counts[destination.index()] += 1;
+                    }
+                }
+            }
+        });
+        for release in &releases {
+            self.holds.visit_transfers(reader, release, |transfer| {
+                boundary.count_entry(transfer.debit_account.bank());
+            })?;
+        }
+        (boundary.height, boundary.time_ms) = (block.height(), block.record.header.time_ms);
+        let weight = block.get_weight();
+        self.weight += weight;
+        Ok(weight)
+    }
+}

@@ -1,0 +1,119 @@
+//! The background work of the index, in bounded steps.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::io;
+use std::sync::atomic::Ordering;
+
+use super::ActivityIndex;
+use super::consensus_actor::{Level, NodeWriter, Posting, Postings};
+use super::tree::FANOUT;
+use crate::history::History;
+
+/// The postings that one step merges, in about 1 ms.
+const MERGE_STEP_POSTING_COUNT: usize = 32 << 10;
+/// What indexing one unit of weight, and merging one posting, count as in the background budget.
+/// The first is about three times what the indexer reads from the disk, because those reads fill
+/// the page cache and delay the log's syncs.
+const WEIGHT_COST_BYTES: u64 = 96;
+const POSTING_COST_BYTES: u64 = 4;
+/// Only a snapshot needs the files to be durable. Until then, a sync only bounds their buffers.
+const SYNC_BYTES: u64 = 512 << 10;
+
+/// Keeps the index current, and builds the nodes above the leaves.
+#[derive(Default)]
+pub(crate) struct ActivityMaintainer {
+    merge: Option<Merge>,
+}
+
+impl ActivityMaintainer {
+    /// Does one step, or only writes what readers have indexed if `is_paused`. Returns the cost in
+    /// bytes of the background budget, which is 0 if no work is left.
+    pub fn run_step(&mut self, history: &History, is_paused: bool) -> io::Result<u64> {
+        let index = &*history.files.activity;
+        let unsynced_byte_count = index.unsynced_byte_count.load(Ordering::Relaxed);
+        if unsynced_byte_count >= SYNC_BYTES {
+            return index.sync().map(|()| unsynced_byte_count);
+        }
+        if is_paused {
+            return Ok(0);
+        }
+        let indexing_cost = match index.index_blocks(history, history.get_height()) {
+            Ok(progress) if progress.is_current => 0,
+            Ok(progress) => progress.weight as u64 * WEIGHT_COST_BYTES,
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => return Err(error),
+            // Opening an old log segment can fail for a lack of file descriptors. A failed write
+            // is reported again by the next sync.
+            Err(error) => {
+                tracing::warn!(%error, "the activity index cannot advance");
+                0
+            }
+        };
+        Ok(indexing_cost + self.step_merge(index)?)
+    }
+
+    fn step_merge(&mut self, index: &ActivityIndex) -> io::Result<u64> {
+        if self.merge.is_none() {
+            self.merge = Merge::start(index)?;
+        }
+        let Some(merge) = &mut self.merge else { return Ok(0) };
+        let is_finished = merge.write_postings()?;
+        index.count_written_bytes(std::mem::take(&mut merge.writer.byte_count));
+        if is_finished {
+            index.update_version(|version| version.tree.levels[merge.level].node_count += 1);
+            self.merge = None;
+        }
+        Ok(MERGE_STEP_POSTING_COUNT as u64 * POSTING_COST_BYTES)
+    }
+}
+
+/// Builds one node from its children.
+struct Merge {
+    level: usize,
+    children: Vec<Postings>,
+    /// The next posting of each child that has one, with the child's bit as its `children`.
+    heads: BinaryHeap<Reverse<Posting>>,
+    writer: NodeWriter,
+}
+
+impl Merge {
+    /// Returns `None` if no node has all its children.
+    fn start(index: &ActivityIndex) -> io::Result<Option<Self>> {
+        let version = index.get_version();
+        let Some(level) = version.tree.find_mergeable_level() else { return Ok(None) };
+        let output = match version.tree.levels.get(level) {
+            Some(output) => output.clone(),
+            None => {
+                let output = Level::open(&index.disk, level, 0)?;
+                index.update_version(|version| version.tree.levels.push(output.clone()));
+                output
+            }
+        };
+        let (mut children, mut heads) = (Vec::new(), BinaryHeap::new());
+        for child in 0..FANOUT {
+            let consensus_actor = output.node_count * FANOUT + child;
+            let mut postings = version.tree.levels[level - 1].read_postings(consensus_actor)?;
+            let first = postings.next().transpose()?;
+            heads.extend(first.map(|first| Reverse(Posting { children: 1 << child, ..first })));
+            children.push(postings);
+        }
+        Ok(Some(Self { level, children, heads, writer: NodeWriter::new(output) }))
+    }
+
+    /// Returns whether the node is complete.
+    fn write_postings(&mut self) -> io::Result<bool> {
+        for _ in 0..MERGE_STEP_POSTING_COUNT {
+            let Some(mut head) = self.heads.peek_mut() else {
+                return self.writer.finish().map(|()| true);
+            };
+            let children = head.0.children;
+            self.writer.add_posting(head.0)?;
+            match self.children[children.trailing_zeros() as usize].next().transpose()? {
+                Some(next) => head.0 = Posting { children, ..next },
+                None => _ = PeekMut::pop(head),
+            }
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,189 @@
+//! The index behind feeds and statements.
+//!
+//! Entries are not stored: readers derive them from the blocks. The index only says which blocks to
+//! read, at the granularity of a *segment*, which is a run of blocks with about 1,000 events.
+//!
+//! - Each segment has a [`Boundary`] with running counts. A binary search over them finds a time, a
+//!   bank's sequence number or a hold.
+//! - The [tree](tree) finds the segments of an account, and sums its balance changes before one.
+//!
+//! The [indexer](indexer) reads executed blocks in the background, so execution does no work for
+//! it. A reader first advances the index as far as its answer needs, and scans the blocks after the
+//! last segment, so no answer is incomplete. `journal/activity-index.md` has the alternatives.
+//!
+//! # Invariants
+//!
+//! - Segments are a function of the chain, so all replicas return the same pages.
+//! - All files are append-only. A snapshot stores the node counts, a restart truncates to them, and
+//!   the indexer repeats the rest.
+
+mod consensus_actor;
+mod entries;
+mod epochs;
+mod feed;
+mod holds;
+mod indexer;
+mod maintainer;
+mod reader;
+mod section_scan;
+mod statement;
+#[cfg(test)]
+mod tests;
+mod tree;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use zledger_storage::{Disk, RecordFile};
+use zledger_types::encoding::{Format, Tag};
+use zledger_types::{AccountId, BankId, MAX_REGION_COUNT};
+
+use self::consensus_actor::Level;
+use self::indexer::Indexer;
+pub(crate) use self::maintainer::ActivityMaintainer;
+pub(crate) use self::reader::{ActivityReader, MAX_FOREGROUND_ITEM_COUNT};
+use self::tree::{FANOUT, Tree};
+
+/// Starts the name of every file of the index.
+const NAME_PREFIX: &str = "derived-activity";
+
+/// One counter for the channel to each region.
+type ChannelCounts = [u64; MAX_REGION_COUNT];
+
+/// An account and a change of its `available`, in two's complement.
+type BalanceChange = (AccountId, i64);
+
+/// The counts from the start of the chain to the end of a segment.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Boundary {
+    /// The height of the segment's last block.
+    pub height: u64,
+    /// The time of that block.
+    pub time_ms: u64,
+    sent_counts: ChannelCounts,
+    resolved_counts: ChannelCounts,
+    /// The length of each feed that is not empty, ordered by bank.
+    entry_counts: Vec<(BankId, u64)>,
+}
+
+impl Format for Boundary {
+    const TAG: Tag = Tag::SegmentBoundary;
+}
+
+impl Boundary {
+    /// Returns the length of `bank`'s feed.
+    pub fn get_entry_count(&self, bank: BankId) -> u64 {
+        self.find_bank(bank).map_or(0, |index| self.entry_counts[index].1)
+    }
+
+    fn count_entry(&mut self, bank: BankId) {
+        match self.find_bank(bank) {
+            Ok(index) => self.entry_counts[index].1 += 1,
+            Err(index) => self.entry_counts.insert(index, (bank, 1)),
+        }
+    }
+
+    fn find_bank(&self, bank: BankId) -> Result<usize, usize> {
+        self.entry_counts.binary_search_by_key(&bank, |&(bank, _)| bank)
+    }
+}
+
+/// An immutable, consistent state of the index.
+#[derive(Clone)]
+struct Version {
+    last_boundary: Boundary,
+    tree: Tree,
+    /// The changes in each segment after the tree's last leaf: fewer than [`FANOUT`] segments.
+    recent_segments: Vec<Arc<[BalanceChange]>>,
+}
+
+impl Version {
+    fn get_segment_count(&self) -> u64 {
+        self.tree.get_leaf_count() * FANOUT + self.recent_segments.len() as u64
+    }
+}
+
+pub(crate) struct ActivityIndex {
+    disk: Arc<dyn Disk>,
+    boundaries: RecordFile,
+    /// Never locked during I/O.
+    version: Mutex<Arc<Version>>,
+    /// `None` before the first step and after a failed one.
+    indexer: Mutex<Option<Indexer>>,
+    unsynced_byte_count: AtomicU64,
+}
+
+impl ActivityIndex {
+    /// Opens the index as of `node_counts`, a synced result of [`Self::get_node_counts`] or empty.
+    pub fn open(disk: &Arc<dyn Disk>, node_counts: &[u64]) -> io::Result<Self> {
+        let node_counts = if node_counts.is_empty() { &[0] } else { node_counts };
+        let open_level = |(level, &node_count)| Level::open(disk, level, node_count);
+        let levels = node_counts.iter().enumerate().map(open_level).collect::<io::Result<_>>()?;
+        Level::remove_from(&**disk, node_counts.len())?;
+        let segment_count = node_counts[0] * FANOUT;
+        let name = format!("{NAME_PREFIX}-segments");
+        let boundaries = RecordFile::open(disk.clone(), &name, segment_count)?;
+        let last_boundary = read_boundary_before(&boundaries, segment_count)?;
+        let version = Version { last_boundary, tree: Tree { levels }, recent_segments: Vec::new() };
+        Ok(Self {
+            disk: disk.clone(),
+            boundaries,
+            version: Mutex::new(Arc::new(version)),
+            indexer: Mutex::default(),
+            unsynced_byte_count: 0.into(),
+        })
+    }
+
+    /// Returns the number of nodes on each level of the tree.
+    pub fn get_node_counts(&self) -> Vec<u64> {
+        self.get_version().tree.levels.iter().map(|level| level.node_count).collect()
+    }
+
+    /// Makes every earlier result of [`Self::get_node_counts`] durable.
+    pub fn sync(&self) -> io::Result<()> {
+        self.unsynced_byte_count.store(0, Ordering::Relaxed);
+        self.boundaries.sync()?;
+        self.get_version().tree.levels.iter().try_for_each(Level::sync)
+    }
+
+    /// Returns the number of items that [`Self::verify_items`] must read to cover every file.
+    pub fn get_max_item_count(&self) -> u64 {
+        let version = self.get_version();
+        version.tree.levels.iter().map(Level::get_page_count).fold(self.boundaries.len(), u64::max)
+    }
+
+    /// Verifies the item `index` of each file that has one, and returns the number of bytes read.
+    pub fn verify_items(&self, index: u64) -> io::Result<u64> {
+        let mut byte_count = 0;
+        if index < self.boundaries.len() {
+            byte_count += self.boundaries.read(index)?.len() as u64;
+        }
+        for level in &self.get_version().tree.levels {
+            byte_count += level.verify_items(index)?;
+        }
+        Ok(byte_count)
+    }
+
+    fn get_version(&self) -> Arc<Version> {
+        self.version.lock().clone()
+    }
+
+    fn update_version(&self, change: impl FnOnce(&mut Version)) {
+        change(Arc::make_mut(&mut self.version.lock()));
+    }
+
+    fn count_written_bytes(&self, byte_count: u64) {
+        self.unsynced_byte_count.fetch_add(byte_count, Ordering::Relaxed);
+    }
+}
+
+/// Returns the boundary at which `segment` starts.
+fn read_boundary_before(boundaries: &RecordFile, segment: u64) -> io::Result<Boundary> {
+    match segment.checked_sub(1) {
+        None => Ok(Boundary::default()),
+        Some(previous) => Ok(Boundary::decode(&boundaries.read(previous)?)?),
+    }
+}

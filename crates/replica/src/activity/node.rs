@@ -1,0 +1,245 @@
+//! The files of one level of the tree, in which a node is a sorted list of postings.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use zledger_storage::{ArrayFile, Disk, RecordFile};
+use zledger_types::AccountId;
+use zledger_types::encoding::{Format, Tag};
+
+use super::NAME_PREFIX;
+
+/// A page then takes about 2 KB.
+const PAGE_RUN_COUNT: usize = 256;
+
+/// What one account did within one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Posting {
+    pub account: AccountId,
+    /// Has a bit for each child of the node in which the balance changes.
+    pub children: u32,
+    /// The wrapping sum of the changes.
+    pub change: i64,
+}
+
+/// Postings of consecutive accounts that are otherwise equal, as a bulk issuance leaves them.
+#[derive(Serialize, Deserialize)]
+struct Run {
+    /// The distance of the first account from the last of the previous run, or from 0.
+    gap: u64,
+    /// The number of accounts after the first.
+    extra_count: u32,
+    /// The index of the only child, which takes one byte, or 32 plus the bits of the children.
+    children: u64,
+    change: i64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Page(Vec<Run>);
+
+impl Format for Page {
+    const TAG: Tag = Tag::PostingPage;
+}
+
+impl Run {
+    fn pack_children(children: u32) -> u64 {
+        match children.is_power_of_two() {
+            true => children.trailing_zeros().into(),
+            false => u64::from(u32::BITS) + u64::from(children),
+        }
+    }
+
+    fn to_posting(&self, account_bits: u64) -> Posting {
+        let bits = self.children.checked_sub(u32::BITS.into());
+        let children = bits.map_or_else(|| 1 << self.children, |bits| bits as u32);
+        Posting { account: AccountId::from_bits(account_bits), children, change: self.change }
+    }
+}
+
+impl Page {
+    /// Returns each run with the packed ids of its first and last accounts.
+    fn into_runs(self) -> impl Iterator<Item = (u64, u64, Run)> {
+        self.0.into_iter().scan(0_u64, |last, run| {
+            let first = last.wrapping_add(run.gap);
+            *last = first.wrapping_add(run.extra_count.into());
+            Some((first, *last, run))
+        })
+    }
+
+    fn into_postings(self) -> impl Iterator<Item = Posting> {
+        self.into_runs()
+            .flat_map(|(first, last, run)| (first..=last).map(move |bits| run.to_posting(bits)))
+    }
+}
+
+/// The first `node_count` nodes of one level. Clones share the files.
+#[derive(Clone)]
+pub(super) struct Level {
+    pages: RecordFile,
+    /// The last account of each page.
+    last_accounts: ArrayFile<8>,
+    /// The number of pages up to the end of each node.
+    node_ends: ArrayFile<8>,
+    pub node_count: u64,
+}
+
+impl Level {
+    /// Opens the files and truncates them to `node_count` nodes, or creates them if that is 0.
+    pub fn open(disk: &Arc<dyn Disk>, level: usize, node_count: u64) -> io::Result<Self> {
+        let name = format!("{NAME_PREFIX}-level-{level}");
+        let node_ends = ArrayFile::open(disk.clone(), &format!("{name}.nodes"), node_count)?;
+        let page_count = read_first_page_index(&node_ends, node_count)?;
+        Ok(Self {
+            pages: RecordFile::open(disk.clone(), &name, page_count)?,
+            last_accounts: ArrayFile::open(disk.clone(), &format!("{name}.keys"), page_count)?,
+            node_ends,
+            node_count,
+        })
+    }
+
+    /// Removes the files of `first_level` and above.
+    pub fn remove_from(disk: &dyn Disk, first_level: usize) -> io::Result<()> {
+        let prefix = format!("{NAME_PREFIX}-level-");
+        let parse_level = |name: &str| name.strip_prefix(&prefix)?.split('.').next()?.parse().ok();
+        let names = disk.list()?.into_iter();
+        names
+            .filter(|name| parse_level(name).is_some_and(|level: usize| level >= first_level))
+            .try_for_each(|name| disk.remove(&name))
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.pages.sync()?;
+        self.last_accounts.sync()?;
+        self.node_ends.sync()
+    }
+
+    pub fn get_page_count(&self) -> u64 {
+        self.last_accounts.len().max(self.node_ends.len())
+    }
+
+    /// Verifies the item `index` of each file that has one, and returns the size of the page.
+    pub fn verify_items(&self, index: u64) -> io::Result<u64> {
+        if index < self.node_ends.len() {
+            self.node_ends.read(index)?;
+        }
+        if index >= self.last_accounts.len() {
+            return Ok(0);
+        }
+        self.last_accounts.read(index)?;
+        Ok(self.pages.read(index)?.len() as u64)
+    }
+
+    pub fn find_posting(
+        &self,
+        consensus_actor: u64,
+        account: AccountId,
+    ) -> io::Result<Option<Posting>> {
+        let (pages, bits) = (self.read_page_range(consensus_actor)?, account.to_bits());
+        let index = super::reader::find_first(pages.clone(), |index| {
+            Ok(u64::from_le_bytes(self.last_accounts.read(index)?) >= bits)
+        })?;
+        if index == pages.end {
+            return Ok(None);
+        }
+        let mut runs = self.read_page(index)?.into_runs();
+        let found = runs.find(|&(first, last, _)| (first..=last).contains(&bits));
+        Ok(found.map(|(.., run)| run.to_posting(bits)))
+    }
+
+    /// Iterates over the postings of `node`, with one page in memory.
+    pub fn read_postings(&self, consensus_actor: u64) -> io::Result<Postings> {
+        let level = self.clone();
+        Ok(Box::new(self.read_page_range(consensus_actor)?.flat_map(move |index| {
+            let (page, error) = match level.read_page(index) {
+                Ok(page) => (page, None),
+                Err(error) => (Page::default(), Some(Err(error))),
+            };
+            page.into_postings().map(Ok).chain(error)
+        })))
+    }
+
+    fn read_page_range(&self, consensus_actor: u64) -> io::Result<Range<u64>> {
+        let read_start = |consensus_actor| read_first_page_index(&self.node_ends, consensus_actor);
+        Ok(read_start(consensus_actor)?..read_start(consensus_actor + 1)?)
+    }
+
+    fn read_page(&self, index: u64) -> io::Result<Page> {
+        Ok(Page::decode(&self.pages.read(index)?)?)
+    }
+}
+
+pub(super) type Postings = Box<dyn Iterator<Item = io::Result<Posting>> + Send>;
+
+fn read_first_page_index(node_ends: &ArrayFile<8>, consensus_actor: u64) -> io::Result<u64> {
+    consensus_actor
+        .checked_sub(1)
+        .map_or(Ok(0), |consensus_actor| node_ends.read(consensus_actor).map(u64::from_le_bytes))
+}
+
+/// Appends the next node of a level. If it is dropped unfinished, the level must be reopened.
+pub(super) struct NodeWriter {
+    level: Level,
+    /// The sum so far of the postings of the latest account.
+    pending: Option<Posting>,
+    page: Page,
+    /// The last account in `page`, or 0.
+    last_bits: u64,
+    /// The size of the pages that were written, which the caller may reset.
+    pub byte_count: u64,
+}
+
+impl NodeWriter {
+    pub fn new(level: Level) -> Self {
+        Self { level, pending: None, page: Page::default(), last_bits: 0, byte_count: 0 }
+    }
+
+    /// Adds postings in the order of their accounts. Those of one account are combined.
+    pub fn add_posting(&mut self, posting: Posting) -> io::Result<()> {
+        if let Some(pending) = self.pending.as_mut().filter(|it| it.account == posting.account) {
+            pending.children |= posting.children;
+            pending.change = pending.change.wrapping_add(posting.change);
+            return Ok(());
+        }
+        self.pending.replace(posting).map_or(Ok(()), |complete| self.append_posting(complete))
+    }
+
+    /// Completes the node. The caller then raises the level's `node_count`.
+    pub fn finish(&mut self) -> io::Result<()> {
+        self.pending.take().map_or(Ok(()), |complete| self.append_posting(complete))?;
+        if !self.page.0.is_empty() {
+            self.write_page()?;
+        }
+        self.level.node_ends.append(&self.level.pages.len().to_le_bytes())
+    }
+
+    fn append_posting(&mut self, posting: Posting) -> io::Result<()> {
+        let (bits, children) = (posting.account.to_bits(), Run::pack_children(posting.children));
+        let change = posting.change;
+        match self.page.0.last_mut() {
+            Some(run)
+                if (bits - self.last_bits, children, change) == (1, run.children, run.change) =>
+            {
+                run.extra_count += 1;
+            }
+            _ => {
+                if self.page.0.len() == PAGE_RUN_COUNT {
+                    self.write_page()?;
+                }
+                let gap = bits - self.last_bits;
+                self.page.0.push(Run { gap, extra_count: 0, children, change });
+            }
+        }
+        self.last_bits = bits;
+        Ok(())
+    }
+
+    fn write_page(&mut self) -> io::Result<()> {
+        let bytes = self.page.encode();
+        self.page.0.clear();
+        self.byte_count += bytes.len() as u64;
+        self.level.pages.append(&bytes)?;
+        self.level.last_accounts.append(&std::mem::take(&mut self.last_bits).to_le_bytes())
+    }
+}

@@ -1,0 +1,114 @@
+//! The contract between a replica's actors and their driver.
+
+use std::io;
+
+use bytes::Bytes;
+use zledger_consensus::WriteBatch;
+use zledger_types::{Now, PriorityClass, RegionId};
+
+use crate::{
+    CallInput, ConsensusInput, ExecutorInput, GatewayInput, MirrorInput, PeerMessage, SnapshotJob,
+};
+
+/// A state machine with one input queue. An error from either method stops the replica: the
+/// driver passes it to [`Health::record_failure`](crate::Health::record_failure).
+pub trait Actor {
+    /// The type of the queue's items.
+    type Input;
+
+    /// Takes one input.
+    fn handle(&mut self, input: Self::Input, ports: &impl Ports) -> io::Result<()>;
+
+    /// Runs at the start, after each batch of inputs, and at the monotonic time in microseconds
+    /// that the previous call returned.
+    fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>>;
+
+    /// Returns whether an actor that usually does bulk work now delays local transfers. A driver
+    /// may then schedule it differently.
+    fn is_on_write_path(&self) -> bool {
+        false
+    }
+}
+
+/// What a driver provides.
+pub trait Ports {
+    /// Reads the clocks.
+    fn now(&self) -> Now;
+
+    /// Queues `effect` without blocking. Effects for one actor arrive in the order sent. One that
+    /// has an [`Effect::get_shedding_cost`] may be dropped.
+    fn send(&self, effect: impl Into<Effect>);
+
+    /// Replaces the rejoin marker, which must survive a process crash but not a reboot.
+    fn store_watermark(&self, watermark: &[u8]) -> io::Result<()>;
+
+    /// Runs `work`, which may take milliseconds, without delaying other client requests.
+    fn run_blocking<T>(&self, work: impl FnOnce() -> T) -> T;
+
+    /// Returns whether the client of the request that the calling task handles has gone.
+    fn is_request_cancelled() -> bool {
+        false
+    }
+
+    /// Like [`Self::run_blocking`], at a priority below that of a local transfer's threads.
+    fn run_at_low_priority<T: Send>(
+        &self,
+        work: impl FnOnce() -> io::Result<T> + Send,
+    ) -> io::Result<T> {
+        self.run_blocking(work)
+    }
+
+    /// Like [`Self::run_at_low_priority`], with concurrent calls of `work` on a few threads if the
+    /// driver has them.
+    fn run_workers(&self, work: &(dyn Fn() + Sync)) -> io::Result<()> {
+        self.run_blocking(work);
+        Ok(())
+    }
+}
+
+/// An instruction to the transport between regions.
+#[derive(Debug)]
+pub enum WanCommand {
+    /// Connect to the other regions as the leader of this regional term.
+    Activate(u64),
+    /// Close all sessions.
+    Deactivate,
+    /// Send a message, or drop it if there is no session.
+    Send(RegionId, PriorityClass, Bytes),
+}
+
+macro_rules! define_effect {
+    ($($(#[$documentation:meta])* $variant:ident($input:ty),)*) => {
+        /// An input for one actor, or a message for the network.
+        pub enum Effect {
+            $($(#[$documentation])* $variant($input),)*
+        }
+
+        $(impl From<$input> for Effect {
+            fn from(input: $input) -> Self {
+                Self::$variant(input)
+            }
+        })*
+    };
+}
+
+define_effect! {
+    /// For [`Node`](crate::Node).
+    ConsensusActor(ConsensusInput),
+    /// For [`LogHost`](crate::LogHost).
+    Log(WriteBatch),
+    /// For [`Executor`](crate::Executor).
+    Executor(ExecutorInput),
+    /// For [`GatewayHost`](crate::GatewayHost).
+    Gateway(GatewayInput),
+    /// For [`MirrorHost`](crate::MirrorHost).
+    Mirror(MirrorInput),
+    /// For [`CallHost`](crate::CallHost).
+    Call(CallInput),
+    /// For [`Maintenance`](crate::Maintenance).
+    Snapshot(SnapshotJob),
+    /// For the replica of this region that has the index. It may be lost.
+    Peer((u8, PeerMessage)),
+    /// For the transport between regions.
+    Wan(WanCommand),
+}

@@ -1,0 +1,298 @@
+//! Reads that another replica must answer: a mirror holder, or the leader of another region.
+//!
+//! The same actor does the work that takes milliseconds, which is proving and loading old blocks.
+//! It does one job at a time, fairly among banks, and handles all other inputs between jobs.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use futures_channel::oneshot;
+use serde::{Deserialize, Serialize};
+use zledger_storage::LogRepair;
+use zledger_types::encoding::Format;
+use zledger_types::{
+    AccountId, BankId, CertifiedHead, EventProof, PriorityClass, ProtocolVersion, RegionId,
+    RemoteAccount, RequestKey,
+};
+
+use crate::consensus_actor::EXPIRY_INTERVAL_US;
+use crate::context::Context;
+use crate::fair_queue::FairQueue;
+use crate::gateway_actor::RoutedMessage;
+use crate::history::{HistoryReader, Side};
+use crate::peer_versions::MemberVersions;
+use crate::repair::{RepairActor, RepairMessage};
+use crate::{Actor, GatewayInput, PeerMessage, Ports};
+
+/// The capacity of the job queue, of which one bank in one region gets at most half.
+const MAX_JOB_COUNT: usize = 1024;
+
+/// A replica, or a region's leader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Address {
+    pub(crate) region: RegionId,
+    pub(crate) replica: Option<u8>,
+}
+
+/// A read of data that the caller lacks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Call {
+    /// Reads the mirror of an account at this readable checkpoint or a later one.
+    ReadMirror(AccountId, u64),
+    /// Reads the highest head that the callee certified as a leader.
+    ReadCertifiedHead,
+    /// Proves the callee's events of a transfer, which the caller has not received yet.
+    ProveSteps {
+        /// The callee's part in the transfer.
+        side: Side,
+        /// The region of the debit account.
+        source: RegionId,
+        /// The transfer's key.
+        key: RequestKey,
+        /// The callee's height in the checkpoint.
+        height: u64,
+    },
+    /// Reads the protocol versions that the members of the callee's region support.
+    ReadMemberVersions,
+}
+
+/// The answer to a [`Call`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CallResult {
+    /// The callee lacks the data too.
+    Unavailable,
+    /// See [`Call::ReadMirror`].
+    Account(RemoteAccount),
+    /// See [`Call::ReadCertifiedHead`].
+    CertifiedHead(Arc<CertifiedHead>),
+    /// See [`Call::ProveSteps`].
+    Steps(Vec<EventProof>),
+    /// See [`Call::ReadMemberVersions`].
+    MemberVersions(MemberVersions),
+}
+
+impl Call {
+    /// Answers from this replica's own data.
+    pub(crate) fn response(self, context: &Context) -> io::Result<CallResult> {
+        Ok(match self {
+            Self::ReadMirror(id, checkpoint) => context
+                .mirror
+                .read(id, checkpoint)?
+                .map_or(CallResult::Unavailable, CallResult::Account),
+            Self::ReadCertifiedHead => (context.certified_head.lock().clone())
+                .map_or(CallResult::Unavailable, CallResult::CertifiedHead),
+            Self::ReadMemberVersions => CallResult::MemberVersions(
+                context.peer_versions.list_members(context.get_membership().get_current()),
+            ),
+            Self::ProveSteps { side, source, key, height } => {
+                let mut reader = HistoryReader::new(&context.history);
+                match reader.find_first_event(side, Some(source), key)? {
+                    Some(first) if reader.covers_height(height) => {
+                        CallResult::Steps(reader.prove_steps(&first, height)?)
+                    }
+                    _ => CallResult::Unavailable,
+                }
+            }
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Body {
+    Call(Call),
+    Result(CallResult),
+}
+
+/// A call or its result, on its way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CallMessage {
+    pub(crate) from: Address,
+    to: Address,
+    id: u64,
+    body: Body,
+}
+
+impl CallMessage {
+    pub(crate) fn get_version(&self) -> ProtocolVersion {
+        match &self.body {
+            Body::Call(
+                Call::ReadMirror(..) | Call::ReadCertifiedHead | Call::ProveSteps { .. },
+            )
+            | Body::Result(
+                CallResult::Unavailable | CallResult::Account(_) | CallResult::CertifiedHead(_),
+            ) => ProtocolVersion::V1,
+            Body::Result(CallResult::Steps(steps)) => {
+                ProtocolVersion::find_highest(steps.iter().map(|step| step.event.get_version()))
+            }
+            Body::Call(Call::ReadMemberVersions) | Body::Result(CallResult::MemberVersions(_)) => {
+                ProtocolVersion::V2
+            }
+        }
+    }
+}
+
+/// An input of [`CallHost`].
+pub enum CallInput {
+    /// Starts a call. The reply is dropped after `timeout_us`.
+    Start {
+        /// The callee.
+        to: Address,
+        /// The call.
+        call: Call,
+        /// How long to wait.
+        timeout_us: u64,
+        /// Receives the result.
+        reply: oneshot::Sender<CallResult>,
+    },
+    /// A message to answer, complete or pass on.
+    Message(Box<CallMessage>),
+    /// A message about a damaged log, from the replica with the index.
+    Repair(u8, RepairMessage),
+    /// Runs slow work for the bank, or drops it if the bank has too much waiting.
+    Run(BankId, Box<dyn FnOnce() + Send>),
+}
+
+enum Job {
+    Answer { caller: Address, id: u64, call: Call },
+    Run(Box<dyn FnOnce() + Send>),
+}
+
+struct PendingCall {
+    callee: RegionId,
+    deadline_us: u64,
+    reply: oneshot::Sender<CallResult>,
+}
+
+/// The actor that makes, routes and answers calls.
+pub struct CallActor {
+    context: Arc<Context>,
+    pending: BTreeMap<u64, PendingCall>,
+    /// Starts at a random value, so that no result for an earlier process matches a call.
+    next_id: u64,
+    next_expiry_us: u64,
+    /// By the requesting region and the bank.
+    jobs: FairQueue<(RegionId, BankId), Job>,
+    repair: RepairActor,
+}
+
+impl CallActor {
+    pub(crate) fn new(context: Arc<Context>, seed: u64, repair: Option<Box<LogRepair>>) -> Self {
+        Self {
+            context,
+            pending: BTreeMap::new(),
+            next_id: seed >> 1,
+            next_expiry_us: 0,
+            jobs: FairQueue::new(MAX_JOB_COUNT),
+            repair: RepairActor::new(repair),
+        }
+    }
+
+    fn get_own_address(&self) -> Address {
+        Address { region: self.context.region(), replica: Some(self.context.replica()) }
+    }
+
+    fn route_message(&mut self, message: Box<CallMessage>, ports: &impl Ports) {
+        let (own, to) = (self.get_own_address(), message.to);
+        let next_hop = if to.region == own.region { to.replica } else { self.context.get_leader() };
+        match next_hop.filter(|&replica| Some(replica) != own.replica) {
+            None if to.region == own.region => self.deliver_message(*message, ports),
+            None => ports.send(GatewayInput::Route(
+                to.region,
+                PriorityClass::Control,
+                RoutedMessage::Call(message),
+            )),
+            // A message takes at most one hop within a region, so it cannot loop.
+            Some(replica)
+                if message.from == own
+                    || message.from.region != own.region && to.region == own.region =>
+            {
+                ports.send((replica, PeerMessage::Call(message)));
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn respond_to_call(&mut self, caller: Address, id: u64, call: Call, ports: &impl Ports) {
+        let result = call.response(&self.context).unwrap_or_else(|error| {
+            tracing::error!(%error, ?call, "cannot answer a call");
+            self.context.health.record_read_error(&error);
+            CallResult::Unavailable
+        });
+        self.send_result(caller, id, result, ports);
+    }
+
+    fn send_result(&mut self, to: Address, id: u64, result: CallResult, ports: &impl Ports) {
+        let (from, body) = (self.get_own_address(), Body::Result(result));
+        self.route_message(Box::new(CallMessage { from, to, id, body }), ports);
+    }
+
+    fn deliver_message(
+        &mut self,
+        CallMessage { from, id, body, .. }: CallMessage,
+        ports: &impl Ports,
+    ) {
+        match body {
+            Body::Call(call @ Call::ProveSteps { key, .. }) => {
+                let job = Job::Answer { caller: from, id, call };
+                if self.jobs.push((from.region, key.bank), job, 1).is_err() {
+                    self.send_result(from, id, CallResult::Unavailable, ports);
+                }
+            }
+            Body::Call(call) => self.respond_to_call(from, id, call, ports),
+            Body::Result(result) => {
+                let is_callee = |_: &u64, call: &mut PendingCall| call.callee == from.region;
+                if let Some((_, call)) = self.pending.extract_if(id..=id, is_callee).next() {
+                    _ = call.reply.send(result);
+                }
+            }
+        }
+    }
+}
+
+impl Actor for CallActor {
+    type Input = CallInput;
+
+    fn handle(&mut self, input: CallInput, ports: &impl Ports) -> io::Result<()> {
+        let message = match input {
+            CallInput::Message(message) => message,
+            CallInput::Run(bank, work) => {
+                _ = self.jobs.push((self.context.region(), bank), Job::Run(work), 1);
+                return Ok(());
+            }
+            CallInput::Repair(from, message) => {
+                return self.repair.handle_message(from, message, &self.context, ports);
+            }
+            CallInput::Start { to, call, timeout_us, reply } => {
+                let (id, deadline_us) = (self.next_id, ports.now().monotonic_us + timeout_us);
+                self.next_id += 1;
+                self.pending.insert(id, PendingCall { callee: to.region, deadline_us, reply });
+                Box::new(CallMessage {
+                    from: self.get_own_address(),
+                    to,
+                    id,
+                    body: Body::Call(call),
+                })
+            }
+        };
+        self.route_message(message, ports);
+        Ok(())
+    }
+
+    fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
+        match self.jobs.pop() {
+            Some(Job::Answer { caller, id, call }) => self.respond_to_call(caller, id, call, ports),
+            Some(Job::Run(work)) => work(),
+            None => {}
+        }
+        let now_us = ports.now().monotonic_us;
+        if now_us >= self.next_expiry_us {
+            self.next_expiry_us = now_us + EXPIRY_INTERVAL_US;
+            self.pending.retain(|_, call| call.deadline_us > now_us);
+        }
+        let expiry_us = (!self.pending.is_empty()).then_some(self.next_expiry_us);
+        let wake_time_us =
+            self.repair.poll(&self.context, ports)?.into_iter().chain(expiry_us).min();
+        Ok(if self.jobs.is_empty() { wake_time_us } else { Some(now_us) })
+    }
+}

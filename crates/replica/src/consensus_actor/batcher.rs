@@ -1,0 +1,326 @@
+//! The leader's queues, and the blocks that it forms from them.
+//!
+//! Blocks are proposed in *rounds*, each replicated and synced as a whole. A round takes small
+//! submissions first, then large ones, control commands, and the deliveries that the pacer allows.
+//! If the rest is heavy, the small submissions get a block of their own. Their receipts then need
+//! only that block, and the rest executes while the next round commits.
+
+use std::collections::VecDeque;
+
+use zledger_types::{Block, Command, Control, Now, Position, RegionId, Request};
+
+use super::admission::RecentKeys;
+use super::intake::{Intake, MAX_SMALL_WEIGHT};
+use super::pacer::Pacer;
+use super::repeat_filter::RepeatFilter;
+use super::signing_point_timer::{PendingContent, SigningPointTimer};
+use super::{AssignedPositions, Submission, SubmitError};
+
+/// A round takes no further small submission, large submission or control command, respectively,
+/// once that queue has contributed this much.
+const ROUND_WEIGHTS: [usize; 3] = [4096, 2048, 4096];
+/// One replay slice executes while the next commits. A third would wait, and local requests behind it.
+const MAX_UNEXECUTED_DELIVERY_BATCH_COUNT: usize = 2;
+/// More queued delivery weight than this is a backlog, and not live traffic.
+const BACKLOG_WEIGHT: usize = 1024;
+
+/// The replica that a submission came from, and its id there.
+pub(super) type Origin = (u8, u64);
+pub(super) type Answer = (Origin, Result<AssignedPositions, SubmitError>);
+
+struct Queue<T> {
+    items: VecDeque<(T, usize)>,
+    weight: usize,
+}
+
+impl<T> Queue<T> {
+    fn new() -> Self {
+        Self { items: VecDeque::new(), weight: 0 }
+    }
+
+    fn push(&mut self, item: T, weight: usize) {
+        self.items.push_back((item, weight));
+        self.weight += weight;
+    }
+
+    fn pop_if(&mut self, is_accepted: impl FnOnce(usize) -> bool) -> Option<T> {
+        let (item, weight) = self.items.pop_front_if(|(_, weight)| is_accepted(*weight))?;
+        self.weight -= weight;
+        Some(item)
+    }
+
+    /// Removes items until their weight reaches `limit`.
+    fn take(&mut self, limit: usize) -> Vec<T> {
+        let remaining = self.weight.checked_sub(limit);
+        std::iter::from_fn(|| {
+            let is_below_limit = remaining.is_none_or(|remaining| self.weight > remaining);
+            self.pop_if(|_| is_below_limit)
+        })
+        .collect()
+    }
+}
+
+/// A proposed block that the leader has not executed yet.
+struct Unexecuted {
+    height: u64,
+    has_delivery_batch: bool,
+    /// The arrival of each of its small submissions.
+    arrival_times_us: Vec<u64>,
+}
+
+/// The state of one uninterrupted leadership.
+pub(super) struct Batcher {
+    region: RegionId,
+    keys: RecentKeys,
+    /// The block of the last member command, which outdates the check of any other.
+    member_command_height: u64,
+    repeats: RepeatFilter,
+    intake: Intake,
+    are_submissions_paused: bool,
+    /// The next round's time. Without one, a round has only control commands.
+    time_ms: Option<u64>,
+    controls: Queue<Command>,
+    deliveries: Queue<Command>,
+    unexecuted: VecDeque<Unexecuted>,
+    pacer: Pacer,
+    signing_point_timer: SigningPointTimer,
+}
+
+impl Batcher {
+    /// `last_height` is the end of the log, none of which this leadership has proposed.
+    pub fn new(region: RegionId, last_height: u64, intake: Intake, now: Now) -> Self {
+        Self {
+            region,
+            keys: RecentKeys::new(last_height),
+            member_command_height: 0,
+            repeats: RepeatFilter::default(),
+            intake,
+            are_submissions_paused: false,
+            time_ms: Some(0),
+            controls: Queue::new(),
+            deliveries: Queue::new(),
+            unexecuted: VecDeque::new(),
+            pacer: Pacer::new(now.monotonic_us),
+            signing_point_timer: SigningPointTimer::new(),
+        }
+    }
+
+    /// Ignores a second copy of a submission.
+    pub fn push_submission(
+        &mut self,
+        origin: Origin,
+        submission: Submission,
+        now: Now,
+    ) -> Result<(), SubmitError> {
+        if !self.repeats.record_origin(origin) {
+            return Ok(());
+        }
+        self.intake.push_submission(origin, submission, now)
+    }
+
+    /// While set, submissions stay queued and rounds have only commands.
+    pub fn set_submissions_paused(&mut self, is_paused: bool) {
+        self.are_submissions_paused = is_paused;
+    }
+
+    /// Sets the time of the next round. `None` keeps submissions and deliveries queued.
+    pub fn set_time(&mut self, time_ms: Option<u64>) {
+        self.time_ms = time_ms;
+    }
+
+    pub fn has_time(&self) -> bool {
+        self.time_ms.is_some()
+    }
+
+    /// The gateway and the mirror bound how many commands they have outstanding.
+    pub fn push_command(&mut self, command: Command) {
+        let weight = command.get_weight();
+        match command {
+            Command::Control(_) => self.controls.push(command, weight),
+            _ => self.deliveries.push(command, weight),
+        }
+    }
+
+    /// Advances the pacer's clock, and accounts for the blocks up to `executed_height`.
+    pub fn advance(&mut self, now: Now, executed_height: u64) {
+        self.intake.advance(executed_height);
+        while let Some(block) =
+            self.unexecuted.pop_front_if(|block| block.height <= executed_height)
+        {
+            for arrived_at_us in block.arrival_times_us {
+                self.pacer.record_latency(now.monotonic_us - arrived_at_us);
+            }
+        }
+        self.pacer.advance(now.monotonic_us, self.deliveries.weight > BACKLOG_WEIGHT);
+    }
+
+    /// Returns the holds and outcomes per second that the pacer allows.
+    pub fn get_pacer_rate(&self) -> u64 {
+        self.pacer.get_rate()
+    }
+
+    /// Records the gateway's count of the deliveries that became due, which sets the pacer's floor.
+    pub fn record_arrivals(&mut self, count: u64) {
+        self.pacer.record_arrivals(count);
+    }
+
+    /// Returns the time from which there is a reason to propose a block.
+    pub fn get_due_time_us(&self) -> u64 {
+        let mut due_time_us = self.signing_point_timer.get_due_time_us();
+        if self.can_take_submissions() {
+            due_time_us = due_time_us.min(self.intake.get_due_time_us());
+        }
+        if !self.controls.items.is_empty() {
+            0
+        } else if !self.deliveries.items.is_empty() && self.can_propose_delivery_batch() {
+            self.pacer.get_ready_time_us().min(due_time_us)
+        } else {
+            due_time_us
+        }
+    }
+
+    /// Forms a round of one or two blocks from `height` on, and the answers to the submissions
+    /// that it took.
+    pub fn build_round(&mut self, height: u64, now: Now) -> (Vec<Block>, Vec<Answer>) {
+        let [small_weight, large_weight, control_weight] = ROUND_WEIGHTS;
+        let (small, large) = if !self.can_take_submissions() {
+            Default::default()
+        } else {
+            (self.intake.take_small(small_weight), self.intake.take_large(large_weight, now))
+        };
+        let has_alarm = (self.controls.items.iter())
+            .any(|(command, _)| matches!(command, Command::Control(Control::RaiseAlarm(_))));
+        let mut commands = self.controls.take(control_weight);
+        let delivery_weight = self.take_deliveries(&mut commands);
+        let has_delivery_batch = delivery_weight > MAX_SMALL_WEIGHT;
+        let is_split = !small.is_empty() && (has_delivery_batch || !large.is_empty());
+        let last = usize::from(is_split);
+        let last_height = height + last as u64;
+        // A replica that has not executed the alarm may have accepted a write that it forbids.
+        if has_alarm {
+            self.keys.raise_floor(last_height);
+        }
+
+        let arrival_times_us = small.iter().map(|part| part.arrived_at_us).collect();
+        self.unexecuted.push_back(Unexecuted {
+            height,
+            has_delivery_batch: false,
+            arrival_times_us,
+        });
+        if has_delivery_batch {
+            let arrival_times_us = Vec::new();
+            self.unexecuted.push_back(Unexecuted {
+                height: last_height,
+                has_delivery_batch,
+                arrival_times_us,
+            });
+        }
+        if !large.is_empty() {
+            self.pacer.record_bulk_work();
+        }
+
+        let time_ms = self.time_ms.unwrap_or(0);
+        let mut blocks = vec![Block { time_ms, ..Block::default() }; last + 1];
+        let mut responses = Vec::with_capacity(small.len() + large.len());
+        for (parts, index) in [(small, 0), (large, last)] {
+            let height = height + index as u64;
+            for part in parts {
+                let Some((header, admitted)) = self.intake.admit_part(part, now) else { continue };
+                let result =
+                    admitted.and_then(|it| self.assign_positions(it, height, &mut blocks[index]));
+                responses.extend(self.intake.record_result(header, height, result));
+            }
+        }
+        self.keys.evict();
+        blocks[last].commands = commands;
+        blocks[last].is_signing_point = self.record_round(&blocks, delivery_weight, now);
+        (blocks, responses)
+    }
+
+    /// Returns whether to seal the last of `blocks`.
+    fn record_round(&mut self, blocks: &[Block], delivery_weight: usize, now: Now) -> bool {
+        let requests = blocks.iter().flat_map(|block| &block.requests);
+        let weight = requests.map(Request::get_weight).sum::<usize>() + delivery_weight;
+        let content = blocks.iter().map(|block| self.classify_block(block)).max();
+        self.signing_point_timer.record_block(
+            now.monotonic_us,
+            content.unwrap_or(PendingContent::Nothing),
+            weight,
+        )
+    }
+
+    fn assign_positions(
+        &mut self,
+        submission: Submission,
+        height: u64,
+        block: &mut Block,
+    ) -> Result<AssignedPositions, SubmitError> {
+        let is_member_command = submission.is_member_command();
+        let Submission { covered_height, requests } = submission;
+        if covered_height < self.keys.floor_height()
+            || (is_member_command && covered_height < self.member_command_height)
+        {
+            return Err(SubmitError::StaleLookup);
+        }
+        if is_member_command {
+            self.member_command_height = height;
+        }
+        let positions = requests.into_iter().map(|request| {
+            let next = Position { height, index: block.requests.len() as u32 };
+            let key = request.get_key();
+            let position = key.map_or(next, |key| self.keys.admit(key, covered_height, next));
+            if position == next {
+                // A replica that has not executed a revocation may still accept the credential.
+                if matches!(&request, Request::Administer(it) if it.action.is_revocation()) {
+                    self.keys.raise_floor(height);
+                }
+                block.requests.push(request);
+            }
+            position
+        });
+        Ok(AssignedPositions { height, positions: positions.collect() })
+    }
+
+    /// Returns the weight taken. A delivery may depend on any earlier control command.
+    fn take_deliveries(&mut self, commands: &mut Vec<Command>) -> usize {
+        let queued_weight = self.deliveries.weight;
+        if self.controls.items.is_empty() && self.can_propose_delivery_batch() {
+            while let Some(command) = self.deliveries.pop_if(|weight| self.pacer.try_spend(weight))
+            {
+                commands.push(command);
+            }
+        }
+        queued_weight - self.deliveries.weight
+    }
+
+    fn can_take_submissions(&self) -> bool {
+        self.has_time() && !self.are_submissions_paused
+    }
+
+    fn can_propose_delivery_batch(&self) -> bool {
+        self.has_time()
+            && self.unexecuted.iter().filter(|block| block.has_delivery_batch).count()
+                < MAX_UNEXECUTED_DELIVERY_BATCH_COUNT
+    }
+
+    fn classify_block(&self, block: &Block) -> PendingContent {
+        let requests = block.requests.iter().map(|request| match request {
+            Request::Transfer(transfer) if transfer.credit_account.region() != self.region => {
+                PendingContent::ChannelBatches
+            }
+            _ => PendingContent::Events,
+        });
+        let commands = block.commands.iter().map(|command| match command {
+            // A link that starts to send needs a seal, which closes its open parcel.
+            Command::DeliverHolds(..) | Command::Control(Control::SetLinkState(..)) => {
+                PendingContent::ChannelBatches
+            }
+            Command::DeliverOutcomes(..) => PendingContent::Events,
+            Command::Control(_) => PendingContent::Nothing,
+        });
+        requests.chain(commands).max().unwrap_or(PendingContent::Nothing)
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,167 @@
+//! The node's part in changing the region's members: it gathers the endorsement of the pending set,
+//! and proposes it in the entry that also changes the consensus group.
+//!
+//! One entry does both, so the voters of consensus are always those of the latest recorded set. And
+//! the old voters stay in charge until a majority of them has signed, so a change needs no replica
+//! that Raft would not have needed anyway. They also stay in charge while the new voters have no
+//! majority that keeps up.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+
+use futures_channel::oneshot;
+use zledger_consensus::{Configuration, MemberMask};
+use zledger_types::encoding::Format;
+use zledger_types::{
+    AdminAction, Block, Command, Control, EndorsedMemberSet, MemberSet, Membership, Now,
+    ReplicaSignature, Request,
+};
+
+use super::{ConsensusActor, ConsensusActorMessage, Submission, TICK_US};
+use crate::Ports;
+
+/// How long a leader tries to hand over to a successor that has yet to be sent all entries.
+const TRANSFER_TIMEOUT_US: u64 = 1_000_000;
+
+/// An operator's request to the node.
+pub enum MembershipInput {
+    /// Asks for the members that are proven and keep up. Only a leader that accepts writes answers.
+    ListCurrent(oneshot::Sender<MemberMask>),
+    /// Hands the leadership over to one of these replicas.
+    TransferLeadership(MemberMask),
+}
+
+#[derive(Default)]
+pub(super) struct MembershipState {
+    next_poll_us: u64,
+    /// The number of the pending set, and the valid signatures of it by replica.
+    endorsements: (u32, BTreeMap<u8, ReplicaSignature>),
+    /// The candidates for the leadership, and the time at which to give up.
+    transfer: Option<(MemberMask, u64)>,
+}
+
+impl MembershipState {
+    fn get_signatures(&mut self, pending: &MemberSet) -> &mut BTreeMap<u8, ReplicaSignature> {
+        if self.endorsements.0 != pending.number {
+            self.endorsements = (pending.number, BTreeMap::new());
+        }
+        &mut self.endorsements.1
+    }
+}
+
+impl Submission {
+    /// Returns whether it was checked against the members that keep up with the sender as leader.
+    pub(super) fn is_member_command(&self) -> bool {
+        matches!(&self.requests[..], [Request::Administer(request)] if matches!(
+            request.action,
+            AdminAction::ChangeMembers(_) | AdminAction::TransferLeadership(_)
+        ))
+    }
+}
+
+impl ConsensusActor {
+    pub(super) fn handle_membership_input(&mut self, input: MembershipInput, now: Now) {
+        match input {
+            // A command would wait for the end of a resumption, and its check become outdated.
+            MembershipInput::ListCurrent(reply)
+                if self.consensus.get_status().is_leader && self.resumption.is_none() =>
+            {
+                _ = reply.send(self.consensus.list_current());
+            }
+            MembershipInput::ListCurrent(_) => {}
+            MembershipInput::TransferLeadership(candidates) => {
+                self.membership.transfer =
+                    Some((candidates, now.monotonic_us + TRANSFER_TIMEOUT_US));
+            }
+        }
+    }
+
+    /// Takes a signature of set `number`. Its sender repeats it until the set is recorded.
+    pub(super) fn handle_endorsement(&mut self, number: u32, signature: ReplicaSignature) {
+        let membership = self.context.get_membership();
+        let Some(pending) = membership.pending.as_ref().filter(|set| set.number == number) else {
+            return;
+        };
+        let signatures = self.membership.get_signatures(pending);
+        if let Entry::Vacant(entry) = signatures.entry(signature.replica) {
+            let (ledger, digest) = (self.context.genesis.id(), pending.compute_hash());
+            match membership.get_current().verify_signature(ledger, digest, &signature) {
+                Ok(()) => _ = entry.insert(signature),
+                Err(error) => tracing::warn!(number, %error, "dropped an endorsement"),
+            }
+        }
+    }
+
+    /// Does its work once in each tick.
+    pub(super) fn poll_membership(&mut self, now: Now, ports: &impl Ports) {
+        if now.monotonic_us < self.membership.next_poll_us {
+            return;
+        }
+        self.membership.next_poll_us = now.monotonic_us + TICK_US;
+        let is_leader = self.consensus.get_status().is_leader;
+        self.membership.transfer.take_if(|(_, end_us)| !is_leader || now.monotonic_us >= *end_us);
+        if let Some((candidates, _)) = self.membership.transfer {
+            self.consensus.transfer_leadership_to(candidates);
+        }
+        let membership = self.context.get_membership();
+        if let Some(pending) = &membership.pending {
+            self.send_endorsement(&membership, pending, ports);
+            self.propose_endorsed_set(&membership, pending, now);
+        }
+    }
+
+    /// Signing needs no check beyond execution: the block that derived `pending` is committed.
+    fn send_endorsement(
+        &mut self,
+        membership: &Membership,
+        pending: &MemberSet,
+        ports: &impl Ports,
+    ) {
+        if let Some(leader) = self.consensus.get_status().leader
+            && self.consensus.get_configuration().number < pending.number
+            && let Some(signer) = self.context.keys.find_in_set(membership.get_current())
+        {
+            let signature = *(self.membership.get_signatures(pending).entry(signer.replica))
+                .or_insert_with(|| signer.sign(pending.compute_hash()));
+            self.send_message(
+                leader,
+                ConsensusActorMessage::Endorsement(pending.number, Box::new(signature)),
+                ports,
+            );
+        }
+    }
+
+    fn propose_endorsed_set(&mut self, membership: &Membership, pending: &MemberSet, now: Now) {
+        let signatures = self.membership.get_signatures(pending);
+        if signatures.len() < membership.get_current().get_majority()
+            || self.consensus.get_configuration().number >= pending.number
+        {
+            return;
+        }
+        // Replicas may have failed since the command's check. The entry takes effect at once, and
+        // would then stop a region that the old voters can still run.
+        let current = self.consensus.list_current();
+        if pending.list_voters().filter(|&it| current.contains(it)).count() < pending.get_majority()
+        {
+            return;
+        }
+        let signatures = signatures.values().copied().collect();
+        let endorsed = Arc::new(EndorsedMemberSet { set: pending.clone(), signatures });
+        let commands = vec![Command::Control(Control::RecordMemberSet(endorsed))];
+        // The seal replaces the heads that the gateway withheld while the set was pending.
+        let time_ms = self.choose_block_time(now).unwrap_or(0);
+        let block = Block { time_ms, is_signing_point: true, requests: Vec::new(), commands };
+        let learners = pending.members.iter().filter(|(_, member)| !member.is_voter);
+        let configuration = Configuration {
+            number: pending.number,
+            voters: pending.list_voters().collect(),
+            learners: learners.map(|(replica, _)| *replica).collect(),
+        };
+        if let Some(height) =
+            self.consensus.propose_configuration(configuration, block.encode().into())
+        {
+            tracing::info!(height, pending.number, "proposed a member set");
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! The execution actor: it owns the state machine, and turns committed entries into history.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use zledger_consensus::Entry;
+use zledger_mirror::AccountScan;
+use zledger_state::{Execution, Ledger, SigningPoint};
+use zledger_types::{Block, Command, Control, Outcome, RegionView, get_unix_ms};
+
+use crate::context::Context;
+use crate::history::{BlockRecord, ExecutedBlock, Files, decode_block};
+use crate::settings::TICK_US;
+use crate::snapshot_schedule::{Conditions, SnapshotSchedule, Urgency};
+use crate::{Actor, ConsensusInput, GatewayInput, MirrorInput, Ports, SnapshotJob};
+
+/// A read of the state, which runs between two blocks.
+pub type Query = Box<dyn FnOnce(&Ledger) + Send>;
+
+/// An input of [`Executor`].
+pub enum ExecutorInput {
+    /// Executes committed entries, then runs queries.
+    Execute {
+        /// The entries after the last executed one.
+        entries: Vec<Entry>,
+        /// The queries.
+        queries: Vec<Query>,
+        /// Whether the node waits for [`NodeInput::Executed`].
+        needs_reply: bool,
+    },
+    /// Runs a query that takes about as long as a large block, after the blocks that are waiting.
+    LargeQuery(Query),
+    /// Gives the mirror the accounts that changed after this height, as of the next seal.
+    RequestScan(u64),
+}
+
+/// The execution actor.
+pub struct Executor {
+    context: Arc<Context>,
+    ledger: Ledger,
+    outbox: Files,
+    scan_requests: Vec<u64>,
+    /// The inputs that wait for the id index to flush. The node's window bounds them.
+    deferred: VecDeque<ExecutorInput>,
+    large_queries: VecDeque<Query>,
+    schedule: SnapshotSchedule,
+}
+
+impl Executor {
+    pub(crate) fn new(context: Arc<Context>, ledger: Ledger) -> Self {
+        let outbox = context.history.files.clone();
+        Self {
+            context,
+            ledger,
+            outbox,
+            scan_requests: Vec::new(),
+            deferred: VecDeque::new(),
+            large_queries: VecDeque::new(),
+            schedule: SnapshotSchedule::default(),
+        }
+    }
+
+    fn execute(&mut self, entry: &Entry, ports: &impl Ports) -> io::Result<()> {
+        assert_eq!(entry.index, self.ledger.height() + 1, "entries are executed in order");
+        let block = decode_block(entry)?;
+        let Execution { header, header_hash, results, tree, checkpoints, signing_point } =
+            self.ledger.execute(&block, &mut self.outbox)?;
+        self.clear_recorded_attestation(&block)?;
+        self.context.executed_time_ms.store(header.time_ms, Ordering::Relaxed);
+        let concerns_gateway = !block.commands.is_empty()
+            || self.ledger.administration().changed_height == entry.index;
+        // The outbox limit must count every acknowledged hold.
+        let has_holds = results.outcomes.iter().any(|it| matches!(it, Outcome::Held { .. }));
+        let changes_view = block.is_signing_point || concerns_gateway || has_holds;
+        // A lookup that covers the block relies on its accounts being counted.
+        let (Context { limiter, health, .. }, now) =
+            (&*self.context, self.context.read_time(ports.now()));
+        let events = (&block.requests[..], &results.outcomes[..]);
+        limiter.record_block(&self.ledger, events, get_unix_ms(header.time_ms), now);
+        if block.is_signing_point {
+            limiter.record_storage(&health.get_status(now.monotonic_us / 1000));
+        }
+        let block = ExecutedBlock::new(block, BlockRecord::new(header, results, &tree), Some(tree));
+        self.record_work(&block, ports);
+        let history = &self.context.history;
+        let status = *self.context.consensus_status.lock();
+        let new_view = changes_view.then(|| Arc::new(self.ledger.get_view()));
+        history.append(block, header_hash, &checkpoints, new_view.clone(), status.durable_index)?;
+        if let Some(view) = new_view {
+            match signing_point {
+                Some(signing_point) => {
+                    self.publish_signing_point(signing_point, view, entry.term, ports)
+                }
+                None if status.is_leader && concerns_gateway => {
+                    ports.send(GatewayInput::View(view))
+                }
+                None => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn record_work(&mut self, executed: &ExecutedBlock, ports: &impl Ports) {
+        let Block { requests, commands, is_signing_point, .. } = &executed.block;
+        let is_delivery = |command| !matches!(command, &Command::Control(_));
+        let has_writes = !requests.is_empty() || commands.iter().any(is_delivery);
+        let was_idle = self.schedule.is_idle();
+        self.schedule.record_block(executed.get_weight() as u64, has_writes);
+        if *is_signing_point {
+            let now = ports.now();
+            self.schedule.record_signing_point(now.monotonic_us);
+            self.context.signing_point_at_ms.store(now.monotonic_ms(), Ordering::Relaxed);
+        }
+        if self.schedule.is_idle() != was_idle {
+            self.context.is_idle.store(!was_idle, Ordering::Relaxed);
+        }
+    }
+
+    fn clear_recorded_attestation(&self, block: &Block) -> io::Result<()> {
+        for command in &block.commands {
+            if let Command::Control(Control::RecordAttestation(recorded)) = command {
+                self.context.health.update_identity(|identity| {
+                    identity
+                        .unrecorded_attestation
+                        .take_if(|attestation| *attestation == **recorded);
+                })?;
+            }
+        }
+        Ok(())
+    }
+
+    fn publish_signing_point(
+        &mut self,
+        signing_point: SigningPoint,
+        view: Arc<RegionView>,
+        term: u64,
+        ports: &impl Ports,
+    ) {
+        ports.send(GatewayInput::Head(Box::new(signing_point.head), view.clone(), term));
+        ports.send(MirrorInput::SigningPoint(Arc::new(signing_point.changes), view.clone()));
+        for since_height in self.scan_requests.drain(..) {
+            let accounts = Box::new(self.ledger.freeze_accounts().into_changed_since(since_height));
+            ports.send(MirrorInput::Scan(AccountScan {
+                since_height,
+                height: view.height,
+                accounts,
+            }));
+        }
+        self.capture_snapshot_if_due(&view, term, ports);
+    }
+
+    fn capture_snapshot_if_due(&mut self, view: &RegionView, term: u64, ports: &impl Ports) {
+        let Context { health, history, is_writing_snapshot, .. } = &*self.context;
+        let mut urgency = self.schedule.get_urgency(self.get_snapshot_conditions(view));
+        // A snapshot needs its space before the previous one is removed.
+        if (urgency == Urgency::Due || health.needs_snapshot.load(Ordering::Relaxed))
+            && !health.is_low_on_space()
+            && !is_writing_snapshot.swap(true, Ordering::Relaxed)
+        {
+            self.schedule.record_snapshot();
+            urgency = Urgency::NotDue;
+            let needs_base = health.needs_snapshot.swap(false, Ordering::Relaxed);
+            ports.send(SnapshotJob::capture(&mut self.ledger, history, term, needs_base));
+        }
+        let is_postponed = urgency != Urgency::NotDue && !health.is_low_on_space();
+        self.context.is_snapshot_postponed.store(is_postponed, Ordering::Relaxed);
+    }
+
+    fn get_snapshot_conditions(&self, view: &RegionView) -> Conditions {
+        let members = &view.membership.get_current().members;
+        Conditions {
+            interval: self.context.settings.snapshot_interval,
+            account_count: self.ledger.account_count() as u64,
+            delta_row_count: self.context.delta_row_count.load(Ordering::Relaxed),
+            rank: (members.range(..self.context.replica()).count() as u64, members.len() as u64),
+            is_draining: view.is_reconciling(),
+        }
+    }
+
+    /// Handles the deferred inputs, unless the id index has no room for more keys.
+    fn handle_deferred(&mut self, ports: &impl Ports) -> io::Result<()> {
+        while let Some(input) =
+            self.deferred.pop_front_if(|_| !self.context.history.index.is_full())
+        {
+            match input {
+                ExecutorInput::Execute { entries, queries, needs_reply } => {
+                    entries.iter().try_for_each(|entry| self.execute(entry, ports))?;
+                    queries.into_iter().for_each(|query| query(&self.ledger));
+                    if needs_reply {
+                        ports.send(ConsensusInput::Executed);
+                    }
+                }
+                ExecutorInput::LargeQuery(query) => self.large_queries.push_back(query),
+                ExecutorInput::RequestScan(since_height) => self.scan_requests.push(since_height),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Actor for Executor {
+    type Input = ExecutorInput;
+
+    fn handle(&mut self, input: ExecutorInput, ports: &impl Ports) -> io::Result<()> {
+        self.deferred.push_back(input);
+        self.handle_deferred(ports)
+    }
+
+    fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
+        self.handle_deferred(ports)?;
+        if let Some(query) = self.large_queries.pop_front() {
+            query(&self.ledger);
+        }
+        let delay_us = match (self.large_queries.is_empty(), self.deferred.is_empty()) {
+            (false, _) => Some(0),
+            (true, false) => Some(TICK_US),
+            (true, true) => None,
+        };
+        Ok(delay_us.map(|delay_us| ports.now().monotonic_us + delay_us))
+    }
+
+    fn is_on_write_path(&self) -> bool {
+        self.context.consensus_status.lock().is_leader
+    }
+}

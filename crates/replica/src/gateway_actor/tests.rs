@@ -1,0 +1,70 @@
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use zledger_storage::{Disk, MemoryDisk};
+use zledger_types::{Genesis, Region, Signer, SigningKey, TreeHead};
+
+use super::*;
+use crate::{DiskOrigin, Effect, Replica, ReplicaConfig, Settings, format_directory};
+
+#[derive(Clone, Default)]
+struct RecordingPorts(Rc<RefCell<Vec<Effect>>>);
+
+impl Ports for RecordingPorts {
+    fn now(&self) -> Now {
+        Now::default()
+    }
+
+    fn send(&self, effect: impl Into<Effect>) {
+        self.0.borrow_mut().push(effect.into());
+    }
+
+    fn store_watermark(&self, _watermark: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn run_blocking<T>(&self, work: impl FnOnce() -> T) -> T {
+        work()
+    }
+}
+
+/// Returns the host of replica 0 in a region of three.
+fn open_host(ports: &RecordingPorts) -> GatewayActor {
+    let keys = [1, 2, 3].map(|byte| SigningKey::from_bytes(&[byte; 32]));
+    let replica_keys = keys.iter().map(Into::into).collect();
+    let region = Region { name: "sg".into(), banks: Vec::new(), replica_keys };
+    let genesis = Arc::new(Genesis::new(vec![region]).unwrap());
+    let [key, ..] = keys;
+    let signer = Arc::new(Signer { ledger: genesis.id(), region: RegionId(0), replica: 0, key });
+    let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
+    format_directory(&disk, &signer, DiskOrigin::Existing, [0; 16]).unwrap();
+    let settings = Settings::default();
+    let config = ReplicaConfig { genesis, signer, settings, disk, watermark: None, incarnation: 1 };
+    Replica::open(config, ports.clone()).unwrap().gateway
+}
+
+#[test]
+fn follower_signs_only_the_seals_of_the_current_term() {
+    let ports = RecordingPorts::default();
+    let mut host = open_host(&ports);
+    {
+        let mut status = host.context.consensus_status.lock();
+        (status.term, status.leader) = (2, Some(1));
+    }
+    for (term, expected_count) in [(1, 0), (2, 1)] {
+        let head = Head {
+            region: RegionId(0),
+            blocks: TreeHead { size: term, ..TreeHead::default() },
+            time_ms: 0,
+            accounts_height: 0,
+            totals: Default::default(),
+            channels: Vec::new(),
+            checkpoints: TreeHead::default(),
+        };
+        let view = host.context.history.get_view();
+        host.handle(GatewayInput::Head(Box::new(head), view, term), &ports).unwrap();
+        let effects = ports.0.take();
+        let messages = effects.iter().filter(|effect| matches!(effect, Effect::Peer(_)));
+        assert_eq!(messages.count(), expected_count, "term {term}");
+    }
+}

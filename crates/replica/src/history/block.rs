@@ -1,0 +1,176 @@
+//! An executed block, and the evidence that can be made from it.
+
+use std::fmt::Display;
+use std::io;
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use serde::{Deserialize, Serialize};
+use zledger_consensus::Entry;
+use zledger_merkle::{MemoryTree, prove_range};
+use zledger_state::BlockResults;
+use zledger_types::encoding::{DecodeError, Format, Tag};
+use zledger_types::{
+    Block, BlockHeader, Command, Event, Hash, QuarantineKind, Receipt, ReplicaSignature, Signer,
+};
+
+use super::event_path;
+use crate::health::create_quarantine_error;
+
+/// What is stored about a block besides its log entry.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct BlockRecord {
+    pub header: BlockHeader,
+    pub results: BlockResults,
+    /// See [`event_path`].
+    pub subtree_roots: Vec<Hash>,
+}
+
+impl BlockRecord {
+    /// `tree` is that of `header.events`.
+    pub fn new(header: BlockHeader, results: BlockResults, tree: &MemoryTree) -> Self {
+        let subtree_roots = event_path::list_subtree_roots(tree, header.events.size);
+        Self { header, results, subtree_roots }
+    }
+}
+
+impl Format for BlockRecord {
+    const TAG: Tag = Tag::BlockRecord;
+}
+
+/// Returns the block in `entry`.
+pub fn decode_block(entry: &Entry) -> io::Result<Block> {
+    if entry.payload.is_empty() {
+        return Ok(Block::default());
+    }
+    Block::decode(&entry.payload).map_err(|error| match error {
+        DecodeError::Version { .. } => error.into(),
+        _ => create_rewritten_block_error(entry.index, error),
+    })
+}
+
+/// Returns the error for a block that has valid checksums but is not the one that was committed.
+pub(crate) fn create_rewritten_block_error(height: u64, cause: impl Display) -> io::Error {
+    let cause = format!("the stored block {height} was rewritten: {cause}");
+    create_quarantine_error(QuarantineKind::RewrittenBlock, cause)
+}
+
+#[derive(Debug)]
+pub(crate) struct ExecutedBlock {
+    pub block: Block,
+    pub record: BlockRecord,
+    /// Built on demand for a block that was read from disk. `None` if it has another root.
+    tree: OnceLock<Option<MemoryTree>>,
+    /// Made on demand, so that only a replica that answers for the block signs it, and only once.
+    signature: OnceLock<ReplicaSignature>,
+}
+
+impl ExecutedBlock {
+    pub fn new(block: Block, record: BlockRecord, tree: Option<MemoryTree>) -> Self {
+        let tree = tree.map_or_else(OnceLock::new, |tree| Some(tree).into());
+        Self { block, record, tree, signature: OnceLock::new() }
+    }
+
+    /// Joins a log entry with its encoded [`BlockRecord`].
+    pub fn decode(entry: &Entry, record: &[u8]) -> io::Result<Self> {
+        let height = entry.index;
+        let record = BlockRecord::decode(record)
+            .map_err(|error| create_rewritten_block_error(height, error))?;
+        let block = decode_block(entry)?;
+        let shape =
+            (record.header.height, record.results.outcomes.len(), record.results.commands.len());
+        if shape != (height, block.requests.len(), block.commands.len()) {
+            return Err(create_rewritten_block_error(
+                height,
+                "its results are those of another block",
+            ));
+        }
+        Ok(Self::new(block, record, None))
+    }
+
+    pub fn height(&self) -> u64 {
+        self.record.header.height
+    }
+
+    /// Returns the cost of executing or caching the block, in units of one transfer.
+    pub fn get_weight(&self) -> usize {
+        const EMPTY_BLOCK_WEIGHT: usize = 8;
+        let requests = self.block.requests.iter().map(|request| request.get_weight());
+        let commands = self.block.commands.iter().map(Command::get_weight);
+        EMPTY_BLOCK_WEIGHT + requests.chain(commands).sum::<usize>()
+    }
+
+    /// Calls `visit` with the index of each event and the event.
+    pub fn visit_events<'a>(&'a self, mut visit: impl FnMut(u32, Event<'a>)) {
+        let mut index = 0;
+        self.record.results.visit_events(&self.block, |event| {
+            visit(index, event);
+            index += 1;
+        });
+    }
+
+    pub fn get_event(&self, index: u32) -> io::Result<Event<'_>> {
+        let event = self.record.results.get_event(&self.block, index as usize);
+        event.ok_or_else(|| self.create_mismatch_error())
+    }
+
+    /// Returns whether every event is known to match the header.
+    pub fn has_tree(&self) -> bool {
+        matches!(self.tree.get(), Some(Some(_)))
+    }
+
+    /// Returns the tree of the events, if it has the root in the header.
+    pub fn get_tree(&self) -> io::Result<&MemoryTree> {
+        let build_tree = || {
+            let tree = self.record.results.build_tree(&self.block);
+            (tree.head() == self.record.header.events).then_some(tree)
+        };
+        (self.tree.get_or_init(build_tree).as_ref()).ok_or_else(|| self.create_mismatch_error())
+    }
+
+    /// Returns the audit path of one event. It hashes only a small part of a stored block.
+    pub fn prove_event(&self, index: u32) -> io::Result<Vec<Hash>> {
+        if self.tree.get().is_some() {
+            return self.prove_events(index..index + 1);
+        }
+        event_path::build_event_path(self, index.into()).ok_or_else(|| self.create_mismatch_error())
+    }
+
+    fn create_mismatch_error(&self) -> io::Error {
+        create_rewritten_block_error(self.height(), "its events do not match its header")
+    }
+
+    fn prove_events(&self, indexes: Range<u32>) -> io::Result<Vec<Hash>> {
+        let range = indexes.start.into()..indexes.end.into();
+        let Ok(proof) = prove_range(self.get_tree()?, range, self.record.header.events.size);
+        Ok(proof)
+    }
+
+    /// Creates a receipt for each of `ranges`. A few single events do not need the whole tree.
+    pub fn create_receipts(
+        &self,
+        ranges: &[Range<u32>],
+        signer: &Signer,
+    ) -> io::Result<Vec<Receipt>> {
+        let header = self.record.header;
+        let is_sparse =
+            ranges.len() as u64 * event_path::MAX_HASHED_EVENT_COUNT < header.events.size;
+        let create_receipt = |indexes: Range<u32>| {
+            let proof = if is_sparse && indexes.len() == 1 {
+                self.prove_event(indexes.start)?
+            } else {
+                self.prove_events(indexes.clone())?
+            };
+            let first_index = indexes.start;
+            let events = indexes.map(|index| self.get_event(index).map(Event::into_owned));
+            Ok(Receipt {
+                header,
+                proof,
+                signature: *self.signature.get_or_init(|| signer.sign(header.compute_hash())),
+                first_index,
+                events: events.collect::<io::Result<_>>()?,
+            })
+        };
+        ranges.iter().cloned().map(create_receipt).collect()
+    }
+}

@@ -1,0 +1,205 @@
+//! Everything that the replica has executed. The executor appends, and any thread reads.
+//!
+//! The log holds each block's requests and commands. The derived [`Files`] add only the results,
+//! so a payload is stored once.
+
+mod block;
+mod event_path;
+mod files;
+mod outcomes;
+mod reader;
+mod resolutions;
+mod scan;
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use siphasher::sip::SipHasher13;
+use zledger_consensus::{Entry, LogSource};
+use zledger_storage::{Index, LogReader};
+use zledger_types::encoding::Format;
+use zledger_types::{Checkpoint, Event, Hash, Position, RegionView, RequestKey};
+
+pub use self::block::decode_block;
+pub(crate) use self::block::{BlockRecord, ExecutedBlock, create_rewritten_block_error};
+pub(crate) use self::files::{
+    DERIVED_PREFIX, Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, SnapshotLayout,
+};
+pub(crate) use self::reader::{HistoryReader, LoadedBlock, Side};
+use self::resolutions::Resolution;
+
+const EVENT_INDEX_BITS: u32 = 17;
+
+fn pack_position(position: Position) -> u64 {
+    assert!(position.index < 1 << EVENT_INDEX_BITS, "the batcher bounds the size of a block");
+    position.height << EVENT_INDEX_BITS | u64::from(position.index)
+}
+
+fn unpack_position(packed: u64) -> Position {
+    Position {
+        height: packed >> EVENT_INDEX_BITS,
+        index: (packed % (1 << EVENT_INDEX_BITS)) as u32,
+    }
+}
+
+/// The newest blocks, with consecutive heights.
+#[derive(Default)]
+struct BlockCache {
+    blocks: VecDeque<(Arc<ExecutedBlock>, usize)>,
+    weight: usize,
+}
+
+pub(crate) struct History {
+    pub log: LogReader,
+    pub files: Files,
+    /// Maps the keyed hash of a side and a request key to the position of its first event.
+    pub index: Index,
+    index_hasher: SipHasher13,
+    cache: Mutex<BlockCache>,
+    max_cache_weight: usize,
+    /// Stored after the block is in `files`, `index` and `cache`, and under the lock of `view` if
+    /// the block changes that. A view is therefore never older than a height loaded before it.
+    height: AtomicU64,
+    view: Mutex<Arc<RegionView>>,
+}
+
+impl History {
+    /// `files` end at `view.height`.
+    pub fn new(
+        log: LogReader,
+        files: Files,
+        index: Index,
+        index_secret: &[u8; 16],
+        max_cache_weight: usize,
+        view: RegionView,
+    ) -> Self {
+        Self {
+            log,
+            files,
+            index,
+            index_hasher: SipHasher13::new_with_key(index_secret),
+            cache: Mutex::default(),
+            max_cache_weight,
+            height: view.height.into(),
+            view: Mutex::new(Arc::new(view)),
+        }
+    }
+
+    /// Returns the height of the last executed block.
+    pub fn get_height(&self) -> u64 {
+        self.height.load(Ordering::Acquire)
+    }
+
+    /// Returns the cross-region state after the last block that had a hold, a command or a seal.
+    pub fn get_view(&self) -> Arc<RegionView> {
+        self.view.lock().clone()
+    }
+
+    /// Returns the height of the last executed block, and the view as of exactly that height.
+    fn get_height_and_view(&self) -> (u64, Arc<RegionView>) {
+        let view = self.view.lock();
+        (self.get_height(), view.clone())
+    }
+
+    /// Returns whether the executed entry at `height`, whose term is `term`, is durable here. A
+    /// committed entry can be executed before that.
+    pub fn is_durable(&self, height: u64, term: u64) -> io::Result<bool> {
+        Ok(height <= self.log.get_last_index() && self.log.get_term(height)? == term)
+    }
+
+    /// Appends the next block, atomically with `new_view` if the block changes the view. Blocks
+    /// above `durable_height` stay cached.
+    pub fn append(
+        &self,
+        block: ExecutedBlock,
+        header_hash: Hash,
+        checkpoints: &[Arc<Checkpoint>],
+        new_view: Option<Arc<RegionView>>,
+        durable_height: u64,
+    ) -> io::Result<()> {
+        for checkpoint in checkpoints {
+            self.files.checkpoints.append(&checkpoint.encode(), checkpoint.compute_hash())?;
+        }
+        self.files.blocks.append(&block.record.encode(), header_hash)?;
+        self.index_events(&block)?;
+        self.append_received_outcomes(&block)?;
+        let (height, weight) = (block.height(), block.get_weight());
+        let (mut cache, mut evicted) = (self.cache.lock(), Vec::new());
+        cache.blocks.push_back((Arc::new(block), weight));
+        cache.weight += weight;
+        while cache.weight > self.max_cache_weight
+            && let Some((oldest, weight)) =
+                cache.blocks.pop_front_if(|(oldest, _)| oldest.height() <= durable_height)
+        {
+            cache.weight -= weight;
+            evicted.push(oldest);
+        }
+        // The evicted blocks are freed after this, outside the lock.
+        drop(cache);
+        let locked_view = new_view.map(|new_view| (self.view.lock(), new_view));
+        self.height.store(height, Ordering::Release);
+        if let Some((mut view, new_view)) = locked_view {
+            *view = new_view;
+        }
+        Ok(())
+    }
+
+    /// Returns the executed block at `height`.
+    pub fn read_block(&self, height: u64) -> io::Result<Arc<ExecutedBlock>> {
+        if let Some(block) = self.get_cached_block(height) {
+            return Ok(block);
+        }
+        self.read_results(&self.log.read_entries(height, height + 1, 0)?[0]).map(Arc::new)
+    }
+
+    /// Reads the stored results of the executed block in `entry`, without the cache.
+    pub fn read_results(&self, entry: &Entry) -> io::Result<ExecutedBlock> {
+        ExecutedBlock::decode(entry, &self.files.blocks.records.read(entry.index - 1)?)
+    }
+
+    pub fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {
+        Ok(Checkpoint::decode(&self.files.checkpoints.records.read(number - 1)?)?)
+    }
+
+    fn get_cached_block(&self, height: u64) -> Option<Arc<ExecutedBlock>> {
+        let cache = self.cache.lock();
+        let offset = height.checked_sub(cache.blocks.front()?.0.height())?;
+        cache.blocks.get(offset as usize).map(|(block, _)| block.clone())
+    }
+
+    fn hash_key(&self, side: Side, key: RequestKey) -> u64 {
+        let mut bytes = [side as u8; 19];
+        bytes[..16].copy_from_slice(&key.id.0);
+        bytes[16..18].copy_from_slice(&key.bank.0.to_le_bytes());
+        self.index_hasher.hash(&bytes)
+    }
+
+    fn index_events(&self, block: &ExecutedBlock) -> io::Result<()> {
+        let event_count = block.record.header.events.size as usize;
+        let (mut pairs, mut resolutions) = (Vec::with_capacity(event_count), Vec::new());
+        block.visit_events(|index, event| {
+            let position = Position { height: block.height(), index };
+            match event {
+                Event::Release { destination, first_sequence, count } => {
+                    let resolution = Resolution { position, is_refund: false };
+                    resolutions.push((destination, first_sequence + u64::from(count), resolution));
+                }
+                Event::Refund { sequence, transfer, .. } => {
+                    let resolution = Resolution { position, is_refund: true };
+                    resolutions.push((transfer.credit_account.region(), sequence + 1, resolution));
+                }
+                event => pairs.extend(
+                    Side::get_key(&event)
+                        .map(|(side, key)| (self.hash_key(side, key), pack_position(position))),
+                ),
+            }
+        });
+        self.index.insert(block.height(), &pairs);
+        resolutions.into_iter().try_for_each(|(destination, end_sequence, resolution)| {
+            self.files.peers[destination.index()].resolutions.append(end_sequence, resolution)
+        })
+    }
+}

@@ -1,0 +1,95 @@
+//! Proofs of another region's decisions, from the copy of its outcome stream that this region keeps.
+//!
+//! The path of a parcel needs every leaf of the tree that the destination's head commits to. If
+//! the destination was ahead of the copy at a checkpoint, for example when the link failed, the
+//! proof uses the last checkpoint at which it was not. The same root commits to both.
+
+use std::io;
+use std::ops::Range;
+
+use zledger_merkle::{compute_tree_head, prove_inclusion};
+use zledger_state::CommandResult;
+use zledger_types::encoding::Format;
+use zledger_types::{
+    Checkpoint, Command, EarlierCheckpoint, OutcomeBatch, OutcomeProof, RegionId, Transfer,
+};
+
+use super::{ExecutedBlock, History};
+
+impl History {
+    /// Appends the outcome parcels that `block` applied. The state machine applies each parcel of
+    /// a stream once and in order, so the copy has the same leaves as the original.
+    pub(super) fn append_received_outcomes(&self, block: &ExecutedBlock) -> io::Result<()> {
+        for pair in block.block.commands.iter().zip(&block.record.results.commands) {
+            if let (Command::DeliverOutcomes(peer, channel_batch), CommandResult::Resolved(_)) =
+                pair
+            {
+                let copy = &self.files.peers[peer.index()].received_outcomes;
+                copy.append(&channel_batch.encode(), channel_batch.compute_hash())?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Proves the decision on `transfer`, which this region holds as `sequence`, against the root
+    /// of `checkpoint`. Returns `None` if the copy is too short for each checkpoint that covers it.
+    pub fn prove_outcome(
+        &self,
+        transfer: &Transfer,
+        sequence: u64,
+        checkpoint: &Checkpoint,
+    ) -> io::Result<Option<OutcomeProof>> {
+        let (source, destination) =
+            (transfer.debit_account.region(), transfer.credit_account.region());
+        let copy = &self.files.peers[destination.index()].received_outcomes;
+        let get_tree = |checkpoint: &Checkpoint| {
+            checkpoint
+                .cut
+                .get_channel(destination, source)
+                .map(|it| it.outcomes)
+                .unwrap_or_default()
+        };
+        let length = copy.records.len();
+        let mut earlier = None;
+        if get_tree(checkpoint).size > length {
+            let is_copied = |number| Ok(get_tree(&self.read_checkpoint(number)?).size <= length);
+            match find_partition_point(1..checkpoint.number, is_copied)? - 1 {
+                0 => return Ok(None),
+                number => earlier = Some(self.prove_checkpoint(number, checkpoint.number)?),
+            }
+        }
+        let tree = get_tree(earlier.as_ref().map_or(checkpoint, |earlier| &earlier.checkpoint));
+        let is_before = |index| Ok(self.read_outcomes(destination, index)?.get_end() <= sequence);
+        let index = find_partition_point(0..tree.size, is_before)?;
+        // The roots differ if the checkpoint has a fork of the destination's chain.
+        if index == tree.size || compute_tree_head(&copy.tree, tree.size)? != tree {
+            return Ok(None);
+        }
+        let channel_batch = self.read_outcomes(destination, index)?;
+        let path = prove_inclusion(&copy.tree, index, tree.size)?;
+        Ok(Some(OutcomeProof { channel_batch, index, path, earlier }))
+    }
+
+    fn prove_checkpoint(&self, number: u64, size: u64) -> io::Result<EarlierCheckpoint> {
+        let path = prove_inclusion(&self.files.checkpoints.tree, number - 1, size)?;
+        Ok(EarlierCheckpoint { checkpoint: self.read_checkpoint(number)?, path })
+    }
+
+    fn read_outcomes(&self, peer: RegionId, index: u64) -> io::Result<OutcomeBatch> {
+        let records = &self.files.peers[peer.index()].received_outcomes.records;
+        Ok(OutcomeBatch::decode(&records.read(index)?)?)
+    }
+}
+
+/// Returns the first index for which `predicate` is false, or the end of the range. It must be true
+/// for a prefix of the range.
+fn find_partition_point(
+    Range { mut start, mut end }: Range<u64>,
+    predicate: impl Fn(u64) -> io::Result<bool>,
+) -> io::Result<u64> {
+    while start < end {
+        let middle = start.midpoint(end);
+        if predicate(middle)? { start = middle + 1 } else { end = middle }
+    }
+    Ok(start)
+}

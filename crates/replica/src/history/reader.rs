@@ -1,0 +1,284 @@
+//! Lookups and proofs over the history.
+
+use std::io;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use zledger_merkle::prove_inclusion;
+use zledger_types::{
+    CredentialId, Event, EventProof, MAX_REGION_COUNT, Outcome, Position, RegionId, RegionView,
+    RequestKey, Status, Transfer,
+};
+
+use super::resolutions::Resolution;
+use super::{ExecutedBlock, History, unpack_position};
+
+/// The number of blocks that one reader keeps, which suits lookups in about the order of the chain.
+const RECENT_BLOCK_COUNT: usize = 8;
+
+/// The part that this region has in a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Side {
+    /// It ordered the request.
+    Source,
+    /// It decided on the transfer, which another region holds.
+    Destination,
+}
+
+impl Side {
+    /// Returns the key under which `event` is indexed.
+    pub(super) fn get_key(event: &Event<'_>) -> Option<(Self, RequestKey)> {
+        match event {
+            Event::Request { request, .. } => request.get_key().map(|key| (Self::Source, key)),
+            Event::Decision { transfer, .. } => Some((Self::Destination, transfer.get_key())),
+            _ => None,
+        }
+    }
+}
+
+/// An old block that one request has read from disk.
+#[derive(Clone)]
+pub(crate) struct LoadedBlock {
+    block: Arc<ExecutedBlock>,
+    /// The index of an event that matches the header.
+    verified_index: u32,
+}
+
+impl LoadedBlock {
+    /// Loads the block of `position`, and verifies that event. A block that is already among
+    /// `loaded_blocks` is verified as a whole instead, so no block is loaded a third time.
+    pub fn load(history: &History, position: Position, loaded_blocks: &[Self]) -> io::Result<Self> {
+        if let Some(loaded) = loaded_blocks.iter().find(|it| it.block.height() == position.height) {
+            loaded.block.get_tree()?;
+            return Ok(loaded.clone());
+        }
+        let block = history.read_block(position.height)?;
+        block.prove_event(position.index)?;
+        Ok(Self { block, verified_index: position.index })
+    }
+
+    fn is_verified_at(&self, Position { height, index }: Position) -> bool {
+        self.block.height() == height && (index == self.verified_index || self.block.has_tree())
+    }
+}
+
+/// A short-lived view of the history up to one height.
+pub(crate) struct HistoryReader<'a> {
+    history: &'a History,
+    view: Arc<RegionView>,
+    height: u64,
+    recent_blocks: Vec<Arc<ExecutedBlock>>,
+    resolution_hints: [u64; MAX_REGION_COUNT],
+    /// If present, the only blocks that may be read besides the cached ones.
+    loaded_blocks: Option<&'a [LoadedBlock]>,
+    missing_position: Option<Position>,
+    is_cancelled: fn() -> bool,
+}
+
+impl<'a> HistoryReader<'a> {
+    pub fn new(history: &'a History) -> Self {
+        let (height, view) = history.get_height_and_view();
+        Self {
+            history,
+            view,
+            height,
+            recent_blocks: Vec::new(),
+            resolution_hints: Default::default(),
+            loaded_blocks: None,
+            missing_position: None,
+            is_cancelled: || false,
+        }
+    }
+
+    /// Returns a reader that fails instead of loading a block from disk, which takes milliseconds.
+    pub fn without_loading(history: &'a History, loaded_blocks: &'a [LoadedBlock]) -> Self {
+        Self { loaded_blocks: Some(loaded_blocks), ..Self::new(history) }
+    }
+
+    /// Returns a reader that fails with `ConnectionAborted` instead of reading a further block once
+    /// `is_cancelled` holds.
+    pub fn with_cancellation(history: &'a History, is_cancelled: fn() -> bool) -> Self {
+        Self { is_cancelled, ..Self::new(history) }
+    }
+
+    /// The event at which a reader [`Self::without_loading`] failed.
+    pub fn missing_position(&self) -> Option<Position> {
+        self.missing_position
+    }
+
+    /// Lookups find every event up to this height, and none above it.
+    pub fn height(&self) -> u64 {
+        self.height
+    }
+
+    /// Returns whether a block up to [`Self::height`] revokes `credential`, or starts the
+    /// enforcement of the listing without it.
+    pub fn is_revoked(&self, credential: CredentialId) -> bool {
+        self.view.administration.is_credential_withdrawn(credential)
+    }
+
+    /// Returns whether the sealed `height` can be proven against.
+    pub fn covers_height(&self, height: u64) -> bool {
+        height <= self.view.height
+    }
+
+    /// Returns the block for reading the event at `position`.
+    pub fn read_block(&mut self, position: Position) -> io::Result<Arc<ExecutedBlock>> {
+        let height = position.height;
+        if let Some(block) = self.recent_blocks.iter().rfind(|block| block.height() == height) {
+            return Ok(block.clone());
+        }
+        let block = match self.loaded_blocks {
+            None if (self.is_cancelled)() => return Err(io::ErrorKind::ConnectionAborted.into()),
+            None => self.history.read_block(height)?,
+            Some(blocks) => {
+                let Some(block) = self.history.get_cached_block(height) else {
+                    let loaded = blocks.iter().find(|it| it.is_verified_at(position));
+                    self.missing_position = loaded.is_none().then_some(position);
+                    return Ok(loaded.ok_or(io::ErrorKind::WouldBlock)?.block.clone());
+                };
+                block
+            }
+        };
+        if self.recent_blocks.len() == RECENT_BLOCK_COUNT {
+            self.recent_blocks.remove(0);
+        }
+        self.recent_blocks.push(block.clone());
+        Ok(block)
+    }
+
+    /// Calls `on_match`, in the order of the chain, with the index in `keys`, the position and the
+    /// event of each match. A key has at most one match as `Source`, and one per source region as
+    /// `Destination`.
+    pub fn find_events(
+        &mut self,
+        side: Side,
+        keys: &[RequestKey],
+        mut on_match: impl FnMut(usize, Position, Event<'_>),
+    ) -> io::Result<()> {
+        let hashes: Vec<_> = keys.iter().map(|&key| self.history.hash_key(side, key)).collect();
+        let mut candidates = Vec::new();
+        self.history.index.lookup_batch(&hashes, |key_index, packed| {
+            candidates.push((unpack_position(packed), key_index));
+        })?;
+        candidates.retain(|(position, _)| position.height <= self.height);
+        candidates.sort_unstable();
+        for (position, key_index) in candidates {
+            let block = self.read_block(position)?;
+            let event = block.get_event(position.index)?;
+            if Side::get_key(&event) == Some((side, keys[key_index])) {
+                on_match(key_index, position, event);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the index in `keys`, the position and this region's first event of every transfer
+    /// that has one of `keys`: those that it sent, and then those that it received.
+    pub fn find_transfer_events(
+        &mut self,
+        keys: &[RequestKey],
+    ) -> io::Result<Vec<(usize, Position, Event<'static>)>> {
+        let mut matches = Vec::new();
+        for side in [Side::Source, Side::Destination] {
+            self.find_events(side, keys, |key_index, position, event| {
+                if event.get_transfer().is_some() {
+                    matches.push((key_index, position, event.into_owned()));
+                }
+            })?;
+        }
+        Ok(matches)
+    }
+
+    /// Returns the current status of the request or decision `event`.
+    pub fn get_status(&mut self, event: &Event<'_>) -> io::Result<Status> {
+        Ok(match *event {
+            Event::Request { outcome: Outcome::Rejected(reason), .. } => Status::Rejected(reason),
+            Event::Request { outcome: Outcome::Held { .. }, .. } => {
+                match self.find_resolution(event)? {
+                    None => Status::Held,
+                    Some(Resolution { is_refund: false, .. }) => Status::Settled,
+                    Some(Resolution { position, .. }) => {
+                        match self.read_block(position)?.get_event(position.index)? {
+                            Event::Refund { reason, .. } => Status::Refunded(reason),
+                            other => unreachable!("{other:?} is indexed as a refund"),
+                        }
+                    }
+                }
+            }
+            Event::Decision { sequence, ref transfer, refusal: Some(reason) } => {
+                let is_refunded = self.is_resolved_at_source(transfer, sequence);
+                if is_refunded { Status::Refunded(reason) } else { Status::Held }
+            }
+            _ => Status::Settled,
+        })
+    }
+
+    /// Returns this region's first event of the transfer `key`, which is from `source` if present.
+    pub fn find_first_event(
+        &mut self,
+        side: Side,
+        source: Option<RegionId>,
+        key: RequestKey,
+    ) -> io::Result<Option<(Position, Event<'static>)>> {
+        let mut first = None;
+        self.find_events(side, &[key], |_, position, event| {
+            let found = event.get_transfer().map(|transfer| transfer.debit_account.region());
+            if found.is_some() && (source.is_none() || source == found) {
+                first.get_or_insert_with(|| (position, event.into_owned()));
+            }
+        })?;
+        Ok(first)
+    }
+
+    /// Proves a transfer's first `event`, which is at `position`, and its release or refund, as far
+    /// as the header tree of `height` covers them. The reader must cover `height`.
+    pub fn prove_steps(
+        &mut self,
+        (position, event): &(Position, Event<'_>),
+        height: u64,
+    ) -> io::Result<Vec<EventProof>> {
+        let resolution = self.find_resolution(event)?.map(|resolution| resolution.position);
+        (std::iter::once(*position).chain(resolution))
+            .filter(|position| position.height <= height)
+            .map(|position| self.prove_event(position, height))
+            .collect()
+    }
+
+    fn prove_event(&mut self, position: Position, height: u64) -> io::Result<EventProof> {
+        let (block, index) = (self.read_block(position)?, position.index);
+        Ok(EventProof {
+            event: block.get_event(index)?.into_owned(),
+            index,
+            event_path: block.prove_event(index)?,
+            header: block.record.header,
+            header_path: prove_inclusion(
+                &self.history.files.blocks.tree,
+                position.height - 1,
+                height,
+            )?,
+        })
+    }
+
+    /// Returns the release or refund of `event`, if that is a hold and is resolved.
+    fn find_resolution(&mut self, event: &Event<'_>) -> io::Result<Option<Resolution>> {
+        let (&Event::Request { outcome: Outcome::Held { sequence }, .. }, Some(transfer)) =
+            (event, event.get_transfer())
+        else {
+            return Ok(None);
+        };
+        let peer = transfer.credit_account.region().index();
+        let resolutions = &self.history.files.peers[peer].resolutions;
+        let is_resolved = sequence < self.view.peers[peer].resolved_count;
+        is_resolved
+            .then(|| resolutions.find(sequence, &mut self.resolution_hints[peer]))
+            .transpose()
+    }
+
+    fn is_resolved_at_source(&self, transfer: &Transfer, sequence: u64) -> bool {
+        let head = self.view.foreign_heads.get_head(transfer.debit_account.region());
+        let channel =
+            head.and_then(|head| head.channels.get(transfer.credit_account.region().index()));
+        channel.is_some_and(|channel| sequence < channel.resolved_count)
+    }
+}

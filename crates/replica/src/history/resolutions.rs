@@ -1,0 +1,104 @@
+//! The map from a hold's sequence number to its release or refund.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use zledger_storage::{ArrayFile, Disk};
+use zledger_types::Position;
+
+use super::{pack_position, unpack_position};
+
+/// Clients mostly ask about recent holds, whose items are still in the file's write buffer. A search
+/// without a hint first tries the suffixes of these lengths.
+const RECENT_ITEM_COUNTS: [u64; 3] = [16, 128, 1024];
+
+/// One item per release or refund event of one channel: the sequence number after the holds that
+/// it resolves, then its position. Holds are resolved in order, so the items are sorted.
+#[derive(Clone)]
+pub(crate) struct Resolutions(ArrayFile<17>);
+
+/// The event that ended a hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Resolution {
+    pub position: Position,
+    pub is_refund: bool,
+}
+
+impl Resolutions {
+    pub fn open(disk: Arc<dyn Disk>, name: &str, length: u64) -> io::Result<Self> {
+        ArrayFile::open(disk, name, length).map(Self)
+    }
+
+    pub fn len(&self) -> u64 {
+        self.0.len()
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        self.0.sync()
+    }
+
+    pub fn append(&self, end_sequence: u64, resolution: Resolution) -> io::Result<()> {
+        let mut item = [resolution.is_refund.into(); 17];
+        item[..8].copy_from_slice(&end_sequence.to_le_bytes());
+        item[8..16].copy_from_slice(&pack_position(resolution.position).to_le_bytes());
+        self.0.append(&item)
+    }
+
+    /// Returns the resolution of the hold `sequence`, which must be resolved. `hint` is the index
+    /// of the item to try first, or 0 for the newest ones, and receives the index of the match.
+    pub fn find(&self, sequence: u64, hint: &mut u64) -> io::Result<Resolution> {
+        // The match is the first item whose end is above `sequence`, and lies in `low..=high`.
+        let (mut low, mut high) = (0, self.len() - 1);
+        let guesses = match *hint {
+            0 => RECENT_ITEM_COUNTS.map(|count| high.saturating_sub(count)),
+            hint => [hint, hint - 1, hint + 1],
+        };
+        let mut guesses = guesses.into_iter();
+        while low < high {
+            let guess = guesses.find(|guess| (low..high).contains(guess));
+            let index = guess.unwrap_or(low.midpoint(high));
+            if self.read(index)?.0 > sequence { high = index } else { low = index + 1 }
+        }
+        *hint = low;
+        Ok(self.read(low)?.1)
+    }
+
+    /// Verifies the checksums of the items at `indexes`.
+    pub fn verify_items(&self, indexes: Range<u64>) -> io::Result<()> {
+        self.0.read_range(indexes).map(drop)
+    }
+
+    fn read(&self, index: u64) -> io::Result<(u64, Resolution)> {
+        let item = self.0.read(index)?;
+        let (&[end_sequence, position], &[is_refund]) = item.as_chunks() else {
+            unreachable!("17 bytes are two words and a byte")
+        };
+        let position = unpack_position(u64::from_le_bytes(position));
+        Ok((u64::from_le_bytes(end_sequence), Resolution { position, is_refund: is_refund != 0 }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zledger_storage::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn every_sequence_maps_to_its_range_from_any_hint() {
+        let file = Resolutions::open(Arc::new(MemoryDisk::default()), "file", 0).unwrap();
+        let mut expected = Vec::new();
+        for (height, count) in (1..).zip([3, 1, 1, 9, 1, 4, 2].repeat(20)) {
+            let resolution =
+                Resolution { position: Position { height, index: 2 }, is_refund: count == 1 };
+            expected.extend(std::iter::repeat_n(resolution, count));
+            file.append(expected.len() as u64, resolution).unwrap();
+        }
+        for (sequence, resolution) in (0..).zip(expected) {
+            for mut hint in 0..9 {
+                assert_eq!(file.find(sequence, &mut hint).unwrap(), resolution);
+            }
+        }
+    }
+}

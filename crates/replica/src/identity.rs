@@ -1,0 +1,187 @@
+//! The record that binds a data directory to one replica of one ledger, and holds what is known
+//! about the directory's condition.
+//!
+//! It is stored twice, so that damage to one copy costs the replica nothing. The copies have a
+//! fixed size and are overwritten one after the other, which also works on a full disk.
+
+use std::io;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use zledger_consensus::DiskOrigin;
+use zledger_merkle::hash_leaf;
+use zledger_storage::{Disk, Log};
+use zledger_types::encoding::{Format, Tag};
+use zledger_types::{DiskAttestation, Hash, ProtocolVersion, Quarantine, RegionId, Signer};
+
+const FILE_NAMES: [&str; 2] = ["identity", "identity.copy"];
+/// The hash of the rest (32), the encoding's length (2), the encoding, and zeros. With the hash
+/// first, an update without long texts changes one sector, and so a power cut cannot tear it.
+const FILE_SIZE: usize = 2048;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    ledger: Hash,
+    region: RegionId,
+    replica: u8,
+    /// Keys the hash of the id index, so that no client can choose colliding ids.
+    pub index_secret: [u8; 16],
+    /// Whether the directory was formatted for a new cluster, and not opened since.
+    pub is_unused: bool,
+    /// Returns to `Existing` when the replica is proven.
+    pub origin: DiskOrigin,
+    /// Whether damage was detected, and the next start must locate and repair it.
+    pub is_corrupted: bool,
+    /// Whether the derived files must be discarded, even if they appear intact.
+    pub needs_rebuild: bool,
+    pub damage_count: u64,
+    pub last_damage: Option<String>,
+    pub quarantine: Option<Quarantine>,
+    /// An attestation that took effect and is not yet in the chain.
+    pub unrecorded_attestation: Option<DiskAttestation>,
+    /// The highest version of an entry that was written to the log. It is stored as the encoding's
+    /// version, so that an older release refuses the directory before it reads anything else.
+    #[serde(skip)]
+    pub version: ProtocolVersion,
+}
+
+impl Format for Identity {
+    const TAG: Tag = Tag::ReplicaIdentity;
+
+    fn get_version(&self) -> ProtocolVersion {
+        self.version
+    }
+}
+
+/// Prepares the empty directory `disk` for `signer`'s replica. `index_secret` must be random.
+///
+/// A replica never does this by itself, because an empty directory may be a lost one.
+pub fn format_directory(
+    disk: &Arc<dyn Disk>,
+    signer: &Signer,
+    origin: DiskOrigin,
+    index_secret: [u8; 16],
+) -> io::Result<()> {
+    if let Some(name) = disk.list()?.first() {
+        let message = format!("the data directory is not empty: it contains {name:?}");
+        return Err(io::Error::new(io::ErrorKind::AlreadyExists, message));
+    }
+    Log::format(disk)?;
+    let is_unused = origin == DiskOrigin::Existing;
+    Identity { is_unused, ..Identity::new(signer, origin, index_secret) }.store(&**disk)
+}
+
+impl Identity {
+    pub fn new(signer: &Signer, origin: DiskOrigin, index_secret: [u8; 16]) -> Self {
+        Self {
+            ledger: signer.ledger,
+            region: signer.region,
+            replica: signer.replica,
+            index_secret,
+            is_unused: false,
+            origin,
+            is_corrupted: false,
+            needs_rebuild: false,
+            damage_count: 0,
+            last_damage: None,
+            quarantine: None,
+            unrecorded_attestation: None,
+            version: ProtocolVersion::V1,
+        }
+    }
+
+    /// Reads the first intact copy, and checks that it belongs to `signer`'s replica.
+    pub fn load(disk: &dyn Disk, signer: &Signer) -> io::Result<Option<Self>> {
+        let first = read_copy(disk, FILE_NAMES[0]).transpose();
+        let Some(identity) =
+            first.or_else(|| read_copy(disk, FILE_NAMES[1]).transpose()).transpose()?
+        else {
+            return Ok(None);
+        };
+        let Self { ledger, region, replica, .. } = identity;
+        if (ledger, region, replica) != (signer.ledger, signer.region, signer.replica) {
+            return Err(io::Error::other(format!(
+                "the data directory belongs to replica {replica} of region {region} in ledger \
+                 {ledger}; expected replica {} of region {} in ledger {}",
+                signer.replica, signer.region, signer.ledger
+            )));
+        }
+        Ok(Some(identity))
+    }
+
+    /// Returns the name of a copy that is corrupt or missing.
+    pub fn find_damaged_copy(disk: &dyn Disk) -> io::Result<Option<&'static str>> {
+        for name in FILE_NAMES {
+            if read_copy(disk, name)?.is_none() {
+                return Ok(Some(name));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Writes both copies durably. A damaged one goes first, so that one is always intact.
+    pub fn store(&self, disk: &dyn Disk) -> io::Result<()> {
+        let encoding = self.encode();
+        let mut bytes = [&(encoding.len() as u16).to_le_bytes()[..], &encoding].concat();
+        assert!(bytes.len() + size_of::<Hash>() <= FILE_SIZE, "every stored text is bounded");
+        bytes.resize(FILE_SIZE - size_of::<Hash>(), 0);
+        let bytes = [&hash_leaf(&bytes).0[..], &bytes].concat();
+        let mut names = FILE_NAMES;
+        if Self::find_damaged_copy(disk)? == Some(names[1]) {
+            names.reverse();
+        }
+        for name in names {
+            let file = match disk.open(name) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => disk.create(name)?,
+                result => result?,
+            };
+            file.write_at(0, &bytes)?;
+            file.sync()?;
+            disk.sync_directory()?;
+        }
+        Ok(())
+    }
+}
+
+fn read_copy(disk: &dyn Disk, name: &str) -> io::Result<Option<Identity>> {
+    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+
+    let mut bytes = [0; FILE_SIZE];
+    match disk.open(name).and_then(|file| file.read_at(0, &mut bytes)) {
+        Err(error) if matches!(error.kind(), NotFound | UnexpectedEof | InvalidData) => {
+            return Ok(None);
+        }
+        result => result?,
+    }
+    let (hash, body) = bytes.split_at(size_of::<Hash>());
+    let length = usize::from(u16::from_le_bytes([body[0], body[1]]));
+    let encoding = body[2..].get(..length).filter(|_| hash_leaf(body).0 == hash);
+    let decode = |encoding| {
+        let version = ProtocolVersion::of_encoding(encoding);
+        Identity::decode(encoding).map(|identity| Identity { version, ..identity })
+    };
+    // An intact copy of another format version is not damage, and must not be replaced.
+    encoding.map(decode).transpose().map_err(io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use zledger_storage::{Fault, MemoryDisk};
+    use zledger_types::SigningKey;
+
+    use super::*;
+
+    #[test]
+    fn power_cut_during_an_update_is_not_reported_as_damage() {
+        let key = SigningKey::from_bytes(&[1; 32]);
+        let signer = Signer { ledger: Hash::default(), region: RegionId(0), replica: 0, key };
+        for seed in 0..200 {
+            let disk = MemoryDisk::new();
+            Identity::new(&signer, DiskOrigin::Replaced, [2; 16]).store(&disk).unwrap();
+            disk.set_fault(Some(Fault::FailAfter(seed % 5)));
+            Identity::new(&signer, DiskOrigin::Existing, [2; 16]).store(&disk).unwrap_err();
+            disk.crash(seed);
+            assert_eq!(Identity::find_damaged_copy(&disk).unwrap(), None, "seed {seed}");
+        }
+    }
+}

@@ -1,0 +1,295 @@
+//! Each bank's usage of its limits.
+//!
+//! Every replica charges the blocks that it executes. So the usage covers all replicas and routes
+//! and survives a change of leader, without any message. The replica that receives a write checks
+//! it first, and the leader again when it orders the write. See `journal/bank-limits.md`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use zledger_state::Ledger;
+use zledger_types::{
+    Administration, BankId, BankLimits, Limit, LimitRefusal, LimitStatus, LimitUsage, MemoryStatus,
+    Now, Outcome, Reference, Request, StatusChange, StorageStatus, Transfer,
+};
+
+/// The time constant with which a write stops counting as recent.
+const RECENT_SECONDS: f64 = 3600.0;
+/// The disk space of a write without text: its log entry, result, hashes and index entries.
+const DISK_BYTES_PER_WRITE: usize = 128;
+const DISK_BYTES_PER_BULK_ITEM: usize = 16;
+/// The memory of an account: its row, its index slot, and their copies in a snapshot or a resize.
+const MEMORY_BYTES_PER_ACCOUNT: u64 = 128;
+/// Even within the reserve, a bank may recently have used one part in this many of what is free.
+const RESERVE_DIVISOR: u64 = 8;
+/// The `Retry-After` of a refusal that only an operator or the other banks' behaviour can end.
+const OPERATOR_RETRY_SECONDS: u32 = 60;
+
+/// Returns whether `request` counts toward its sender's limits. An operator's never does.
+pub(crate) fn is_limited(request: &Request) -> bool {
+    !matches!(
+        request,
+        Request::Administer(_) | Request::ChangeAccount(StatusChange { is_by_operator: true, .. })
+    )
+}
+
+pub(crate) fn count_openings(requests: &[Request]) -> u64 {
+    requests.iter().filter(|request| matches!(request, Request::OpenAccount(..))).count() as u64
+}
+
+/// Returns the size of the part of `request` whose size its sender chooses.
+pub(crate) fn count_text_bytes(request: &Request) -> usize {
+    let Request::Transfer(Transfer { reference: Some(reference), .. }) = request else { return 0 };
+    let other_id_bytes = match &**reference {
+        Reference::Payment(payment) => [&payment.instruction_id, &payment.transaction_id]
+            .into_iter()
+            .flatten()
+            .map(String::len)
+            .sum(),
+        Reference::Text(_) | Reference::Literal(_) => 0,
+    };
+    reference.get_text().len() + other_id_bytes
+}
+
+fn estimate_disk_bytes(request: &Request) -> usize {
+    // The text of a cross-region transfer is in the outbox too.
+    DISK_BYTES_PER_WRITE
+        + 2 * count_text_bytes(request)
+        + DISK_BYTES_PER_BULK_ITEM * (request.get_weight() - 1)
+}
+
+/// Returns how much of a resource one bank may recently have used: what remains above the reserve.
+/// The heaviest writer therefore reaches it first, and the lighter ones only as less remains.
+fn compute_allowance(available_bytes: u64, reserve_bytes: u64) -> u64 {
+    available_bytes.saturating_sub(reserve_bytes).max(available_bytes / RESERVE_DIVISOR)
+}
+
+/// One bank's usage at `time_us`.
+#[derive(Clone, Copy)]
+struct Usage {
+    /// A monotonic time, which is negative for a block from before the replica started.
+    time_us: i64,
+    write_count: f64,
+    rejection_count: f64,
+    recent_disk_bytes: f64,
+    recent_account_count: f64,
+    account_count: u64,
+}
+
+impl Usage {
+    const NONE: Self = Self {
+        time_us: i64::MIN,
+        write_count: 0.0,
+        rejection_count: 0.0,
+        recent_disk_bytes: 0.0,
+        recent_account_count: 0.0,
+        account_count: 0,
+    };
+
+    fn advance(&mut self, time_us: i64, bank: BankId, limits: &BankLimits) {
+        if time_us <= self.time_us {
+            return;
+        }
+        let seconds = time_us.saturating_sub(self.time_us) as f64 / 1e6;
+        let refill =
+            |count: f64, rate| (count - seconds * limits.get_value(bank, rate) as f64).max(0.0);
+        let decay = (-seconds / RECENT_SECONDS).exp();
+        self.time_us = time_us;
+        self.write_count = refill(self.write_count, Limit::WritesPerSecond);
+        self.rejection_count = refill(self.rejection_count, Limit::RejectionsPerSecond);
+        self.recent_disk_bytes *= decay;
+        self.recent_account_count *= decay;
+    }
+}
+
+struct State {
+    administration: Arc<Administration>,
+    banks: BTreeMap<BankId, Usage>,
+    disk_allowance_bytes: u64,
+    memory: Option<MemoryStatus>,
+    refusal_counts: BTreeMap<Limit, u64>,
+}
+
+impl State {
+    fn get_account_usage(&self, bank: BankId) -> LimitUsage {
+        let used = self.banks.get(&bank).map_or(0, |usage| usage.account_count);
+        let capacity = self.administration.bank_limits.get_max_accounts(bank, used);
+        LimitUsage { limit: Limit::MaxAccounts, used, capacity }
+    }
+
+    fn is_low_on_memory(&self) -> bool {
+        self.memory.is_some_and(|memory| memory.is_low())
+    }
+
+    /// Returns the usage of the limits that refill with time.
+    fn list_recent_usage(&self, bank: BankId, now: Now) -> impl Iterator<Item = LimitUsage> {
+        let limits = &self.administration.bank_limits;
+        let mut usage = self.banks.get(&bank).copied().unwrap_or(Usage::NONE);
+        usage.advance(now.monotonic_us as i64, bank, limits);
+        let mut memory_bytes = usage.recent_account_count * MEMORY_BYTES_PER_ACCOUNT as f64;
+        if self.is_low_on_memory() {
+            // Other writes occupy buffers and caches, which now matter too.
+            memory_bytes += usage.recent_disk_bytes / RESERVE_DIVISOR as f64;
+        }
+        let memory = self.memory.map(|memory| {
+            let reserve_bytes = memory.get_min_available_bytes();
+            (Limit::Memory, memory_bytes, compute_allowance(memory.available_bytes, reserve_bytes))
+        });
+        let get_bucket = |limit, count| (limit, count, limits.get_value(bank, limit));
+        let others = [
+            get_bucket(Limit::WriteBurst, usage.write_count),
+            get_bucket(Limit::RejectionBurst, usage.rejection_count),
+            (Limit::DiskSpace, usage.recent_disk_bytes, self.disk_allowance_bytes),
+        ];
+        others.into_iter().chain(memory).map(|(limit, used, capacity)| LimitUsage {
+            limit,
+            used: used.ceil() as u64,
+            capacity,
+        })
+    }
+}
+
+/// The limits and usage of all banks, shared by a replica's threads.
+pub(crate) struct Limiter(Mutex<State>);
+
+impl Limiter {
+    pub fn new(ledger: &Ledger) -> Self {
+        let banks = (ledger.list_account_counts())
+            .map(|(bank, account_count)| (bank, Usage { account_count, ..Usage::NONE }));
+        Self(Mutex::new(State {
+            administration: ledger.administration().clone(),
+            banks: banks.collect(),
+            disk_allowance_bytes: u64::MAX,
+            memory: None,
+            refusal_counts: BTreeMap::new(),
+        }))
+    }
+
+    /// Charges the block that `ledger` has just executed, as of the block's Unix time `time_ms`, so
+    /// that a replica which catches up does not take hours of writes for a burst.
+    pub fn record_block(
+        &self,
+        ledger: &Ledger,
+        (requests, outcomes): (&[Request], &[Outcome]),
+        time_ms: u64,
+        now: Now,
+    ) {
+        let age_us = now.unix_ms.saturating_sub(time_ms).saturating_mul(1000);
+        let time_us = (now.monotonic_us as i64).saturating_sub_unsigned(age_us);
+        let mut outcomes = outcomes.iter();
+        for run in requests.chunk_by(|first, second| first.get_sender() == second.get_sender()) {
+            let (mut write_count, mut rejection_count, mut disk_bytes) = (0, 0, 0);
+            for (request, outcome) in run.iter().zip(&mut outcomes).filter(|it| is_limited(it.0)) {
+                let weight = request.get_weight();
+                write_count += weight;
+                rejection_count += if matches!(outcome, Outcome::Rejected(_)) { weight } else { 0 };
+                disk_bytes += estimate_disk_bytes(request);
+            }
+            let (bank, state) = (run[0].get_sender(), &mut *self.0.lock());
+            let usage = state.banks.entry(bank).or_insert(Usage::NONE);
+            usage.advance(time_us, bank, &state.administration.bank_limits);
+            usage.write_count += write_count as f64;
+            usage.rejection_count += rejection_count as f64;
+            usage.recent_disk_bytes += disk_bytes as f64;
+            let account_count = ledger.get_bank_account_count(bank);
+            usage.recent_account_count += (account_count - usage.account_count) as f64;
+            usage.account_count = account_count;
+        }
+        if ledger.administration().changed_height == ledger.height() {
+            let State { administration, banks, .. } = &mut *self.0.lock();
+            // New rates apply only from now on.
+            for (&bank, usage) in banks {
+                usage.advance(time_us, bank, &administration.bank_limits);
+            }
+            *administration = ledger.administration().clone();
+        }
+    }
+
+    pub fn record_storage(&self, storage: &StorageStatus) {
+        self.0.lock().disk_allowance_bytes =
+            compute_allowance(storage.available_bytes, storage.min_available_bytes);
+    }
+
+    pub fn record_memory(&self, memory: MemoryStatus) {
+        self.0.lock().memory = Some(memory);
+    }
+
+    pub fn record_refusal(&self, limit: Limit) {
+        *self.0.lock().refusal_counts.entry(limit).or_default() += 1;
+    }
+
+    /// Refuses `requests`, which have one sender, if it has exhausted a limit that refills with
+    /// time. A batch of any size passes before that, and the bank then waits off the excess.
+    pub fn check_requests(&self, requests: &[Request], now: Now) -> Result<(), LimitRefusal> {
+        let Some(first) = requests.first().filter(|first| is_limited(first)) else { return Ok(()) };
+        let (bank, state) = (first.get_sender(), self.0.lock());
+        let applies = |usage: &LimitUsage| {
+            usage.limit != Limit::Memory
+                || state.is_low_on_memory()
+                || matches!(first, Request::OpenAccount(..))
+        };
+        let refusals = (state.list_recent_usage(bank, now))
+            .filter(|usage| usage.used >= usage.capacity && applies(usage))
+            .map(|usage| describe_refusal(bank, usage, &state.administration.bank_limits));
+        refusals.max_by_key(|refusal| refusal.retry_after_seconds).map_or(Ok(()), Err)
+    }
+
+    /// Refuses `new_count` further accounts if they would exceed `bank`'s limit.
+    pub fn check_accounts(&self, bank: BankId, new_count: u64) -> Result<(), LimitRefusal> {
+        if new_count == 0 {
+            return Ok(());
+        }
+        let state = self.0.lock();
+        let usage = state.get_account_usage(bank);
+        match usage.used + new_count <= usage.capacity {
+            true => Ok(()),
+            false => Err(describe_refusal(bank, usage, &state.administration.bank_limits)),
+        }
+    }
+
+    pub fn get_peak_rate(&self, bank: BankId) -> u64 {
+        self.0.lock().administration.bank_limits.get_value(bank, Limit::PeakWritesPerSecond)
+    }
+
+    pub fn get_status(&self, now: Now) -> LimitStatus {
+        let state = self.0.lock();
+        let list_usage = |bank| {
+            state.list_recent_usage(bank, now).chain([state.get_account_usage(bank)]).collect()
+        };
+        LimitStatus {
+            banks: state.banks.keys().map(|&bank| (bank, list_usage(bank))).collect(),
+            refusal_counts: state.refusal_counts.clone(),
+            memory: state.memory,
+        }
+    }
+}
+
+fn describe_refusal(bank: BankId, usage: LimitUsage, limits: &BankLimits) -> LimitRefusal {
+    let LimitUsage { limit, used, capacity } = usage;
+    let (name, mut retry_after_seconds) = (limit.get_name(), OPERATOR_RETRY_SECONDS);
+    let mut describe_bucket = |rate_limit: Limit| {
+        let (rate_name, rate) = (rate_limit.get_name(), limits.get_value(bank, rate_limit));
+        if rate > 0 && capacity > 0 {
+            let seconds = (used - capacity + 1).div_ceil(rate);
+            retry_after_seconds = seconds.min(OPERATOR_RETRY_SECONDS.into()) as u32;
+        }
+        format!("has used its {name} of {capacity}, which refills at {rate_name} = {rate}")
+    };
+    let cause = match limit {
+        Limit::WriteBurst => describe_bucket(Limit::WritesPerSecond),
+        Limit::RejectionBurst => describe_bucket(Limit::RejectionsPerSecond),
+        Limit::MaxAccounts => {
+            format!("has {used} accounts, and the request would exceed its {name} of {capacity}")
+        }
+        _ => format!(
+            "has recently used about {used} bytes of {name}, and what is left allows {capacity}"
+        ),
+    };
+    let sender =
+        if bank == BankId::TREASURY { "the treasury".into() } else { format!("bank {bank}") };
+    LimitRefusal { limit, detail: format!("{sender} {cause}"), retry_after_seconds }
+}
+
+#[cfg(test)]
+pub(crate) mod tests;

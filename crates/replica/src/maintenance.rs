@@ -1,0 +1,175 @@
+//! The background actor: it syncs the derived files, builds the indexes and writes snapshots, all
+//! within one budget of disk bandwidth, because the log's syncs queue behind these writes.
+//! A snapshot goes first, since it bounds the time of a restart. When there is no such work, the
+//! actor runs the scrub.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use zledger_storage::{Disk, IndexMaintainer};
+
+use crate::activity::ActivityMaintainer;
+use crate::context::Context;
+use crate::scrub::Scrub;
+use crate::snapshots::PendingSnapshot;
+use crate::{Actor, Ports, SnapshotJob};
+
+const FILE_SYNC_INTERVAL_US: u64 = 2_000_000;
+const IDLE_INTERVAL_US: u64 = 50_000;
+const INDEX_BYTES_PER_ENTRY: u64 = 13;
+/// A merge also reads its inputs and frees their space, so its writes count several times.
+const MERGE_COST_FACTOR: u64 = 3;
+/// While a snapshot is written, the merges of the id index get one of this many steps.
+const STEPS_PER_MERGE_STEP: u64 = 8;
+/// A file system may pass freed space to the device as a discard, which blocks it for longer than
+/// a write. One step frees this many parcels of each outbox, and their size counts several times.
+const DISCARD_STEP_CHANNEL_BATCH_COUNT: u64 = 16;
+const DISCARD_COST_FACTOR: u64 = 4;
+
+/// The background actor.
+pub struct Maintenance {
+    context: Arc<Context>,
+    disk: Arc<dyn Disk>,
+    index: IndexMaintainer,
+    activity: ActivityMaintainer,
+    snapshot: Option<PendingSnapshot>,
+    /// The height of the stored base snapshot, or 0.
+    base_height: u64,
+    /// For each region, the first hold parcel that the stored snapshot needs.
+    first_needed_channel_batches: Vec<u64>,
+    step_count: u64,
+    next_file_sync_us: u64,
+    scrub: Scrub,
+    next_scrub_us: u64,
+}
+
+impl Maintenance {
+    pub(crate) fn new(context: Arc<Context>, disk: Arc<dyn Disk>, base_height: u64) -> Self {
+        let index = context.history.index.get_maintainer();
+        Self {
+            scrub: Scrub::new(&*disk, context.history.get_height()),
+            next_scrub_us: 0,
+            context,
+            disk,
+            index,
+            activity: ActivityMaintainer::default(),
+            snapshot: None,
+            base_height,
+            first_needed_channel_batches: Vec::new(),
+            step_count: 0,
+            next_file_sync_us: 0,
+        }
+    }
+
+    /// Returns the cost in bytes. Merges yield to a replay and to a snapshot.
+    fn step_id_index(&mut self) -> io::Result<u64> {
+        self.step_count += 1;
+        let index = &self.context.history.index;
+        let is_urgent = index.has_urgent_work();
+        if self.is_draining() && !is_urgent {
+            return Ok(0);
+        }
+        if self.snapshot.as_ref().is_some_and(|it| index.get_durable_height() >= it.height())
+            && !index.is_backlogged()
+            && !self.step_count.is_multiple_of(STEPS_PER_MERGE_STEP)
+        {
+            return Ok(0);
+        }
+        let has_work = self.index.run_step()?;
+        let step_bytes = self.context.settings.index.step_entries as u64 * INDEX_BYTES_PER_ENTRY;
+        let factor = if is_urgent { 1 } else { MERGE_COST_FACTOR };
+        Ok(if has_work { factor * step_bytes } else { 0 })
+    }
+
+    /// Returns the cost in bytes. The activity index yields to a replay, to a snapshot, and to the
+    /// id index, which execution waits for.
+    fn step_indexes(&mut self) -> io::Result<u64> {
+        let Context { history, health, .. } = &*self.context;
+        let is_paused = self.is_draining()
+            || self.snapshot.is_some()
+            || history.index.is_backlogged()
+            || health.is_low_on_space();
+        let cost =
+            self.step_id_index()? + self.activity.run_step(&self.context.history, is_paused)?;
+        self.context
+            .is_maintaining_index
+            .store(cost > 0 || self.snapshot.is_some(), Ordering::Relaxed);
+        Ok(cost)
+    }
+
+    fn is_draining(&self) -> bool {
+        self.context.history.get_view().is_reconciling()
+    }
+
+    /// Returns the number of bytes written.
+    fn step_snapshot(&mut self) -> io::Result<u64> {
+        let Some(snapshot) = &mut self.snapshot else { return Ok(0) };
+        let (byte_count, history) = (snapshot.write_chunks()?, &self.context.history);
+        if snapshot.can_publish(history)? {
+            self.scrub.snapshot_height = snapshot.height();
+            self.first_needed_channel_batches =
+                snapshot.first_unresolved_channel_batches().to_vec();
+            self.base_height = self.snapshot.take().expect("matched above").publish(history)?;
+            self.context.is_writing_snapshot.store(false, Ordering::Relaxed);
+        }
+        Ok(byte_count)
+    }
+
+    /// Returns the cost in bytes. Unless space is short, it yields to all `other_cost`.
+    fn step_discard(&self, other_cost: u64) -> io::Result<u64> {
+        if (other_cost > 0 || self.is_draining()) && !self.context.health.is_low_on_space() {
+            return Ok(0);
+        }
+        let files = &self.context.history.files;
+        let byte_count = files.discard_resolved_holds(
+            &self.first_needed_channel_batches,
+            DISCARD_STEP_CHANNEL_BATCH_COUNT,
+        )?;
+        Ok(byte_count * DISCARD_COST_FACTOR)
+    }
+
+    /// Returns the time until the next poll. The scrub yields to the replay of a backlog.
+    fn step_scrub(&mut self, now_us: u64) -> io::Result<u64> {
+        let (context, settings) = (&self.context, &self.context.settings);
+        if self.is_draining() || context.is_suspended || settings.scrub_bytes_per_second == 0 {
+            return Ok(IDLE_INTERVAL_US);
+        }
+        if now_us >= self.next_scrub_us {
+            self.next_scrub_us = now_us
+                + match self.scrub.run_step(context, &self.disk)? {
+                    Some(byte_count) => byte_count * 1_000_000 / settings.scrub_bytes_per_second,
+                    None => settings.scrub_pause_ms * 1000,
+                };
+        }
+        Ok(IDLE_INTERVAL_US.min(self.next_scrub_us - now_us))
+    }
+}
+
+impl Actor for Maintenance {
+    type Input = SnapshotJob;
+
+    fn handle(&mut self, job: SnapshotJob, _ports: &impl Ports) -> io::Result<()> {
+        let disk = self.disk.clone();
+        self.snapshot = Some(PendingSnapshot::start(job, self.base_height, &self.context, disk)?);
+        Ok(())
+    }
+
+    fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
+        let start_us = ports.now().monotonic_us;
+        self.context.health.measure_available_bytes()?;
+        self.context.health.measure_corruption_age_ms(start_us / 1000);
+        if start_us >= self.next_file_sync_us {
+            self.next_file_sync_us = start_us + FILE_SYNC_INTERVAL_US;
+            self.context.history.files.sync()?;
+        }
+        let cost = self.step_indexes()? + self.step_snapshot()?;
+        let delay_us = match cost + self.step_discard(cost)? {
+            0 => self.step_scrub(start_us)?,
+            // Memtables or runs would otherwise accumulate without bound.
+            _ if self.context.history.index.is_backlogged() => 0,
+            byte_count => byte_count * 1_000_000 / self.context.get_background_bytes_per_second(),
+        };
+        Ok(Some(start_us + delay_us))
+    }
+}

@@ -1,0 +1,61 @@
+//! The wire format between the replicas of one region.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zledger_consensus::Entry;
+use zledger_types::ProtocolVersion;
+use zledger_types::encoding::{Format, Tag};
+
+use crate::calls::CallMessage;
+use crate::certifier::SignatureMessage;
+use crate::consensus_actor::ConsensusActorMessage;
+use crate::repair::RepairMessage;
+use crate::{CallInput, ConsensusInput, Effect, GatewayInput, MirrorInput};
+
+/// A message from an actor to the same actor on another replica.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    /// Consensus and forwarded requests.
+    ConsensusActor(ConsensusActorMessage),
+    /// Head signatures.
+    SigningPoint(SignatureMessage),
+    /// Mirror deltas.
+    Mirror(Bytes),
+    /// Reads that another replica must answer.
+    Call(Box<CallMessage>),
+    /// Entries for a damaged log.
+    Repair(RepairMessage),
+}
+
+impl Format for PeerMessage {
+    const TAG: Tag = Tag::PeerMessage;
+
+    fn get_version(&self) -> ProtocolVersion {
+        match self {
+            Self::ConsensusActor(message) => message.get_version(),
+            Self::SigningPoint(_) => ProtocolVersion::V1,
+            Self::Mirror(payload) => ProtocolVersion::of_encoding(payload),
+            Self::Call(message) => message.get_version(),
+            Self::Repair(message) => message.get_version(),
+        }
+    }
+}
+
+impl PeerMessage {
+    /// Returns the input that the message is for its recipient. `from` is the authenticated sender.
+    pub fn into_input(self, from: u8) -> Effect {
+        match self {
+            Self::ConsensusActor(message) => ConsensusInput::Message(from, message).into(),
+            Self::SigningPoint(message) => GatewayInput::SigningPoint(message).into(),
+            Self::Mirror(payload) => MirrorInput::ReplicaMessage(from, payload).into(),
+            Self::Repair(message) => CallInput::Repair(from, message).into(),
+            Self::Call(message) => CallInput::Message(message).into(),
+        }
+    }
+}
+
+/// Returns the highest version of the blocks in `entries`.
+pub(crate) fn find_entry_version(entries: &[Entry]) -> ProtocolVersion {
+    let versions = entries.iter().map(|entry| ProtocolVersion::of_encoding(&entry.payload));
+    ProtocolVersion::find_highest(versions)
+}

@@ -1,0 +1,126 @@
+//! The wiring of the actors.
+
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use zledger_mirror::{Mirror, MirrorConfig};
+use zledger_storage::Disk;
+use zledger_types::{Genesis, Signer};
+
+use crate::consensus_actor::clock::RegionClock;
+use crate::context::Context;
+use crate::history::History;
+use crate::keys::SigningKeys;
+use crate::limiter::Limiter;
+use crate::peer_versions::PeerVersions;
+use crate::recovery::{StoredState, Suspension, recover_state};
+use crate::{
+    CallActor, ConsensusActor, Executor, GatewayActor, Health, LogActor, Maintenance, MirrorActor,
+    Ports, Preallocation, Service, Settings,
+};
+
+/// What a replica starts from.
+pub struct ReplicaConfig {
+    /// The trust root.
+    pub genesis: Arc<Genesis>,
+    /// The replica's identity and key.
+    pub signer: Arc<Signer>,
+    /// The tuning parameters.
+    pub settings: Settings,
+    /// The formatted data directory.
+    pub disk: Arc<dyn Disk>,
+    /// The last value passed to [`Ports::store_marker`], if it survived.
+    pub watermark: Option<Vec<u8>>,
+    /// Random for each start.
+    pub incarnation: u64,
+}
+
+/// The actors of one replica, and the service in front of them.
+#[allow(missing_docs, reason = "each field is described by its type")]
+pub struct Replica<P> {
+    pub consensus_actor: ConsensusActor,
+    pub log: LogActor,
+    pub preallocation: Preallocation,
+    pub executor: Executor,
+    pub gateway: GatewayActor,
+    pub mirror: MirrorActor,
+    pub calls: CallActor,
+    pub maintenance: Maintenance,
+    pub service: Service<P>,
+    pub health: Arc<Health>,
+}
+
+impl<P: Ports> Replica<P> {
+    /// Loads the latest snapshot. The actors then execute the rest of the log.
+    ///
+    /// If the log is damaged, the actors only repair it, and one of them then fails with an error
+    /// whose recovery is [`Recovery::Reopen`](crate::Recovery::Reopen).
+    pub fn open(config: ReplicaConfig, ports: P) -> io::Result<Self> {
+        let health = Arc::new(Health::open(&config)?);
+        let (state, suspension) = recover_state(&config, &health)?;
+        let StoredState { disk, writer, log, ledger, base_height, files, index, consensus } = state;
+        let suspension_reason = suspension.as_ref().map(Suspension::describe_wait);
+        let repair = suspension.and_then(Suspension::into_repair);
+        let ReplicaConfig { genesis, signer, settings, incarnation, .. } = config;
+        let mirror_config = MirrorConfig {
+            genesis: genesis.clone(),
+            region: signer.region,
+            replica: signer.replica,
+            mirror_replica_count: settings
+                .mirror_replica_count
+                .min(genesis.get_replica_count(signer.region)),
+        };
+        let (mirror, mirror_reader) = Mirror::open(mirror_config, disk.clone())?;
+        let (secret, cache_weight) =
+            (health.get_identity().index_secret, settings.block_cache_weight);
+        let voters = ledger.get_view().membership.get_current().list_voters().collect();
+        let clock = RegionClock::new(genesis.regions().len(), signer.replica, voters, ports.now());
+        let context = Arc::new(Context {
+            clock: Mutex::new(clock),
+            executed_time_ms: ledger.time_ms().into(),
+            signing_point_at_ms: 0.into(),
+            incarnation,
+            health: health.clone(),
+            is_suspended: suspension_reason.is_some(),
+            suspension_reason: Mutex::new(suspension_reason),
+            recovered_height: log.get_last_index(),
+            confirmed_height: 0.into(),
+            limiter: Arc::new(Limiter::new(&ledger)),
+            history: History::new(log, files, index, &secret, cache_weight, ledger.get_view()),
+            genesis,
+            keys: SigningKeys::new(signer.clone()),
+            heard_replicas: Mutex::default(),
+            peer_versions: PeerVersions::new(signer.replica),
+            signer,
+            settings,
+            mirror: mirror_reader,
+            consensus_status: Mutex::new(consensus.get_status()),
+            head_verdict: Mutex::default(),
+            is_waiting_for_regions: false.into(),
+            round_trips_ms: Mutex::default(),
+            arrival_count: Mutex::default(),
+            executed_head: Mutex::default(),
+            certified_head: Mutex::default(),
+            pacer_rate: 0.into(),
+            is_idle: false.into(),
+            delta_row_count: 0.into(),
+            is_snapshot_postponed: false.into(),
+            is_writing_snapshot: false.into(),
+            is_maintaining_index: false.into(),
+            is_updating_mirror: false.into(),
+        });
+        Ok(Self {
+            consensus_actor: ConsensusActor::new(context.clone(), consensus, incarnation),
+            log: LogActor::new(writer, health.clone()),
+            preallocation: Preallocation::new(context.clone()),
+            executor: Executor::new(context.clone(), ledger),
+            gateway: GatewayActor::new(context.clone(), incarnation),
+            mirror: MirrorActor::new(context.clone(), mirror),
+            calls: CallActor::new(context.clone(), incarnation, repair),
+            maintenance: Maintenance::new(context.clone(), disk, base_height),
+            service: Service::new(context, ports),
+            health,
+        })
+    }
+}

@@ -1,0 +1,334 @@
+//! The background verification of everything that the replica stores.
+//!
+//! Damage in rarely read history would otherwise accumulate until no replica has an intact copy.
+//! Checksums cannot show a deliberate rewrite, so every block is also hashed again and compared
+//! with the header chain, whose end the replica has compared with a certified head.
+
+mod position;
+
+use std::collections::VecDeque;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use zledger_consensus::{Entry, LogSource};
+use zledger_merkle::Frontier;
+use zledger_mirror::MirrorCursor;
+use zledger_storage::{Disk, ScrubCursor, SnapshotReader, verify_header};
+use zledger_types::Hash;
+use zledger_types::encoding::Format;
+
+use self::position::{load_position, remove_position, store_position};
+use crate::context::Context;
+use crate::history::{ExecutedBlock, HashedFile, create_rewritten_block_error};
+
+/// The least cost of reading one small item, in bytes of the scrub's budget.
+const ITEM_COST_BYTES: u64 = 512;
+/// The cost of reading one block, and of hashing each of its events, in the same unit.
+const BLOCK_COST_BYTES: u64 = 2048;
+const EVENT_COST_BYTES: u64 = 64;
+/// One step ends once it has read this much.
+const STEP_BYTES: u64 = 64 << 10;
+/// The position is stored each time this much has been verified.
+const POSITION_INTERVAL_BYTES: u64 = 1 << 20;
+/// One read of the log returns at most this many entries, and about `STEP_BYTES`.
+const MAX_BATCH_ENTRIES: u64 = 1024;
+/// The parcels, checkpoints or resolutions that one read of a file returns.
+const BATCH_ITEM_COUNT: u64 = 16;
+
+/// What one pass verifies, in order.
+#[derive(Serialize, Deserialize)]
+enum Stage {
+    Log(ScrubCursor),
+    Blocks {
+        end_height: u64,
+        chain: Chain,
+        /// The blocks after `chain` that were read ahead.
+        #[serde(skip)]
+        blocks: VecDeque<StoredBlock>,
+    },
+    /// The items from `item_index` on of each derived file other than the blocks.
+    Items {
+        item_index: u64,
+        end_index: u64,
+    },
+    Index(ScrubCursor),
+    /// The snapshots that remain, once they are opened.
+    Snapshot(#[serde(skip)] Option<Vec<SnapshotReader>>),
+    Mirror(MirrorCursor),
+    Headers,
+}
+
+/// What the log and the derived files hold for one block.
+struct StoredBlock {
+    entry: Entry,
+    record: Bytes,
+    /// The nodes of the header tree that were appended with it, from the leaf upwards.
+    nodes: Vec<Hash>,
+}
+
+/// The headers that were verified in this pass.
+#[derive(Serialize, Deserialize)]
+struct Chain {
+    headers: Frontier,
+    last_hash: Hash,
+    time_ms: u64,
+}
+
+pub(crate) struct Scrub {
+    stage: Stage,
+    /// Whether the last step failed. A file can be renamed or removed during one attempt.
+    has_failed: bool,
+    /// Whether the pass began in an earlier process.
+    is_resumed: bool,
+    /// The bytes verified in this pass and process, and their count when the position was stored.
+    verified_bytes: u64,
+    stored_at_bytes: u64,
+    /// The height of the latest snapshot, or 0 if there is no intact one.
+    pub snapshot_height: u64,
+}
+
+impl Scrub {
+    pub fn new(disk: &dyn Disk, snapshot_height: u64) -> Self {
+        let position = load_position(disk);
+        let is_resumed = position.is_some();
+        let stage = match position {
+            // The start has just verified the snapshot, by loading it.
+            Some(Stage::Snapshot(_)) => Stage::Mirror(MirrorCursor::default()),
+            position => position.unwrap_or(Stage::Log(ScrubCursor::default())),
+        };
+        Self {
+            stage,
+            has_failed: false,
+            is_resumed,
+            verified_bytes: 0,
+            stored_at_bytes: 0,
+            snapshot_height,
+        }
+    }
+
+    /// Returns the number of bytes verified, or `None` if the scrub should pause.
+    pub fn run_step(&mut self, context: &Context, disk: &Arc<dyn Disk>) -> io::Result<Option<u64>> {
+        let mut byte_count = 0;
+        while byte_count < STEP_BYTES {
+            let result = self.verify_next(context, disk);
+            let has_failed_before = std::mem::replace(&mut self.has_failed, result.is_err());
+            match result {
+                Err(error) if has_failed_before && error.kind() == io::ErrorKind::InvalidData => {
+                    return Err(error);
+                }
+                // An error such as a lack of file descriptors says nothing about the data.
+                Err(error) if has_failed_before => {
+                    tracing::warn!(%error, "the scrub pauses");
+                    return Ok(None);
+                }
+                Err(_) => return Ok(Some(STEP_BYTES)),
+                Ok(Some(count)) => byte_count += count.max(ITEM_COST_BYTES),
+                Ok(None) if self.begin_next_stage(context) => {}
+                Ok(None) => return Ok(self.finish_pass(context, &**disk).then_some(byte_count)),
+            }
+        }
+        self.verified_bytes += byte_count;
+        if self.verified_bytes >= self.stored_at_bytes + POSITION_INTERVAL_BYTES {
+            self.stored_at_bytes = self.verified_bytes;
+            // A full disk must not stop the scrub.
+            _ = store_position(&**disk, &self.stage);
+        }
+        Ok(Some(byte_count))
+    }
+
+    /// Returns whether the next pass begins at once, because this one has not seen all that may
+    /// have happened to the files while the replica was down.
+    fn finish_pass(&mut self, context: &Context, disk: &dyn Disk) -> bool {
+        context.health.scrub_pass_count.fetch_add(1, Ordering::Relaxed);
+        if self.is_resumed || self.stored_at_bytes > 0 {
+            _ = remove_position(disk);
+        }
+        (self.verified_bytes, self.stored_at_bytes) = (0, 0);
+        std::mem::take(&mut self.is_resumed)
+    }
+
+    /// Returns `false` if the next stage is the first of a pass. The end of each stage is fixed at
+    /// its start, so that a pass ends under any load.
+    fn begin_next_stage(&mut self, context: &Context) -> bool {
+        let history = &context.history;
+        self.stage = match self.stage {
+            Stage::Log(_) => {
+                let last_hash = context.genesis.id();
+                let chain = Chain { headers: Frontier::default(), last_hash, time_ms: 0 };
+                Stage::Blocks {
+                    end_height: get_stored_height(context),
+                    chain,
+                    blocks: VecDeque::new(),
+                }
+            }
+            Stage::Blocks { .. } => {
+                let hashed = history.files.list_channel_batch_and_checkpoint_files();
+                let resolutions = history.files.peers.iter().map(|peer| peer.resolutions.len());
+                let lengths = hashed.map(|file| file.records.len()).chain(resolutions);
+                Stage::Items {
+                    item_index: 0,
+                    end_index: lengths.fold(history.files.activity.get_max_item_count(), u64::max),
+                }
+            }
+            Stage::Items { .. } => Stage::Index(ScrubCursor::default()),
+            Stage::Index(_) => Stage::Snapshot(None),
+            Stage::Snapshot(_) => Stage::Mirror(MirrorCursor::default()),
+            Stage::Mirror(_) => Stage::Headers,
+            Stage::Headers => Stage::Log(ScrubCursor::default()),
+        };
+        !matches!(self.stage, Stage::Log(_))
+    }
+
+    /// Returns the number of bytes read, or `None` at the end of the stage.
+    fn verify_next(&mut self, context: &Context, disk: &Arc<dyn Disk>) -> io::Result<Option<u64>> {
+        let history = &context.history;
+        match &mut self.stage {
+            Stage::Log(cursor) => history.log.verify_next(cursor),
+            Stage::Blocks { end_height, chain, blocks } => {
+                if blocks.is_empty() {
+                    // After a restart, the blocks above the snapshot may not be executed again yet.
+                    let first = chain.headers.size() + 1;
+                    let end = (*end_height).min(get_stored_height(context)) + 1;
+                    let end = end.min(first + MAX_BATCH_ENTRIES);
+                    *blocks = read_stored_blocks(context, first..end)?;
+                }
+                let Some(block) = blocks.pop_front() else { return Ok(None) };
+                // The second attempt reads the files again.
+                verify_next_block(chain, &block).map(Some).inspect_err(|_| blocks.clear())
+            }
+            Stage::Items { item_index, end_index } if *item_index < *end_index => {
+                let indexes = *item_index..(*item_index + BATCH_ITEM_COUNT).min(*end_index);
+                let byte_count = verify_items(context, indexes.clone())?;
+                *item_index = indexes.end;
+                Ok(Some(byte_count))
+            }
+            Stage::Items { .. } => Ok(None),
+            Stage::Index(cursor) => history.index.verify_next(cursor),
+            Stage::Snapshot(_) if self.snapshot_height == 0 => Ok(None),
+            Stage::Snapshot(readers) => {
+                match verify_next_chunk(readers, self.snapshot_height, disk) {
+                    // The state in memory is intact, so a new snapshot replaces a whole rebuild.
+                    Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                        self.snapshot_height = 0;
+                        context.health.needs_snapshot.store(true, Ordering::Relaxed);
+                        context.health.count_corruption(error.to_string()).map(|()| None)
+                    }
+                    result => result,
+                }
+            }
+            Stage::Mirror(cursor) => match context.mirror.verify_next(cursor) {
+                // The mirror discards and rebuilds the layer by itself.
+                Err(error) => context.health.count_corruption(error.to_string()).map(|()| None),
+                result => result,
+            },
+            Stage::Headers => {
+                context.health.repair_identity()?;
+                history.files.names.iter().try_for_each(|name| verify_header(&**disk, name))?;
+                Ok(None)
+            }
+        }
+    }
+}
+
+/// Returns the height of the last block that is both executed and durable.
+fn get_stored_height(context: &Context) -> u64 {
+    context.history.get_height().min(context.consensus_status.lock().durable_index)
+}
+
+/// Returns the first blocks of `heights`, with about `STEP_BYTES` of payload, in a few reads.
+fn read_stored_blocks(context: &Context, heights: Range<u64>) -> io::Result<VecDeque<StoredBlock>> {
+    let HashedFile { records, tree } = &context.history.files.blocks;
+    let entries = context.history.log.read_entries(heights.start, heights.end, STEP_BYTES)?;
+    if entries.is_empty() {
+        return Ok(VecDeque::new());
+    }
+    let indexes = heights.start - 1..heights.start - 1 + entries.len() as u64;
+    let mut nodes = tree.read_nodes(indexes.clone())?.into_iter();
+    let blocks = entries.into_iter().zip(records.read_range(indexes)?).map(|(entry, record)| {
+        let node_count = entry.index.trailing_zeros() as usize + 1;
+        StoredBlock { entry, record, nodes: nodes.by_ref().take(node_count).collect() }
+    });
+    Ok(blocks.collect())
+}
+
+fn verify_next_block(chain: &mut Chain, stored_block: &StoredBlock) -> io::Result<u64> {
+    let index = chain.headers.size();
+    let stored = ExecutedBlock::decode(&stored_block.entry, &stored_block.record)?;
+    stored.get_tree()?;
+    let (block, header) = (&stored.block, &stored.record.header);
+    let time_ms = chain.time_ms.max(block.time_ms);
+    if (header.previous, header.time_ms, header.is_signing_point)
+        != (chain.last_hash, time_ms, block.is_signing_point)
+    {
+        return Err(create_rewritten_block_error(
+            index + 1,
+            "its header does not continue the chain",
+        ));
+    }
+    let (last_hash, mut headers, mut nodes) =
+        (header.compute_hash(), chain.headers.clone(), Vec::new());
+    headers.push_with(last_hash, |consensus_actor| nodes.push(consensus_actor));
+    if nodes != stored_block.nodes {
+        return Err(create_rewritten_block_error(
+            index + 1,
+            "its header is not in the header tree",
+        ));
+    }
+    *chain = Chain { headers, last_hash, time_ms };
+    Ok(BLOCK_COST_BYTES + EVENT_COST_BYTES * stored.get_weight() as u64)
+}
+
+fn verify_items(context: &Context, indexes: Range<u64>) -> io::Result<u64> {
+    let (files, mut byte_count) = (&context.history.files, 0);
+    let limit_indexes = |length: u64| indexes.start.min(length)..indexes.end.min(length);
+    for HashedFile { records, tree } in files.list_channel_batch_and_checkpoint_files() {
+        let Range { start, end } = limit_indexes(records.len());
+        tree.read_nodes(start..end)?;
+        byte_count += ITEM_COST_BYTES * (end - start);
+        // Resolved hold parcels are discarded, by the thread that runs the scrub.
+        let retained = start.max(records.get_first_index())..end;
+        if !retained.is_empty() {
+            let records = records.read_range(retained)?;
+            byte_count += records.iter().map(|record| record.len() as u64).sum::<u64>();
+        }
+    }
+    for peer in &files.peers {
+        peer.resolutions.verify_items(limit_indexes(peer.resolutions.len()))?;
+    }
+    for index in indexes.clone() {
+        byte_count += files.activity.verify_items(index)?;
+    }
+    Ok(byte_count.max(ITEM_COST_BYTES * (indexes.end - indexes.start)))
+}
+
+fn verify_next_chunk(
+    readers: &mut Option<Vec<SnapshotReader>>,
+    snapshot_height: u64,
+    disk: &Arc<dyn Disk>,
+) -> io::Result<Option<u64>> {
+    let readers = match readers {
+        Some(readers) => readers,
+        None => readers.insert(open_snapshots(snapshot_height, disk)?),
+    };
+    while let Some(reader) = readers.last_mut() {
+        if let Some(chunk) = reader.read_chunk()? {
+            return Ok(Some(chunk.len() as u64));
+        }
+        readers.pop();
+    }
+    Ok(None)
+}
+
+/// Opens the latest snapshot, which must have `height`, and its base.
+fn open_snapshots(height: u64, disk: &Arc<dyn Disk>) -> io::Result<Vec<SnapshotReader>> {
+    let latest = SnapshotReader::open_latest(disk.clone())?.filter(|it| it.height() == height);
+    let latest = latest.ok_or_else(|| {
+        let message = format!("the snapshot at height {height} is missing");
+        io::Error::new(io::ErrorKind::InvalidData, message)
+    })?;
+    Ok(latest.open_base(&**disk)?.into_iter().chain([latest]).collect())
+}

@@ -1,0 +1,100 @@
+//! Feeds and statements. They need a majority of the region, and no other region.
+
+use std::io;
+
+use zledger_types::{
+    BankId, FeedPage, LedgerTime, ServiceError, StatementCursor, StatementPage, StatementQuery,
+};
+
+use super::Service;
+use crate::Ports;
+use crate::activity::{ActivityReader, Boundary, MAX_FOREGROUND_ITEM_COUNT};
+
+impl<P: Ports> Service<P> {
+    /// Reads, linearizably, from 1 to `limit` entries of `bank` after `after_sequence`.
+    pub async fn read_feed(
+        &self,
+        bank: BankId,
+        after_sequence: u64,
+        limit: usize,
+    ) -> Result<FeedPage, ServiceError> {
+        self.wait_until_current().await?;
+        let last_sequence = after_sequence.saturating_add(limit as u64);
+        let page = self.read_activity(
+            |boundary| boundary.get_entry_count(bank) > last_sequence,
+            |reader| {
+                let read = || reader.read_feed(bank, after_sequence, limit);
+                let is_large = limit > MAX_FOREGROUND_ITEM_COUNT;
+                if is_large { self.ports.run_at_low_priority(read) } else { read() }
+            },
+        )?;
+        page.ok_or_else(|| {
+            let cause =
+                format!("the cursor is at event {after_sequence}, after the end of the feed");
+            ServiceError::NotFound(cause)
+        })
+    }
+
+    /// Fixes the blocks and the balances of a statement, linearizably.
+    pub async fn open_statement(
+        &self,
+        query: StatementQuery,
+    ) -> Result<StatementCursor, ServiceError> {
+        let account = self.read_accounts(vec![query.account]).await?.pop().flatten();
+        let account = account.ok_or_else(|| {
+            let id = self.context.genesis.format_account_id(query.account);
+            ServiceError::NotFound(format!("the account {id} does not exist"))
+        })?;
+        let epoch = self.get_administration().time_epoch;
+        let end = query.to_ms.map(|unix_ms| LedgerTime { epoch, unix_ms }.pack());
+        self.read_activity(
+            |boundary| end.is_some_and(|end| boundary.time_ms >= end),
+            |reader| reader.open_statement(query, account.currency),
+        )
+    }
+
+    /// Reads up to `limit` items after `cursor`, which may come from any replica of the region.
+    pub async fn read_statement(
+        &self,
+        cursor: StatementCursor,
+        limit: usize,
+    ) -> Result<StatementPage, ServiceError> {
+        self.wait_until_current().await?;
+        let last_height = cursor.last_height;
+        let run_workers = |work: &(dyn Fn() + Sync)| self.ports.run_workers(work);
+        let page = self.read_activity(
+            |boundary| boundary.height >= last_height,
+            |reader| reader.read_statement(cursor, limit, run_workers),
+        )?;
+        page.ok_or_else(|| {
+            ServiceError::NotFound("the cursor does not match this region's chain".to_owned())
+        })
+    }
+
+    /// Runs `work`, such as the encoding of a page, at a priority below that of a local transfer.
+    pub fn run_at_low_priority<T: Send>(
+        &self,
+        work: impl FnOnce() -> T + Send,
+    ) -> Result<T, ServiceError> {
+        (self.ports.run_at_low_priority(|| Ok(work())))
+            .map_err(|error| ServiceError::Unavailable(format!("cannot start a thread: {error}")))
+    }
+
+    /// Runs `work` once the index is current, or has a boundary that `is_sufficient`.
+    fn read_activity<T>(
+        &self,
+        is_sufficient: impl Fn(&Boundary) -> bool,
+        work: impl FnOnce(&ActivityReader<'_>) -> io::Result<T>,
+    ) -> Result<T, ServiceError> {
+        let deadline_us = self.get_deadline_us();
+        let has_expired = || self.ports.now().monotonic_us >= deadline_us;
+        let result = self.ports.run_blocking(|| {
+            let reader =
+                ActivityReader::catch_up(&self.context.history, is_sufficient, has_expired)?;
+            reader.as_ref().map(work).transpose()
+        });
+        result.map_err(|error| self.create_storage_error(error))?.ok_or_else(|| {
+            ServiceError::Unavailable("the replica is still indexing its history".to_owned())
+        })
+    }
+}

@@ -1,0 +1,48 @@
+//! The reads behind a backup, and behind its comparison with the other regions.
+
+use std::ops::RangeInclusive;
+
+use futures_channel::oneshot;
+use zledger_consensus::LogSource;
+use zledger_types::encoding::Format;
+use zledger_types::{AuditTree, BankId, Cut, ServiceError};
+
+use super::Service;
+use crate::{CallInput, LogPage, Ports};
+
+/// About a millisecond of work.
+const MAX_PAGE_BYTES: u64 = 1 << 20;
+const MAX_PAGE_ENTRY_COUNT: u64 = 8192;
+
+impl<P: Ports> Service<P> {
+    /// Returns the encoded [`LogPage`] of the first committed entries in `heights`, which is not
+    /// empty and counts from 1. They are copied undecoded, on a thread that no transfer waits for.
+    pub async fn read_log(&self, heights: RangeInclusive<u64>) -> Result<Vec<u8>, ServiceError> {
+        let (first, last) = heights.into_inner();
+        self.wait_for_revocations().await?;
+        self.wait_for_size(AuditTree::Blocks, last).await?;
+        let durable_height = self.context.consensus_status.lock().durable_index;
+        let end = (last.min(durable_height) + 1).min(first + MAX_PAGE_ENTRY_COUNT);
+        if end <= first {
+            return Err(ServiceError::Unavailable(format!(
+                "block {first} is not yet on this disk"
+            )));
+        }
+        let ((sender, receiver), log) = (oneshot::channel(), self.context.history.log.clone());
+        let read = move || {
+            let entries = log.read_entries(first, end, MAX_PAGE_BYTES);
+            _ = sender.send(entries.map(|entries| LogPage(entries).encode()));
+        };
+        self.ports.send(CallInput::Run(BankId::TREASURY, Box::new(read)));
+        let page = receiver.await.map_err(|_| {
+            ServiceError::Overloaded("too many reads of the log are waiting".to_owned())
+        })?;
+        page.map_err(|error| self.create_storage_error(error))
+    }
+
+    /// Reads, linearizably, the highest head of each other region in this region's chain.
+    pub async fn read_recorded_heads(&self) -> Result<Cut, ServiceError> {
+        self.read_state(self.get_deadline_us(), |ledger| ledger.get_view().collect_known_heads())
+            .await
+    }
+}

@@ -1,0 +1,140 @@
+//! Reads of accounts and transfers.
+
+use std::io;
+
+use futures_channel::oneshot;
+use zledger_state::Ledger;
+use zledger_types::{
+    Account, AccountId, BankId, Position, Receipt, RemoteAccount, RequestKey, ServiceError,
+    TransferId, TransferRecord,
+};
+
+use super::Service;
+use crate::calls::{Address, Call, CallResult};
+use crate::history::HistoryReader;
+use crate::{ExecutorInput, Ports};
+
+/// How long one mirror holder may take before the next is asked.
+const MIRROR_REPLICA_TIMEOUT_US: u64 = 500_000;
+/// A lookup of more accounts than this waits until the executor has no block to execute.
+const MAX_SMALL_LOOKUP_SIZE: usize = 64;
+
+impl<P: Ports> Service<P> {
+    /// Reads accounts of this region, linearizably and all at one height.
+    pub async fn read_accounts(
+        &self,
+        ids: Vec<AccountId>,
+    ) -> Result<Vec<Option<Account>>, ServiceError> {
+        let is_small = ids.len() <= MAX_SMALL_LOOKUP_SIZE;
+        let look_up =
+            move |ledger: &Ledger| ids.into_iter().map(|id| ledger.get_account(id)).collect();
+        if is_small {
+            return self.read_state(self.get_deadline_us(), look_up).await;
+        }
+        // Any later state is as good, because the executor has only committed blocks.
+        self.wait_until_current().await?;
+        let (sender, receiver) = oneshot::channel();
+        let query = Box::new(move |ledger: &Ledger| _ = sender.send(look_up(ledger)));
+        self.ports.send(ExecutorInput::LargeQuery(query));
+        receiver.await.map_err(|_| self.describe_unavailability())
+    }
+
+    /// Reads an account of another region at the region's readable checkpoint. That number is
+    /// read linearizably, so it never decreases between the reads of any client.
+    pub async fn read_remote_account(
+        &self,
+        id: AccountId,
+        min_checkpoint: u64,
+    ) -> Result<RemoteAccount, ServiceError> {
+        self.wait_until_current().await?;
+        let context = &self.context;
+        let view = context.history.get_view();
+        if view.peers[id.region().index()].alarm.is_some() {
+            let cause = "the account's region is stopped by an alarm";
+            return Err(ServiceError::Stopped(cause.to_owned()));
+        }
+        let checkpoint = view.readable_checkpoint;
+        if checkpoint < min_checkpoint.max(1) {
+            return Err(ServiceError::Unavailable(format!(
+                "remote accounts are readable at checkpoint {checkpoint}, which is below {}",
+                min_checkpoint.max(1)
+            )));
+        }
+        // This replica comes first if it is a holder, and the others spread their reads.
+        let mut mirror_replicas = context.mirror.list_mirror_replicas();
+        let own_index = mirror_replicas.iter().position(|&holder| holder == context.replica());
+        let first_index =
+            own_index.unwrap_or(usize::from(context.replica()) % mirror_replicas.len().max(1));
+        mirror_replicas.rotate_left(first_index);
+        for replica in mirror_replicas.into_iter().map(Some) {
+            let (holder, call) =
+                (Address { region: context.region(), replica }, Call::ReadMirror(id, checkpoint));
+            if let Ok(CallResult::Account(account)) =
+                self.call(holder, call, MIRROR_REPLICA_TIMEOUT_US).await
+            {
+                return Ok(account);
+            }
+        }
+        Err(ServiceError::Unavailable(format!(
+            "no reachable mirror has the account's region at checkpoint {checkpoint}"
+        )))
+    }
+
+    /// Reads, linearizably, transfers of the sender `bank` that this region sent or received.
+    /// An id has one record for each region in which `bank` has used it, this region's first.
+    pub async fn read_transfers(
+        &self,
+        bank: BankId,
+        ids: Vec<TransferId>,
+    ) -> Result<Vec<Vec<TransferRecord>>, ServiceError> {
+        self.wait_until_current().await?;
+        let keys: Vec<_> = ids.into_iter().map(|id| RequestKey { bank, id }).collect();
+        self.read_blocks(bank, keys.len(), &mut Vec::new(), |reader| find_transfers(&keys, reader))
+            .await
+    }
+
+    /// Creates the receipt of a position that [`Self::read_transfers`] returned for `bank`.
+    pub async fn create_receipt(
+        &self,
+        bank: BankId,
+        position: Position,
+    ) -> Result<Receipt, ServiceError> {
+        Ok(self.create_receipts(bank, vec![position]).await?.remove(0))
+    }
+
+    /// Creates one receipt for each run of consecutive `positions`, and reads each block once.
+    pub async fn create_receipts(
+        &self,
+        bank: BankId,
+        mut positions: Vec<Position>,
+    ) -> Result<Vec<Receipt>, ServiceError> {
+        positions.sort_unstable();
+        positions.dedup();
+        let Some(last) = positions.last() else { return Ok(Vec::new()) };
+        let signer = self.get_signer(last.height)?;
+        self.read_blocks(bank, positions.len(), &mut Vec::new(), |reader| {
+            let mut receipts = Vec::new();
+            for group in positions.chunk_by(|left, right| left.height == right.height) {
+                let runs = group.chunk_by(|left, right| left.index + 1 == right.index);
+                let ranges = runs.map(|run| run[0].index..run[0].index + run.len() as u32);
+                let block = reader.read_block(group[0])?;
+                receipts.extend(block.create_receipts(&Vec::from_iter(ranges), &signer)?);
+            }
+            Ok(receipts)
+        })
+        .await
+    }
+}
+
+fn find_transfers(
+    keys: &[RequestKey],
+    reader: &mut HistoryReader<'_>,
+) -> io::Result<Vec<Vec<TransferRecord>>> {
+    let mut records = vec![Vec::new(); keys.len()];
+    for (key_index, position, event) in reader.find_transfer_events(keys)? {
+        let transfer = event.get_transfer().expect("only transfers are found").clone();
+        let status = reader.get_status(&event)?;
+        records[key_index].push(TransferRecord { transfer, status, position });
+    }
+    Ok(records)
+}

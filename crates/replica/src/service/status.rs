@@ -1,0 +1,157 @@
+//! The replica's own status, which needs no quorum.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+
+use zledger_types::{
+    ChannelSummary, ClockStatus, Currency, Head, LinkStatus, Now, RegionId, RegionView,
+    ReplicaStatus, Stream, TimeSource, get_unix_ms,
+};
+
+use super::Service;
+use crate::Ports;
+
+/// A replica that has more committed blocks than this to execute is not ready.
+const MAX_READY_LAG: u64 = 1000;
+/// A leader seals at least once a second. Heartbeats need no disk, so a replica keeps its leader
+/// while its disk hangs, or while a majority's do.
+const MAX_READY_EXECUTION_AGE_MS: u64 = 10_000;
+
+impl<P: Ports> Service<P> {
+    /// Returns the index of the region's leader.
+    pub fn get_leader(&self) -> Option<u8> {
+        self.context.get_leader()
+    }
+
+    /// Returns the replica's own state, without consulting any other replica.
+    pub fn get_status(&self) -> ReplicaStatus {
+        let context = &self.context;
+        let (consensus, view) = (*context.consensus_status.lock(), context.history.get_view());
+        let now = self.ports.now();
+        let head = context.executed_head.lock().clone();
+        let clock = self.get_clock_status(&view, now);
+        let get_age_ms = |time_ms| clock.unix_ms.saturating_sub(get_unix_ms(time_ms));
+        // A ledger time that is paused or in the future says nothing about a seal's age.
+        let execution_age_ms = self.measure_execution_age_ms();
+        let get_head_age_ms = |head: &Head| match clock.source {
+            TimeSource::None if clock.skew_ms.is_some() => execution_age_ms,
+            _ => execution_age_ms.max(get_age_ms(head.time_ms)),
+        };
+        let alarms = view.peers.iter().filter_map(|peer| peer.alarm.clone());
+        let flags = [
+            &context.is_snapshot_postponed,
+            &context.is_writing_snapshot,
+            &context.is_maintaining_index,
+            &context.is_updating_mirror,
+        ];
+        ReplicaStatus {
+            region: context.region(),
+            replica: context.replica(),
+            leader: consensus.leader.filter(|_| !context.health.has_failed()),
+            term: consensus.term,
+            height: context.history.get_height(),
+            members: view.membership.get_current().members.keys().copied().collect(),
+            quorum_size: view.membership.get_current().get_majority() as u8,
+            head_age_ms: head.as_ref().map(get_head_age_ms),
+            checkpoint_age_ms: (view.global.latest_checkpoint.as_ref())
+                .map(|checkpoint| get_age_ms(checkpoint.time_ms)),
+            waiting_for: self.get_wait_reason(),
+            has_background_work: flags.iter().any(|flag| flag.load(Ordering::Relaxed)),
+            pacer_rate: (context.get_leader() == Some(context.replica()))
+                .then(|| context.pacer_rate.load(Ordering::Relaxed)),
+            checkpoint: view.global.get_checkpoint_number(),
+            readable_checkpoint: view.readable_checkpoint,
+            protocol_version: view.administration.protocol_version,
+            storage: context.health.get_status(now.monotonic_ms()),
+            limits: context.limiter.get_status(now),
+            links: self.list_links(&view, head.as_ref(), clock.unix_ms),
+            clock,
+            alarms: alarms.collect(),
+        }
+    }
+
+    fn get_clock_status(&self, view: &RegionView, now: Now) -> ClockStatus {
+        let clock = self.context.clock.lock().estimate_time(now);
+        let get_lead_ms = |time_ms| get_unix_ms(time_ms).saturating_sub(clock.unix_ms);
+        let checkpoint = view.global.latest_checkpoint.as_ref();
+        ClockStatus {
+            ledger_lead_ms: get_lead_ms(self.context.executed_time_ms.load(Ordering::Relaxed)),
+            checkpoint_lead_ms: checkpoint.map_or(0, |it| get_lead_ms(it.time_ms)),
+            ..clock
+        }
+    }
+
+    fn list_links(&self, view: &RegionView, head: Option<&Head>, now_ms: u64) -> Vec<LinkStatus> {
+        let context = &self.context;
+        let round_trips_ms = context.round_trips_ms.lock().clone();
+        let link_settings = context.get_link_settings(view);
+        let get_age_ms = |time_ms| now_ms.saturating_sub(time_ms);
+        let peers = context.genesis.region_ids().zip(&view.peers);
+        let peers = peers.filter(|(region, _)| *region != context.region());
+        let links = peers.map(|(region, peer)| LinkStatus {
+            region,
+            state: peer.link,
+            rtt_ms: round_trips_ms.get(region.index()).copied().flatten(),
+            sent_count: peer.sent_count,
+            resolved_count: peer.resolved_count,
+            refunded_count: peer.refunded_count,
+            received_count: peer.decided_count,
+            buffered_parcel_count: self.count_buffered_channel_batches(view, region),
+            oldest_held_age_ms: peer.oldest_held_time_ms.map(get_age_ms),
+            buffered_amounts: head
+                .map(|head| sum_buffered_amounts(&head.channels[region.index()]))
+                .unwrap_or_default(),
+            max_buffered_count: link_settings.max_buffered_count,
+            drain_limit: view.administration.get_drain_limit(region, now_ms),
+        });
+        links.collect()
+    }
+
+    fn count_buffered_channel_batches(&self, view: &RegionView, region: RegionId) -> u64 {
+        let outbox = &self.context.history.files.get_stream(region, Stream::Holds).records;
+        outbox.len().saturating_sub(view.channels[region.index()].resolving_index)
+    }
+
+    /// Returns what the replica waits for before it is ready.
+    pub(super) fn get_wait_reason(&self) -> Option<String> {
+        if let Err(error) = self.context.health.check_running() {
+            return Some(format!("its recovery from a failure ({error})"));
+        }
+        if self.context.is_suspended {
+            return self.context.suspension_reason.lock().clone();
+        }
+        let consensus = *self.context.consensus_status.lock();
+        let lag = consensus.commit_index.saturating_sub(self.context.history.get_height());
+        let membership_wait = self.get_membership_wait().map(str::to_owned);
+        match (consensus.rejoin_wait, consensus.leader) {
+            // Nobody contacts a replica that is no member, so every other reason would follow.
+            (_, None) if !self.is_member() => membership_wait,
+            (Some(wait), _) => Some(format!("its rejoin ({wait})")),
+            (None, None) => Some("a leader, which needs a majority of the region".to_owned()),
+            _ if lag > MAX_READY_LAG => Some(format!("the execution of {lag} blocks")),
+            _ if membership_wait.is_some() => membership_wait,
+            _ if self.context.is_waiting_for_regions.load(Ordering::Relaxed) => {
+                Some("the other regions to confirm that its region has lost no history".to_owned())
+            }
+            _ if !self.context.is_execution_confirmed() => {
+                Some("a certified head that confirms its stored state".to_owned())
+            }
+            _ => (self.measure_execution_age_ms() > MAX_READY_EXECUTION_AGE_MS).then(|| {
+                format!("a new block; it has applied no seal in {MAX_READY_EXECUTION_AGE_MS} ms")
+            }),
+        }
+    }
+
+    /// Returns the time since the last seal was executed.
+    fn measure_execution_age_ms(&self) -> u64 {
+        let signing_point_at_ms = self.context.signing_point_at_ms.load(Ordering::Relaxed);
+        self.ports.now().monotonic_ms().saturating_sub(signing_point_at_ms)
+    }
+}
+
+fn sum_buffered_amounts(channel: &ChannelSummary) -> BTreeMap<Currency, u128> {
+    let flows = channel.flows.iter();
+    flows
+        .map(|(&currency, it)| (currency, it.sent.amount - it.released.amount - it.refunded.amount))
+        .collect()
+}

@@ -1,0 +1,278 @@
+//! A write: look up its keys, have the leader order the new ones, and answer from the history.
+//!
+//! No write is recorded after the revocation of its credential. The lookup finds any revocation up
+//! to its `covered_height`, and the leader refuses the submission if there is one above that. The
+//! same holds for alarms and member changes, so every check is repeated with each lookup.
+
+use std::io;
+use std::ops::Range;
+
+use futures_channel::oneshot;
+use zledger_types::{
+    Acknowledgement, AdminAction, BankId, CredentialId, LATEST_HEIGHT, LimitRefusal, Position,
+    ReceiptMode, RegionId, Request, RequestResult, ServiceError, Signer,
+};
+
+use super::Service;
+use crate::consensus_actor::{Submission, SubmitError};
+use crate::history::{ExecutedBlock, HistoryReader, LoadedBlock, Side};
+use crate::{ConsensusInput, Ports};
+
+impl<P: Ports> Service<P> {
+    /// Records `requests`, whose total weight is at most `MAX_BATCH_SIZE`, in order, and before
+    /// any revocation of `credential`.
+    pub async fn submit(
+        &self,
+        credential: CredentialId,
+        requests: Vec<Request>,
+        mode: ReceiptMode,
+    ) -> Result<Acknowledgement, ServiceError> {
+        let (mut may_be_recorded, mut loaded_blocks) = (false, Vec::new());
+        let bank = requests.first().map_or(BankId::TREASURY, Request::get_sender);
+        let result = async {
+            self.get_signer(LATEST_HEIGHT)?;
+            let (positions, has_resends) = self
+                .record_requests(
+                    credential,
+                    bank,
+                    &requests,
+                    &mut loaded_blocks,
+                    &mut may_be_recorded,
+                )
+                .await?;
+            let signer =
+                self.get_signer(positions.iter().map(|it| it.height).max().unwrap_or(0))?;
+            self.start_leadership_transfer(&requests);
+            self.read_blocks(bank, requests.len(), &mut loaded_blocks, |reader| {
+                acknowledge_requests(&requests, (&positions, has_resends), mode, &signer, reader)
+            })
+            .await
+        }
+        .await;
+        result.map_err(|error| match error {
+            ServiceError::Unavailable(cause)
+            | ServiceError::Overloaded(cause)
+            | ServiceError::Limited(LimitRefusal { detail: cause, .. })
+            | ServiceError::Stopped(cause)
+            | ServiceError::Unsupported(cause)
+            | ServiceError::Revoked(cause)
+                if may_be_recorded =>
+            {
+                ServiceError::UnknownOutcome(cause)
+            }
+            error => error,
+        })
+    }
+
+    /// Returns, for each request, the executed position of the first request with its key, and
+    /// whether the lookup found any key.
+    async fn record_requests(
+        &self,
+        credential: CredentialId,
+        bank: BankId,
+        requests: &[Request],
+        loaded_blocks: &mut Vec<LoadedBlock>,
+        may_be_recorded: &mut bool,
+    ) -> Result<(Vec<Position>, bool), ServiceError> {
+        let deadline_us = self.get_deadline_us();
+        // Its sender is not listed yet. Execution rejects it if that credential is revoked.
+        let is_self_issuance =
+            matches!(requests, [Request::Administer(it)] if it.is_self_issuance());
+        let mut limit_refusal = None;
+        loop {
+            let lookup = self.read_blocks(bank, requests.len(), loaded_blocks, |reader| {
+                (is_self_issuance || !reader.is_revoked(credential))
+                    .then(|| look_up(requests, reader))
+                    .transpose()
+            });
+            let Some((known, submission)) = lookup.await? else {
+                return Err(ServiceError::Revoked(format!("credential {credential} is revoked")));
+            };
+            self.check_versions(&submission.requests).await?;
+            self.check_member_command(&submission.requests).await?;
+            self.check_own_history(&submission.requests)?;
+            self.check_disk_limit(&submission.requests)?;
+            self.check_channels(bank, &submission.requests)?;
+            if let Some(refusal) = limit_refusal.take()
+                && !submission.requests.is_empty()
+            {
+                return Err(self.create_limit_error(refusal));
+            }
+            let result =
+                if let Some(refusal) = self.find_limit_refusal(bank, &submission.requests).await? {
+                    Err(SubmitError::Limited(refusal))
+                } else if submission.requests.is_empty() {
+                    // The status of a resent transfer must be current, like any other read.
+                    self.read_state(deadline_us, |_| Ok(Vec::new())).await?
+                } else {
+                    let (reply, receiver) = oneshot::channel();
+                    self.ports.send(ConsensusInput::Submit { submission, deadline_us, reply });
+                    let result = receiver.await.unwrap_or(Err(SubmitError::Unknown));
+                    *may_be_recorded |= matches!(result, Ok(_) | Err(SubmitError::Unknown));
+                    result
+                };
+            match result {
+                Ok(assigned) => {
+                    let mut assigned = assigned.into_iter();
+                    let positions = known.iter().filter_map(|it| it.or_else(|| assigned.next()));
+                    return Ok((positions.collect(), known.iter().any(Option::is_some)));
+                }
+                Err(SubmitError::Overloaded) => {
+                    return Err(ServiceError::Overloaded(
+                        "this sender's share of the leader's queue is full".to_owned(),
+                    ));
+                }
+                // A resend has no limit, and only a current lookup recognises every resend.
+                Err(SubmitError::Limited(refusal)) => {
+                    limit_refusal = Some(refusal);
+                    self.read_state(deadline_us, |_| ()).await?;
+                }
+                Err(SubmitError::NoLeader) => return Err(self.describe_unavailability()),
+                Err(SubmitError::Unknown | SubmitError::StaleLookup) => {
+                    if self.ports.now().monotonic_us >= deadline_us {
+                        return Err(self.describe_unavailability());
+                    }
+                    self.read_state(deadline_us, |_| ()).await?;
+                }
+            }
+        }
+    }
+
+    /// Refuses all but an operator's commands once the region is known to have lost or forked its
+    /// history, because money that it has forgotten to debit could be spent again. An operator can
+    /// accept that risk, but not ahead of the alarm.
+    fn check_own_history(&self, requests: &[Request]) -> Result<(), ServiceError> {
+        let is_command = |request| matches!(request, &Request::Administer(_));
+        let is_resumption = matches!(requests, [Request::Administer(request)]
+            if request.action == AdminAction::ResumeLocalWrites);
+        match self.context.get_history_alarm_kind() {
+            None if is_resumption => Err(ServiceError::Unsupported(
+                "the region has no alarm about its own history, and so accepts writes".to_owned(),
+            )),
+            Some(_) if self.get_administration().has_resumed_local_writes => Ok(()),
+            Some(kind) if !requests.iter().all(is_command) => Err(ServiceError::Stopped(format!(
+                "the region accepts no write, because it has a {} alarm about its own history",
+                kind.as_str()
+            ))),
+            _ => Ok(()),
+        }
+    }
+
+    /// Refuses new cross-region transfers, which oblige later writes, while disk space is low.
+    fn check_disk_limit(&self, requests: &[Request]) -> Result<(), ServiceError> {
+        let is_cross_region = |request: &Request| {
+            matches!(request, Request::Transfer(transfer)
+                if transfer.credit_account.region() != self.context.region())
+        };
+        if self.context.health.is_low_on_space() && requests.iter().any(is_cross_region) {
+            let limit = self.context.settings.min_available_bytes;
+            return Err(ServiceError::Overloaded(format!(
+                "the replica's free disk space is below min_available_bytes, {limit}"
+            )));
+        }
+        Ok(())
+    }
+
+    /// Refuses new transfers to a region whose channel is stopped, so that the hold could never
+    /// end, and those beyond the bank's share of its outbox. Local transfers are unaffected.
+    fn check_channels(&self, bank: BankId, requests: &[Request]) -> Result<(), ServiceError> {
+        let (context, view) = (&self.context, self.context.history.get_view());
+        let get_name = |region: RegionId| context.genesis.get_region_name(region);
+        for region in context.genesis.region_ids().filter(|&region| region != context.region()) {
+            let is_for_region = |request: &&Request| matches!(request, Request::Transfer(it) if it.credit_account.region() == region);
+            let new_count = requests.iter().filter(is_for_region).count() as u64;
+            if new_count == 0 {
+                continue;
+            }
+            let get_alarm = |region: RegionId| view.peers[region.index()].alarm.as_ref();
+            if let Some(alarm) = get_alarm(region).or(get_alarm(context.region())) {
+                return Err(ServiceError::Stopped(format!(
+                    "the channel to {} is stopped by an alarm about {}",
+                    get_name(region),
+                    get_name(alarm.region)
+                )));
+            }
+            let limit = context.get_link_settings(&view).max_buffered_count;
+            if !view.channels[region.index()].can_buffer(bank, new_count, limit) {
+                return Err(ServiceError::Overloaded(format!(
+                    "bank {} has used its share of the outbox for {}, whose max_buffered_count \
+                     is {limit} transfers",
+                    bank.0,
+                    get_name(region)
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Visits `positions` in the order of the chain, so that each old block is loaded once.
+fn acknowledge_requests(
+    requests: &[Request],
+    (positions, has_resends): (&[Position], bool),
+    mode: ReceiptMode,
+    signer: &Signer,
+    reader: &mut HistoryReader<'_>,
+) -> io::Result<Acknowledgement> {
+    if positions.len() != requests.len() {
+        return Err(create_mismatch_error());
+    }
+    let mut sorted: Vec<_> = positions.iter().copied().zip(0..).collect();
+    sorted.sort_unstable();
+    let (mut results, mut receipts) = (vec![RequestResult::Conflict; requests.len()], Vec::new());
+    for group in sorted.chunk_by(|(left, _), (right, _)| left.height == right.height) {
+        // The event indexes of each of this block's receipts.
+        let mut ranges: Vec<Range<u32>> = Vec::new();
+        for &(position, request_index) in group {
+            let block = reader.read_block(position)?;
+            if is_conflict(&requests[request_index], &block, position.index)? {
+                continue;
+            }
+            let end = position.index + 1;
+            match ranges.last_mut() {
+                Some(range) if mode == ReceiptMode::Shared && range.end >= position.index => {
+                    range.end = end;
+                }
+                _ => ranges.push(position.index..end),
+            }
+            let status = reader.get_status(&block.get_event(position.index)?)?;
+            let receipt_index = receipts.len() + ranges.len() - 1;
+            results[request_index] = RequestResult::Recorded { status, position, receipt_index };
+        }
+        receipts.extend(reader.read_block(group[0].0)?.create_receipts(&ranges, signer)?);
+    }
+    Ok(Acknowledgement { results, receipts, has_resends })
+}
+
+/// Returns whether the request at `index` of `block` has the key of `request`, but other content.
+fn is_conflict(request: &Request, block: &ExecutedBlock, index: u32) -> io::Result<bool> {
+    let recorded = block.block.requests.get(index as usize).ok_or_else(create_mismatch_error)?;
+    if request.is_resend_of(recorded) {
+        return Ok(false);
+    }
+    let has_same_key = request.get_key().is_some_and(|key| recorded.get_key() == Some(key));
+    has_same_key.then_some(true).ok_or_else(create_mismatch_error)
+}
+
+fn create_mismatch_error() -> io::Error {
+    io::Error::other("the assigned positions do not match their requests")
+}
+
+/// Returns the position of each request whose key is recorded, and a submission of the others.
+fn look_up(
+    requests: &[Request],
+    reader: &mut HistoryReader<'_>,
+) -> io::Result<(Vec<Option<Position>>, Submission)> {
+    let keyed = requests
+        .iter()
+        .enumerate()
+        .filter_map(|(index, request)| Some((index, request.get_key()?)));
+    let (indexes, keys): (Vec<_>, Vec<_>) = keyed.unzip();
+    let mut known = vec![None; requests.len()];
+    reader.find_events(Side::Source, &keys, |key_index, position, _| {
+        known[indexes[key_index]] = Some(position);
+    })?;
+    let unknown = requests.iter().zip(&known).filter(|(_, position)| position.is_none());
+    let requests = unknown.map(|(request, _)| request.clone()).collect();
+    Ok((known, Submission { covered_height: reader.height(), requests }))
+}

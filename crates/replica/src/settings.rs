@@ -1,0 +1,81 @@
+//! The tuning parameters of a replica. None of them affects the result of a block.
+
+use std::collections::BTreeMap;
+
+use zledger_storage::{IndexOptions, LogOptions};
+use zledger_types::LinkSettings;
+
+/// The length of one consensus tick.
+pub(crate) const TICK_US: u64 = 10_000;
+/// Timeouts, limits and budgets.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The shortest time without a leader after which a replica starts an election.
+    pub election_timeout_ms: u64,
+    /// Whether the leader proposes a round while one small block is still uncommitted. It saves
+    /// about 0.2 ms of a lightly loaded commit. It is off because it takes a quarter more CPU and
+    /// syncs; turn it on where both are idle. See `journal/single-region-targets.md`.
+    pub overlap_rounds: bool,
+    /// Whether log segments are zero-filled during an outage, which halves the replay's writes. It
+    /// is off because only a disk that several replicas share gains from it. See
+    /// `journal/replay-pacing.md`.
+    pub reserves_log_space: bool,
+    /// The thresholds of the link modes.
+    pub link: LinkSettings,
+    /// The provisioned bandwidth of the link to each region, by its name, where it is known.
+    pub link_bandwidths_mbit: BTreeMap<String, u32>,
+    /// The number of replicas that hold mirrors of the other regions.
+    pub mirror_replica_count: u8,
+    /// How many undetected disk rollbacks a region survives at once.
+    pub tolerated_rollbacks: u8,
+    /// How long a region without a proven quorum waits for its other voters, and then for the
+    /// other regions.
+    pub recovery_wait_ms: u64,
+    /// The work between snapshots under a steady load, in units of one transfer. Half the number
+    /// of accounts in the last delta is added.
+    pub snapshot_interval: u64,
+    /// The total weight of the recent blocks that stay decoded in memory.
+    pub block_cache_weight: usize,
+    /// The disk bandwidth of snapshots and index merges under load.
+    pub background_bytes_per_second: u64,
+    /// The read bandwidth of the scrub. 0 turns it off.
+    pub scrub_bytes_per_second: u64,
+    /// The time between the end of one pass of the scrub and the start of the next.
+    pub scrub_pause_ms: u64,
+    /// With less free disk space, new cross-region transfers are refused and snapshots postponed.
+    pub min_available_bytes: u64,
+    /// The sizes of log segments.
+    pub log: LogOptions,
+    /// The sizes of the id index's memtables and caches.
+    pub index: IndexOptions,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            election_timeout_ms: 300,
+            overlap_rounds: false,
+            reserves_log_space: false,
+            link: LinkSettings::default(),
+            link_bandwidths_mbit: BTreeMap::new(),
+            mirror_replica_count: 3,
+            tolerated_rollbacks: 1,
+            recovery_wait_ms: 10_000,
+            snapshot_interval: 2_000_000,
+            block_cache_weight: 200_000,
+            background_bytes_per_second: 8 << 20,
+            scrub_bytes_per_second: 2 << 20,
+            scrub_pause_ms: 10_000,
+            min_available_bytes: 1 << 30,
+            log: LogOptions::default(),
+            index: IndexOptions::default(),
+        }
+    }
+}
+
+impl Settings {
+    /// How long a client request waits for a leader and a majority: time for several elections.
+    pub(crate) fn get_request_timeout_us(&self) -> u64 {
+        (1500 + 5 * self.election_timeout_ms) * 1000
+    }
+}

@@ -1,0 +1,160 @@
+//! Stores snapshots: a base with every account, and one delta with those that changed since.
+//!
+//! A captured state is encoded at once and written at the pace of the background budget. While the
+//! capture exists, execution copies what it changes, up to the whole table. The encoding has at most
+//! about a third of that size.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use zledger_state::{Ledger, Snapshot};
+use zledger_storage::{Disk, SnapshotReader, SnapshotWriter};
+use zledger_types::Genesis;
+use zledger_types::encoding::Format;
+
+use crate::context::Context;
+use crate::history::{History, SnapshotLayout};
+use crate::snapshot_schedule::is_delta_too_large;
+
+/// One step writes chunks until it has this much.
+const STEP_BYTES: u64 = 128 << 10;
+
+/// A captured state that is not yet stored.
+pub struct SnapshotJob {
+    position: Position,
+    state: Box<Snapshot>,
+    /// Whether the stored base is damaged.
+    needs_base: bool,
+}
+
+/// Where a snapshot is in the log and the derived files.
+struct Position {
+    height: u64,
+    layout: SnapshotLayout,
+    /// For each region, the first hold parcel that a restart from this snapshot reads.
+    first_unresolved_channel_batches: Vec<u64>,
+}
+
+impl SnapshotJob {
+    /// `term` is that of the last executed entry.
+    pub(crate) fn capture(
+        ledger: &mut Ledger,
+        history: &History,
+        term: u64,
+        needs_base: bool,
+    ) -> Self {
+        history.index.request_flush(ledger.height());
+        let position = Position {
+            height: ledger.height(),
+            layout: SnapshotLayout { term, lengths: history.files.get_lengths() },
+            first_unresolved_channel_batches: ledger.get_first_unresolved_channel_batches(),
+        };
+        Self { position, state: Box::new(ledger.create_snapshot()), needs_base }
+    }
+}
+
+/// An encoded snapshot that is being written.
+pub(crate) struct PendingSnapshot {
+    position: Position,
+    /// The height of the base that this snapshot is, or is a delta from.
+    base_height: u64,
+    chunks: std::vec::IntoIter<Vec<u8>>,
+    writer: SnapshotWriter,
+}
+
+impl PendingSnapshot {
+    /// Encodes `job`. `stored_base_height` is 0 if there is no base.
+    pub fn start(
+        job: SnapshotJob,
+        stored_base_height: u64,
+        context: &Context,
+        disk: Arc<dyn Disk>,
+    ) -> io::Result<Self> {
+        let SnapshotJob { position, state, needs_base } = job;
+        let is_idle = context.is_idle.load(Ordering::Relaxed);
+        let changed_count = state.estimate_changed_count(stored_base_height);
+        let is_base = needs_base
+            || stored_base_height == 0
+            || is_delta_too_large(changed_count, state.account_count(), is_idle);
+        let height = position.height;
+        let (since_height, base_height, delta_row_count) = match is_base {
+            true => (0, height, 0),
+            false => (stored_base_height, stored_base_height, changed_count),
+        };
+        context.delta_row_count.store(delta_row_count, Ordering::Relaxed);
+        let chunks = state.encode_chunks(since_height).into_iter();
+        let mut writer = SnapshotWriter::create_delta(disk, height, since_height)?;
+        writer.write_chunk(&position.layout.encode())?;
+        tracing::info!(height, base_height, delta_row_count, "encoded a snapshot");
+        Ok(Self { position, base_height, chunks, writer })
+    }
+
+    /// The height of the captured state.
+    pub fn height(&self) -> u64 {
+        self.position.height
+    }
+
+    /// For each region, the first hold parcel that a restart from this snapshot reads.
+    pub fn first_unresolved_channel_batches(&self) -> &[u64] {
+        &self.position.first_unresolved_channel_batches
+    }
+
+    /// Returns the number of bytes written, which is 0 once all chunks are.
+    pub fn write_chunks(&mut self) -> io::Result<u64> {
+        let mut byte_count = 0;
+        while byte_count < STEP_BYTES
+            && let Some(chunk) = self.chunks.next()
+        {
+            self.writer.write_chunk(&chunk)?;
+            byte_count += chunk.len() as u64;
+        }
+        Ok(byte_count)
+    }
+
+    /// A restart resumes from the snapshot, so everything that it refers to must be durable.
+    pub fn can_publish(&self, history: &History) -> io::Result<bool> {
+        let Position { height, ref layout, .. } = self.position;
+        Ok(self.chunks.len() == 0
+            && history.index.get_durable_height() >= height
+            && history.is_durable(height, layout.term)?)
+    }
+
+    /// Makes the snapshot the latest one, and returns the height of its base.
+    pub fn publish(self, history: &History) -> io::Result<u64> {
+        history.files.sync()?;
+        history.files.activity.sync()?;
+        self.writer.finish()?;
+        tracing::info!(height = self.position.height, "wrote a snapshot");
+        Ok(self.base_height)
+    }
+}
+
+/// The state in the latest snapshot.
+pub(crate) struct LoadedSnapshot {
+    pub ledger: Ledger,
+    pub layout: SnapshotLayout,
+    pub base_height: u64,
+}
+
+/// Returns `None` if there is no snapshot.
+pub(crate) fn load_latest_snapshot(
+    genesis: &Arc<Genesis>,
+    disk: &Arc<dyn Disk>,
+) -> io::Result<Option<LoadedSnapshot>> {
+    let Some(mut latest) = SnapshotReader::open_latest(disk.clone())? else { return Ok(None) };
+    let layout = read_layout(&mut latest)?;
+    let (base, delta) = match latest.open_base(&**disk)? {
+        Some(mut base) => read_layout(&mut base).map(|_| (base, Some(latest)))?,
+        None => (latest, None),
+    };
+    let base_height = base.height();
+    let list_chunks =
+        |mut reader: SnapshotReader| std::iter::from_fn(move || reader.read_chunk().transpose());
+    let ledger = Ledger::load_snapshot(genesis.clone(), list_chunks(base), delta.map(list_chunks))?;
+    Ok(Some(LoadedSnapshot { ledger, layout, base_height }))
+}
+
+fn read_layout(reader: &mut SnapshotReader) -> io::Result<SnapshotLayout> {
+    Ok(SnapshotLayout::decode(&reader.read_chunk()?.ok_or(io::ErrorKind::UnexpectedEof)?)?)
+}

@@ -1,0 +1,210 @@
+//! A replica repairs damaged files, from its own log or from its peers.
+
+use zledger_replica::DiskOrigin;
+use zledger_storage::Disk;
+use zledger_types::{ServiceError, Status};
+
+use crate::corruption::{Corruption, corrupt_file, list_segments, remove_files};
+use crate::region::{Region, assert_waiting, build_transfer, get_account};
+
+fn corrupt_every_file(corruption: Corruption, is_running: bool) {
+    let mut region = Region::create(3, 300);
+    let names = region.machines[0].disk.list().unwrap();
+    for kind in ["identity", "log-", "snapshot-", "derived-blocks", "derived-ids.run", "mirror-"] {
+        assert!(names.iter().any(|name| name.starts_with(kind)), "{names:?} lacks {kind}");
+    }
+    // A repair renames files, so each one is selected by its position in the directory.
+    for position in 0..names.len() {
+        let (disk, damage_count) =
+            (region.machines[0].disk.clone(), region.get_status(0).storage.damage_count);
+        let Some(name) = disk.list().unwrap().into_iter().nth(position) else { break };
+        if name.contains("-0") && name.starts_with("derived") && !name.contains("ids") {
+            // The files for the region itself are like the empty ones for the other region.
+            continue;
+        }
+        let is_sealed_segment = name.starts_with("log-") && name.matches('-').count() == 2;
+        let must_be_reported = is_sealed_segment
+            || ["identity", "derived-blocks"].iter().any(|kind| name.starts_with(kind));
+        region.run_for(2500);
+        if !disk.list().unwrap().contains(&name) {
+            continue;
+        }
+        println!("{damage:?} in {name}");
+        corrupt_file(&disk, &name, corruption, 40);
+        if !is_running {
+            region.cut_power(0, 0);
+            region.start(0);
+        }
+        region.check_history();
+        assert!(!must_be_reported || region.get_status(0).storage.damage_count > damage_count);
+        region.send_transfers(4);
+    }
+    region.start_all();
+    region.check_history();
+}
+
+#[test]
+fn flipped_bits_in_any_file_are_repaired() {
+    [false, true]
+        .into_iter()
+        .for_each(|is_running| corrupt_every_file(Corruption::FlippedBits, is_running));
+}
+
+#[test]
+fn truncation_of_any_file_is_repaired() {
+    [false, true]
+        .into_iter()
+        .for_each(|is_running| corrupt_every_file(Corruption::Truncation, is_running));
+}
+
+#[test]
+fn removal_of_any_file_is_repaired() {
+    [false, true]
+        .into_iter()
+        .for_each(|is_running| corrupt_every_file(Corruption::Removal, is_running));
+}
+
+#[test]
+fn different_damage_in_every_log_loses_nothing() {
+    let mut region = Region::create(3, 600);
+    for index in region.list_indexes() {
+        region.cut_power(index, 0);
+        let disk = &region.machines[index].disk;
+        let segments = list_segments(disk);
+        corrupt_file(disk, &segments[0], Corruption::FlippedBits, 15 + 30 * index);
+        remove_files(disk, "snapshot");
+    }
+    // Only replica 2 has the entries of this segment.
+    for index in [0, 1] {
+        let disk = &region.machines[index].disk;
+        corrupt_file(disk, &list_segments(disk)[2], Corruption::Removal, 0);
+    }
+    region.start_all();
+    region.check_history();
+    assert!(region.list_indexes().all(|index| region.get_status(index).storage.damage_count > 0));
+}
+
+#[test]
+fn replica_keeps_its_intact_entries_and_stays_out_while_no_peer_has_the_missing_ones() {
+    let mut region = Region::create(3, 600);
+    region.kill_all();
+    for index in [0, 1] {
+        let disk = &region.machines[index].disk;
+        corrupt_file(disk, &list_segments(disk)[0], Corruption::FlippedBits, 50);
+    }
+    for seed in 0..3 {
+        for index in [0, 1] {
+            region.cut_power(index, seed);
+            region.start(index);
+        }
+        region.run_for(3000);
+        [0, 1]
+            .into_iter()
+            .for_each(|index| assert_waiting(&mut region, index, "the repair of its log"));
+    }
+    let disk = &region.machines[2].disk;
+    assert!(list_segments(disk).len() > 2, "the removed segment is not the active one");
+    corrupt_file(disk, &list_segments(disk)[1], Corruption::Removal, 0);
+    region.start(2);
+    region.check_history();
+}
+
+#[test]
+fn leader_that_finds_damage_while_a_follower_catches_up_is_replaced() {
+    let mut region = Region::create(5, 300);
+    region.settings.scrub_bytes_per_second = 0;
+    region.start_all();
+    let leader = region.wait_for_leader();
+    let (disk, follower) = (&region.machines[leader].disk, (leader + 1) % 5);
+    corrupt_file(disk, &list_segments(disk)[0], Corruption::FlippedBits, 50);
+    region.kill(follower);
+    region.format(follower, DiskOrigin::Replaced);
+    region.start(follower);
+    region.wait_until("all are ready", |region| {
+        region.list_indexes().all(|index| region.is_ready(index))
+    });
+    assert_eq!(region.get_status(leader).storage.damage_count, 1);
+    region.settings.scrub_bytes_per_second = 1 << 20;
+    region.start_all();
+    region.check_history();
+}
+
+#[test]
+fn replica_that_restarts_often_finishes_a_scrub_pass() {
+    let mut region = Region::create(1, 20);
+    region.settings.scrub_bytes_per_second = 0;
+    region.kill(0);
+    region.start(0);
+    region.run_for(1_200_000);
+    region.settings.scrub_bytes_per_second = 1 << 20;
+    let count_passes = |_: &usize| {
+        region.kill(0);
+        region.start(0);
+        region.run_for(2500);
+        let storage = region.get_status(0).storage;
+        assert_eq!(storage.last_damage, None);
+        storage.scrub_pass_count
+    };
+    let pass_counts: Vec<_> = [0; 8].iter().map(count_passes).collect();
+    assert_eq!(pass_counts[0], 0, "a pass must outlast one process");
+    assert!(pass_counts.contains(&1), "{pass_counts:?}");
+    region.check_history();
+}
+
+#[test]
+fn read_that_finds_damage_fails_and_starts_the_repair() {
+    let mut region = Region::create(3, 300);
+    region.settings.scrub_bytes_per_second = 0;
+    region.start_all();
+    region.wait_until("replica 0 is ready", |region| region.is_ready(0));
+    corrupt_file(&region.machines[0].disk, "derived-blocks", Corruption::Truncation, 1);
+    let resend = |region: &mut Region| region.submit(0, vec![build_transfer(0, get_account(0, 2))]);
+    assert!(matches!(resend(&mut region), Err(ServiceError::Unavailable(_))));
+    region.wait_until("replica 0 is ready again", |region| region.is_ready(0));
+    assert_eq!(resend(&mut region).unwrap()[0].0, Status::Settled);
+}
+
+#[test]
+fn flipped_bit_in_the_last_sector_of_every_log_needs_no_operator() {
+    for replica_count in [1, 3] {
+        let mut region = Region::create(replica_count, 100);
+        for index in region.list_indexes() {
+            region.cut_power(index, 0);
+            let disk = &region.machines[index].disk;
+            corrupt_file(disk, list_segments(disk).last().unwrap(), Corruption::FlippedBit, 100);
+        }
+        region.start_all();
+        region.check_history();
+    }
+}
+
+/// The other replica cannot elect a leader alone, so no leader can tell this one to give up.
+#[test]
+fn pair_recovers_from_damage_to_entries_that_only_one_replica_has() {
+    use zledger_consensus::Entry;
+    use zledger_storage::{Disk, Log};
+
+    let mut region = Region::create(2, 10);
+    region.kill_all();
+    let disk = region.machines[0].disk.clone();
+    let (mut writer, log) =
+        Log::open(std::sync::Arc::new(disk.clone()), region.settings.log).unwrap();
+    let hard_state = writer.get_hard_state();
+    for (index, byte) in (log.get_last_index() + 1..).zip([0xa1, 0xa2, 0xa3]) {
+        let payload = vec![byte; 1500].into();
+        let entry = Entry { index, term: hard_state.term, payload, ..Entry::default() };
+        writer.append(&hard_state, &[entry]).unwrap();
+        writer.sync().unwrap();
+    }
+    for name in disk.list().unwrap().iter().filter(|name| name.starts_with("log-")) {
+        let file = disk.open(name).unwrap();
+        let mut bytes = vec![0; file.get_length().unwrap() as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        if let Some(offset) = bytes.windows(480).position(|window| window == [0xa1; 480]) {
+            file.write_at(offset as u64, &[0; 8]).unwrap();
+        }
+    }
+    region.start_all();
+    region.check_history();
+    assert!(region.get_status(0).storage.damage_count > 0);
+}

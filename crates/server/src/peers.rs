@@ -1,0 +1,437 @@
+//! The connections between the replicas of one region: TCP with mutual TLS, one connection for
+//! each direction, carrying frames of a 32-bit length and a [`PeerMessage`]. The first frame is
+//! instead the dialler's advertised address or empty, so that a replica that does not know the
+//! dialler yet can answer it. A message above the protocol version of the handshake is not sent.
+//!
+//! From protocol version 2 on, the dialler's second frame is its [`ReplicaProof`], and the acceptor
+//! answers with its own once it has accepted that.
+//!
+//! [`ReplicaProof`]: zledger_types::ReplicaProof
+
+use std::convert::Infallible;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::net::sockopt;
+use rustls::pki_types::{CertificateDer, ServerName};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::{TlsConnector, client};
+use zledger_config::{ServerConfig, get_replica_server_name, identify_replica};
+use zledger_http::{HandshakeListener, PendingConnection};
+use zledger_replica::{ConsensusInput, Effect, PeerMessage, Ports};
+use zledger_types::encoding::Format;
+use zledger_types::{Genesis, Listing, ProtocolVersion, RegionId};
+
+use crate::authenticator::Authenticator;
+use crate::members::PeerDirectory;
+use crate::ports::ServerPorts;
+use crate::queue::{Budget, Queued};
+
+const MAX_FRAME_BYTES: usize = 16 << 20;
+/// Messages for a peer that is this far behind are dropped.
+const MAX_QUEUED_BYTES: usize = 64 << 20;
+/// A connection is not read while this much from its peer waits for the node.
+const MAX_UNHANDLED_BYTES: usize = 16 << 20;
+const MAX_PENDING_HANDSHAKES: usize = 256;
+const BUFFER_BYTES: usize = 64 << 10;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const RECONNECT_DELAY: Duration = Duration::from_millis(50);
+/// A replica that is not yet added is refused for as long as it waits.
+const REFUSAL_DELAY: Duration = Duration::from_millis(250);
+/// Ends a connection whose peer vanished, instead of backing off for minutes.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// On an idle connection, Linux checks [`SILENCE_TIMEOUT`] only when the next keep-alive probe is
+/// due, which is after 75 s by default.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// An encoded message.
+type Frame = Queued<Vec<u8>>;
+
+/// Replaces `frame` with the next frame of `stream`. It is public for fuzzers.
+#[doc(hidden)]
+pub async fn read_frame(
+    stream: &mut (impl AsyncRead + Unpin),
+    frame: &mut Vec<u8>,
+) -> io::Result<()> {
+    let length = stream.read_u32_le().await? as usize;
+    if length > MAX_FRAME_BYTES {
+        return Err(io::Error::other(format!("a frame of {length} bytes is too large")));
+    }
+    frame.resize(length, 0);
+    stream.read_exact(frame).await.map(drop)
+}
+
+async fn write_frame(stream: &mut (impl AsyncWrite + Unpin), frame: &[u8]) -> io::Result<()> {
+    stream.write_u32_le(frame.len() as u32).await?;
+    stream.write_all(frame).await
+}
+
+/// What the other end of a connection has presented.
+struct PeerIdentity {
+    region: RegionId,
+    replica: u8,
+    certificate: CertificateDer<'static>,
+    /// Empty in protocol version 1.
+    proof: Vec<u8>,
+}
+
+impl PeerIdentity {
+    fn check_listing(&self, authenticator: &Authenticator) -> io::Result<()> {
+        let Self { region, replica, certificate, proof } = self;
+        match authenticator.find_listing((*region, *replica), certificate, proof) {
+            Listing::Current => Ok(()),
+            Listing::Retired | Listing::Unlisted => Err(io::Error::new(
+                io::ErrorKind::PermissionDenied,
+                format!("the peer has no signing key that the region lists for replica {replica}"),
+            )),
+        }
+    }
+
+    /// Fails with `PermissionDenied` if only the key is refused. After a rotation, the replica then
+    /// connects again with its new key.
+    async fn wait_until_refused(
+        &self,
+        mut directory: watch::Receiver<PeerDirectory>,
+        authenticator: &Authenticator,
+    ) -> io::Result<Infallible> {
+        loop {
+            directory.borrow_and_update().check_not_retired(self.replica)?;
+            self.check_listing(authenticator)?;
+            directory.changed().await.map_err(io::Error::other)?;
+        }
+    }
+}
+
+/// The messages for one peer.
+pub(crate) struct PeerQueue {
+    frames: mpsc::UnboundedSender<Frame>,
+    budget: Budget,
+}
+
+impl PeerQueue {
+    pub fn send(&self, message: &PeerMessage) {
+        let frame = message.encode();
+        if let Some(charge) = self.budget.try_charge(frame.capacity()) {
+            _ = self.frames.send(Queued::new(frame, Some(charge)));
+        }
+    }
+}
+
+struct Dialer {
+    region: RegionId,
+    authenticator: Arc<Authenticator>,
+    replica: u8,
+    directory: watch::Receiver<PeerDirectory>,
+    own_replica: u8,
+    announcement: Arc<str>,
+    server_name: ServerName<'static>,
+    connector: TlsConnector,
+    frames: mpsc::UnboundedReceiver<Frame>,
+}
+
+#[derive(Clone)]
+struct Acceptor {
+    tls: Arc<rustls::ServerConfig>,
+    authenticator: Arc<Authenticator>,
+    genesis: Arc<Genesis>,
+    region: RegionId,
+    directory: watch::Sender<PeerDirectory>,
+    /// By replica index.
+    budgets: Arc<[Budget]>,
+}
+
+/// The connections before they start.
+pub(crate) struct PeerNetwork {
+    dialers: Vec<Dialer>,
+    acceptor: Acceptor,
+}
+
+impl PeerNetwork {
+    /// Also returns each replica's queue.
+    pub fn new(
+        config: &ServerConfig,
+        genesis: Arc<Genesis>,
+        region: RegionId,
+        directory: watch::Sender<PeerDirectory>,
+        authenticator: Arc<Authenticator>,
+    ) -> anyhow::Result<(Self, Vec<PeerQueue>)> {
+        let (mut client_tls, mut server_tls) =
+            (config.load_client_tls()?, config.load_server_tls()?);
+        // rustls selects the server's first name that the client offers.
+        server_tls.alpn_protocols =
+            ProtocolVersion::list_supported().map(format_alpn_name).collect();
+        client_tls.alpn_protocols = server_tls.alpn_protocols.clone();
+        let connector = TlsConnector::from(Arc::new(client_tls));
+        let (mut dialers, mut queues) = (Vec::new(), Vec::new());
+        let announcement: Arc<str> =
+            config.advertise.as_ref().map_or("", |it| &it.peer_address).into();
+        for replica in 0..=u8::MAX {
+            let (sender, frames) = mpsc::unbounded_channel();
+            queues.push(PeerQueue { frames: sender, budget: Budget::new(MAX_QUEUED_BYTES) });
+            if replica != config.replica {
+                let server_name = get_replica_server_name(&config.region, replica).try_into()?;
+                dialers.push(Dialer {
+                    region,
+                    authenticator: authenticator.clone(),
+                    replica,
+                    directory: directory.subscribe(),
+                    own_replica: config.replica,
+                    announcement: announcement.clone(),
+                    server_name,
+                    connector: connector.clone(),
+                    frames,
+                });
+            }
+        }
+        let budgets = queues.iter().map(|_| Budget::new(MAX_UNHANDLED_BYTES)).collect();
+        let acceptor = Acceptor {
+            tls: Arc::new(server_tls),
+            authenticator,
+            genesis,
+            region,
+            directory,
+            budgets,
+        };
+        Ok((Self { dialers, acceptor }, queues))
+    }
+
+    /// Spawns the connection tasks on the current runtime.
+    pub fn start(self, listener: std::net::TcpListener, ports: &ServerPorts) -> io::Result<()> {
+        listener.set_nonblocking(true)?;
+        tokio::spawn(self.acceptor.run(TcpListener::from_std(listener)?, ports.clone()));
+        for dialer in self.dialers {
+            tokio::spawn(dialer.run(ports.clone()));
+        }
+        Ok(())
+    }
+}
+
+impl Dialer {
+    async fn run(mut self, ports: ServerPorts) {
+        let mut has_logged_refusal = false;
+        loop {
+            let address = self.wait_for_address().await;
+            let mut delay = RECONNECT_DELAY;
+            match timeout(HANDSHAKE_TIMEOUT, self.connect(address)).await {
+                Ok(Ok((stream, version, peer))) => {
+                    has_logged_refusal = false;
+                    self.serve_connection(stream, version, &peer, &ports).await;
+                }
+                Ok(Err(error)) if error.kind() == io::ErrorKind::PermissionDenied => {
+                    if !std::mem::replace(&mut has_logged_refusal, true) {
+                        tracing::warn!(self.replica, %error, "cannot connect to a replica");
+                    }
+                    delay = REFUSAL_DELAY;
+                }
+                _ => {}
+            }
+            while self.frames.try_recv().is_ok() {}
+            let is_removed = self.directory.borrow().is_removed(self.own_replica);
+            sleep(if is_removed { HANDSHAKE_TIMEOUT } else { delay }).await;
+        }
+    }
+
+    async fn serve_connection(
+        &mut self,
+        stream: client::TlsStream<TcpStream>,
+        version: ProtocolVersion,
+        peer: &PeerIdentity,
+        ports: &ServerPorts,
+    ) {
+        ports.send(ConsensusInput::PeerVersion(self.replica, Some(version)));
+        let (directory, authenticator) = (self.directory.clone(), self.authenticator.clone());
+        let Err(error) = tokio::select! {
+            biased;
+            result = self.send_frames(stream, version) => result,
+            result = peer.wait_until_refused(directory, &authenticator) => result,
+        };
+        tracing::info!(self.replica, %error, "the connection to a replica ended");
+        ports.send(ConsensusInput::PeerVersion(self.replica, None));
+        report_disconnection(self.replica, &error, ports);
+    }
+
+    /// Drops the messages for the replica while it has no address.
+    async fn wait_for_address(&mut self) -> SocketAddr {
+        loop {
+            if let Some(address) = self.directory.borrow_and_update().get_address(self.replica) {
+                return address;
+            }
+            tokio::select! {
+                Ok(()) = self.directory.changed() => {}
+                Some(_) = self.frames.recv() => {}
+                else => std::future::pending().await,
+            }
+        }
+    }
+
+    async fn connect(
+        &self,
+        address: SocketAddr,
+    ) -> io::Result<(client::TlsStream<TcpStream>, ProtocolVersion, PeerIdentity)> {
+        let stream = TcpStream::connect(address).await?;
+        configure_socket(&stream)?;
+        let mut stream = self.connector.connect(self.server_name.clone(), stream).await?;
+        let (version, certificate) = read_handshake(stream.get_ref().1)?;
+        let Self { region, replica, .. } = *self;
+        let mut peer = PeerIdentity { region, replica, certificate, proof: Vec::new() };
+        write_frame(&mut stream, self.announcement.as_bytes()).await?;
+        if version >= ProtocolVersion::V2 {
+            write_frame(&mut stream, &self.authenticator.create_proof()).await?;
+            stream.flush().await?;
+            read_frame(&mut stream, &mut peer.proof).await.map_err(|error| {
+                let cause = "the peer closed the connection, as it does unless its region lists \
+                             this replica's signing key";
+                io::Error::new(io::ErrorKind::PermissionDenied, format!("{cause}: {error}"))
+            })?;
+        }
+        peer.check_listing(&self.authenticator)?;
+        stream.flush().await.map(|()| (stream, version, peer))
+    }
+
+    async fn send_frames(
+        &mut self,
+        stream: client::TlsStream<TcpStream>,
+        version: ProtocolVersion,
+    ) -> io::Result<Infallible> {
+        let (mut stream, mut frames) = (BufWriter::with_capacity(BUFFER_BYTES, stream), Vec::new());
+        loop {
+            tokio::select! {
+                biased;
+                _ = self.frames.recv_many(&mut frames, 256) => {}
+                // The peer sends nothing, so a read ends only with the connection.
+                read = stream.read_u8() => return read.and(Err(io::ErrorKind::InvalidData.into())),
+            }
+            let is_supported = |frame: &Vec<u8>| ProtocolVersion::of_encoding(frame) <= version;
+            for frame in frames.drain(..).map(Queued::into_input).filter(is_supported) {
+                write_frame(&mut stream, &frame).await?;
+            }
+            stream.flush().await?;
+        }
+    }
+}
+
+impl Acceptor {
+    async fn run(self, listener: TcpListener, ports: ServerPorts) {
+        let mut listener =
+            HandshakeListener::new(listener, MAX_PENDING_HANDSHAKES, HANDSHAKE_TIMEOUT);
+        loop {
+            match listener.accept_connection().await {
+                Ok(pending) => {
+                    let (acceptor, ports, address) = (self.clone(), ports.clone(), pending.address);
+                    tokio::spawn(async move {
+                        let Err(error) = acceptor.serve(pending, &ports).await;
+                        tracing::debug!(%address, %error, "a connection from a replica ended");
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a replica's connection");
+                    sleep(RECONNECT_DELAY).await;
+                }
+            }
+        }
+    }
+
+    async fn serve(
+        &self,
+        pending: PendingConnection,
+        ports: &ServerPorts,
+    ) -> io::Result<Infallible> {
+        configure_socket(&pending.stream)?;
+        let stream = pending.complete_handshake(self.tls.clone()).await?;
+        let (version, certificate) = read_handshake(stream.get_ref().1)?;
+        let (region, replica) = match identify_replica(&self.genesis, &certificate) {
+            Some((region, replica)) if region == self.region.0 => (self.region, replica),
+            _ => return Err(io::Error::other("the certificate names no replica of this region")),
+        };
+        self.directory.borrow().check_not_retired(replica)?;
+        let mut peer = PeerIdentity { region, replica, certificate, proof: Vec::new() };
+        let (mut stream, mut frame) = (BufReader::with_capacity(BUFFER_BYTES, stream), Vec::new());
+        let exchange_proofs = async {
+            read_frame(&mut stream, &mut frame).await?;
+            if version < ProtocolVersion::V2 {
+                return peer.check_listing(&self.authenticator);
+            }
+            read_frame(&mut stream, &mut peer.proof).await?;
+            peer.check_listing(&self.authenticator)?;
+            write_frame(&mut stream, &self.authenticator.create_proof()).await?;
+            stream.flush().await
+        };
+        timeout(HANDSHAKE_TIMEOUT, exchange_proofs).await??;
+        let receive_frames = async {
+            let address = str::from_utf8(&frame).ok().and_then(|text| text.parse().ok());
+            self.directory
+                .send_if_modified(|directory| directory.record_announcement(replica, address));
+            loop {
+                read_frame(&mut stream, &mut frame).await?;
+                match PeerMessage::decode(&frame)?.into_input(replica) {
+                    input @ Effect::ConsensusActor(_) => {
+                        let charge = self.budgets[usize::from(replica)].charge(frame.len()).await;
+                        ports.send_charged(input, Some(charge));
+                    }
+                    // Waiting for another actor would delay the consensus messages behind this one.
+                    input => ports.send(input),
+                }
+            }
+        };
+        let Err(error) = tokio::select! {
+            biased;
+            result = peer.wait_until_refused(self.directory.subscribe(), &self.authenticator) => result,
+            result = receive_frames => result,
+        };
+        report_disconnection(replica, &error, ports);
+        Err(error)
+    }
+}
+
+/// The rotation of the leader's key must not look like its failure.
+fn report_disconnection(replica: u8, cause: &io::Error, ports: &ServerPorts) {
+    if cause.kind() != io::ErrorKind::PermissionDenied {
+        ports.send(ConsensusInput::Disconnected(replica));
+    }
+}
+
+/// Returns the version that a TLS handshake selected, and the other end's certificate.
+fn read_handshake(
+    state: &rustls::CommonState,
+) -> io::Result<(ProtocolVersion, CertificateDer<'static>)> {
+    let version = ProtocolVersion::list_supported()
+        .find(|&version| state.alpn_protocol() == Some(&format_alpn_name(version)));
+    let certificate = state.peer_certificates().and_then(<[_]>::first).cloned();
+    let certificate = certificate.ok_or_else(|| io::Error::other("the peer has no certificate"))?;
+    Ok((version.unwrap_or(ProtocolVersion::V1), certificate))
+}
+
+/// Protocol version 1 was released under the name `zledger-peer/2`.
+fn format_alpn_name(ProtocolVersion(version): ProtocolVersion) -> Vec<u8> {
+    format!("zledger-peer/{}", version + 1).into_bytes()
+}
+
+fn configure_socket(stream: &TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    sockopt::set_socket_keepalive(stream, true)?;
+    sockopt::set_tcp_keepidle(stream, KEEP_ALIVE_INTERVAL)?;
+    sockopt::set_tcp_keepintvl(stream, KEEP_ALIVE_INTERVAL)?;
+    #[cfg(target_os = "linux")]
+    sockopt::set_tcp_user_timeout(stream, SILENCE_TIMEOUT.as_millis() as u32)?;
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn idle_connection_is_probed_repeatedly_within_the_silence_timeout() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        configure_socket(&stream).unwrap();
+        let second_probe_delay =
+            sockopt::tcp_keepidle(&stream).unwrap() + sockopt::tcp_keepintvl(&stream).unwrap();
+        assert!(second_probe_delay < SILENCE_TIMEOUT, "{second_probe_delay:?}");
+    }
+}

@@ -1,0 +1,185 @@
+//! The real clock, and the queues between a replica's threads.
+//!
+//! No send blocks. An input is either bounded by its producer, or charged to a [`Budget`] and
+//! dropped when that is exhausted. `docs/back-pressure.md` lists every queue and its bound.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+use std::{io, thread};
+
+use tokio::sync::mpsc::{
+    UnboundedReceiver as Receiver, UnboundedSender as Sender, unbounded_channel,
+};
+use zledger_replica::{
+    CallInput, ConsensusInput, Effect, ExecutorInput, GatewayInput, MirrorInput, Ports,
+    SheddingClass, SnapshotJob, WriteBatch,
+};
+use zledger_types::Now;
+use zledger_wan::Wan;
+
+use crate::peers::PeerQueue;
+use crate::queue::{Budget, Charge, Queued};
+use crate::scheduling::ThreadClass;
+use crate::watermark::WatermarkFile;
+
+pub(crate) struct Senders {
+    node: Sender<Queued<ConsensusInput>>,
+    log: Sender<Queued<WriteBatch>>,
+    executor: Sender<Queued<ExecutorInput>>,
+    pub gateway: Sender<Queued<GatewayInput>>,
+    mirror: Sender<Queued<MirrorInput>>,
+    calls: Sender<Queued<CallInput>>,
+    snapshots: Sender<Queued<SnapshotJob>>,
+}
+
+pub(crate) struct Receivers {
+    pub node: Receiver<Queued<ConsensusInput>>,
+    pub log: Receiver<Queued<WriteBatch>>,
+    pub executor: Receiver<Queued<ExecutorInput>>,
+    pub gateway: Receiver<Queued<GatewayInput>>,
+    pub mirror: Receiver<Queued<MirrorInput>>,
+    pub calls: Receiver<Queued<CallInput>>,
+    pub snapshots: Receiver<Queued<SnapshotJob>>,
+}
+
+pub(crate) fn create_queues() -> (Senders, Receivers) {
+    let (node, log, executor) = (unbounded_channel(), unbounded_channel(), unbounded_channel());
+    let (gateway, mirror, calls, snapshots) =
+        (unbounded_channel(), unbounded_channel(), unbounded_channel(), unbounded_channel());
+    let senders = Senders {
+        node: node.0,
+        log: log.0,
+        executor: executor.0,
+        gateway: gateway.0,
+        mirror: mirror.0,
+        calls: calls.0,
+        snapshots: snapshots.0,
+    };
+    let receivers = Receivers {
+        node: node.1,
+        log: log.1,
+        executor: executor.1,
+        gateway: gateway.1,
+        mirror: mirror.1,
+        calls: calls.1,
+        snapshots: snapshots.1,
+    };
+    (senders, receivers)
+}
+
+struct Shared {
+    start: Instant,
+    senders: Senders,
+    /// By replica index.
+    peers: Vec<PeerQueue>,
+    wan: Wan,
+    watermark: WatermarkFile,
+    /// By class.
+    budgets: [Budget; SheddingClass::ALL.len()],
+}
+
+#[derive(Clone)]
+pub(crate) struct ServerPorts(Arc<Shared>);
+
+impl ServerPorts {
+    pub fn new(
+        senders: Senders,
+        peers: Vec<PeerQueue>,
+        wan: Wan,
+        watermark: WatermarkFile,
+    ) -> Self {
+        let budgets = SheddingClass::ALL.map(|_| Budget::new(SheddingClass::MAX_QUEUED_BYTES));
+        Self(Arc::new(Shared { start: Instant::now(), senders, peers, wan, watermark, budgets }))
+    }
+
+    /// A send fails only if the receiving thread has failed, which ends the process.
+    pub fn send_charged(&self, effect: Effect, charge: Charge) {
+        let Shared { senders, peers, wan, .. } = &*self.0;
+        match effect {
+            Effect::ConsensusActor(input) => _ = senders.node.send(Queued::new(input, charge)),
+            Effect::Log(batch) => _ = senders.log.send(Queued::new(batch, charge)),
+            Effect::Executor(input) => _ = senders.executor.send(Queued::new(input, charge)),
+            Effect::Gateway(input) => _ = senders.gateway.send(Queued::new(input, charge)),
+            Effect::Mirror(input) => _ = senders.mirror.send(Queued::new(input, charge)),
+            Effect::Call(input) => _ = senders.calls.send(Queued::new(input, charge)),
+            Effect::Snapshot(job) => _ = senders.snapshots.send(Queued::new(job, charge)),
+            Effect::Peer((replica, message)) => {
+                if let Some(queue) = peers.get(usize::from(replica)) {
+                    queue.send(&message);
+                }
+            }
+            Effect::Wan(command) => crate::wan::execute_command(wan, command),
+        }
+    }
+
+    pub fn to_instant(&self, monotonic_us: u64) -> Instant {
+        self.0.start + Duration::from_micros(monotonic_us)
+    }
+}
+
+impl Ports for ServerPorts {
+    fn now(&self) -> Now {
+        Now {
+            monotonic_us: self.0.start.elapsed().as_micros() as u64,
+            unix_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+        }
+    }
+
+    fn send(&self, effect: impl Into<Effect>) {
+        let effect = effect.into();
+        let Some((class, byte_count)) = effect.get_shedding_cost() else {
+            return self.send_charged(effect, None);
+        };
+        match self.0.budgets[class as usize].try_charge(byte_count) {
+            Some(charge) => self.send_charged(effect, Some(charge)),
+            None => tracing::debug!(?class, "dropped an input, because its queue is full"),
+        }
+    }
+
+    fn store_watermark(&self, watermark: &[u8]) -> io::Result<()> {
+        self.0.watermark.store(watermark)
+    }
+
+    fn run_blocking<T>(&self, work: impl FnOnce() -> T) -> T {
+        tokio::task::block_in_place(work)
+    }
+
+    fn is_request_cancelled() -> bool {
+        zledger_http::is_request_cancelled()
+    }
+
+    /// A thread cannot raise its priority again, so each call has its own.
+    fn run_at_low_priority<T: Send>(
+        &self,
+        work: impl FnOnce() -> io::Result<T> + Send,
+    ) -> io::Result<T> {
+        self.run_blocking(|| {
+            thread::scope(|scope| {
+                let handle = spawn_reader(scope, work)?;
+                handle.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+            })
+        })
+    }
+
+    fn run_workers(&self, work: &(dyn Fn() + Sync)) -> io::Result<()> {
+        self.run_blocking(|| {
+            thread::scope(|scope| {
+                (0..WORKER_COUNT).try_for_each(|_| spawn_reader(scope, work).map(drop))
+            })
+        })
+    }
+}
+
+/// The threads that scan blocks for one page of a statement. With more, encoding is the limit.
+const WORKER_COUNT: usize = 3;
+
+/// Starts a background thread for a client's read.
+fn spawn_reader<'scope, T: Send + 'scope>(
+    scope: &'scope thread::Scope<'scope, '_>,
+    work: impl FnOnce() -> T + Send + 'scope,
+) -> io::Result<thread::ScopedJoinHandle<'scope, T>> {
+    thread::Builder::new().name("export".to_owned()).spawn_scoped(scope, || {
+        ThreadClass::Background.enter();
+        work()
+    })
+}

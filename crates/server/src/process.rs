@@ -1,0 +1,274 @@
+//! The life of a replica process: it opens the replica, starts its threads, and serves the API
+//! until a signal or a failure.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::{oneshot, watch};
+use zledger_config::{ServerConfig, identify_client};
+use zledger_http::{ServeOptions, WRITE_TIMEOUT};
+use zledger_replica::{Recovery, Replica, ReplicaConfig, Service, Settings};
+use zledger_storage::Disk;
+use zledger_types::{Genesis, Membership, Signer};
+use zledger_wan::Wan;
+
+use crate::authenticator::Authenticator;
+use crate::directory::{open_disk, restrict_directory};
+use crate::members::{KeyFile, MemberFollower, PeerDirectory};
+use crate::peers::PeerNetwork;
+use crate::ports::{Receivers, ServerPorts, create_queues};
+use crate::shutdown::{ApiServer, shut_down};
+use crate::threads::{Failure, start_actors};
+use crate::watermark::WatermarkFile;
+use crate::{HostMonitor, ServiceBackend, attestation, load_identity, wan};
+
+/// Bounds the rate of restarts if a failure repeats.
+const RESTART_DELAY: Duration = Duration::from_millis(100);
+/// A replica whose disk was full restarts once this much is free: room for a few log segments.
+const RESTART_AVAILABLE_BYTES: u64 = 128 << 20;
+/// It also restarts after this many delays, because a start frees unfinished and unlinked files.
+const MAX_RESTART_DELAY_COUNT: u32 = 100;
+
+/// Why [`run_replica`] returned. Its threads keep running until the process ends or is replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// SIGINT or SIGTERM, after a graceful shutdown.
+    Signal,
+    /// The caller must replace the process with a new one, which recovers from a storage failure.
+    Restart,
+}
+
+/// Runs the replica of `config` until a signal or a failure. A failure from which no restart
+/// recovers is an error. A failed write or sync ends the process at once, and later calls return a
+/// [`DiskFailure`](crate::DiskFailure).
+pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
+    let (genesis, signer) = load_identity(config)?;
+    // A missing directory then gets the same instructions as an empty one.
+    _ = std::fs::create_dir(&config.data_directory);
+    let process = Process { config, genesis, signer, disk: open_disk(config)? };
+    let (watermark_file, watermark) =
+        WatermarkFile::open(&config.runtime_directory, &process.signer)?;
+    crate::scheduling::set_core_split(config.shared_host);
+    let runtime = create_runtime(config)?;
+    let wan_runtime = wan::create_runtime(config)?;
+    let _runtime_guard = wan_runtime.enter();
+
+    let transports = process.create_transports(watermark_file)?;
+    let host = HostMonitor::new(config, transports.wan.clone())?;
+    let replica = match process.open_replica(watermark, transports.ports.clone()) {
+        Ok(replica) => replica,
+        Err(failure) => return runtime.block_on(process.prepare_restart(failure)),
+    };
+    let (service, failures) = process.start_replica(replica, transports, &runtime)?;
+    let result = runtime.block_on(process.serve_api(service, host, failures));
+    // Everything acknowledged is durable, so there is nothing to wait for.
+    runtime.shutdown_background();
+    wan_runtime.shutdown_background();
+    result
+}
+
+struct Process<'a> {
+    config: &'a ServerConfig,
+    genesis: Arc<Genesis>,
+    signer: Arc<Signer>,
+    disk: Arc<dyn Disk>,
+}
+
+/// The queues between the actors, and the connections to other replicas and regions.
+struct Transports {
+    ports: ServerPorts,
+    receivers: Receivers,
+    peers: watch::Sender<PeerDirectory>,
+    peer_network: PeerNetwork,
+    wan: Wan,
+    authenticator: Arc<Authenticator>,
+}
+
+impl Process<'_> {
+    /// The transport between regions runs on the current runtime.
+    fn create_transports(&self, watermark_file: WatermarkFile) -> anyhow::Result<Transports> {
+        let Self { config, genesis, signer, .. } = self;
+        let (senders, receivers) = create_queues();
+        let peers =
+            watch::Sender::new(PeerDirectory::new(config, Membership::new(genesis, signer.region)));
+        let authenticator = Arc::new(Authenticator::open(config, genesis.clone(), signer.clone())?);
+        let (peer_network, peer_queues) = PeerNetwork::new(
+            config,
+            genesis.clone(),
+            signer.region,
+            peers.clone(),
+            authenticator.clone(),
+        )?;
+        let wan =
+            wan::start(config, genesis, signer, authenticator.clone(), senders.gateway.clone())?;
+        let ports = ServerPorts::new(senders, peer_queues, wan.clone(), watermark_file);
+        Ok(Transports { ports, receivers, peers, peer_network, wan, authenticator })
+    }
+
+    fn open_replica(
+        &self,
+        watermark: Option<Vec<u8>>,
+        ports: ServerPorts,
+    ) -> Result<Replica<ServerPorts>, Failure> {
+        let config = ReplicaConfig {
+            genesis: self.genesis.clone(),
+            signer: self.signer.clone(),
+            settings: build_settings(self.config),
+            disk: self.disk.clone(),
+            watermark,
+            incarnation: rand::random(),
+        };
+        Replica::open(config, ports).map_err(|error| {
+            let recovery = match Recovery::choose(&error) {
+                // A start repairs whatever damage it can, so another one helps only with more space.
+                Recovery::Reopen => Recovery::Stop,
+                recovery => recovery,
+            };
+            let context = format!("cannot open {:?}", self.config.data_directory);
+            (recovery, anyhow::Error::new(error).context(context))
+        })
+    }
+
+    /// Starts the actors' threads, and returns the service in front of them and their failures.
+    fn start_replica(
+        &self,
+        replica: Replica<ServerPorts>,
+        transports: Transports,
+        runtime: &Runtime,
+    ) -> anyhow::Result<(Service<ServerPorts>, UnboundedReceiver<Failure>)> {
+        let Transports { ports, receivers, peers, peer_network, wan, authenticator } = transports;
+        let config = self.config;
+        restrict_directory(&config.data_directory)?;
+        replica.service.attach_key_store(KeyFile::new(config, authenticator.clone()))?;
+        let follower = MemberFollower {
+            config: config.clone(),
+            genesis: self.genesis.clone(),
+            service: replica.service.clone(),
+            peers,
+            wan,
+            authenticator,
+        };
+        follower.start(runtime);
+        crate::memory::start_monitor(replica.service.clone())?;
+        let peer_listener = std::net::TcpListener::bind(config.peer_address)
+            .with_context(|| format!("cannot listen on peer_address {}", config.peer_address))?;
+        let (service, failures) =
+            start_actors(replica, receivers, peer_network, peer_listener, &ports)?;
+        if let Err(error) =
+            attestation::start_listener(&config.runtime_directory, &self.signer, service.clone())
+        {
+            tracing::warn!(%error, "cannot listen for attestations in runtime_directory");
+        }
+        Ok((service, failures))
+    }
+
+    /// Serves until a signal or the first of `failures`.
+    async fn serve_api(
+        &self,
+        service: Service<ServerPorts>,
+        host: HostMonitor,
+        mut failures: UnboundedReceiver<Failure>,
+    ) -> anyhow::Result<Exit> {
+        let config = self.config;
+        let credentials = host.credentials.clone();
+        let options = ServeOptions {
+            tls: config.load_server_tls()?,
+            identify: Arc::new(move |certificate| {
+                identify_client(certificate)
+                    .inspect(|identity| credentials.handle_identity(identity))
+            }),
+            genesis: self.genesis.clone(),
+            api_urls: config.peers.iter().map(|peer| peer.api_url.clone()).collect(),
+        };
+        let listener = bind_api_listener(config.api_address)
+            .with_context(|| format!("cannot listen on api_address {}", config.api_address))?;
+        // Accepted sockets inherit it. It covers the last bytes of a reply, which hyper buffers.
+        #[cfg(target_os = "linux")]
+        rustix::net::sockopt::set_tcp_user_timeout(&listener, WRITE_TIMEOUT.as_millis() as u32)?;
+        let mut terminate = signal(SignalKind::terminate())?;
+        let mut interrupt = signal(SignalKind::interrupt())?;
+        let (stop, stopped) = oneshot::channel();
+        let backend = Arc::new(ServiceBackend { service: service.clone(), host });
+        let server =
+            zledger_http::serve_until(listener, options, backend, async { _ = stopped.await });
+        let api = ApiServer { task: tokio::spawn(server), stop };
+        tracing::info!(%config.api_address, "serving");
+        let wait_for_failure = async {
+            self.prepare_restart(failures.recv().await.context("every thread ended")?).await
+        };
+        tokio::select! {
+            result = wait_for_failure => return result,
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        shut_down(&service, api).await;
+        Ok(Exit::Signal)
+    }
+
+    /// Returns once a restart can recover from `error`.
+    async fn prepare_restart(&self, (recovery, error): Failure) -> anyhow::Result<Exit> {
+        if recovery == Recovery::Stop {
+            return Err(error);
+        }
+        tracing::warn!(?recovery, "the replica restarts: {error:#}");
+        for _ in 0..MAX_RESTART_DELAY_COUNT {
+            tokio::time::sleep(RESTART_DELAY).await;
+            if recovery == Recovery::Reopen
+                || self.disk.get_available_bytes()? >= RESTART_AVAILABLE_BYTES
+            {
+                break;
+            }
+        }
+        Ok(Exit::Restart)
+    }
+}
+
+fn bind_api_listener(address: std::net::SocketAddr) -> io::Result<TcpListener> {
+    /// A burst of connections overflows the default backlog, and the kernel then drops other
+    /// clients' SYNs, which they repeat only after a second. `net.core.somaxconn` caps this.
+    const BACKLOG: u32 = 8192;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+/// Returns the runtime of the HTTP API.
+fn create_runtime(config: &ServerConfig) -> io::Result<Runtime> {
+    /// A batch occupies a thread, and the allocator keeps several MiB for each thread. Tokio's
+    /// default of 512 lets an overload take gigabytes.
+    const MAX_BLOCKING_THREADS: usize = 64;
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(config.get_worker_threads())
+        .max_blocking_threads(MAX_BLOCKING_THREADS)
+        .thread_name("network")
+        .enable_all()
+        .build()
+}
+
+fn build_settings(config: &ServerConfig) -> Settings {
+    let defaults = Settings::default();
+    Settings {
+        election_timeout_ms: config.election_timeout_ms,
+        overlap_rounds: config.overlap_rounds,
+        reserves_log_space: config.shared_host,
+        background_bytes_per_second: (config.background_bytes_per_second)
+            .unwrap_or(defaults.background_bytes_per_second),
+        link: config.link,
+        link_bandwidths_mbit: (config.remote_regions.iter())
+            .map(|region| (region.name.clone(), region.bandwidth_mbit))
+            .collect(),
+        snapshot_interval: config.snapshot_interval.unwrap_or(defaults.snapshot_interval),
+        min_available_bytes: config.min_available_bytes.unwrap_or(defaults.min_available_bytes),
+        scrub_bytes_per_second: config
+            .scrub_bytes_per_second
+            .unwrap_or(defaults.scrub_bytes_per_second),
+        ..defaults
+    }
+}

@@ -1,0 +1,114 @@
+//! The adapter between the gateway and the QUIC transport.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use tokio::runtime::Runtime;
+use tokio::sync::mpsc::UnboundedSender;
+use zledger_config::{ServerConfig, get_replica_server_name, identify_replica};
+use zledger_replica::{GatewayInput, WanCommand, WanInput};
+use zledger_types::{Genesis, Listing, PriorityClass, ProtocolVersion, RegionId, Signer};
+use zledger_wan::{Authenticate, PeerRegion, PeerReplica, Standing, Wan, WanConfig, WanEvent};
+
+use crate::authenticator::Authenticator;
+use crate::queue::Queued;
+use crate::scheduling::ThreadClass;
+
+/// Returns a runtime with a thread for each link, up to `worker_threads`.
+pub(crate) fn create_runtime(config: &ServerConfig) -> std::io::Result<Runtime> {
+    let class = if config.shared_host { ThreadClass::Background } else { ThreadClass::Bulk };
+    tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(config.remote_regions.len().clamp(1, config.get_worker_threads()))
+        .thread_name("wan")
+        .on_thread_start(move || class.enter())
+        .enable_all()
+        .build()
+}
+
+/// Starts the transport on the current runtime. It stays inactive until the replica leads.
+pub(crate) fn start(
+    config: &ServerConfig,
+    genesis: &Arc<Genesis>,
+    signer: &Signer,
+    authenticator: Arc<Authenticator>,
+    gateway: UnboundedSender<Queued<GatewayInput>>,
+) -> anyhow::Result<Wan> {
+    let peers = config.remote_regions.iter().map(|remote| {
+        let name = &remote.name;
+        let region =
+            genesis.find_region(name).with_context(|| format!("unknown region {name:?}"))?;
+        let replicas = (0..).zip(&remote.wan_addresses).map(|(index, &address)| PeerReplica {
+            address,
+            server_name: get_replica_server_name(name, index),
+        });
+        Ok(PeerRegion {
+            region: region.0,
+            bandwidth_mbit: remote.bandwidth_mbit,
+            replicas: replicas.collect(),
+        })
+    });
+    let trust_root = genesis.clone();
+    let wan_config = WanConfig {
+        listen: config.wan_address,
+        region: signer.region.0,
+        replica: signer.replica,
+        authenticator: Some(authenticator),
+        max_version: ProtocolVersion::LATEST.0,
+        peers: peers.collect::<anyhow::Result<_>>()?,
+        client_tls: config.load_client_tls()?,
+        server_tls: config.load_server_tls()?,
+        identify: Arc::new(move |certificate| identify_replica(&trust_root, certificate)),
+    };
+    Ok(Wan::start(wan_config, move |event| {
+        let (region, input) = match event {
+            WanEvent::Connected { region } => (region, WanInput::Connected),
+            WanEvent::RetiredConnected { region } => (region, WanInput::RetiredConnected),
+            WanEvent::Disconnected { region } => (region, WanInput::Disconnected),
+            WanEvent::Message { region, payload, .. } => (region, WanInput::Message(payload)),
+            WanEvent::ProbeReply { region, round_trip } => {
+                (region, WanInput::ProbeReply(round_trip))
+            }
+        };
+        // The transport bounds the payloads that are not yet dropped.
+        _ = gateway.send(Queued::new(GatewayInput::Wan(RegionId(region), input), None));
+    })?)
+}
+
+impl Authenticate for Authenticator {
+    fn create_proof(&self) -> Vec<u8> {
+        Self::create_proof(self)
+    }
+
+    fn check_proof(
+        &self,
+        (region, replica): (u8, u8),
+        certificate: &[u8],
+        proof: &[u8],
+    ) -> Standing {
+        match self.find_listing((RegionId(region), replica), certificate, proof) {
+            Listing::Current => Standing::Current,
+            Listing::Retired => Standing::Retired,
+            Listing::Unlisted => Standing::Unlisted,
+        }
+    }
+}
+
+pub(crate) fn execute_command(wan: &Wan, command: WanCommand) {
+    match command {
+        WanCommand::Activate(term) => wan.activate(term),
+        WanCommand::Deactivate => wan.deactivate(),
+        WanCommand::Send(region, priority_class, payload) => {
+            let priority_class = match priority_class {
+                PriorityClass::Control => zledger_wan::PriorityClass::Control,
+                PriorityClass::Bulk => zledger_wan::PriorityClass::Bulk,
+                PriorityClass::Background => zledger_wan::PriorityClass::Background,
+            };
+            wan.send_versioned(
+                region.0,
+                priority_class,
+                ProtocolVersion::of_encoding(&payload).0,
+                payload,
+            );
+        }
+    }
+}

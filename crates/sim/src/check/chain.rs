@@ -1,0 +1,219 @@
+//! Each region's committed chain, its execution by the model, and the replicas' heads.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use zledger_consensus::Entry;
+use zledger_merkle::{Frontier, MemoryTree};
+use zledger_types::encoding::Format;
+use zledger_types::{
+    AccountChanges, Block, BlockHeader, Command, Currency, Event, GlobalEntry, Hash, Head, Outcome,
+    Position, ProtocolVersion, RegionId, Request, RequestKey, Totals, TreeHead, get_unix_ms,
+};
+
+use super::balances::Balances;
+use super::{Checker, Verdict, fail, require};
+
+#[derive(Default)]
+pub(super) struct Chain {
+    pub entries: Vec<Entry>,
+    pub headers: Vec<BlockHeader>,
+    pub header_tree: Frontier,
+    pub balances: Balances,
+    pub records: BTreeMap<RequestKey, Record>,
+    pub signing_points: BTreeMap<u64, SigningPoint>,
+    /// The global entries after the last checkpoint.
+    pub global_entries: Vec<GlobalEntry>,
+    pub checkpoint_tree: Frontier,
+    /// `global_entries` and `checkpoint_tree` as of the last seal.
+    pub signed_global_log: (Vec<GlobalEntry>, Frontier),
+    /// The last block that had a request or a delivery.
+    pub active_height: u64,
+    /// The highest version that a command has activated.
+    pub activated_version: ProtocolVersion,
+}
+
+/// A request that has a key.
+pub(super) struct Record {
+    pub request: Request,
+    pub outcome: Outcome,
+    pub position: Position,
+}
+
+/// The model's state after a sealed block.
+pub(super) struct SigningPoint {
+    blocks: TreeHead,
+    checkpoints: TreeHead,
+    pub totals: BTreeMap<Currency, Totals>,
+    changes: AccountChanges,
+    /// The first head that a replica computed.
+    pub head: Option<Head>,
+}
+
+/// The leaves of the block that is being executed.
+pub(super) struct Events {
+    pub region: RegionId,
+    pub time_ms: u64,
+    height: u64,
+    leaves: Vec<Hash>,
+}
+
+impl Events {
+    pub fn get_next_position(&self) -> Position {
+        Position { height: self.height, index: self.leaves.len() as u32 }
+    }
+
+    pub fn push(&mut self, event: &Event<'_>) {
+        self.leaves.push(event.compute_hash());
+    }
+}
+
+impl Checker {
+    /// Checks an entry that a replica of `region` treats as committed.
+    pub fn check_entry(&mut self, region: RegionId, entry: &Entry) -> Verdict {
+        let entries = &mut self.chains[region.index()].entries;
+        let Entry { index, term, ref payload, .. } = *entry;
+        if let Some(first) = entries.get(index as usize - 1) {
+            require!(
+                first == entry,
+                Durability,
+                "region {region} committed entry {index} in term {}, and another in term {term}",
+                first.term
+            );
+            return Ok(());
+        }
+        require!(index == entries.len() as u64 + 1, Durability, "entry {index} follows a gap");
+        entries.push(entry.clone());
+        match if payload.is_empty() { Ok(Block::default()) } else { Block::decode(payload) } {
+            Ok(block) => self.execute_block(region, index, &block),
+            Err(error) => fail!(Durability, "entry {index} of region {region}: {error}"),
+        }
+    }
+
+    /// Checks a head that a replica is about to sign.
+    pub fn check_head(&mut self, head: &Head) -> Verdict {
+        let (region, height) = (head.region, head.height());
+        let Some(signing_point) = self.chains[region.index()].signing_points.get_mut(&height)
+        else {
+            fail!(Accounting, "region {region} has a head at the unsealed height {height}");
+        };
+        if let Some(first) = &signing_point.head {
+            require!(first == head, Accounting, "replicas computed {first:?} and {head:?}");
+            return Ok(());
+        }
+        // A currency keeps its row after all its money has left the region.
+        let mut totals = head.totals.clone();
+        totals.retain(|_, sum| *sum != Totals::default());
+        let actual = (head.blocks, head.checkpoints, &totals);
+        let expected = (signing_point.blocks, signing_point.checkpoints, &signing_point.totals);
+        require!(actual == expected, Accounting, "a head has {actual:?}; expected {expected:?}");
+        signing_point.head = Some(head.clone());
+        self.check_channel_summaries(head)
+    }
+
+    /// Checks the accounts that a replica of `region` reports as changed at a seal.
+    pub fn check_changes(&self, region: RegionId, changes: &AccountChanges) -> Verdict {
+        let mut actual = changes.clone();
+        actual.accounts.sort_unstable_by_key(|account| account.id);
+        let expected = self.chains[region.index()].signing_points.get(&changes.height);
+        let expected = expected.map(|signing_point| &signing_point.changes);
+        require!(Some(&actual) == expected, Accounting, "{actual:?}; expected {expected:?}");
+        Ok(())
+    }
+
+    fn execute_block(&mut self, region: RegionId, height: u64, block: &Block) -> Verdict {
+        let chain = &mut self.chains[region.index()];
+        let previous = chain.headers.last().copied();
+        let time_ms = block.time_ms.max(previous.map_or(0, |header| header.time_ms));
+        chain.balances.height = height;
+        let is_delivery = |command: &Command| !matches!(command, Command::Control(_));
+        if !block.requests.is_empty() || block.commands.iter().any(is_delivery) {
+            chain.active_height = height;
+        }
+        let mut events =
+            Events { region, time_ms: get_unix_ms(time_ms), height, leaves: Vec::new() };
+        for request in &block.requests {
+            self.execute_request(request, &mut events)?;
+        }
+        for command in &block.commands {
+            match command {
+                Command::DeliverHolds(peer, holds) => {
+                    self.deliver_holds(*peer, holds, &mut events)?
+                }
+                Command::DeliverOutcomes(peer, outcomes) => {
+                    self.deliver_outcomes(*peer, outcomes, &mut events)?;
+                }
+                Command::Control(control) => {
+                    self.apply_control(region, control)?;
+                    events.push(&Event::Control(Cow::Borrowed(control)));
+                }
+            }
+        }
+        self.chains[region.index()].append_header(BlockHeader {
+            region,
+            height,
+            previous: previous.map_or(self.genesis.id(), |header| header.compute_hash()),
+            time_ms,
+            is_signing_point: block.is_signing_point,
+            events: MemoryTree::from_leaves(events.leaves).head(),
+        });
+        Ok(())
+    }
+
+    fn execute_request(&mut self, request: &Request, events: &mut Events) -> Verdict {
+        let (region, position) = (events.region, events.get_next_position());
+        let chain = &mut self.chains[region.index()];
+        let balances = &mut chain.balances;
+        let mut outcome = Outcome::Settled;
+        let result = match request {
+            Request::Transfer(transfer) if transfer.credit_account.region() != region => {
+                let destination = transfer.credit_account.region();
+                let channel = &mut self.channels[region.index()][destination.index()];
+                balances.hold(transfer).map(|()| {
+                    outcome = Outcome::Held { sequence: channel.push(transfer, position) };
+                })
+            }
+            Request::Transfer(transfer) => {
+                let version = chain.activated_version.max(self.genesis.protocol_version());
+                balances.settle(transfer, events.time_ms, version)
+            }
+            Request::OpenAccount(id, currency) => balances.open_account(*id, *currency),
+            Request::ChangeAccount(change) => balances.change_account(change),
+            Request::Issue(item) => balances.issue(item.currency, &[(item.account, item.amount)]),
+            Request::Redeem(change) => balances.redeem(change),
+            Request::IssueBulk(bulk) => balances.issue(bulk.currency, &bulk.items),
+            // No command moves money, and only those about members can be invalid.
+            Request::Administer(it) => self.execute_action(region, position.height, &it.action),
+        };
+        let outcome = result.map_or_else(Outcome::Rejected, |()| outcome);
+        events.push(&Event::Request { request: Cow::Borrowed(request), outcome });
+        let Some(key) = request.get_key() else { return Ok(()) };
+        let record = Record { request: request.clone(), outcome, position };
+        let chain = &mut self.chains[region.index()];
+        if let Some(Record { position: first, .. }) = chain.records.insert(key, record) {
+            fail!(Acknowledgement, "{key:?} is at both {first:?} and {position:?}");
+        }
+        self.check_attempted(region, key)
+    }
+}
+
+impl Chain {
+    fn append_header(&mut self, header: BlockHeader) {
+        self.headers.push(header);
+        self.header_tree.push(header.compute_hash());
+        if header.is_signing_point {
+            let previous_height =
+                self.signing_points.last_key_value().map_or(0, |(height, _)| *height);
+            let accounts = self.balances.list_changed_accounts(previous_height).collect();
+            let signing_point = SigningPoint {
+                blocks: self.header_tree.head(),
+                checkpoints: self.checkpoint_tree.head(),
+                totals: self.balances.compute_totals(),
+                changes: AccountChanges { previous_height, height: header.height, accounts },
+                head: None,
+            };
+            self.signing_points.insert(header.height, signing_point);
+            self.signed_global_log = (self.global_entries.clone(), self.checkpoint_tree.clone());
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! The life of each hold, seen from both of its regions at once.
+
+use std::borrow::Cow;
+
+use zledger_types::{
+    Event, Head, HoldBatch, MAX_CHANNEL_BATCH_SIZE, Outcome, OutcomeBatch, Position, Reason,
+    RegionId, Request, Transfer,
+};
+
+use super::chain::{Events, Record};
+use super::{Checker, Verdict, fail, require};
+use crate::coverage::Counter;
+
+#[derive(Clone)]
+pub(super) struct Hold {
+    pub transfer: Transfer,
+    position: Position,
+    /// The credit or the refusal, in the destination's chain.
+    pub decision: Option<Position>,
+    pub refusal: Option<Reason>,
+    /// The release or the refund, in the source's chain.
+    pub resolution: Option<Position>,
+}
+
+/// The holds from one region for another, by sequence number.
+#[derive(Clone, Default)]
+pub(super) struct Channel {
+    pub holds: Vec<Hold>,
+}
+
+impl Channel {
+    /// Returns the hold's sequence number.
+    pub fn push(&mut self, transfer: &Transfer, position: Position) -> u64 {
+        let transfer = transfer.clone();
+        self.holds.push(Hold {
+            transfer,
+            position,
+            decision: None,
+            refusal: None,
+            resolution: None,
+        });
+        self.holds.len() as u64 - 1
+    }
+
+    pub fn count_sent(&self, source_height: u64) -> u64 {
+        self.count_events(source_height, |hold| Some(hold.position))
+    }
+
+    pub fn count_decided(&self, destination_height: u64) -> u64 {
+        self.count_events(destination_height, |hold| hold.decision)
+    }
+
+    pub fn count_resolved(&self, source_height: u64) -> u64 {
+        self.count_events(source_height, |hold| hold.resolution)
+    }
+
+    fn count_events(&self, height: u64, get_position: impl Fn(&Hold) -> Option<Position>) -> u64 {
+        let is_covered = |hold: &Hold| get_position(hold).is_some_and(|at| at.height <= height);
+        self.holds.partition_point(is_covered) as u64
+    }
+}
+
+impl Checker {
+    /// Counts the holds that are neither released nor refunded, between the selected regions.
+    pub fn count_open_holds(&self, is_selected: impl Fn(RegionId, RegionId) -> bool) -> u64 {
+        let regions = || self.genesis.region_ids();
+        let channels = regions()
+            .flat_map(|from| regions().map(move |to| (from, to)))
+            .filter(|&(from, to)| is_selected(from, to))
+            .map(|(from, to)| &self.channels[from.index()][to.index()]);
+        channels.map(|channel| channel.holds.len() as u64 - channel.count_resolved(u64::MAX)).sum()
+    }
+
+    /// Returns the oldest transfer of a channel that was decided, if `source` still holds it.
+    pub fn find_undelivered_outcome(&self, source: RegionId) -> Option<&Transfer> {
+        let channels = self.channels[source.index()].iter();
+        let mut oldest =
+            channels.filter_map(|it| it.holds.get(it.count_resolved(u64::MAX) as usize));
+        oldest.find(|hold| hold.decision.is_some()).map(|hold| &hold.transfer)
+    }
+
+    /// Returns the first transfer of the channel in which `held` is a hold.
+    pub fn get_first_hold(&self, held: &Transfer) -> &Transfer {
+        let (source, destination) = (held.debit_account.region(), held.credit_account.region());
+        &self.channels[source.index()][destination.index()].holds[0].transfer
+    }
+
+    pub(super) fn get_hold(&self, record: &Record) -> Option<&Hold> {
+        let (Request::Transfer(transfer), Outcome::Held { sequence }) =
+            (&record.request, record.outcome)
+        else {
+            return None;
+        };
+        let (source, destination) =
+            (transfer.debit_account.region(), transfer.credit_account.region());
+        Some(&self.channels[source.index()][destination.index()].holds[sequence as usize])
+    }
+
+    /// Credits or refuses the holds of `parcel`, if it starts at the cursor.
+    pub(super) fn deliver_holds(
+        &mut self,
+        source: RegionId,
+        channel_batch: &HoldBatch,
+        events: &mut Events,
+    ) -> Verdict {
+        let channel = &mut self.channels[source.index()][events.region.index()];
+        if channel_batch.first_sequence != channel.count_decided(u64::MAX) {
+            return Ok(());
+        }
+        self.coverage
+            .count_if(channel_batch.transfers.len() == MAX_CHANNEL_BATCH_SIZE, Counter::FullParcel);
+        let balances = &mut self.chains[events.region.index()].balances;
+        for (sequence, transfer) in (channel_batch.first_sequence..).zip(&channel_batch.transfers) {
+            let hold = channel.holds.get_mut(sequence as usize);
+            let Some(hold) = hold.filter(|hold| hold.transfer == *transfer) else {
+                let is_decided =
+                    |hold: &Hold| hold.transfer == *transfer && hold.decision.is_some();
+                let is_repeated = channel.holds.iter().any(is_decided);
+                let defect = if is_repeated { "was already decided" } else { "is not that hold" };
+                fail!(ExactlyOnce, "{transfer:?}, delivered as hold {sequence}, {defect}");
+            };
+            let refusal = balances.credit(transfer, events.time_ms).err();
+            (hold.decision, hold.refusal) = (Some(events.get_next_position()), refusal);
+            events.push(&Event::Decision { sequence, transfer: Cow::Borrowed(transfer), refusal });
+        }
+        Ok(())
+    }
+
+    /// Releases or refunds the holds of `parcel`, if it starts at the cursor.
+    pub(super) fn deliver_outcomes(
+        &mut self,
+        destination: RegionId,
+        channel_batch: &OutcomeBatch,
+        events: &mut Events,
+    ) -> Verdict {
+        let channel = &mut self.channels[events.region.index()][destination.index()];
+        if channel_batch.first_sequence != channel.count_resolved(u64::MAX) {
+            return Ok(());
+        }
+        let balances = &mut self.chains[events.region.index()].balances;
+        let get_refusal = |offset| channel_batch.refusals.iter().find(|it| it.offset == offset);
+        let mut release_count = 0;
+        for (offset, sequence) in (0..channel_batch.count).zip(channel_batch.first_sequence..) {
+            let refusal = get_refusal(offset).map(|refusal| refusal.reason);
+            let hold = channel.holds.get_mut(sequence as usize);
+            let decision = hold.as_ref().and_then(|hold| hold.decision.map(|_| hold.refusal));
+            let Some(hold) = hold.filter(|_| decision == Some(refusal)) else {
+                fail!(
+                    ExactlyOnce,
+                    "region {} resolved hold {sequence} with refusal {refusal:?}, but the decision \
+                     of region {destination} is {decision:?}",
+                    events.region
+                );
+            };
+            balances.resolve(&hold.transfer, refusal.is_some());
+            hold.resolution = Some(events.get_next_position());
+            if let Some(reason) = refusal {
+                self.coverage.count(Counter::Refund);
+                self.coverage.count_if(reason == Reason::DeadlineExpired, Counter::DeadlineRefund);
+                let transfer = Cow::Borrowed(&hold.transfer);
+                events.push(&Event::Refund { sequence, transfer, reason });
+                continue;
+            }
+            self.coverage.count(Counter::Release);
+            release_count += 1;
+            if offset + 1 == channel_batch.count || get_refusal(offset + 1).is_some() {
+                let count = std::mem::take(&mut release_count);
+                let first_sequence = sequence + 1 - u64::from(count);
+                events.push(&Event::Release { destination, first_sequence, count });
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_channel_summaries(&self, head: &Head) -> Verdict {
+        let (region, height) = (head.region.index(), head.height());
+        for (peer, summary) in head.channels.iter().enumerate() {
+            let (outgoing, incoming) = (&self.channels[region][peer], &self.channels[peer][region]);
+            let actual = [summary.sent_count, summary.resolved_count, summary.decided_count];
+            let expected = [
+                outgoing.count_sent(height),
+                outgoing.count_resolved(height),
+                incoming.count_decided(height),
+            ];
+            require!(
+                actual == expected,
+                ExactlyOnce,
+                "region {region} at height {height} counts {actual:?} sent, resolved and decided \
+                 holds with region {peer}; expected {expected:?}"
+            );
+        }
+        Ok(())
+    }
+}

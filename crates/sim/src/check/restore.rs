@@ -1,0 +1,46 @@
+//! The loss of a region's unsealed blocks.
+//!
+//! The model keeps the checkpoints that those blocks committed, so each must recur unchanged.
+
+use zledger_consensus::Entry;
+use zledger_merkle::Frontier;
+use zledger_replica::decode_block;
+use zledger_types::encoding::Format;
+use zledger_types::{Command, Control, RegionId};
+
+use super::Checker;
+
+impl Checker {
+    /// Returns the commands after the last seal of `region`, or `None` if it has no seal, or if a
+    /// later block changes an account or a member set.
+    pub fn list_controls_after_signing_point(&self, region: RegionId) -> Option<Vec<Control>> {
+        let chain = &self.chains[region.index()];
+        let mut controls = Vec::new();
+        for entry in &chain.entries[*chain.signing_points.last_key_value()?.0 as usize..] {
+            let block = decode_block(entry).ok().filter(|block| block.requests.is_empty())?;
+            for command in block.commands {
+                match command {
+                    Command::Control(Control::RecordMemberSet(_)) => return None,
+                    Command::Control(control) => controls.push(control),
+                    _ => return None,
+                }
+            }
+        }
+        Some(controls)
+    }
+
+    /// Drops the blocks that [`Self::list_unsealed_controls`] has listed, and returns the others.
+    pub fn truncate_to_last_signing_point(&mut self, region: RegionId) -> Vec<Entry> {
+        let chain = &mut self.chains[region.index()];
+        let height = *chain.signing_points.last_key_value().expect("the chain has a seal").0;
+        chain.entries.truncate(height as usize);
+        chain.headers.truncate(height as usize);
+        chain.header_tree = Frontier::default();
+        chain.headers.iter().for_each(|header| chain.header_tree.push(header.compute_hash()));
+        chain.balances.height = height;
+        (chain.global_entries, chain.checkpoint_tree) = chain.signed_global_log.clone();
+        // Across a restore, only a client's `min_checkpoint` keeps its remote reads in order.
+        self.remote_checkpoints[region.index()] = 0;
+        chain.entries.clone()
+    }
+}

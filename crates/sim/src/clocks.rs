@@ -1,0 +1,238 @@
+//! Steps of wall clocks, the bounds on recorded times, and the operator's recovery.
+
+use std::collections::BTreeSet;
+
+use zledger_consensus::Entry;
+use zledger_replica::decode_block;
+use zledger_types::{
+    AdminAction, AdminRequest, ClockStatus, Command, Control, MemberSet, ReceiptMode, RegionId,
+    Request, TimeSource, TransferId, get_unix_ms,
+};
+
+use crate::check::{Verdict, require};
+use crate::client::{Job, Operation};
+use crate::coverage::Counter;
+use crate::machine::Address;
+use crate::scenario::{HOUR_US, SECOND_US};
+use crate::upgrade::UpgradePlan;
+use crate::world::{START_UNIX_MS, World};
+
+/// The promised bound on how far a recorded time passes a majority's.
+const MAX_LEAD_MS: i64 = 1000;
+/// A replica may rely on a sample of a clock for this long after the clock has stepped.
+const SAMPLE_LIFETIME_US: u64 = 5 * SECOND_US;
+/// With correct clocks, a head or a checkpoint is at most this old.
+const MAX_AGE_MS: u64 = 5000;
+
+#[derive(Default)]
+pub(crate) struct ClockHistory {
+    /// Each offset that a machine had, and when it ended.
+    past_offsets: Vec<(Address, i64, u64)>,
+    /// The region, term and index of every entry that was checked.
+    checked_entries: BTreeSet<(RegionId, u64, u64)>,
+    /// Each region with the lead over the true time of each block that had one.
+    leads_ms: Vec<(RegionId, i64)>,
+}
+
+impl World {
+    /// Steps the clocks of `address` and some of its region's other voters, by one offset or by one
+    /// each. An offset of 0 corrects a clock.
+    pub fn step_clocks(&mut self, address: Address, is_majority: bool) {
+        let mut targets = self.list_voters(address.region);
+        let majority = targets.len() / 2 + 1;
+        let counts = if is_majority { majority..=targets.len() } else { 1..=(majority - 1).max(1) };
+        let count =
+            self.random.draw_uniform(*counts.start() as u64..=*counts.end() as u64) as usize;
+        self.random.shuffle_items(&mut targets);
+        targets.retain(|&target| target != address);
+        targets.insert(0, address);
+        let (is_shared, mut offset_ms) = (self.random.draw_bool(0.7), self.draw_clock_offset_ms());
+        if is_shared && offset_ms != 0 {
+            self.coverage.count(match (count >= majority, offset_ms > 0) {
+                (false, true) => Counter::MinorityClocksAhead,
+                (false, false) => Counter::MinorityClocksBehind,
+                (true, true) => Counter::MajorityClocksAhead,
+                (true, false) => Counter::MajorityClocksBehind,
+            });
+        }
+        for target in targets.into_iter().take(count) {
+            self.set_clock_offset(target, offset_ms);
+            if !is_shared {
+                offset_ms = self.draw_clock_offset_ms();
+            }
+        }
+    }
+
+    pub fn correct_clocks(&mut self) {
+        let mut addresses = self.list_addresses();
+        addresses.retain(|&address| self.machines[address].clock_offset_ms != 0);
+        addresses.into_iter().for_each(|address| self.set_clock_offset(address, 0));
+    }
+
+    fn set_clock_offset(&mut self, address: Address, offset_ms: i64) {
+        tracing::info!(%address, offset_ms, "setting a clock");
+        let previous_ms = std::mem::replace(&mut self.machines[address].clock_offset_ms, offset_ms);
+        self.clocks.past_offsets.push((address, previous_ms, self.now_us));
+    }
+
+    /// Resets the time of `region` in the midst of the faults, whatever its clocks show.
+    pub fn send_time_reset(&mut self, region: RegionId) {
+        if self.scenario.upgrade_plan == UpgradePlan::None {
+            let operation = self.create_time_reset();
+            self.start_job(Job { region, replica: None, operation, is_required: false });
+        }
+    }
+
+    /// Checks the times in an entry that is written to a log, which its leader does first.
+    pub fn check_entry_times(&mut self, region: RegionId, entry: &Entry) -> Verdict {
+        let is_new = self.clocks.checked_entries.insert((region, entry.term, entry.index));
+        if !is_new || self.clocks.past_offsets.is_empty() {
+            return Ok(());
+        }
+        let Ok(block) = decode_block(entry) else { return Ok(()) };
+        let lead_ms = self.measure_lead_ms(block.time_ms);
+        let majority_ms = self.find_majority_offset_ms(region);
+        // Machines of the older release send no samples, so nothing bounds a leader among them.
+        let is_bounded = self.scenario.upgrade_plan == UpgradePlan::None;
+        require!(
+            !is_bounded || block.time_ms == 0 || lead_ms <= majority_ms + MAX_LEAD_MS,
+            Time,
+            "block {} of region {region} is {lead_ms} ms ahead, and a majority's clocks only \
+             {majority_ms} ms",
+            entry.index
+        );
+        if lead_ms > 0 {
+            self.clocks.leads_ms.push((region, lead_ms));
+        }
+        self.coverage
+            .count_if(block.time_ms == 0 && block.is_signing_point, Counter::LedgerTimePaused);
+        for command in &block.commands {
+            if let Command::Control(Control::WriteGlobalLog { entries, .. }) = command {
+                let mut proposals = entries.iter().filter_map(|entry| entry.proposal.as_ref());
+                proposals.try_for_each(|proposal| self.check_checkpoint_time(proposal.time_ms))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Corrects all clocks, resets what the status reports as ahead, and requires current times.
+    pub fn recover_time(&mut self) -> Verdict {
+        if self.clocks.past_offsets.is_empty() {
+            return self.wait_for_current_times();
+        }
+        if self.scenario.upgrade_plan == UpgradePlan::Partial {
+            return Ok(());
+        }
+        self.correct_clocks();
+        self.run_until(self.now_us + SAMPLE_LIFETIME_US)?;
+        let addresses = self.list_live_addresses();
+        self.wait_until("every clock agrees", |world| {
+            world.is_true_on(&addresses, |status| {
+                let ClockStatus { skew_ms, region_skew_ms, sampled_region_count, .. } =
+                    status.clock;
+                sampled_region_count + 1 == world.scenario.region_count
+                    && [skew_ms, region_skew_ms.or(Some(0))]
+                        .iter()
+                        .all(|it| it.is_some_and(|it| it.abs() < 10))
+            })
+        })?;
+        for region in self.genesis.region_ids() {
+            let is_current = self.is_true_on(&self.list_voters(region), |status| {
+                status.clock.ledger_lead_ms.max(status.clock.checkpoint_lead_ms) <= MAX_AGE_MS
+            });
+            if !is_current {
+                self.coverage.count(Counter::TimeRecovery);
+                let operation = self.create_time_reset();
+                self.require_operation(region, None, operation);
+            }
+        }
+        self.wait_for_replies("the times are reset")?;
+        self.wait_for_current_times()?;
+        if self.scenario.region_count >= 3 { self.check_outvoting() } else { Ok(()) }
+    }
+
+    /// Steps all clocks of one region forward while its links work, which must move no time.
+    fn check_outvoting(&mut self) -> Verdict {
+        // Every replica replaces its samples from before the correction.
+        self.run_until(self.now_us + SAMPLE_LIFETIME_US)?;
+        let (region, is_restarted) = (self.draw_region(), self.random.draw_bool(0.5));
+        let addresses: Vec<_> = self.list_replicas(region).collect();
+        addresses.iter().for_each(|&it| self.set_clock_offset(it, (HOUR_US / 1000) as i64));
+        if is_restarted {
+            self.restart_processes(&addresses);
+        }
+        let voters = self.list_voters(region);
+        self.wait_until("the region follows the others' time", |world| {
+            world.is_true_on(&voters, |status| status.clock.source == TimeSource::OtherRegions)
+        })?;
+        self.run_until(self.now_us + SECOND_US)?;
+        let lead_ms = self.checker.list_latest_times().map(|it| self.measure_lead_ms(it)).max();
+        require!(
+            lead_ms <= Some(MAX_AGE_MS as i64),
+            Time,
+            "the clocks of region {region} alone moved a time by {lead_ms:?} ms"
+        );
+        self.coverage.count(Counter::RegionOutvoted);
+        self.coverage.count_if(is_restarted, Counter::RegionOutvotedAfterRestart);
+        self.wait_for_current_times()
+    }
+
+    fn wait_for_current_times(&mut self) -> Verdict {
+        self.wait_until("the times of every chain and of the checkpoints are current", |world| {
+            let mut times_ms = world.checker.list_latest_times();
+            times_ms.all(|time_ms| world.measure_lead_ms(time_ms).unsigned_abs() <= MAX_AGE_MS)
+        })
+    }
+
+    fn create_time_reset(&mut self) -> Operation {
+        let (id, action) = (TransferId(self.random.draw_bytes()), AdminAction::ResetTime);
+        let request = AdminRequest { id, operator: Default::default(), action };
+        Operation::Submit(vec![Request::Administer(Box::new(request))], ReceiptMode::Individual)
+    }
+
+    fn draw_clock_offset_ms(&mut self) -> i64 {
+        let offset_ms = self.random.draw_logarithmic(64..=48 * HOUR_US / 1000) as i64;
+        self.random.choose_item(&[-1, 0, 1, 1]) * offset_ms
+    }
+
+    fn measure_lead_ms(&self, time_ms: u64) -> i64 {
+        get_unix_ms(time_ms) as i64 - (START_UNIX_MS + self.now_us / 1000) as i64
+    }
+
+    /// Returns the highest offset that a majority of any of the region's member sets has recently
+    /// reached. A leader may not have executed the latest set.
+    fn find_majority_offset_ms(&self, region: RegionId) -> i64 {
+        let get_offset_ms = |replica| {
+            let address = Address { region, replica };
+            let recent = self.clocks.past_offsets.iter().filter(|(other, _, end_us)| {
+                *other == address && self.now_us <= end_us + SAMPLE_LIFETIME_US
+            });
+            recent.map(|it| it.1).fold(self.machines[address].clock_offset_ms, i64::max)
+        };
+        let find_offset_ms = |set: &MemberSet| find_median(set.list_voters().map(get_offset_ms));
+        let sets = self.checker.get_membership(region).history.get_chain(region);
+        sets.iter().map(|endorsed| find_offset_ms(&endorsed.set)).max().expect("there is a set")
+    }
+
+    fn check_checkpoint_time(&self, time_ms: u64) -> Verdict {
+        let get_max_lead_ms = |region| {
+            let leads = self.clocks.leads_ms.iter().filter(|it| it.0 == region);
+            leads.map(|it| it.1).fold(0, i64::max)
+        };
+        let majority_ms = find_median(self.genesis.region_ids().map(get_max_lead_ms));
+        let lead_ms = self.measure_lead_ms(time_ms);
+        require!(
+            lead_ms <= majority_ms + MAX_LEAD_MS,
+            Time,
+            "a checkpoint is {lead_ms} ms ahead, and a majority of regions only {majority_ms} ms"
+        );
+        Ok(())
+    }
+}
+
+/// Returns the highest value that a majority of `values` reaches.
+fn find_median(values: impl Iterator<Item = i64>) -> i64 {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values[(values.len() - 1) / 2]
+}

@@ -1,0 +1,158 @@
+//! Counters that show which paths the seeds reached.
+
+use std::ops::{AddAssign, Index};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+macro_rules! define_counters {
+    ($($name:ident: $description:literal,)*) => {
+        /// A fault, or a path of the product.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Counter {
+            $(#[doc = $description] $name,)*
+        }
+
+        impl Counter {
+            /// Every counter.
+            pub const ALL: &[Self] = &[$(Self::$name,)*];
+        }
+    };
+}
+
+define_counters! {
+    ProcessCrash: "A process was killed, and its page cache and marker survived.",
+    KillDuringWrite: "A process was killed between two disk operations of one step.",
+    PowerLoss: "A machine lost its unsynced writes and its marker.",
+    PowerLossDuringWrite: "The power failed between two disk operations of one step.",
+    RegionPowerLoss: "All machines of a region lost power.",
+    DiskError: "A replica stopped on a failed sync or a full disk.",
+    LogBitFlip: "A bit of the log or the identity was flipped.",
+    DerivedBitFlip: "A bit of a snapshot, index, mirror or other derived file was flipped.",
+    RestartAfterCorruption: "A replica restarted to repair damage.",
+    LogRepairMessage: "A replica asked for, or supplied, entries of a damaged log.",
+    DiskRestore: "A replica restarted with an old copy of its disk.",
+    UndetectedRestore: "It did so without a marker that shows the rollback.",
+    RollbackElection: "A restored disk and stale replicas were a majority by themselves.",
+    DoubleRollback: "A region rebooted with two restored disks and a stale minority.",
+    Attestation: "The operator attested a disk.",
+    RegionRestore: "A region lost every disk, and was restored from a backup.",
+    GlobalWriteLost: "That backup lacked a global vote or entry.",
+    DiskWipe: "A replica restarted with an empty disk.",
+    Pause: "A process was paused.",
+    ActorStall: "One actor was stalled while the others ran.",
+    InputShed: "An input was dropped, as at a full queue.",
+    MinorityClocksAhead: "The clocks of a minority of a region stepped forward.",
+    MinorityClocksBehind: "They stepped backward.",
+    MajorityClocksAhead: "The clocks of a majority of a region stepped forward together.",
+    MajorityClocksBehind: "They stepped backward together.",
+    LedgerTimePaused: "A leader sealed a block without a time.",
+    TimeRecovery: "The operator reset a time that was in the future.",
+    RegionOutvoted: "A region whose clocks all stepped forward kept the other regions' time.",
+    RegionOutvotedAfterRestart: "It did so although all of its replicas restarted.",
+    LanPartition: "A region was partitioned.",
+    LanLoss: "A message between replicas was lost.",
+    LanDuplicate: "A message between replicas was duplicated.",
+    LanReorder: "A message between replicas overtook an earlier one.",
+    WanCut: "A link was cut in both directions.",
+    WanOneWayCut: "A link was cut in one direction.",
+    WanHover: "A link's round trip hovered around the thresholds.",
+    WanSessionTimeout: "A session between regions ended in silence.",
+    Outage4Hours: "Holds waited through an outage of 4 hours.",
+    Outage24Hours: "Holds waited through an outage of 24 hours.",
+    PermanentCrash: "A replica stayed down while its region had to recover.",
+    PermanentCut: "A link stayed cut while the regions had to recover.",
+    PermanentDetour: "A link stayed above the round-trip threshold, and had to settle.",
+    PermanentIsolation: "A region stayed cut off while the others had to recover.",
+    TriggeredFault: "A fault was timed to follow a step of a protocol.",
+    LearnerPromoted: "An added replica became a voter.",
+    ReplicaRemoved: "A replica was removed.",
+    KeyRotated: "A replica's signing key was replaced.",
+    MemberCommandAfterCorruptionAndPowerLoss: "The operator's region had yet to recover from both.",
+    MemberCommandToOnlyVoter: "The operator's region had one voter.",
+    ForeignMemberSet: "A region recorded another region's member set.",
+    Downgrade: "A machine returned to the older release.",
+    ActivationDuringFaults: "A region activated a protocol version in the safety phase.",
+    MessageAboveVersion: "A message was not sent, because its version was above the handshake's.",
+    LeaderChange: "A region had a new leader.",
+    LeaderChangeWithOpenHolds: "It had unresolved holds then.",
+    LogSuffixReplaced: "A replica replaced uncommitted entries.",
+    LogSegmentCreated: "The log moved to a new segment.",
+    SnapshotWritten: "A snapshot was published.",
+    SnapshotLoaded: "A replica restarted from a snapshot.",
+    IndexRunWritten: "The id index wrote a run.",
+    IndexRunRemoved: "The id index removed a run that it had merged.",
+    EvictedBlockRead: "A block that had left the cache was read from disk.",
+    MirrorFileRemoved: "A mirror removed a layer that it had merged or replaced.",
+    MirrorScan: "A mirror caught up from a scan of the accounts.",
+    AutonomousMode: "A link became autonomous.",
+    ReconcilingMode: "A link began to reconcile.",
+    AutonomousFlush: "An autonomous link was flushed.",
+    FullParcel: "A parcel of the largest size was delivered.",
+    Release: "A hold was released.",
+    Refund: "A hold was refunded.",
+    DeadlineRefund: "A hold was refunded because its deadline had passed.",
+    Checkpoint: "A checkpoint was committed.",
+    CutBetweenDecisionAndRelease: "A checkpoint had a decided hold that was still open.",
+    GlobalEntryReplaced: "A region replaced an uncommitted global entry.",
+    Acknowledgement: "A request was acknowledged.",
+    DuplicateRequest: "A request was acknowledged from an earlier submission.",
+    Conflict: "A key was reused with another body.",
+    UnknownOutcome: "A write ended with an unknown outcome.",
+    Unavailable: "A write was refused for lack of a leader.",
+    Overloaded: "A write was refused at a limit.",
+    LocalRead: "Local accounts were read.",
+    RemoteRead: "A remote account was read.",
+    CrossRegionProof: "A proof with a hold, a decision and a resolution was verified.",
+    DestinationProof: "A proof had the source's counters instead of its events.",
+    EarlierCheckpointProof: "A proof had an outcome parcel under an earlier checkpoint.",
+    FetchedProof: "A proof had an event that the other region had to supply.",
+    PartialProof: "A proof lacked the step of an unreachable region.",
+}
+
+/// The value of each [`Counter`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Counts([u64; Counter::ALL.len()]);
+
+impl Default for Counts {
+    fn default() -> Self {
+        Self([0; _])
+    }
+}
+
+impl Index<Counter> for Counts {
+    type Output = u64;
+
+    fn index(&self, counter: Counter) -> &u64 {
+        &self.0[counter as usize]
+    }
+}
+
+impl AddAssign<&Self> for Counts {
+    fn add_assign(&mut self, other: &Self) {
+        self.0.iter_mut().zip(other.0).for_each(|(sum, count)| *sum += count);
+    }
+}
+
+/// The counters of one run. Clones share them, and are `Sync` because a disk must be.
+#[derive(Clone, Debug)]
+pub(crate) struct Coverage(Arc<[AtomicU64; Counter::ALL.len()]>);
+
+impl Coverage {
+    pub fn new() -> Self {
+        Self(Arc::new([const { AtomicU64::new(0) }; _]))
+    }
+
+    pub fn count(&self, counter: Counter) {
+        self.0[counter as usize].fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn count_if(&self, is_reached: bool, counter: Counter) {
+        if is_reached {
+            self.count(counter);
+        }
+    }
+
+    pub fn get_counts(&self) -> Counts {
+        Counts(self.0.each_ref().map(|count| count.load(Ordering::Relaxed)))
+    }
+}

@@ -1,0 +1,120 @@
+//! The disk as a replica sees it: a [`MemoryDisk`] whose file operations feed the coverage.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use zledger_storage::{Disk, File, MemoryDisk};
+
+use crate::coverage::{Counter, Coverage};
+
+const LOG_PREFIX: &str = "log-";
+const IDENTITY_PREFIX: &str = "identity";
+const SNAPSHOT_PREFIX: &str = "snapshot";
+const INDEX_RUN_PREFIX: &str = "derived-ids.run-";
+const MIRROR_PREFIX: &str = "mirror-";
+const BLOCK_RECORDS_NAME: &str = "derived-blocks";
+
+/// Returns whether the file `name` can be rebuilt without any lost log entry.
+pub(crate) fn is_derived(name: &str) -> bool {
+    !name.starts_with(LOG_PREFIX) && !name.starts_with(IDENTITY_PREFIX)
+}
+
+/// The log file whose sync has returned, but happens only before the next write to the log.
+type DeferredSync = Arc<Mutex<Option<Arc<dyn File>>>>;
+
+#[derive(Debug)]
+pub(crate) struct ObservedDisk {
+    pub disk: MemoryDisk,
+    pub coverage: Coverage,
+    /// See [`PlantedBug::AcknowledgeBeforeSync`](crate::PlantedBug::AcknowledgeBeforeSync).
+    pub deferred_sync: Option<DeferredSync>,
+}
+
+impl ObservedDisk {
+    fn wrap_file(&self, name: &str, file: Arc<dyn File>) -> Arc<dyn File> {
+        let deferred_sync = self.deferred_sync.clone().filter(|_| name.starts_with(LOG_PREFIX));
+        let read_coverage = (name == BLOCK_RECORDS_NAME).then(|| self.coverage.clone());
+        Arc::new(ObservedFile { file, deferred_sync, read_coverage })
+    }
+}
+
+impl Disk for ObservedDisk {
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.coverage.count_if(name.starts_with(INDEX_RUN_PREFIX), Counter::IndexRunWritten);
+        Ok(self.wrap_file(name, self.disk.create(name)?))
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        Ok(self.wrap_file(name, self.disk.open(name)?))
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        self.disk.list()
+    }
+
+    fn rename(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        self.coverage.count_if(new_name.starts_with(LOG_PREFIX), Counter::LogSegmentCreated);
+        self.coverage.count_if(new_name.starts_with(SNAPSHOT_PREFIX), Counter::SnapshotWritten);
+        self.disk.rename(old_name, new_name)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        self.coverage.count_if(name.starts_with(INDEX_RUN_PREFIX), Counter::IndexRunRemoved);
+        self.coverage.count_if(name.starts_with(MIRROR_PREFIX), Counter::MirrorFileRemoved);
+        self.disk.remove(name)
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.disk.sync_directory()
+    }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        self.disk.get_available_bytes()
+    }
+}
+
+#[derive(Debug)]
+struct ObservedFile {
+    file: Arc<dyn File>,
+    deferred_sync: Option<DeferredSync>,
+    read_coverage: Option<Coverage>,
+}
+
+impl File for ObservedFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if let Some(coverage) = &self.read_coverage {
+            coverage.count_if(offset > 0, Counter::EvictedBlockRead);
+        }
+        self.file.read_at(offset, buffer)
+    }
+
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        if let Some(file) = self.deferred_sync.as_ref().and_then(|it| it.lock().take()) {
+            file.sync()?;
+        }
+        self.file.write_at(offset, data)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let due = match &self.deferred_sync {
+            Some(deferred) => deferred.lock().replace(self.file.clone()),
+            None => Some(self.file.clone()),
+        };
+        due.map_or(Ok(()), |file| file.sync())
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        self.file.get_length()
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.file.set_length(length)
+    }
+
+    fn deallocate(&self, range: Range<u64>) -> io::Result<()> {
+        self.file.deallocate(range)
+    }
+}

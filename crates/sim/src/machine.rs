@@ -1,0 +1,256 @@
+//! What outlives a process: a machine's disk, marker and clock. Also starts and ends processes.
+
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+use std::{fmt, io};
+
+use zledger_consensus::RecoveryState;
+use zledger_replica::{DiskOrigin, Recovery, ReplicaConfig, format_directory};
+use zledger_storage::{Disk, Fault, MemoryDisk};
+use zledger_types::{Now, RegionId, Signer};
+
+use crate::InjectedBug;
+use crate::check::{Verdict, fail};
+use crate::coverage::Counter;
+use crate::disk::ObservedDisk;
+use crate::faults::FaultStep;
+use crate::members::MemoryKeyStore;
+use crate::process::{Process, Thread, VirtualPorts};
+use crate::scenario::{MILLISECOND_US, SECOND_US};
+use crate::world::{Event, START_UNIX_MS, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Address {
+    pub region: RegionId,
+    pub replica: u8,
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/{}", self.region, self.replica)
+    }
+}
+
+/// A copy of a machine's disk, and its marker at that time.
+pub(crate) struct Backup {
+    pub disk: MemoryDisk,
+    pub watermark: Option<Vec<u8>>,
+}
+
+pub(crate) struct Machine {
+    pub signer: Arc<Signer>,
+    pub keys: MemoryKeyStore,
+    pub disk: MemoryDisk,
+    /// The injected fault. [`Fault::FailAfter`] ends in a power loss or a kill.
+    pub disk_fault: Option<Fault>,
+    /// Whether any file, or one that is not derived, has ever had a bit flipped.
+    pub has_flipped_bit: bool,
+    pub has_corrupt_log: bool,
+    pub backup: Option<Backup>,
+    /// A copy of the disk that is restored together with another machine's.
+    pub double_rollback_disk: Option<MemoryDisk>,
+    /// The true state of the disk, which the replica itself may not know.
+    pub recovery_state: RecoveryState,
+    /// Whether the machine stays down until the permanent faults end.
+    pub is_retired: bool,
+    /// Whether the operator has asked for its removal, which may be committed at any later time.
+    pub may_be_removed: bool,
+    pub clock_offset_ms: i64,
+    pub ports: VirtualPorts,
+    pub process: Option<Process>,
+}
+
+impl Machine {
+    pub fn new(signer: Signer, index_secret: [u8; 16]) -> Self {
+        let mut machine = Self {
+            keys: MemoryKeyStore::new(signer.key.clone()),
+            signer: Arc::new(signer),
+            disk: MemoryDisk::new(),
+            disk_fault: None,
+            has_flipped_bit: false,
+            has_corrupt_log: false,
+            backup: None,
+            double_rollback_disk: None,
+            recovery_state: RecoveryState::Unverified,
+            is_retired: false,
+            may_be_removed: false,
+            clock_offset_ms: 0,
+            ports: VirtualPorts::default(),
+            process: None,
+        };
+        machine.format_disk(DiskOrigin::Existing, index_secret);
+        machine
+    }
+
+    pub fn format_disk(&mut self, origin: DiskOrigin, index_secret: [u8; 16]) {
+        self.disk = MemoryDisk::new();
+        let disk: Arc<dyn Disk> = Arc::new(self.disk.clone());
+        format_directory(&disk, &self.signer, origin, index_secret).expect("the disk is empty");
+    }
+
+    pub fn set_disk_fault(&mut self, fault: Option<Fault>) {
+        self.disk_fault = fault;
+        self.disk.set_fault(fault);
+    }
+
+    pub fn has_failed_process(&self) -> bool {
+        self.process.iter().flat_map(|process| &process.threads).any(|thread| thread.has_failed)
+    }
+
+    pub fn save_backup(&mut self) {
+        let watermark = self.ports.0.watermark.borrow().clone();
+        self.backup = Some(Backup { disk: self.disk.deep_copy(), watermark });
+    }
+
+    pub fn set_clocks(&self, now_us: u64) {
+        let started_at_us = self.process.as_ref().map_or(now_us, |process| process.started_at_us);
+        let unix_ms = (START_UNIX_MS + now_us / 1000).saturating_add_signed(self.clock_offset_ms);
+        self.ports.0.now.set(Now { monotonic_us: now_us - started_at_us, unix_ms });
+    }
+}
+
+/// Indexed by region, then by replica.
+pub(crate) struct Machines(pub Vec<Vec<Machine>>);
+
+impl Index<Address> for Machines {
+    type Output = Machine;
+
+    fn index(&self, address: Address) -> &Machine {
+        &self.0[address.region.index()][usize::from(address.replica)]
+    }
+}
+
+impl IndexMut<Address> for Machines {
+    fn index_mut(&mut self, address: Address) -> &mut Machine {
+        &mut self.0[address.region.index()][usize::from(address.replica)]
+    }
+}
+
+impl World {
+    /// Starts the replica at `address`, unless it is running.
+    pub fn start_process(&mut self, address: Address) -> Verdict {
+        let machine = &mut self.machines[address];
+        if machine.process.is_some() || machine.is_retired {
+            return Ok(());
+        }
+        let config = ReplicaConfig {
+            genesis: self.genesis.clone(),
+            signer: machine.signer.clone(),
+            settings: self.scenario.settings.clone(),
+            disk: Arc::new(ObservedDisk {
+                disk: machine.disk.clone(),
+                coverage: self.coverage.clone(),
+                deferred_sync: (self.injected.bug == Some(InjectedBug::AcknowledgeBeforeSync))
+                    .then(Arc::default),
+            }),
+            watermark: machine.ports.0.watermark.borrow().clone(),
+            incarnation: self.random.draw_u64(),
+        };
+        machine.set_clocks(self.now_us);
+        let keys = machine.keys.clone();
+        let result = Process::open(config, machine.ports.clone(), self.now_us);
+        self.check_warnings(address)?;
+        let process = match result {
+            Ok(process) => self.machines[address].process.insert(process),
+            Err(error) => return self.handle_failure(address, None, &error),
+        };
+        process.replica.service.attach_key_store(keys).expect("the key store has no faults");
+        let height = process.replica.service.get_status().height;
+        self.coverage.count_if(height > 0, Counter::SnapshotLoaded);
+        Thread::ALL.into_iter().for_each(|thread| self.wake_thread(address, thread));
+        self.report_handshakes(address);
+        Ok(())
+    }
+
+    /// Kills the process. The kernel closes its connections and keeps its unsynced writes.
+    pub fn kill_process(&mut self, address: Address) {
+        if self.remove_process(address) {
+            self.coverage.count(Counter::ProcessCrash);
+            self.close_connections(address);
+        }
+    }
+
+    /// Ends the process without notice to its peers, and drops what was not synced.
+    pub fn cut_power(&mut self, address: Address) {
+        self.remove_process(address);
+        self.coverage.count(Counter::PowerLoss);
+        let machine = &mut self.machines[address];
+        machine.set_disk_fault(None);
+        machine.disk.crash(self.random.draw_u64());
+        machine.ports.0.watermark.take();
+        machine.recovery_state = machine.recovery_state.min(RecoveryState::Unverified);
+    }
+
+    pub fn schedule_restart(&mut self, address: Address) {
+        let time_us =
+            self.now_us + self.random.draw_logarithmic(8 * MILLISECOND_US..=4 * SECOND_US);
+        // A fault just before the start can interrupt the recovery.
+        if self.random.draw_bool(5.0 * self.scenario.trigger_probability) {
+            self.schedule_event(time_us, Event::Fault(FaultStep::Inject(address)));
+        }
+        self.schedule_event(time_us, Event::Start(address));
+    }
+
+    /// Handles the `error` of `thread`, or of the start, which only an injected fault may cause.
+    pub fn handle_failure(
+        &mut self,
+        address: Address,
+        thread: Option<Thread>,
+        error: &io::Error,
+    ) -> Verdict {
+        tracing::info!(?thread, %error, "the replica failed");
+        let machine = &self.machines[address];
+        let recovery = machine.process.as_ref().map(|it| it.replica.health.record_failure(error));
+        self.check_warnings(address)?;
+        match machine.disk_fault {
+            Some(Fault::FailAfter(_)) => {
+                self.interrupt_procedure(address);
+                return Ok(());
+            }
+            _ if machine.has_failed_process() => {}
+            Some(_) => self.coverage.count(Counter::DiskError),
+            None if machine.has_flipped_bit && recovery == Some(Recovery::Reopen) => {
+                self.coverage.count(Counter::RestartAfterCorruption);
+            }
+            None => fail!(Stability, "replica {address} stopped: {error}"),
+        }
+        let (Some(process), Some(thread)) = (&mut self.machines[address].process, thread) else {
+            self.schedule_restart(address);
+            return Ok(());
+        };
+        // As in the server, the other threads run until the process exits.
+        process.threads[thread as usize].has_failed = true;
+        let time_us = self.now_us + self.random.draw_logarithmic(1..=SECOND_US / 2);
+        self.schedule_event(time_us, Event::Exit(address));
+        Ok(())
+    }
+
+    pub fn exit_failed_process(&mut self, address: Address) {
+        if self.machines[address].has_failed_process() {
+            self.kill_process(address);
+            self.schedule_restart(address);
+        }
+    }
+
+    /// Ends the process between two disk operations of one step.
+    fn interrupt_procedure(&mut self, address: Address) {
+        if self.random.draw_bool(0.3) {
+            self.coverage.count(Counter::KillDuringWrite);
+            self.machines[address].set_disk_fault(None);
+            self.kill_process(address);
+        } else {
+            self.coverage.count(Counter::PowerLossDuringWrite);
+            self.cut_power(address);
+        }
+        self.schedule_restart(address);
+    }
+
+    /// Returns whether there was a process.
+    fn remove_process(&mut self, address: Address) -> bool {
+        let Some(process) = self.machines[address].process.take() else { return false };
+        process.clients.into_pending_jobs().for_each(|job| self.retry_job(job));
+        self.deactivate_endpoint(address, false);
+        self.report_handshakes(address);
+        true
+    }
+}

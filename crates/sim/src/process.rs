@@ -1,0 +1,144 @@
+//! One start of one replica: its actors, their queues, and the [`Ports`] that they see.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::io;
+use std::rc::Rc;
+
+use zledger_replica::{Actor, Effect, Ports, Replica, ReplicaConfig, SheddingClass};
+use zledger_types::Now;
+
+use crate::client::Clients;
+
+/// What is a thread in the server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) enum Thread {
+    ConsensusActor,
+    Log,
+    Preallocation,
+    Executor,
+    Gateway,
+    Mirror,
+    Calls,
+    Maintenance,
+    /// Polls the futures of client requests.
+    Service,
+}
+
+impl Thread {
+    pub const ALL: [Self; 9] = [
+        Self::ConsensusActor,
+        Self::Log,
+        Self::Preallocation,
+        Self::Executor,
+        Self::Gateway,
+        Self::Mirror,
+        Self::Calls,
+        Self::Maintenance,
+        Self::Service,
+    ];
+}
+
+/// What a machine provides to each of its processes.
+#[derive(Default)]
+pub(crate) struct Environment {
+    pub now: Cell<Now>,
+    /// The effects of the current step.
+    pub effects: RefCell<Vec<Effect>>,
+    pub watermark: RefCell<Option<Vec<u8>>>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct VirtualPorts(pub Rc<Environment>);
+
+impl Ports for VirtualPorts {
+    fn now(&self) -> Now {
+        self.0.now.get()
+    }
+
+    fn send(&self, effect: impl Into<Effect>) {
+        self.0.effects.borrow_mut().push(effect.into());
+    }
+
+    fn store_watermark(&self, watermark: &[u8]) -> io::Result<()> {
+        self.0.watermark.replace(Some(watermark.to_vec()));
+        Ok(())
+    }
+
+    fn run_blocking<T>(&self, work: impl FnOnce() -> T) -> T {
+        work()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct ThreadState {
+    pub inputs: VecDeque<Effect>,
+    /// The time of the next step. An event for any other time is obsolete.
+    pub due_us: Option<u64>,
+    pub stalled_until_us: u64,
+    pub has_failed: bool,
+}
+
+pub(crate) struct Process {
+    pub replica: Replica<VirtualPorts>,
+    pub clients: Clients,
+    /// Indexed by [`Thread`].
+    pub threads: [ThreadState; Thread::ALL.len()],
+    /// The origin of the process's monotonic clock.
+    pub started_at_us: u64,
+    pub paused_until_us: u64,
+    /// Until when the queue of each [`SheddingClass`] counts as full.
+    pub shedding_until_us: [u64; SheddingClass::ALL.len()],
+    /// The last index that was passed to the log.
+    pub written_index: u64,
+}
+
+impl Process {
+    pub fn open(config: ReplicaConfig, ports: VirtualPorts, now_us: u64) -> io::Result<Self> {
+        Ok(Self {
+            replica: Replica::open(config, ports)?,
+            clients: Clients::default(),
+            threads: Default::default(),
+            started_at_us: now_us,
+            paused_until_us: 0,
+            shedding_until_us: [0; _],
+            written_index: 0,
+        })
+    }
+
+    /// Handles the first `input_count` inputs of `thread`, and returns the result of its poll.
+    pub fn run_step(
+        &mut self,
+        thread: Thread,
+        input_count: usize,
+        ports: &VirtualPorts,
+    ) -> io::Result<Option<u64>> {
+        let replica = &mut self.replica;
+        for input in self.threads[thread as usize].inputs.drain(..input_count) {
+            match input {
+                Effect::ConsensusActor(input) => replica.node.handle(input, ports),
+                Effect::Log(input) => replica.log.handle(input, ports),
+                Effect::Executor(input) => replica.executor.handle(input, ports),
+                Effect::Gateway(input) => replica.gateway.handle(input, ports),
+                Effect::Mirror(input) => replica.mirror.handle(input, ports),
+                Effect::Call(input) => replica.calls.handle(input, ports),
+                Effect::Snapshot(input) => replica.maintenance.handle(input, ports),
+                Effect::Peer(_) | Effect::Wan(_) => unreachable!("the networks take these"),
+            }?;
+        }
+        match thread {
+            Thread::ConsensusActor => replica.node.poll(ports),
+            Thread::Log => replica.log.poll(ports),
+            Thread::Preallocation => replica.preallocation.poll(ports),
+            Thread::Executor => replica.executor.poll(ports),
+            Thread::Gateway => replica.gateway.poll(ports),
+            Thread::Mirror => replica.mirror.poll(ports),
+            Thread::Calls => replica.calls.poll(ports),
+            Thread::Maintenance => replica.maintenance.poll(ports),
+            Thread::Service => {
+                self.clients.poll_requests();
+                Ok(None)
+            }
+        }
+    }
+}

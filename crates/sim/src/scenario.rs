@@ -1,0 +1,203 @@
+//! The parameters that stay fixed during a run, drawn from its seed.
+
+use std::ops::Range;
+
+use zledger_replica::Settings;
+use zledger_storage::{IndexOptions, LogOptions};
+use zledger_types::LinkSettings;
+
+use crate::InjectedBug;
+use crate::faults::FaultKind;
+use crate::random::Random;
+use crate::upgrade::UpgradePlan;
+
+pub(crate) const MILLISECOND_US: u64 = 1000;
+pub(crate) const SECOND_US: u64 = 1000 * MILLISECOND_US;
+pub(crate) const HOUR_US: u64 = 3600 * SECOND_US;
+
+/// The region count and the replica count, with the weight of each size.
+const SIZES: &[((u8, u8), u64)] = &[
+    ((3, 7), 25),
+    ((3, 3), 20),
+    ((3, 5), 8),
+    ((3, 1), 5),
+    ((2, 3), 10),
+    ((2, 2), 5),
+    ((2, 4), 5),
+    ((2, 6), 2),
+    ((1, 1), 1),
+    ((1, 7), 6),
+    ((1, 9), 3),
+    ((4, 3), 5),
+    ((5, 2), 4),
+    ((8, 1), 1),
+];
+
+/// The number of timer periods that a long outage is divided into.
+const OUTAGE_PERIOD_COUNT: u64 = 100;
+
+/// Overrides of what the seed would choose.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    /// The number of regions, and of replicas in each.
+    pub size: Option<(u8, u8)>,
+    /// The length of the long outage, or 0 for none.
+    pub outage_hours: Option<u64>,
+    /// Fires the replicas' timers on time during a long outage too. It is off by default because it
+    /// multiplies a seed's cost (`journal/simulator.md`). Use it after changing a periodic task.
+    pub has_exact_timers: bool,
+    /// The number of events after which the run fails.
+    pub max_event_count: Option<u64>,
+    /// Whether replicas, keys and leaders are changed. By default, every third seed does so.
+    pub changes_members: Option<bool>,
+    /// A bug that the checker is expected to find.
+    pub injected_bug: Option<InjectedBug>,
+    /// Prints the faults and the replicas' logs.
+    pub is_verbose: bool,
+}
+
+#[derive(Debug)]
+pub(crate) struct Scenario {
+    pub region_count: u8,
+    pub replica_count: u8,
+    /// Whether an operator changes replicas, keys and leaders.
+    pub changes_members: bool,
+    /// The operator never shrinks a region below this. Larger regions tolerate more disk faults.
+    pub min_voter_count: u8,
+    pub upgrade_plan: UpgradePlan,
+    pub settings: Settings,
+    /// The end of the safety phase.
+    pub safety_end_us: u64,
+    /// When links are cut for hours.
+    pub outage_us: Option<Range<u64>>,
+    /// The longest extra delay of a timer during the outage.
+    pub timer_slack_us: u64,
+    /// Whether that delay applies only to the generators of operations and faults.
+    pub has_exact_timers: bool,
+    /// The mean time between two operations, in the whole cluster.
+    pub operation_interval_us: u64,
+    pub cross_region_probability: f64,
+    pub fault_interval_us: u64,
+    pub max_fault_us: u64,
+    /// The probability of a fault just after a step of a protocol.
+    pub trigger_probability: f64,
+    /// About half of the kinds have weight 0, so that the others occur close together.
+    pub fault_weights: Vec<(FaultKind, u64)>,
+    /// The longest usual delay before an actor runs.
+    pub actor_delay_us: u64,
+    pub sync_delay_us: u64,
+    /// The probability that an actor's delay is up to 50 ms instead.
+    pub preemption_probability: f64,
+    pub lan_delay_us: u64,
+    pub lan_loss_probability: f64,
+    pub lan_duplicate_probability: f64,
+    pub lan_reorder_probability: f64,
+    pub wan_loss_probability: f64,
+}
+
+impl Scenario {
+    pub fn generate(seed: u64, random: &mut Random, options: &Options) -> Self {
+        let (region_count, replica_count) = options.size.unwrap_or(random.choose_weighted(SIZES));
+        let outage_hours = random.choose_weighted(&[(0, 96), (4, 2), (24, 2)]);
+        let outage_length_us = options.outage_hours.unwrap_or(outage_hours) * HOUR_US;
+        // A longer run with fewer events per second reaches the timeouts of 20 and 30 s.
+        let scale = random.choose_weighted(&[(1, 95), (6, 5)]);
+        let active_us = scale * random.draw_uniform(6 * SECOND_US..=16 * SECOND_US);
+        let outage_us = active_us / 2..active_us / 2 + outage_length_us;
+        let mut fault_weights: Vec<_> = (FaultKind::WEIGHTS.iter())
+            .map(|&(kind, weight)| (kind, weight * random.choose_item(&[0, 0, 1, 3])))
+            .collect();
+        fault_weights.push((FaultKind::Stall, 1));
+
+        Self {
+            region_count,
+            replica_count,
+            changes_members: options.changes_members.unwrap_or(seed % 3 == 2),
+            min_voter_count: choose_min_voter_count(seed, replica_count),
+            upgrade_plan: UpgradePlan::choose(seed),
+            settings: generate_settings(random),
+            safety_end_us: active_us + outage_length_us,
+            outage_us: (!outage_us.is_empty()).then_some(outage_us),
+            timer_slack_us: outage_length_us / OUTAGE_PERIOD_COUNT,
+            has_exact_timers: options.has_exact_timers,
+            operation_interval_us: scale * random.draw_logarithmic(16_000..=128_000),
+            cross_region_probability: random.choose_item(&[0.15, 0.5, 0.9]),
+            max_fault_us: scale * 8 * SECOND_US,
+            trigger_probability: random.choose_item(&[0.0, 0.01, 0.04]) / scale as f64,
+            fault_interval_us: scale * random.draw_logarithmic(200_000..=2_000_000),
+            fault_weights,
+            actor_delay_us: random.draw_logarithmic(10..=2000),
+            sync_delay_us: random.draw_logarithmic(100..=30_000),
+            preemption_probability: random.choose_item(&[0.0, 0.001, 0.02]),
+            lan_delay_us: random.draw_logarithmic(100..=5000),
+            lan_loss_probability: random.choose_item(&[0.0, 0.0, 0.002, 0.05]),
+            lan_duplicate_probability: random.choose_item(&[0.0, 0.0, 0.002, 0.05]),
+            lan_reorder_probability: random.choose_item(&[0.0, 0.0, 0.002, 0.05]),
+            wan_loss_probability: random.choose_item(&[0.0, 0.01, 0.1]),
+        }
+    }
+
+    /// Returns when a timer that is set for `time_us` fires.
+    ///
+    /// A driver may run a timer late, and the actors skip the ticks that they miss. So a long
+    /// outage costs a fixed number of steps, although both clocks advance by its whole length.
+    pub fn add_timer_slack(&self, random: &mut Random, time_us: u64) -> u64 {
+        let range_us = self.get_slack_range();
+        if !range_us.contains(&time_us) {
+            return time_us;
+        }
+        let slack_us = random.draw_uniform(self.timer_slack_us / 2..=self.timer_slack_us);
+        range_us.end.min(time_us + slack_us)
+    }
+
+    /// Returns when timers are late. Links become autonomous, and later recover, with exact timers.
+    pub fn get_slack_range(&self) -> Range<u64> {
+        self.outage_us.as_ref().map_or(0..0, |it| it.start + 5 * SECOND_US..it.end - SECOND_US)
+    }
+}
+
+/// The sizes are so small that a few hundred transfers cause snapshots, merges and evictions.
+fn generate_settings(random: &mut Random) -> Settings {
+    let mut link = LinkSettings::default();
+    if random.draw_bool(0.7) {
+        link.silence_timeout_ms = random.draw_uniform(800..=3000);
+        link.rtt_window_ms = random.draw_uniform(500..=3000);
+        link.hold_down_ms = random.draw_uniform(200..=2000);
+        link.max_hold_down_ms = random.draw_uniform(2000..=20_000);
+        link.relapse_decay_ms = random.draw_uniform(2000..=20_000);
+        link.flush_age_ms = random.draw_uniform(1000..=8000);
+        link.max_buffered_count = random.choose_item(&[40, 1_000_000, 1_000_000]);
+    }
+    let initial_segment_bytes = random.draw_logarithmic(4 << 10..=64 << 10);
+    Settings {
+        election_timeout_ms: random.choose_item(&[150, 300, 300]),
+        link,
+        mirror_replica_count: random.choose_item(&[1, 2, 3, 3, 3]),
+        snapshot_interval: random.draw_logarithmic(200..=4000),
+        block_cache_weight: random.draw_logarithmic(1..=2000) as usize,
+        background_bytes_per_second: random.draw_logarithmic(64 << 10..=16 << 20),
+        scrub_bytes_per_second: random.choose_item(&[0, 1 << 20]),
+        scrub_pause_ms: random.draw_uniform(2000..=10_000),
+        log: LogOptions {
+            initial_segment_bytes,
+            max_segment_bytes: 2 * initial_segment_bytes,
+            max_open_segments: random.choose_item(&[1, 4]),
+        },
+        index: IndexOptions {
+            memtable_entries: random.draw_logarithmic(8..=256) as usize,
+            merge_fanout: random.choose_item(&[2, 3, 4]),
+            filter_cache_bytes: random.choose_item(&[0, 8 << 10, 1 << 20]),
+            step_entries: random.draw_logarithmic(16..=1024) as usize,
+        },
+        // The default can take most of the safety phase after each power loss.
+        recovery_wait_ms: random.choose_item(&[2000, 2000, 10_000]),
+        overlap_rounds: random.draw_bool(0.5),
+        ..Settings::default()
+    }
+}
+
+/// One voter tolerates no damaged disk, and 2 tolerate one. Together with a power loss, they need
+/// an attestation, and 4 do not.
+fn choose_min_voter_count(seed: u64, replica_count: u8) -> u8 {
+    [1, 2, 4, 4][(seed / 3 % 4) as usize].min(replica_count)
+}

@@ -1,0 +1,212 @@
+//! A rolling upgrade from protocol version 1, in the midst of the faults.
+//!
+//! A machine of the older release runs the same code, but its handshakes offer only version 1, so
+//! it neither sends nor receives a later message. The operator is careless: it downgrades machines
+//! again, and asks for the activation at any time.
+
+use std::collections::BTreeMap;
+
+use zledger_consensus::Entry;
+use zledger_replica::{ConsensusInput, Effect, ExecutorInput};
+use zledger_types::encoding::Format;
+use zledger_types::{
+    AdminAction, AdminRequest, Block, Command, ProtocolVersion, ReceiptMode, RegionId, Request,
+    TransferId,
+};
+
+use crate::check::{Verdict, require};
+use crate::client::{Job, Operation};
+use crate::coverage::Counter;
+use crate::faults::FaultStep;
+use crate::machine::Address;
+use crate::scenario::{MILLISECOND_US, SECOND_US};
+use crate::world::{Event, World};
+
+const OLD_VERSION: ProtocolVersion = ProtocolVersion::V1;
+const NEW_VERSION: ProtocolVersion = ProtocolVersion::LATEST;
+
+/// How far a run's upgrade goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum UpgradePlan {
+    /// The ledger starts at the latest version.
+    None,
+    /// Region 0 keeps the older release, so every activation must be refused.
+    Partial,
+    /// Every machine is upgraded by the end, and every region then activates the version.
+    Complete,
+}
+
+impl UpgradePlan {
+    pub fn choose(seed: u64) -> Self {
+        match seed % 8 {
+            1 | 5 => Self::Complete,
+            7 => Self::Partial,
+            _ => Self::None,
+        }
+    }
+
+    pub fn get_initial_version(self) -> ProtocolVersion {
+        if self == Self::None { NEW_VERSION } else { OLD_VERSION }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct UpgradeState {
+    /// The machines that run the new release, by region and replica.
+    upgraded: BTreeMap<(RegionId, u8), UpgradedMachine>,
+    is_finished: bool,
+    /// The height of each region's first committed activation.
+    activation_heights: BTreeMap<RegionId, u64>,
+}
+
+#[derive(Default)]
+struct UpgradedMachine {
+    /// The older release refuses to start on a directory that has a later entry.
+    has_new_entry: bool,
+}
+
+impl World {
+    /// Returns the highest version of the release that is installed at `address`.
+    pub fn get_installed_version(&self, address: Address) -> ProtocolVersion {
+        let is_upgraded = self.upgrade.is_finished
+            || self.upgrade.upgraded.contains_key(&(address.region, address.replica));
+        if is_upgraded { NEW_VERSION } else { self.scenario.upgrade_plan.get_initial_version() }
+    }
+
+    /// Returns the version that a handshake between two machines selects.
+    pub fn get_common_version(&self, first: Address, second: Address) -> ProtocolVersion {
+        self.get_installed_version(first).min(self.get_installed_version(second))
+    }
+
+    /// Reports the handshakes of the process at `address`, which has just started or ended.
+    pub fn report_handshakes(&mut self, address: Address) {
+        for peer in self.list_replicas(address.region) {
+            let is_open = [address, peer].iter().all(|&it| self.machines[it].process.is_some());
+            let version = is_open.then(|| self.get_common_version(address, peer));
+            self.route_effect(address, ConsensusInput::PeerVersion(peer.replica, version).into());
+            self.route_effect(peer, ConsensusInput::PeerVersion(address.replica, version).into());
+        }
+    }
+
+    /// Takes one step of the operator, and schedules the next.
+    pub fn continue_upgrade(&mut self) {
+        let delay_us = self.random.draw_logarithmic(16 * MILLISECOND_US..=SECOND_US / 2);
+        self.schedule_timer(delay_us, Event::Fault(FaultStep::Upgrade));
+        let target = self.draw_target();
+        let key = (target.region, target.replica);
+        match self.random.draw_index(20) {
+            0 if self.upgrade.upgraded.get(&key).is_some_and(|it| !it.has_new_entry) => {
+                self.coverage.count(Counter::Downgrade);
+                self.upgrade.upgraded.remove(&key);
+                self.restart_with_other_release(target);
+            }
+            0..6 => {
+                let (region, operation) = (target.region, self.create_activation());
+                self.start_job(Job { region, replica: None, operation, is_required: false });
+            }
+            _ => {
+                let is_partial = self.scenario.upgrade_plan == UpgradePlan::Partial;
+                let mut candidates = self.list_old_machines();
+                candidates.retain(|address| !is_partial || address.region != RegionId(0));
+                if !candidates.is_empty() {
+                    let address = self.random.choose_item(&candidates);
+                    self.upgrade.upgraded.insert((address.region, address.replica), <_>::default());
+                    self.restart_with_other_release(address);
+                }
+            }
+        }
+    }
+
+    /// Installs the new release on the remaining machines.
+    pub fn finish_upgrade(&mut self) {
+        let addresses = self.list_old_machines();
+        self.upgrade.is_finished = true;
+        addresses.into_iter().for_each(|address| self.restart_with_other_release(address));
+    }
+
+    /// Sends the activation to every region until it succeeds.
+    pub fn require_activation(&mut self) {
+        for region in self.genesis.region_ids() {
+            let operation = self.create_activation();
+            self.require_operation(region, None, operation);
+        }
+    }
+
+    /// Checks that no machine stores, and no region originates, what its version lacks.
+    pub fn check_versions(&mut self, address: Address, effect: &Effect) -> Verdict {
+        let is_new = |entry: &&Entry| ProtocolVersion::of_encoding(&entry.payload) > OLD_VERSION;
+        match effect {
+            _ if self.scenario.upgrade_plan == UpgradePlan::None => {}
+            Effect::Log(batch) if batch.entries.iter().any(|entry| is_new(&entry)) => {
+                require!(
+                    self.get_installed_version(address) == NEW_VERSION,
+                    Stability,
+                    "replica {address} stores an entry that its release cannot decode"
+                );
+                require!(
+                    self.scenario.upgrade_plan == UpgradePlan::Complete,
+                    Stability,
+                    "replica {address} stores a version that region 0 does not support"
+                );
+                let key = (address.region, address.replica);
+                self.upgrade.upgraded.entry(key).or_default().has_new_entry = true;
+            }
+            Effect::Executor(ExecutorInput::Execute { entries, .. }) => {
+                for entry in entries.iter().filter(is_new) {
+                    self.check_new_entry(address.region, entry)?;
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Before its activation, a region may record only another region's holds in a later version.
+    fn check_new_entry(&mut self, region: RegionId, entry: &Entry) -> Verdict {
+        if self.upgrade.activation_heights.get(&region).is_some_and(|&it| it <= entry.index) {
+            return Ok(());
+        }
+        let block = Block::decode(&entry.payload).expect("the checker has decoded the entry");
+        let is_new = |request: &&Request| request.get_version() > OLD_VERSION;
+        let is_activation = |request: &Request| {
+            matches!(request, Request::Administer(request)
+                if request.action == AdminAction::ActivateProtocolVersion(NEW_VERSION))
+        };
+        let first_new_request = block.requests.iter().find(is_new);
+        if first_new_request.is_some_and(is_activation) {
+            self.coverage.count_if(self.is_safety_phase(), Counter::ActivationDuringFaults);
+            self.upgrade.activation_heights.insert(region, entry.index);
+            return Ok(());
+        }
+        let is_allowed = |command: &Command| {
+            matches!(command, Command::DeliverHolds(..)) || command.get_version() == OLD_VERSION
+        };
+        require!(
+            first_new_request.is_none() && block.commands.iter().all(is_allowed),
+            Stability,
+            "region {region} committed {block:?} before the activation of its version"
+        );
+        Ok(())
+    }
+
+    fn list_old_machines(&self) -> Vec<Address> {
+        let mut addresses = self.list_addresses();
+        addresses.retain(|&address| self.get_installed_version(address) == OLD_VERSION);
+        addresses
+    }
+
+    fn restart_with_other_release(&mut self, address: Address) {
+        self.kill_process(address);
+        let delay_us = self.random.draw_logarithmic(MILLISECOND_US..=SECOND_US / 4);
+        self.schedule_event(self.now_us + delay_us, Event::Start(address));
+    }
+
+    fn create_activation(&mut self) -> Operation {
+        let (id, action) = (
+            TransferId(self.random.draw_bytes()),
+            AdminAction::ActivateProtocolVersion(NEW_VERSION),
+        );
+        let request = AdminRequest { id, operator: Default::default(), action };
+        Operation::Submit(vec![Request::Administer(Box::new(request))], ReceiptMode::Individual)
+    }
+}

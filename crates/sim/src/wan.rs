@@ -1,0 +1,288 @@
+//! The transport between regions, modelled at the interface of `zledger-wan`.
+//!
+//! A session joins two active replicas. Within it each lane is ordered and lossless, so packet
+//! loss and short cuts appear as delay. Each end finds out by itself that the session is over, and
+//! what was in flight is then lost.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use zledger_replica::{WanCommand, WanInput};
+use zledger_types::{MAX_REGION_COUNT, ProtocolVersion, RegionId};
+
+use crate::budget::WindowCounter;
+use crate::coverage::Counter;
+use crate::machine::Address;
+use crate::random::Random;
+use crate::scenario::{MILLISECOND_US, SECOND_US, Scenario};
+use crate::world::{Event, World};
+
+/// The period of dialling, probes and retransmissions.
+const TICK_US: u64 = 100 * MILLISECOND_US;
+const SILENCE_TIMEOUT_US: u64 = 3 * SECOND_US;
+const LANE_COUNT: usize = 3;
+/// See [`World::add_message_slack`].
+const MAX_PROMPT_MESSAGES_PER_PERIOD: u64 = 500;
+
+/// Ends `2n` and `2n + 1` form session `n`.
+type EndId = u64;
+
+pub(crate) enum WanEvent {
+    Tick,
+    /// A message for the end is due.
+    Arrival(EndId),
+    ProbeReply(EndId, u64),
+    /// The other end's close frame arrives.
+    Close(EndId),
+}
+
+/// One direction between two regions.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Path {
+    delay_us: u64,
+    pub cut_until_us: u64,
+    pub hover_until_us: u64,
+    /// The half period of the square wave that the delay follows until `hover_until_us`.
+    pub hover_period_us: u64,
+}
+
+/// An open end of a session.
+struct End {
+    address: Address,
+    peer: RegionId,
+    peer_term: u64,
+    heard_at_us: u64,
+    /// For each lane, the incoming messages with their earliest arrival times.
+    lanes: [VecDeque<(u64, Bytes)>; LANE_COUNT],
+}
+
+pub(crate) struct Wan {
+    paths: [[Path; MAX_REGION_COUNT]; MAX_REGION_COUNT],
+    /// Each active replica with its term. A deposed leader stays until it learns of that.
+    endpoints: Vec<(Address, u64)>,
+    ends: BTreeMap<EndId, End>,
+    next_end: EndId,
+    /// The messages in the current timer period of a long outage.
+    outage_messages: WindowCounter,
+}
+
+impl Wan {
+    pub fn new(scenario: &Scenario, random: &mut Random) -> Self {
+        let mut paths = <[[Path; _]; _]>::default();
+        let max_delay_us = random.choose_item(&[10, 125, 125, 125]) * MILLISECOND_US;
+        for path in paths.iter_mut().take(scenario.region_count.into()).flatten() {
+            path.delay_us = random.draw_uniform(max_delay_us * 3 / 5..=max_delay_us);
+        }
+        let (endpoints, ends, outage_messages) = Default::default();
+        Self { paths, endpoints, ends, next_end: 0, outage_messages }
+    }
+
+    pub fn get_path(&mut self, from: RegionId, to: RegionId) -> &mut Path {
+        &mut self.paths[from.index()][to.index()]
+    }
+
+    pub fn repair_paths(&mut self) {
+        self.paths
+            .iter_mut()
+            .flatten()
+            .for_each(|path| (path.cut_until_us, path.hover_until_us) = (0, 0));
+    }
+
+    fn find_end(&self, address: Address, peer: RegionId) -> Option<EndId> {
+        let mut ends = self.ends.iter();
+        ends.find(|(_, end)| end.address == address && end.peer == peer).map(|(&id, _)| id)
+    }
+
+    fn list_ends(&self, address: Address) -> Vec<EndId> {
+        self.ends.iter().filter(|(_, end)| end.address == address).map(|(&id, _)| id).collect()
+    }
+}
+
+impl World {
+    pub fn execute_wan_command(&mut self, address: Address, command: WanCommand) {
+        match command {
+            WanCommand::Activate(term) => {
+                self.deactivate_endpoint(address, true);
+                self.wan.endpoints.push((address, term));
+            }
+            WanCommand::Deactivate => self.deactivate_endpoint(address, true),
+            WanCommand::Send(region, priority_class, payload) => {
+                self.record_trace(&payload);
+                let Some(id) = self.wan.find_end(address, region).map(|id| id ^ 1) else { return };
+                let version =
+                    self.wan.ends.get(&id).map(|end| self.get_common_version(address, end.address));
+                if version.is_some_and(|version| ProtocolVersion::of_encoding(&payload) > version) {
+                    return self.coverage.count(Counter::MessageAboveVersion);
+                }
+                let mut arrival_us = self.now_us + self.draw_wan_delay(address.region, region);
+                while self.draw_wan_loss() {
+                    arrival_us += 2 * self.draw_wan_delay(address.region, region);
+                }
+                let arrival_us = self.add_message_slack(arrival_us);
+                if let Some(end) = self.wan.ends.get_mut(&id) {
+                    end.lanes[priority_class as usize].push_back((arrival_us, payload));
+                    self.schedule_event(arrival_us, Event::Wan(WanEvent::Arrival(id)));
+                }
+            }
+        }
+    }
+
+    pub fn deactivate_endpoint(&mut self, address: Address, sends_close: bool) {
+        self.wan.endpoints.retain(|&(active, _)| active != address);
+        self.wan.list_ends(address).into_iter().for_each(|id| self.close_end(id, sends_close));
+    }
+
+    /// Ends the sessions of `address`, as a queue overflow does.
+    pub fn reset_sessions(&mut self, address: Address) {
+        self.wan.list_ends(address).into_iter().for_each(|id| self.close_end(id, true));
+    }
+
+    pub fn is_link_up(&self, first: RegionId, second: RegionId) -> bool {
+        let is_up = |from: RegionId, to: RegionId| {
+            self.wan.paths[from.index()][to.index()].cut_until_us <= self.now_us
+        };
+        first == second || is_up(first, second) && is_up(second, first)
+    }
+
+    pub fn handle_wan_event(&mut self, event: WanEvent) {
+        match event {
+            WanEvent::Tick => {
+                let next_tick = Event::Wan(WanEvent::Tick);
+                match self.scenario.has_exact_timers {
+                    true => self.schedule_event(self.now_us + TICK_US, next_tick),
+                    false => self.schedule_timer(TICK_US, next_tick),
+                }
+                let ids: Vec<_> = self.wan.ends.keys().copied().collect();
+                ids.into_iter().for_each(|id| self.tick_end(id));
+                self.dial_endpoints();
+            }
+            WanEvent::Arrival(id) => self.deliver_messages(id),
+            WanEvent::ProbeReply(id, round_trip_us) if self.can_receive(id) => {
+                let End { address, peer, .. } = self.wan.ends[&id];
+                let input = WanInput::ProbeReply(Duration::from_micros(round_trip_us));
+                self.send_wan_input(address, peer, input);
+            }
+            WanEvent::Close(id) if self.can_receive(id) => self.close_end(id, false),
+            WanEvent::ProbeReply(..) | WanEvent::Close(_) => {}
+        }
+    }
+
+    fn tick_end(&mut self, id: EndId) {
+        self.deliver_messages(id);
+        let End { address, peer, heard_at_us, .. } = self.wan.ends[&id];
+        let is_peer_running =
+            self.wan.ends.get(&(id ^ 1)).is_some_and(|it| self.is_running(it.address));
+        if is_peer_running && self.can_receive(id) {
+            self.wan.ends.entry(id).and_modify(|end| end.heard_at_us = self.now_us);
+            if self.can_receive(id ^ 1) && !self.draw_wan_loss() {
+                let round_trip_us = self.draw_wan_delay(address.region, peer)
+                    + self.draw_wan_delay(peer, address.region);
+                let event = Event::Wan(WanEvent::ProbeReply(id, round_trip_us));
+                self.schedule_event(self.now_us + round_trip_us, event);
+            }
+        } else if self.now_us - heard_at_us >= SILENCE_TIMEOUT_US {
+            self.coverage.count(Counter::WanSessionTimeout);
+            self.close_end(id, true);
+        }
+    }
+
+    /// Connects active replicas if one has no session and the other has none with a newer leader.
+    fn dial_endpoints(&mut self) {
+        let endpoints = self.wan.endpoints.clone();
+        let pairs = endpoints.iter().flat_map(|&a| endpoints.iter().map(move |&b| (a, b)));
+        for ((dialer, dialer_term), (listener, listener_term)) in pairs {
+            let replaced = self.wan.find_end(listener, dialer.region);
+            let is_possible = dialer.region != listener.region
+                && self.wan.find_end(dialer, listener.region).is_none()
+                && replaced.is_none_or(|id| self.wan.ends[&id].peer_term <= dialer_term)
+                && self.is_reachable(dialer.region, listener)
+                && self.is_reachable(listener.region, dialer);
+            // The draw stands for the round trips of the handshake.
+            if !is_possible || !self.random.draw_bool(0.25) {
+                continue;
+            }
+            replaced.into_iter().for_each(|id| self.close_end(id, true));
+            self.open_end(dialer, listener.region, listener_term);
+            self.open_end(listener, dialer.region, dialer_term);
+        }
+    }
+
+    fn open_end(&mut self, address: Address, peer: RegionId, peer_term: u64) {
+        let end = End { address, peer, peer_term, heard_at_us: self.now_us, lanes: <_>::default() };
+        self.wan.ends.insert(self.wan.next_end, end);
+        self.wan.next_end += 1;
+        self.send_wan_input(address, peer, WanInput::Connected);
+    }
+
+    fn close_end(&mut self, id: EndId, sends_close: bool) {
+        let Some(End { address, peer, .. }) = self.wan.ends.remove(&id) else { return };
+        self.send_wan_input(address, peer, WanInput::Disconnected);
+        if sends_close {
+            let arrival_us = self.now_us + self.draw_wan_delay(address.region, peer);
+            self.schedule_event(arrival_us, Event::Wan(WanEvent::Close(id ^ 1)));
+        }
+    }
+
+    fn deliver_messages(&mut self, id: EndId) {
+        for priority_class in 0..LANE_COUNT {
+            while self.can_receive(id)
+                && let Some(end) = self.wan.ends.get_mut(&id)
+                && let Some((_, payload)) =
+                    end.lanes[priority_class].pop_front_if(|it| it.0 <= self.now_us)
+            {
+                let End { address, peer, .. } = *end;
+                self.send_wan_input(address, peer, WanInput::Message(payload));
+            }
+        }
+    }
+
+    fn can_receive(&self, id: EndId) -> bool {
+        self.wan.ends.get(&id).is_some_and(|end| self.is_reachable(end.peer, end.address))
+    }
+
+    fn is_reachable(&self, from: RegionId, to: Address) -> bool {
+        self.wan.paths[from.index()][to.region.index()].cut_until_us <= self.now_us
+            && self.is_running(to)
+    }
+
+    fn is_running(&self, address: Address) -> bool {
+        let process = self.machines[address].process.as_ref();
+        process.is_some_and(|process| process.paused_until_us <= self.now_us)
+    }
+
+    /// During a long outage, delays the messages beyond each period's quota to the period's end.
+    ///
+    /// A message wakes its recipient, which then runs its overdue timers and sends to every peer.
+    /// Among enough connected regions that sustains itself, and would simulate every tick. So
+    /// would messages that are late by random amounts, since each would be a wake-up of its own.
+    fn add_message_slack(&mut self, arrival_us: u64) -> u64 {
+        let period_us = self.scenario.timer_slack_us;
+        let is_late = !self.scenario.has_exact_timers
+            && self.scenario.get_slack_range().contains(&self.now_us)
+            && self.wan.outage_messages.increment(self.now_us, period_us)
+                > MAX_PROMPT_MESSAGES_PER_PERIOD;
+        match is_late {
+            true => arrival_us
+                .next_multiple_of(period_us)
+                .min(self.scenario.get_slack_range().end)
+                .max(arrival_us),
+            false => arrival_us,
+        }
+    }
+
+    fn draw_wan_loss(&mut self) -> bool {
+        self.is_safety_phase() && self.random.draw_bool(self.scenario.wan_loss_probability)
+    }
+
+    /// While a path hovers, the round trip swings across both default thresholds, 400 and 500 ms.
+    fn draw_wan_delay(&mut self, from: RegionId, to: RegionId) -> u64 {
+        let path = *self.wan.get_path(from, to);
+        let delay_us = match self.now_us < path.hover_until_us {
+            true if (self.now_us / path.hover_period_us).is_multiple_of(2) => 260 * MILLISECOND_US,
+            true => 180 * MILLISECOND_US,
+            false => path.delay_us,
+        };
+        delay_us + self.random.draw_uniform(0..=delay_us / 8)
+    }
+}

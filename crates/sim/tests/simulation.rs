@@ -1,0 +1,120 @@
+//! The fixed seeds, their replay, and the planted bugs.
+
+use std::num::NonZero;
+use std::ops::{ControlFlow, Range};
+
+use zledger_sim::{Counter, Counts, InjectedBug, Options, Property, run_seeds, run_simulation};
+
+const FIXED_SEEDS: Range<u64> = 0..300;
+const REFERENCE_SIZE: Option<(u8, u8)> = Some((3, 7));
+
+fn get_thread_count() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get).min(12)
+}
+
+#[test]
+fn fixed_seeds_pass_and_reach_every_counter() {
+    let mut counts = Counts::default();
+    let failure = run_seeds(FIXED_SEEDS, &Options::default(), get_thread_count(), |report| {
+        counts += &report.counts;
+        match report.violation {
+            Some(violation) => ControlFlow::Break(format!("seed {}: {violation}", report.seed)),
+            None => ControlFlow::Continue(()),
+        }
+    });
+    assert_eq!(failure.break_value(), None);
+    let unreached: Vec<_> = Counter::ALL.iter().filter(|&&counter| counts[counter] == 0).collect();
+    assert!(unreached.is_empty(), "no seed reached {unreached:?}");
+}
+
+#[test]
+fn seed_replays_exactly() {
+    let options = Options::default();
+    let mut trace_hashes = Vec::new();
+    // The first run is on another thread, and so has other thread-local hash keys.
+    let _ = run_seeds(0..8, &options, 1, |report| {
+        assert_eq!(run_simulation(report.seed, &options), report);
+        assert!(!trace_hashes.contains(&report.trace_hash), "seed {} repeats", report.seed);
+        trace_hashes.push(report.trace_hash);
+        ControlFlow::<()>::Continue(())
+    });
+    assert_eq!(trace_hashes.len(), 8);
+}
+
+#[test]
+fn reference_cluster_recovers_from_outages_of_4_and_24_hours() {
+    for (hours, counter) in [(4, Counter::Outage4Hours), (24, Counter::Outage24Hours)] {
+        let options =
+            Options { size: REFERENCE_SIZE, outage_hours: Some(hours), ..Options::default() };
+        let report = run_simulation(hours, &options);
+        assert_eq!(report.violation, None);
+        assert_eq!(report.counts[counter], 1);
+        assert!(report.elapsed_us > hours * 3_600_000_000);
+    }
+}
+
+/// Seven connected regions keep waking each other, which must not make their timers exact.
+#[test]
+fn long_outage_of_one_region_in_eight_terminates() {
+    let options = Options { size: Some((8, 1)), outage_hours: Some(24), ..Options::default() };
+    let report = run_simulation(507_414, &options);
+    assert_eq!(report.violation, None);
+}
+
+#[test]
+fn run_fails_at_its_event_limit() {
+    let report = run_simulation(0, &Options { max_event_count: Some(1000), ..Options::default() });
+    assert_eq!(report.violation.unwrap().to_string(), "Termination: the run exceeds 1000 events");
+}
+
+/// A replica that stops or panics does not count: the checker's own comparison must fail.
+fn assert_caught(bug: InjectedBug, expected: Property) {
+    let options = Options {
+        size: REFERENCE_SIZE,
+        outage_hours: Some(0),
+        injected_bug: Some(bug),
+        ..Options::default()
+    };
+    let seed = run_seeds(FIXED_SEEDS, &options, 2, |report| match report.violation {
+        Some(violation) if violation.property == expected => ControlFlow::Break(report.seed),
+        _ => ControlFlow::Continue(()),
+    });
+    let seed = seed.break_value().unwrap_or_else(|| panic!("no seed violates {expected:?}"));
+    let control = run_simulation(seed, &Options { injected_bug: None, ..options });
+    assert_eq!(control.violation, None, "seed {seed} fails without {bug:?} too");
+}
+
+#[test]
+fn acknowledgement_before_sync_is_caught() {
+    assert_caught(InjectedBug::AcknowledgeBeforeSync, Property::Durability);
+}
+
+#[test]
+fn double_credit_is_caught() {
+    assert_caught(InjectedBug::DoubleCredit, Property::ExactlyOnce);
+}
+
+#[test]
+fn refund_on_timer_is_caught() {
+    assert_caught(InjectedBug::RefundOnTimer, Property::ExactlyOnce);
+}
+
+#[test]
+fn vote_with_restored_disk_is_caught() {
+    assert_caught(InjectedBug::VoteWithRestoredDisk, Property::Durability);
+}
+
+#[test]
+fn vote_with_restored_region_is_caught() {
+    assert_caught(InjectedBug::VoteWithRestoredRegion, Property::Verifiability);
+}
+
+#[test]
+fn stale_read_is_caught() {
+    assert_caught(InjectedBug::StaleRead, Property::Linearizability);
+}
+
+#[test]
+fn inconsistent_cut_is_caught() {
+    assert_caught(InjectedBug::InconsistentCut, Property::Conservation);
+}

@@ -1,0 +1,147 @@
+//! The report of each bank's outgoing transfers, in two steps: the executor copies the counters,
+//! and any thread then reads the oldest open holds from the outbox.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use zledger_types::encoding::Format;
+use zledger_types::{
+    BankFlows, BankId, BankReport, Currency, HoldBatch, OldestHold, OutgoingCursors, RegionId,
+    Stream,
+};
+
+use crate::bank_counters::BankCounters;
+use crate::{Ledger, Outbox};
+
+/// A [`BankReport`] that still lacks its oldest holds.
+#[derive(Debug)]
+pub struct BankReportDraft {
+    height: u64,
+    time_ms: u64,
+    channels: Vec<ChannelDraft>,
+}
+
+/// What a report needs from one channel.
+pub(crate) struct ChannelState<'a> {
+    pub destination: RegionId,
+    pub counters: &'a BankCounters,
+    pub cursors: OutgoingCursors,
+    /// The index of the parcel that contains sequence number `cursors.resolved_count`.
+    pub resolving_index: u64,
+    /// The parcel that is not in the outbox yet, and its index.
+    pub open_channel_batch: (u64, &'a HoldBatch),
+}
+
+#[derive(Debug)]
+struct ChannelDraft {
+    destination: RegionId,
+    cursors: OutgoingCursors,
+    rows: BTreeMap<(BankId, Currency), BankFlows>,
+    /// For each row with an open hold, the index of a parcel at or before the oldest.
+    searches: Vec<(u64, (BankId, Currency))>,
+    open_channel_batch: (u64, HoldBatch),
+}
+
+impl Ledger {
+    /// Starts the report of `bank`, or of all banks. Its cost depends on the number of rows alone.
+    pub fn draft_bank_report(&self, bank: Option<BankId>) -> BankReportDraft {
+        let channels = self.cross_region.channels.iter();
+        BankReportDraft {
+            height: self.height(),
+            time_ms: self.chain.time_ms,
+            channels: channels.map(|it| ChannelDraft::new(&it.get_report_state(), bank)).collect(),
+        }
+    }
+}
+
+impl BankReportDraft {
+    /// Returns the number of holds, in all channels, that had ended when the draft was made.
+    pub fn count_resolved_holds(&self) -> u64 {
+        self.channels.iter().map(|channel| channel.cursors.resolved_count).sum()
+    }
+
+    /// Finds the oldest open holds in `outbox`, which must still have the parcels that were
+    /// unresolved when the draft was made.
+    pub fn complete(self, outbox: &impl Outbox) -> io::Result<BankReport> {
+        let Self { height, time_ms, channels } = self;
+        let mut report = BankReport { height, time_ms, ..BankReport::default() };
+        for mut channel in channels {
+            channel.find_oldest_holds(outbox)?;
+            report.cursors.push(channel.cursors);
+            report.rows.extend(channel.rows.into_values());
+        }
+        Ok(report)
+    }
+}
+
+impl ChannelDraft {
+    fn new(state: &ChannelState<'_>, bank: Option<BankId>) -> Self {
+        let &ChannelState {
+            destination,
+            cursors,
+            open_channel_batch: (open_index, channel_batch),
+            ..
+        } = state;
+        let (mut rows, mut searches) = (BTreeMap::new(), Vec::new());
+        for (bank, row) in state.counters.list_rows(bank) {
+            let (currency, sent, released) = (row.currency, row.sent, row.released);
+            let (refunds, oldest_hold) = (row.refunds.clone(), None);
+            let flows =
+                BankFlows { destination, bank, currency, sent, released, refunds, oldest_hold };
+            rows.insert((bank, currency), flows);
+            if let Some(span) = row.find_open_span(cursors.resolved_count) {
+                searches
+                    .push((span.channel_batch_index.max(state.resolving_index), (bank, currency)));
+            }
+        }
+        Self {
+            destination,
+            cursors,
+            rows,
+            searches,
+            open_channel_batch: (open_index, channel_batch.clone()),
+        }
+    }
+
+    /// Reads each parcel at most once. Every skipped parcel precedes the search of each row that
+    /// lacks its hold, so the first open hold that is read for a row is its oldest.
+    fn find_oldest_holds(&mut self, outbox: &impl Outbox) -> io::Result<()> {
+        let mut searches = std::mem::take(&mut self.searches);
+        searches.sort_unstable();
+        let mut next_index = 0;
+        for (first_index, key) in searches {
+            next_index = next_index.max(first_index);
+            while self.rows[&key].oldest_hold.is_none() {
+                let channel_batch = self.read_channel_batch(next_index, outbox)?;
+                self.assign_holds(&channel_batch);
+                next_index += 1;
+            }
+        }
+        Ok(())
+    }
+
+    fn read_channel_batch(&self, index: u64, outbox: &impl Outbox) -> io::Result<HoldBatch> {
+        if index == self.open_channel_batch.0 {
+            return Ok(self.open_channel_batch.1.clone());
+        }
+        Ok(HoldBatch::decode(&outbox.read_channel_batch(
+            self.destination,
+            Stream::Holds,
+            index,
+        )?)?)
+    }
+
+    fn assign_holds(&mut self, channel_batch: &HoldBatch) {
+        let resolved_count =
+            self.cursors.resolved_count.saturating_sub(channel_batch.first_sequence);
+        for transfer in channel_batch.transfers.iter().skip(resolved_count as usize) {
+            let key = (transfer.debit_account.bank(), transfer.currency);
+            if let Some(row) = self.rows.get_mut(&key) {
+                row.oldest_hold.get_or_insert_with(|| OldestHold {
+                    transfer: transfer.clone(),
+                    time_ms: channel_batch.time_ms,
+                });
+            }
+        }
+    }
+}

@@ -1,0 +1,287 @@
+//! Block execution, the hash chain, and seals.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use zledger_merkle::{Frontier, MemoryTree};
+use zledger_types::encoding::Format;
+use zledger_types::{
+    Account, AccountChanges, AccountId, AdminContext, AdminRequest, Administration, Block,
+    BlockHeader, Checkpoint, Command, Genesis, Hash, Head, Outcome, Reason, RegionId, RegionView,
+    Request, Transfer,
+};
+
+use crate::accounts::Accounts;
+use crate::balances::Balances;
+use crate::channel::Channel;
+use crate::cross_region::CrossRegionState;
+use crate::{BlockResults, CommandResult, FrozenAccounts, Outbox};
+
+/// The accounts of this many requests fit in the first-level cache.
+const PREFETCH_REQUEST_COUNT: usize = 128;
+
+/// The state of one region.
+pub struct Ledger {
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) chain: Chain,
+    pub(crate) balances: Balances,
+    pub(crate) cross_region: CrossRegionState,
+}
+
+/// The tip of the hash chain.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Chain {
+    pub headers: Frontier,
+    pub last_hash: Hash,
+    pub time_ms: u64,
+    pub signing_point_height: u64,
+    /// See [`Head::accounts_height`].
+    pub accounts_height: u64,
+}
+
+impl Chain {
+    /// Returns the time that the rules see, which has no epoch.
+    pub fn get_unix_ms(&self) -> u64 {
+        zledger_types::get_unix_ms(self.time_ms)
+    }
+}
+
+/// Everything that executing one block produced.
+#[derive(Debug)]
+pub struct Execution {
+    /// The block's header.
+    pub header: BlockHeader,
+    /// The hash of `header`.
+    pub header_hash: Hash,
+    /// The results of its requests and commands.
+    pub results: BlockResults,
+    /// The tree of its events.
+    pub tree: MemoryTree,
+    /// The checkpoints that it committed.
+    pub checkpoints: Vec<Arc<Checkpoint>>,
+    /// Present if the block is sealed.
+    pub signing_point: Option<SigningPoint>,
+}
+
+/// The summary of a region after a sealed block.
+#[derive(Debug)]
+pub struct SigningPoint {
+    /// The head that each replica signs.
+    pub head: Head,
+    /// The accounts that changed since the previous seal.
+    pub changes: AccountChanges,
+}
+
+impl Ledger {
+    /// Returns the state of `region` before its first block.
+    pub fn new(genesis: Arc<Genesis>, region: RegionId) -> Self {
+        let chain = Chain {
+            headers: Frontier::default(),
+            last_hash: genesis.id(),
+            time_ms: 0,
+            signing_point_height: 0,
+            accounts_height: 0,
+        };
+        let balances =
+            Balances { accounts: Accounts::from_pages(0, Vec::new()), totals: BTreeMap::new() };
+        Self { chain, balances, cross_region: CrossRegionState::new(&genesis, region), genesis }
+    }
+
+    /// The height of the last executed block.
+    pub fn height(&self) -> u64 {
+        self.chain.headers.size()
+    }
+
+    /// The [`BlockHeader::time_ms`] of the last executed block.
+    pub fn time_ms(&self) -> u64 {
+        self.chain.time_ms
+    }
+
+    /// The number of accounts, closed ones included.
+    pub fn account_count(&self) -> usize {
+        self.balances.accounts.row_count()
+    }
+
+    /// Returns the account `id` of this region.
+    pub fn get_account(&self, id: AccountId) -> Option<Account> {
+        let accounts = &self.balances.accounts;
+        accounts.find(id).map(|index| accounts.get(index).to_account())
+    }
+
+    /// Returns a copy of the cross-region state.
+    pub fn get_view(&self) -> RegionView {
+        RegionView {
+            height: self.height(),
+            peers: self.cross_region.channels.iter().map(|channel| channel.view.clone()).collect(),
+            channels: self.cross_region.channels.iter().map(Channel::get_view).collect(),
+            foreign_heads: self.cross_region.foreign_heads.clone(),
+            global: self.cross_region.global.clone(),
+            readable_checkpoint: self.cross_region.readable_checkpoint,
+            administration: self.cross_region.administration.clone(),
+            membership: self.cross_region.membership.clone(),
+        }
+    }
+
+    /// The settings that operators have changed.
+    pub fn administration(&self) -> &Arc<Administration> {
+        &self.cross_region.administration
+    }
+
+    /// Returns, for each region, the index of the first hold parcel that is still needed.
+    pub fn get_first_unresolved_channel_batches(&self) -> Vec<u64> {
+        self.cross_region.channels.iter().map(Channel::resolving_index).collect()
+    }
+
+    /// Returns the accounts at this height, without copying them.
+    pub fn freeze_accounts(&mut self) -> FrozenAccounts {
+        self.balances.accounts.freeze()
+    }
+
+    /// Executes the next block. After an error from `outbox`, the state must be discarded.
+    pub fn execute(&mut self, block: &Block, outbox: &mut impl Outbox) -> io::Result<Execution> {
+        let height = self.height() + 1;
+        self.chain.time_ms = self.chain.time_ms.max(block.time_ms);
+        self.balances.accounts.begin_block(height);
+        let (mut results, mut checkpoints) = (BlockResults::default(), Vec::new());
+        results.outcomes.reserve_exact(block.requests.len());
+        for requests in block.requests.chunks(PREFETCH_REQUEST_COUNT) {
+            self.balances.accounts.prefetch(requests.iter().flat_map(list_accounts).flatten());
+            for request in requests {
+                results.outcomes.push(self.execute_request(request, outbox)?);
+            }
+        }
+        for command in &block.commands {
+            results.commands.push(self.execute_command(command, outbox, &mut checkpoints)?);
+        }
+        let tree = results.build_tree(block);
+        let header = BlockHeader {
+            region: self.cross_region.region,
+            height,
+            previous: self.chain.last_hash,
+            time_ms: self.chain.time_ms,
+            is_signing_point: block.is_signing_point,
+            events: tree.head(),
+        };
+        let header_hash = header.compute_hash();
+        self.chain.last_hash = header_hash;
+        self.chain.headers.push(header_hash);
+        let signing_point =
+            block.is_signing_point.then(|| self.signing_point(outbox)).transpose()?;
+        Ok(Execution { header, header_hash, results, tree, checkpoints, signing_point })
+    }
+
+    fn execute_request(
+        &mut self,
+        request: &Request,
+        outbox: &mut impl Outbox,
+    ) -> io::Result<Outcome> {
+        let balances = &mut self.balances;
+        let result = match request {
+            Request::Transfer(transfer)
+                if transfer.credit_account.region() != self.cross_region.region =>
+            {
+                return self.hold(transfer, outbox);
+            }
+            Request::Transfer(transfer) => {
+                let version = self.cross_region.administration.protocol_version;
+                balances.settle(transfer, self.chain.get_unix_ms(), version)
+            }
+            Request::OpenAccount(id, _) if id.region() != self.cross_region.region => {
+                Err(Reason::AccountNotFound)
+            }
+            Request::OpenAccount(id, currency) => balances.open_account(*id, *currency),
+            Request::ChangeAccount(change) => balances.change_account(change),
+            Request::Issue(change) => {
+                balances.issue(change.currency, &[(change.account, change.amount)])
+            }
+            Request::Redeem(change) => balances.redeem(change),
+            Request::IssueBulk(issuance) => balances.issue(issuance.currency, &issuance.items),
+            Request::Administer(request) => self.administer(request),
+        };
+        Ok(result.map_or_else(Outcome::Rejected, |()| Outcome::Settled))
+    }
+
+    fn administer(&mut self, request: &AdminRequest) -> Result<(), Reason> {
+        let context = AdminContext {
+            genesis: &self.genesis,
+            region: self.cross_region.region,
+            height: self.height() + 1,
+            time_ms: self.chain.get_unix_ms(),
+        };
+        // Either step can reject the command, and only the second changes the state itself.
+        let administration = self.cross_region.administration.apply(context, request)?;
+        Arc::make_mut(&mut self.cross_region.membership)
+            .execute_action(&request.action, context.height)?;
+        self.cross_region.administration = Arc::new(administration);
+        Ok(())
+    }
+
+    fn hold(&mut self, transfer: &Transfer, outbox: &mut impl Outbox) -> io::Result<Outcome> {
+        let Some(channel) = self.cross_region.get_channel(transfer.credit_account.region()) else {
+            return Ok(Outcome::Rejected(Reason::AccountNotFound));
+        };
+        Ok(match self.balances.hold(transfer) {
+            Ok(()) => Outcome::Held {
+                sequence: channel.send(transfer, self.chain.get_unix_ms(), outbox)?,
+            },
+            Err(reason) => Outcome::Rejected(reason),
+        })
+    }
+
+    fn execute_command(
+        &mut self,
+        command: &Command,
+        outbox: &mut impl Outbox,
+        checkpoints: &mut Vec<Arc<Checkpoint>>,
+    ) -> io::Result<CommandResult> {
+        let (balances, cross_region) = (&mut self.balances, &mut self.cross_region);
+        let result = match command {
+            Command::DeliverHolds(peer, channel_batch) => {
+                (cross_region.get_channel(*peer)).map(|channel| {
+                    channel.deliver_holds(channel_batch, self.chain.get_unix_ms(), balances, outbox)
+                })
+            }
+            Command::DeliverOutcomes(peer, channel_batch) => (cross_region.get_channel(*peer))
+                .map(|channel| channel.deliver_outcomes(channel_batch, balances, outbox)),
+            Command::Control(control) => (cross_region.apply(&self.genesis, control, checkpoints))
+                .map(|()| Ok(CommandResult::Applied)),
+        };
+        result.unwrap_or(Ok(CommandResult::Ignored))
+    }
+
+    fn signing_point(&mut self, outbox: &mut impl Outbox) -> io::Result<SigningPoint> {
+        let version = self.cross_region.administration.protocol_version;
+        self.cross_region
+            .channels
+            .iter_mut()
+            .try_for_each(|channel| channel.signing_point(version, outbox))?;
+        let (height, accounts) = (self.height(), self.balances.accounts.signing_point());
+        let previous_height = std::mem::replace(&mut self.chain.signing_point_height, height);
+        if !accounts.is_empty() {
+            self.chain.accounts_height = height;
+        }
+        let head = Head {
+            region: self.cross_region.region,
+            blocks: self.chain.headers.head(),
+            time_ms: self.chain.time_ms,
+            accounts_height: self.chain.accounts_height,
+            totals: self.balances.totals.clone(),
+            channels: self.cross_region.channels.iter().map(Channel::summarize).collect(),
+            checkpoints: self.cross_region.checkpoint_tree.head(),
+        };
+        Ok(SigningPoint { head, changes: AccountChanges { previous_height, height, accounts } })
+    }
+}
+
+/// Returns the accounts of this region that a frequent type of request looks up.
+fn list_accounts(request: &Request) -> [Option<AccountId>; 2] {
+    match request {
+        Request::Transfer(Transfer { debit_account: payer, credit_account: payee, .. }) => {
+            [Some(*payer), Some(*payee).filter(|payee| payee.region() == payer.region())]
+        }
+        Request::OpenAccount(id, _) => [Some(*id), None],
+        _ => [None, None],
+    }
+}

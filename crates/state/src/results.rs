@@ -1,0 +1,140 @@
+//! The results of a block, from which its events can be rebuilt without the state.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+use zledger_merkle::{MemoryTree, hash_leaf};
+use zledger_types::encoding::Format;
+use zledger_types::{
+    Block, Command, Event, HoldBatch, Outcome, OutcomeBatch, Refusal, RegionId, Transfer,
+};
+
+/// What execution adds to a [`Block`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockResults {
+    /// One per request.
+    pub outcomes: Vec<Outcome>,
+    /// One per command.
+    pub commands: Vec<CommandResult>,
+}
+
+/// The result of a [`Command`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CommandResult {
+    /// The command was stale, repeated or invalid, and has no event.
+    Ignored,
+    /// A control command was applied.
+    Applied,
+    /// Holds were delivered, and these were refused.
+    Decided(Vec<Refusal>),
+    /// Outcomes were delivered, and these transfers were refunded.
+    Resolved(Vec<Transfer>),
+}
+
+impl BlockResults {
+    /// Calls `visit` with each event of `block`, in order.
+    pub fn visit_events<'a>(&'a self, block: &'a Block, mut visit: impl FnMut(Event<'a>)) {
+        for (request, &outcome) in block.requests.iter().zip(&self.outcomes) {
+            visit(Event::Request { request: Cow::Borrowed(request), outcome });
+        }
+        for pair in block.commands.iter().zip(&self.commands) {
+            visit_command_events(pair, &mut visit);
+        }
+    }
+
+    /// Returns the event of `block` at `index`. It skips a parcel of holds in constant time.
+    pub fn get_event<'a>(&'a self, block: &'a Block, index: usize) -> Option<Event<'a>> {
+        let Some(mut offset) = index.checked_sub(block.requests.len()) else {
+            let request = Cow::Borrowed(&block.requests[index]);
+            return Some(Event::Request { request, outcome: *self.outcomes.get(index)? });
+        };
+        for pair in block.commands.iter().zip(&self.commands) {
+            if let (Command::DeliverHolds(_, channel_batch), CommandResult::Decided(_)) = pair
+                && offset >= channel_batch.transfers.len()
+            {
+                offset -= channel_batch.transfers.len();
+                continue;
+            }
+            let (mut event_count, mut found) = (0, None);
+            visit_command_events(pair, &mut |event| {
+                if event_count == offset {
+                    found = Some(event);
+                }
+                event_count += 1;
+            });
+            if found.is_some() {
+                return found;
+            }
+            offset -= event_count;
+        }
+        None
+    }
+
+    /// Hashes the events of `block`.
+    pub fn build_tree(&self, block: &Block) -> MemoryTree {
+        let mut event_count = 0;
+        self.visit_events(block, |_| event_count += 1);
+        let (mut leaves, mut buffer) = (Vec::with_capacity(event_count), Vec::new());
+        self.visit_events(block, |event| {
+            buffer.clear();
+            event.encode_into(&mut buffer);
+            leaves.push(hash_leaf(&buffer));
+        });
+        MemoryTree::from_leaves(leaves)
+    }
+}
+
+fn visit_command_events<'a>(
+    pair: (&'a Command, &'a CommandResult),
+    visit: &mut impl FnMut(Event<'a>),
+) {
+    match pair {
+        (Command::DeliverHolds(_, channel_batch), CommandResult::Decided(refusals)) => {
+            visit_decisions(channel_batch, refusals, visit);
+        }
+        (Command::DeliverOutcomes(peer, channel_batch), CommandResult::Resolved(refunded)) => {
+            visit_resolutions(*peer, channel_batch, refunded, visit);
+        }
+        (Command::Control(control), CommandResult::Applied) => {
+            visit(Event::Control(Cow::Borrowed(control)));
+        }
+        // The command was ignored, or the stored block was rewritten and has another root.
+        _ => {}
+    }
+}
+
+fn visit_decisions<'a>(
+    channel_batch: &'a HoldBatch,
+    refusals: &[Refusal],
+    visit: &mut impl FnMut(Event<'a>),
+) {
+    let mut refusals = refusals.iter().peekable();
+    for (offset, transfer) in (0..).zip(&channel_batch.transfers) {
+        visit(Event::Decision {
+            sequence: channel_batch.first_sequence + u64::from(offset),
+            transfer: Cow::Borrowed(transfer),
+            refusal: refusals.next_if(|next| next.offset == offset).map(|next| next.reason),
+        });
+    }
+}
+
+/// Emits one refund per refusal, and one release for each run of credits between them.
+fn visit_resolutions<'a>(
+    destination: RegionId,
+    channel_batch: &OutcomeBatch,
+    refunded: &'a [Transfer],
+    visit: &mut impl FnMut(Event<'a>),
+) {
+    let create_release = |start: u32, end: u32| {
+        let first_sequence = channel_batch.first_sequence + u64::from(start);
+        (start < end).then(|| Event::Release { destination, first_sequence, count: end - start })
+    };
+    let mut start = 0;
+    for (&Refusal { offset, reason }, transfer) in channel_batch.refusals.iter().zip(refunded) {
+        create_release(start, offset).map(&mut *visit);
+        let sequence = channel_batch.first_sequence + u64::from(offset);
+        visit(Event::Refund { sequence, transfer: Cow::Borrowed(transfer), reason });
+        start = offset + 1;
+    }
+    create_release(start, channel_batch.count).map(visit);
+}

@@ -1,0 +1,299 @@
+//! The snapshot format: one summary chunk, then one chunk for each range of 16,384 rows.
+//!
+//! A *base* has every row. A *delta* has the rows that changed after its base's height, which each
+//! row's own height tells, so execution keeps no list of them. Both have the same ranges, so that
+//! threads can load the ranges independently.
+//!
+//! Writing and loading both add up the real balances of all rows and compare them with the running
+//! totals, which are what heads and checkpoints publish.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use zledger_types::encoding::{Format, Tag};
+use zledger_types::{AccountId, Currency, Genesis, ProtocolVersion, Totals};
+
+use crate::Ledger;
+use crate::accounts::{Accounts, PAGE_SIZE, Row};
+use crate::balances::Balances;
+use crate::channel::Channel;
+use crate::cross_region::CrossRegionState;
+use crate::ledger::Chain;
+use crate::pages::FrozenPage;
+use crate::parallel::{choose_thread_count, map_in_parallel};
+
+const PAGES_PER_CHUNK: usize = 16;
+const ROWS_PER_CHUNK: usize = PAGES_PER_CHUNK * PAGE_SIZE;
+/// The number of rows from which [`Snapshot::estimate_changed_count`] extrapolates.
+const SAMPLE_ROW_COUNT: usize = 4096;
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Summary {
+    /// The chunks have the rows that changed after this height. It is 0 in a base.
+    base_height: u64,
+    chain: Chain,
+    cross_region: CrossRegionState,
+    totals: BTreeMap<Currency, Totals>,
+    account_count: u64,
+}
+
+impl Format for Summary {
+    const TAG: Tag = Tag::Snapshot;
+
+    fn get_version(&self) -> ProtocolVersion {
+        self.cross_region.administration.protocol_version
+    }
+}
+
+/// Rows of one range, in opening order.
+#[derive(Serialize, Deserialize)]
+struct AccountChunk(Vec<StoredRow>);
+
+impl Format for AccountChunk {
+    const TAG: Tag = Tag::AccountChunk;
+}
+
+/// Deltas are from the previous stored row of the chunk, or from zero.
+#[derive(Serialize, Deserialize)]
+struct StoredRow {
+    /// The number of unchanged rows since the previous stored one.
+    skipped_count: u16,
+    id_delta: i64,
+    height_delta: i64,
+    attributes_delta: i16,
+    available: u64,
+    held: u64,
+}
+
+impl StoredRow {
+    fn new(row: &Row, previous: &Row, skipped_count: u16) -> Self {
+        Self {
+            skipped_count,
+            id_delta: row.id.to_bits().wrapping_sub(previous.id.to_bits()) as i64,
+            height_delta: row.changed_height().wrapping_sub(previous.changed_height()) as i64,
+            attributes_delta: row.attributes().wrapping_sub(previous.attributes()) as i16,
+            available: row.available,
+            held: row.held,
+        }
+    }
+
+    fn to_row(&self, previous: &Row) -> Row {
+        let mut row = Row::new(
+            AccountId::from_bits(previous.id.to_bits().wrapping_add_signed(self.id_delta)),
+            previous.attributes().wrapping_add_signed(self.attributes_delta),
+            previous.changed_height().wrapping_add_signed(self.height_delta),
+        );
+        (row.available, row.held) = (self.available, self.held);
+        row
+    }
+}
+
+fn create_zero_row() -> Row {
+    Row::new(AccountId::from_bits(0), 0, 0)
+}
+
+/// The state after a sealed block. Another thread can encode it while execution continues.
+pub struct Snapshot {
+    summary: Summary,
+    pages: Vec<FrozenPage>,
+}
+
+impl Snapshot {
+    /// The number of accounts.
+    pub fn account_count(&self) -> u64 {
+        self.summary.account_count
+    }
+
+    /// Returns about how many accounts changed after `height`, from a sample.
+    pub fn estimate_changed_count(&self, height: u64) -> u64 {
+        let row_count = self.account_count() as usize;
+        let stride = (row_count / SAMPLE_ROW_COUNT) | 1;
+        let is_changed = |index: &usize| {
+            self.pages[index / PAGE_SIZE].get_row(index % PAGE_SIZE).changed_height() > height
+        };
+        ((0..row_count).step_by(stride).filter(is_changed).count() * stride) as u64
+    }
+
+    /// Returns the chunks of a delta from the base at `base_height`, or of a base if that is 0.
+    /// Each page is released as soon as it is encoded, so that execution need not copy it.
+    ///
+    /// # Panics
+    /// If the balances do not add up to the totals.
+    pub fn encode_chunks(self, base_height: u64) -> Vec<Vec<u8>> {
+        let summary = Summary { base_height, ..self.summary };
+        let (mut chunks, mut sums) = (vec![summary.encode()], BalanceSums::default());
+        let (mut pages, mut chunk) =
+            (self.pages.into_iter().map(FrozenPage::into_rows), AccountChunk(Vec::new()));
+        let mut buffer = Vec::new();
+        while pages.len() > 0 {
+            let (mut previous, mut skipped_count) = (create_zero_row(), 0);
+            for page in pages.by_ref().take(PAGES_PER_CHUNK) {
+                sums.add_rows(&page);
+                for row in page.iter() {
+                    if row.changed_height() > base_height {
+                        chunk.0.push(StoredRow::new(row, &previous, skipped_count));
+                        (previous, skipped_count) = (*row, 0);
+                    } else {
+                        skipped_count += 1;
+                    }
+                }
+            }
+            chunk.encode_into(&mut buffer);
+            chunks.push(buffer.clone());
+            buffer.clear();
+            chunk.0.clear();
+        }
+        assert!(sums.matches(&summary.totals), "the balances differ from the totals");
+        chunks
+    }
+}
+
+impl Ledger {
+    /// Captures the state.
+    ///
+    /// # Panics
+    /// If the last block was not sealed.
+    pub fn create_snapshot(&mut self) -> Snapshot {
+        assert_eq!(self.chain.signing_point_height, self.height(), "a snapshot follows a seal");
+        let summary = Summary {
+            base_height: 0,
+            chain: self.chain.clone(),
+            cross_region: self.cross_region.clone(),
+            totals: self.balances.totals.clone(),
+            account_count: self.account_count() as u64,
+        };
+        Snapshot { summary, pages: self.freeze_accounts().pages }
+    }
+
+    /// Loads the chunks of a base, and those of a delta from that base.
+    pub fn load_snapshot<I: Iterator<Item = io::Result<Vec<u8>>> + Send>(
+        genesis: Arc<Genesis>,
+        base: I,
+        delta: Option<I>,
+    ) -> io::Result<Self> {
+        let mut layers = Vec::new();
+        let mut summary = open_layer(&mut layers, base, 0)?;
+        if let Some(delta) = delta {
+            summary = open_layer(&mut layers, delta, summary.chain.signing_point_height)?;
+        }
+        let Summary { chain, cross_region, totals, account_count, .. } = summary;
+        let first_indexes = (0..account_count).step_by(ROWS_PER_CHUNK);
+        let ranges = first_indexes.map(|first_index| {
+            let layers = layers.iter_mut().filter(|layer| first_index < layer.account_count);
+            let chunks = layers.map(|layer| read_chunk(&mut layer.chunks));
+            let row_count = (account_count - first_index).min(ROWS_PER_CHUNK as u64) as usize;
+            (chunks.collect::<io::Result<Vec<_>>>(), row_count)
+        });
+        let load = |(chunks, row_count): (io::Result<Vec<_>>, _)| load_range(&chunks?, row_count);
+        let (mut pages, mut sums) = (Vec::new(), BalanceSums::default());
+        for range in map_in_parallel(ranges, choose_thread_count(account_count), load)? {
+            pages.extend(range.0);
+            sums.add_sums(range.1);
+        }
+        if !sums.matches(&totals) {
+            return Err(create_data_error("the snapshot's balances differ from its totals"));
+        }
+        if !cross_region.channels.iter().all(Channel::has_consistent_counters) {
+            let message = "the snapshot's counters by bank differ from those of their channel";
+            return Err(create_data_error(message));
+        }
+        let accounts = Accounts::from_pages(chain.signing_point_height, pages);
+        Ok(Self { genesis, chain, balances: Balances { accounts, totals }, cross_region })
+    }
+}
+
+/// The account chunks of a base or a delta.
+struct Layer<I> {
+    chunks: I,
+    account_count: u64,
+}
+
+/// Reads the summary of `chunks`, and adds the rest to `layers`.
+fn open_layer<I: Iterator<Item = io::Result<Vec<u8>>>>(
+    layers: &mut Vec<Layer<I>>,
+    mut chunks: I,
+    expected_base_height: u64,
+) -> io::Result<Summary> {
+    let summary = Summary::decode(&read_chunk(&mut chunks)?)?;
+    if summary.base_height != expected_base_height {
+        let actual = summary.base_height;
+        let message =
+            format!("the snapshot has base height {actual}, expected {expected_base_height}");
+        return Err(create_data_error(message));
+    }
+    layers.push(Layer { chunks, account_count: summary.account_count });
+    Ok(summary)
+}
+
+fn read_chunk(chunks: &mut impl Iterator<Item = io::Result<Vec<u8>>>) -> io::Result<Vec<u8>> {
+    chunks.next().ok_or(io::ErrorKind::UnexpectedEof)?
+}
+
+/// Applies each layer's chunk for a range of `row_count` rows, and returns the range's pages.
+fn load_range(chunks: &[Vec<u8>], row_count: usize) -> io::Result<(Vec<Vec<Row>>, BalanceSums)> {
+    let mut rows = Vec::with_capacity(row_count);
+    for chunk in chunks {
+        let (mut previous, mut index) = (create_zero_row(), 0);
+        for stored in AccountChunk::decode(chunk)?.0 {
+            (previous, index) =
+                (stored.to_row(&previous), index + usize::from(stored.skipped_count));
+            match index.cmp(&rows.len()) {
+                std::cmp::Ordering::Less => rows[index] = previous,
+                std::cmp::Ordering::Equal => rows.push(previous),
+                std::cmp::Ordering::Greater => {
+                    let message = format!("a snapshot chunk lacks its row {}", rows.len());
+                    return Err(create_data_error(message));
+                }
+            }
+            index += 1;
+        }
+    }
+    if rows.len() != row_count {
+        let message = format!("a snapshot chunk has {} rows, expected {row_count}", rows.len());
+        return Err(create_data_error(message));
+    }
+    let mut sums = BalanceSums::default();
+    sums.add_rows(&rows);
+    Ok((rows.chunks(PAGE_SIZE).map(<[Row]>::to_vec).collect(), sums))
+}
+
+fn create_data_error(message: impl Into<String>) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, message.into())
+}
+
+/// The sums of `available` and `held` by the numeric code of the currency.
+#[derive(Default)]
+struct BalanceSums(BTreeMap<u16, (u128, u128)>);
+
+impl BalanceSums {
+    fn add_rows(&mut self, rows: &[Row]) {
+        for run in rows.chunk_by(|first, second| first.currency_code() == second.currency_code()) {
+            let (available, held) = self.0.entry(run[0].currency_code()).or_default();
+            for row in run {
+                *available += u128::from(row.available);
+                *held += u128::from(row.held);
+            }
+        }
+    }
+
+    fn add_sums(&mut self, other: Self) {
+        for (code, (available, held)) in other.0 {
+            let sums = self.0.entry(code).or_default();
+            *sums = (sums.0 + available, sums.1 + held);
+        }
+    }
+
+    /// Also returns `false` if a row's code is that of no currency.
+    fn matches(&self, totals: &BTreeMap<Currency, Totals>) -> bool {
+        let mut codes = self.0.keys().copied().chain(totals.keys().map(|&it| it.into()));
+        codes.all(|code| {
+            Currency::try_from(code).is_ok_and(|currency| {
+                let expected = totals.get(&currency).copied().unwrap_or_default();
+                let actual = self.0.get(&code).copied().unwrap_or_default();
+                actual == (expected.available.into(), expected.held.into())
+            })
+        })
+    }
+}

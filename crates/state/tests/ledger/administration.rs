@@ -1,0 +1,71 @@
+//! Administration commands: a rejected one changes nothing, and an operator always remains.
+
+use zledger_types::Outcome::{Rejected, Settled};
+use zledger_types::*;
+
+use crate::region::{A, B, TestRegion};
+
+const FIRST: CredentialId = CredentialId([1; 32]);
+const SECOND: CredentialId = CredentialId([2; 32]);
+
+fn create_command(operator: CredentialId, action: AdminAction) -> Request {
+    Request::Administer(Box::new(AdminRequest { id: TransferId([0; 16]), operator, action }))
+}
+
+#[test]
+fn operators_that_revoke_each_other_in_one_block_leave_the_first() {
+    let mut region = TestRegion::new(A, &[]);
+    let requests = [(FIRST, SECOND), (SECOND, FIRST), (FIRST, FIRST)]
+        .map(|(sender, target)| create_command(sender, AdminAction::RevokeCredential(target)));
+    let execution = region.execute(Block { requests: requests.into(), ..Block::default() });
+    let expected = [Settled, Rejected(Reason::CredentialRevoked), Rejected(Reason::SelfRevocation)];
+    assert_eq!(execution.results.outcomes, expected);
+    assert!(region.ledger.administration().credentials.revoked.keys().eq([&SECOND]));
+}
+
+#[test]
+fn revoked_operator_changes_no_member() {
+    let mut region = TestRegion::new(A, &[]);
+    region.submit(create_command(FIRST, AdminAction::RevokeCredential(SECOND)));
+    let membership = region.ledger.get_view().membership;
+    let key = SigningKey::from_bytes(&[9; 32]);
+    let signer = Signer { ledger: membership.history.ledger(), region: A, replica: 0, key };
+    let change = MemberChange::RotateKey(Box::new(Enrollment::new(&signer, None)));
+    let action = AdminAction::ChangeMembers(change);
+    let outcome = region.submit(create_command(SECOND, action.clone()));
+    assert_eq!(outcome, Rejected(Reason::CredentialRevoked));
+    assert_eq!(region.ledger.get_view().membership, membership);
+    assert_eq!(region.submit(create_command(FIRST, action)), Settled);
+}
+
+#[test]
+fn time_reset_ends_drain_limits_and_lets_the_unix_time_go_back() {
+    let mut region = TestRegion::new(A, &[]);
+    region.time_ms = 9_000_000;
+    let pause = AdminAction::LimitDrain { source: None, transfers_per_second: 0, duration_ms: 500 };
+    region.submit(create_command(FIRST, pause.clone()));
+    assert_eq!(region.submit(create_command(FIRST, AdminAction::ResetTime)), Settled);
+    assert_eq!(region.ledger.administration().get_drain_limit(B, 2000), None);
+
+    let epoch = region.ledger.administration().time_epoch;
+    region.time_ms = zledger_types::LedgerTime { epoch, unix_ms: 2000 }.pack();
+    region.submit(create_command(FIRST, pause));
+    let limit = region.ledger.administration().get_drain_limit(B, 2000).unwrap();
+    assert_eq!(limit.expires_at_ms, 2500);
+}
+
+#[test]
+fn drain_limit_names_a_peer_and_expires() {
+    let mut region = TestRegion::new(A, &[]);
+    let mut pause = |source, duration_ms| {
+        let action = AdminAction::LimitDrain { source, transfers_per_second: 0, duration_ms };
+        region.submit(create_command(FIRST, action))
+    };
+    for (source, duration_ms) in [(Some(A), 1), (Some(RegionId(2)), 1), (None, u64::MAX)] {
+        assert_eq!(pause(source, duration_ms), Rejected(Reason::InvalidCommand));
+    }
+    assert_eq!(pause(None, 500), Settled);
+    let is_paused =
+        |source, time_ms| region.ledger.administration().get_drain_limit(source, time_ms).is_some();
+    assert_eq!([is_paused(B, 1499), is_paused(B, 1500), is_paused(A, 1000)], [true, false, false]);
+}

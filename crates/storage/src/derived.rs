@@ -1,0 +1,17 @@
+//! Append-only files whose contents can be recomputed from the log.
+//!
+//! Each type is a cloneable handle with one appender and any number of readers. An append is
+//! buffered in memory and readable at once. `sync`, called from any thread, makes all earlier
+//! appends durable and does not block the appender.
+//!
+//! The files do not record their own length. The caller stores a synced length in its snapshot and
+//! passes it to `open`, which discards the rest, so there is no torn tail to detect.
+
+mod array_file;
+mod block_file;
+mod record_file;
+mod tree_file;
+
+pub use array_file::ArrayFile;
+pub use record_file::RecordFile;
+pub use tree_file::TreeFile;

@@ -1,0 +1,89 @@
+//! The interface to one data directory, with a real and a simulated implementation.
+//!
+//! The storage code assumes only what [`MemoryDisk::crash`] models:
+//!
+//! - A write to one 512-byte sector is atomic. Unsynced sectors persist in any order or not at all.
+//! - A file's contents and length are durable after [`File::sync`].
+//! - A creation, rename or removal is atomic, and durable after [`Disk::sync_directory`].
+
+mod direct;
+mod file_system;
+mod memory;
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+pub use file_system::FileSystemDisk;
+pub use memory::{Fault, MemoryDisk};
+
+/// The unit of atomic writes, in bytes.
+pub(crate) const SECTOR_SIZE: usize = 512;
+
+/// A flat directory of files. A name is one path component.
+pub trait Disk: Send + Sync + Debug {
+    /// Creates an empty file, and replaces any file that has this name.
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>>;
+
+    /// Opens an existing file for reading and writing, or fails with [`io::ErrorKind::NotFound`].
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>>;
+
+    /// Returns the names of all files in ascending order.
+    fn list(&self) -> io::Result<Vec<String>>;
+
+    /// Renames a file atomically, and replaces any file named `new_name`.
+    fn rename(&self, old_name: &str, new_name: &str) -> io::Result<()>;
+
+    /// Removes a file. Its open handles remain usable.
+    fn remove(&self, name: &str) -> io::Result<()>;
+
+    /// Makes all earlier creations, renames and removals durable.
+    fn sync_directory(&self) -> io::Result<()>;
+
+    /// Returns the number of bytes that can still be written. The default is no limit.
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        Ok(u64::MAX)
+    }
+}
+
+/// An open file. All access is positional, so threads can share one handle.
+pub trait File: Send + Sync + Debug {
+    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Writes all of `data` at `offset`, and extends the file if necessary.
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()>;
+
+    /// Makes the contents and the length durable. After a failure, the unsynced writes may be lost
+    /// even if a later call succeeds.
+    fn sync(&self) -> io::Result<()>;
+
+    /// Returns the length in bytes.
+    fn get_length(&self) -> io::Result<u64>;
+
+    /// Truncates the file, or extends it with zeros.
+    fn set_length(&self, length: u64) -> io::Result<()>;
+
+    /// Extends the file to `length` with zeros, and reserves the space if the file system can.
+    fn allocate(&self, length: u64) -> io::Result<()> {
+        self.set_length(length)
+    }
+
+    /// Hints that this handle's writes need no caching, and its reads no read-ahead, because either
+    /// would delay the log's syncs. Writes are still durable only after [`Self::sync`].
+    fn bypass_cache(&self) {}
+
+    /// Frees the space of `range` if the file system can. Its contents become unspecified.
+    fn deallocate(&self, _range: Range<u64>) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn validate_name(name: &str) -> io::Result<()> {
+    if matches!(name, "" | "." | "..") || name.contains('/') {
+        let message = format!("file name {name:?} is not a single path component");
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+    }
+    Ok(())
+}

@@ -1,0 +1,244 @@
+//! A [`Disk`] backed by a directory of the operating system.
+
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::{fmt, fs, io};
+
+use super::direct::DirectWriter;
+use super::{Disk, File, validate_name};
+
+/// A directory that this process holds an exclusive lock on.
+#[derive(Debug)]
+pub struct FileSystemDisk {
+    path: PathBuf,
+    /// Holds the lock.
+    directory: fs::File,
+    failure_handler: FailureHandler,
+}
+
+/// Is called with each error that shows that the device or the file system no longer stores data.
+#[derive(Clone)]
+struct FailureHandler(Arc<dyn Fn(&io::Error) + Send + Sync>);
+
+impl fmt::Debug for FailureHandler {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("FailureHandler")
+    }
+}
+
+impl FailureHandler {
+    /// Adds context to the error of a modifying `operation`, and reports it if the disk caused it.
+    fn check_result<T>(
+        &self,
+        operation: &str,
+        path: &Path,
+        result: io::Result<T>,
+    ) -> io::Result<T> {
+        use rustix::io::Errno;
+
+        result.map_err(|error| {
+            let is_disk_failure = match Errno::from_io_error(&error) {
+                Some(Errno::IO | Errno::ROFS | Errno::UCLEAN) => true,
+                Some(Errno::NOSPC | Errno::DQUOT) => false,
+                _ => operation == "sync",
+            };
+            let error = add_context(operation, path)(error);
+            if is_disk_failure {
+                (self.0)(&error);
+            }
+            error
+        })
+    }
+}
+
+impl FileSystemDisk {
+    /// Opens and locks the existing directory at `path`.
+    pub fn new(path: impl Into<PathBuf>) -> io::Result<Self> {
+        let path = path.into();
+        let directory = fs::File::open(&path).map_err(add_context("open", &path))?;
+        match directory.try_lock() {
+            Ok(()) => {
+                Ok(Self { path, directory, failure_handler: FailureHandler(Arc::new(|_| ())) })
+            }
+            Err(fs::TryLockError::Error(error)) => Err(add_context("lock", &path)(error)),
+            Err(fs::TryLockError::WouldBlock) => {
+                let message = format!("directory {} is locked by another process", path.display());
+                Err(io::Error::new(io::ErrorKind::ResourceBusy, message))
+            }
+        }
+    }
+
+    /// Calls `handler` before returning the error of a failed sync, or of a modification that the
+    /// device failed. A lack of space is no such failure.
+    pub fn with_failure_handler(
+        mut self,
+        handler: impl Fn(&io::Error) + Send + Sync + 'static,
+    ) -> Self {
+        self.failure_handler = FailureHandler(Arc::new(handler));
+        self
+    }
+
+    fn resolve_name(&self, name: &str) -> io::Result<PathBuf> {
+        validate_name(name)?;
+        Ok(self.path.join(name))
+    }
+
+    fn open_with(&self, name: &str, options: &mut fs::OpenOptions) -> io::Result<Arc<dyn File>> {
+        let path = self.resolve_name(name)?;
+        let file = self.failure_handler.check_result(
+            "open",
+            &path,
+            options.read(true).write(true).open(&path),
+        )?;
+        Ok(Arc::new(FileSystemFile {
+            path,
+            file,
+            bypasses_cache: false.into(),
+            direct: OnceLock::new(),
+            failure_handler: self.failure_handler.clone(),
+        }))
+    }
+}
+
+impl Drop for FileSystemDisk {
+    /// Closing is not enough: a child that another thread is starting shares the lock until `exec`.
+    fn drop(&mut self) {
+        _ = self.directory.unlock();
+    }
+}
+
+impl Disk for FileSystemDisk {
+    fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        match self.remove(name) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => self.open_with(name, fs::OpenOptions::new().create_new(true)),
+        }
+    }
+
+    fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        self.open_with(name, &mut fs::OpenOptions::new())
+    }
+
+    fn list(&self) -> io::Result<Vec<String>> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(&self.path).map_err(add_context("list", &self.path))? {
+            let entry = entry.map_err(add_context("list", &self.path))?;
+            if !entry.file_type().is_ok_and(|file_type| file_type.is_dir()) {
+                names.extend(entry.file_name().into_string());
+            }
+        }
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    fn rename(&self, old_name: &str, new_name: &str) -> io::Result<()> {
+        let old_path = self.resolve_name(old_name)?;
+        let result = fs::rename(&old_path, self.resolve_name(new_name)?);
+        self.failure_handler.check_result("rename", &old_path, result)
+    }
+
+    fn remove(&self, name: &str) -> io::Result<()> {
+        let path = self.resolve_name(name)?;
+        self.failure_handler.check_result("remove", &path, fs::remove_file(&path))
+    }
+
+    fn sync_directory(&self) -> io::Result<()> {
+        self.failure_handler.check_result("sync", &self.path, self.directory.sync_all())
+    }
+
+    fn get_available_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.directory)
+            .map_err(|errno| add_context("stat", &self.path)(errno.into()))?;
+        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+    }
+}
+
+#[derive(Debug)]
+struct FileSystemFile {
+    path: PathBuf,
+    file: fs::File,
+    bypasses_cache: AtomicBool,
+    /// Opened by the first write that bypasses the cache.
+    direct: OnceLock<Option<DirectWriter>>,
+    failure_handler: FailureHandler,
+}
+
+impl FileSystemFile {
+    fn get_direct_writer(&self) -> Option<&DirectWriter> {
+        let open = || self.direct.get_or_init(|| DirectWriter::open(&self.file)).as_ref();
+        self.bypasses_cache.load(Ordering::Relaxed).then(open)?
+    }
+}
+
+impl File for FileSystemFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        // A sector that the device cannot read is repaired like one with a wrong checksum.
+        let classify = |error| match rustix::io::Errno::from_io_error(&error) {
+            Some(rustix::io::Errno::IO) => io::Error::new(io::ErrorKind::InvalidData, error),
+            _ => error,
+        };
+        self.file
+            .read_exact_at(buffer, offset)
+            .map_err(classify)
+            .map_err(add_context("read", &self.path))
+    }
+
+    fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
+        let result = match self.get_direct_writer() {
+            Some(direct) => direct.write_at(&self.file, offset, data),
+            None => self.file.write_all_at(data, offset),
+        };
+        self.failure_handler.check_result("write", &self.path, result)
+    }
+
+    fn bypass_cache(&self) {
+        self.bypasses_cache.store(true, Ordering::Relaxed);
+        _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random);
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.failure_handler.check_result("sync", &self.path, self.file.sync_data())
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.file.metadata().map_err(add_context("stat", &self.path))?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.failure_handler.check_result("resize", &self.path, self.file.set_len(length))
+    }
+
+    fn allocate(&self, length: u64) -> io::Result<()> {
+        match rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::empty(), 0, length) {
+            Err(rustix::io::Errno::OPNOTSUPP) => self.set_length(length),
+            result => self.failure_handler.check_result(
+                "allocate",
+                &self.path,
+                result.map_err(Into::into),
+            ),
+        }
+    }
+
+    fn deallocate(&self, range: std::ops::Range<u64>) -> io::Result<()> {
+        use rustix::fs::FallocateFlags;
+
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        match rustix::fs::fallocate(&self.file, flags, range.start, range.end - range.start) {
+            Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
+            result => self.failure_handler.check_result(
+                "deallocate",
+                &self.path,
+                result.map_err(Into::into),
+            ),
+        }
+    }
+}
+
+/// Returns a function that adds `operation` and `path` to an error and keeps its kind.
+fn add_context(operation: &str, path: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| {
+        io::Error::new(error.kind(), format!("cannot {operation} {}: {error}", path.display()))
+    }
+}

@@ -1,0 +1,175 @@
+//! Flushes and merges, in bounded steps.
+//!
+//! Runs are grouped into tiers by size, and `merge_fanout` runs of a tier are merged into one. A
+//! flush preempts every merge, and a merge preempts those of higher tiers, so a merge of billions
+//! of entries delays neither flushes nor the merges that keep the number of runs low.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::{fmt, io};
+
+use super::manifest::Manifest;
+use super::memtable::Memtable;
+use super::merge::Merge;
+use super::run::Run;
+use super::run_writer::RunWriter;
+use super::version::Version;
+use super::{Flush, Pair, Shared};
+
+/// Does the background work of an [`Index`](super::Index).
+#[derive(Clone)]
+pub struct IndexMaintainer {
+    shared: Arc<Shared>,
+}
+
+/// The flush and the merges that are in progress.
+pub(super) struct Jobs {
+    next_run_id: u64,
+    started: BTreeMap<Priority, Job>,
+}
+
+/// Identifies a job. The least one runs first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Priority {
+    Flush,
+    Merge { tier: u32 },
+}
+
+/// What a job replaces with its output.
+enum Input {
+    Flush(Flush),
+    Runs(Vec<Arc<Run>>),
+}
+
+struct Job {
+    input: Input,
+    pairs: Box<dyn Iterator<Item = io::Result<Pair>> + Send>,
+    remaining_count: u64,
+    /// `None` if there is no pair to write.
+    writer: Option<RunWriter>,
+}
+
+impl Jobs {
+    pub fn new(next_run_id: u64) -> Self {
+        Self { next_run_id, started: BTreeMap::new() }
+    }
+}
+
+impl IndexMaintainer {
+    pub(super) fn new(shared: Arc<Shared>) -> Self {
+        Self { shared }
+    }
+
+    /// Writes and syncs at most [`step_entries`](super::IndexOptions::step_entries) entries of the
+    /// most urgent job. Returns whether more work remains. After a failure, every later call fails.
+    pub fn run_step(&self) -> io::Result<bool> {
+        let mut jobs = self.shared.jobs.lock();
+        self.shared.failure.run_guarded(|| {
+            self.preallocate_memtable();
+            let Some((priority, input)) = self.select_input() else { return Ok(false) };
+            let mut job = match jobs.started.remove(&priority) {
+                Some(job) => job,
+                None => self.start_job(&mut jobs, input)?,
+            };
+            if job.write_pairs(self.shared.options.step_entries)? {
+                jobs.started.insert(priority, job);
+            } else {
+                let output = job.writer.map(RunWriter::finish).transpose()?;
+                self.install_output(&job.input, output, jobs.next_run_id)?;
+            }
+            Ok(self.select_input().is_some())
+        })
+    }
+
+    fn preallocate_memtable(&self) {
+        if self.shared.ingest.lock().preallocated_memtable.is_none() {
+            let memtable = Memtable::new(self.shared.options.memtable_entries);
+            self.shared.ingest.lock().preallocated_memtable = Some(memtable);
+        }
+    }
+
+    /// Returns the most urgent work. The inputs of a started job stay until it is installed, so
+    /// its priority is selected again.
+    fn select_input(&self) -> Option<(Priority, Input)> {
+        if let Some(flush) = self.shared.ingest.lock().pending_flushes.front() {
+            return Some((Priority::Flush, Input::Flush(flush.clone())));
+        }
+        let (options, version) = (&self.shared.options, self.shared.version.load());
+        let (tier, runs) = (version.list_tiers(options))
+            .find_map(|(tier, runs)| Some((tier, runs.get(..options.merge_fanout)?)))?;
+        let priority = Priority::Merge { tier };
+        Some((priority, Input::Runs(runs.iter().map(|cached| cached.run.clone()).collect())))
+    }
+
+    fn start_job(&self, jobs: &mut Jobs, input: Input) -> io::Result<Job> {
+        let (remaining_count, pairs): (u64, Box<dyn Iterator<Item = _> + Send>) = match &input {
+            Input::Flush(flush) => {
+                let pairs =
+                    flush.memtable.as_deref().map_or(vec![], Memtable::collect_sorted_pairs);
+                (pairs.len() as u64, Box::new(pairs.into_iter().map(Ok)))
+            }
+            Input::Runs(runs) => {
+                (runs.iter().map(|run| run.pair_count).sum(), Box::new(Merge::new(runs)?))
+            }
+        };
+        let (disk, name, id) = (&*self.shared.disk, &self.shared.name, jobs.next_run_id);
+        jobs.next_run_id += 1;
+        let writer =
+            (remaining_count > 0).then(|| RunWriter::create(disk, name, id, remaining_count));
+        Ok(Job { input, pairs, remaining_count, writer: writer.transpose()? })
+    }
+
+    /// Replaces `input` with `output`: in the manifest, then for lookups, then in the directory.
+    fn install_output(
+        &self,
+        input: &Input,
+        output: Option<Run>,
+        next_run_id: u64,
+    ) -> io::Result<()> {
+        let shared = &*self.shared;
+        let (durable_height, merged_runs) = match input {
+            Input::Flush(flush) => (flush.height, &[][..]),
+            Input::Runs(runs) => (shared.ingest.lock().durable_height, &runs[..]),
+        };
+        let previous = shared.version.load_full();
+        let mut runs: Vec<_> = previous.runs.iter().map(|cached| cached.run.clone()).collect();
+        runs.retain(|run| merged_runs.iter().all(|merged| merged.id != run.id));
+        runs.extend(output.map(Arc::new));
+        let listed_runs = runs.iter().map(|run| (run.id, run.page_count)).collect();
+        Manifest { durable_height, next_run_id, runs: listed_runs }
+            .store(&*shared.disk, &shared.name)?;
+        let runs = previous.allocate_filter_cache(runs, shared.options.filter_cache_bytes);
+
+        let mut ingest = shared.ingest.lock();
+        let mut memtables = shared.version.load().memtables.clone();
+        if let Input::Flush(flush) = input {
+            memtables.drain(..usize::from(flush.memtable.is_some()));
+            ingest.pending_flushes.pop_front();
+            ingest.durable_height = durable_height;
+        }
+        shared.version.store(Arc::new(Version { memtables, runs }));
+        drop(ingest);
+        merged_runs.iter().try_for_each(|run| shared.disk.remove(run.file.get_name()))
+    }
+}
+
+impl fmt::Debug for IndexMaintainer {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("IndexMaintainer").field(&self.shared.name).finish()
+    }
+}
+
+impl Job {
+    /// Writes at most `max_count` pairs, and returns whether more remain.
+    fn write_pairs(&mut self, max_count: usize) -> io::Result<bool> {
+        let Some(writer) = &mut self.writer else { return Ok(false) };
+        for pair in self.pairs.by_ref().take(max_count) {
+            writer.add_pair(pair?);
+        }
+        self.remaining_count = self.remaining_count.saturating_sub(max_count as u64);
+        if self.remaining_count > 0 {
+            writer.sync_pages()?;
+        }
+        Ok(self.remaining_count > 0)
+    }
+}

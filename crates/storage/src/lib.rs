@@ -1,0 +1,35 @@
+//! A replica's durable state: the log, the files and indexes derived from it, and snapshots.
+//!
+//! Only the [`Log`] is synced on the write path. [`RecordFile`], [`ArrayFile`], [`TreeFile`] and
+//! [`Index`] are derived from it: they are synced in the background, and a restart resumes them
+//! from the positions stored in the latest snapshot ([`SnapshotReader`]).
+//!
+//! The crate starts no thread and reads no clock. Background work is exposed as bounded steps
+//! ([`Preallocator`], [`IndexMaintainer`]), and all I/O goes through the [`Disk`] trait.
+//!
+//! # Errors
+//!
+//! Corruption is [`std::io::ErrorKind::InvalidData`] and names the file and the offset. An invalid
+//! argument is [`std::io::ErrorKind::InvalidInput`] and changes nothing. After a failed write or
+//! sync, the object refuses all further writes, because the kernel may have dropped the data.
+//!
+//! `docs/storage.md` specifies the file formats.
+
+mod derived;
+mod disk;
+mod error;
+mod format;
+mod index;
+mod log;
+mod scrub;
+mod snapshot;
+
+pub use derived::{ArrayFile, RecordFile, TreeFile};
+pub use disk::{Disk, Fault, File, FileSystemDisk, MemoryDisk};
+pub use format::verify_header;
+pub use index::{Index, IndexMaintainer, IndexOptions};
+pub use log::{
+    Log, LogOptions, LogReader, LogRepair, LogWriter, Preallocator, RepairStep, Salvage,
+};
+pub use scrub::ScrubCursor;
+pub use snapshot::{SnapshotReader, SnapshotWriter, is_snapshot_name, is_unfinished_snapshot_name};

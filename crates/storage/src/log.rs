@@ -1,0 +1,119 @@
+//! The Raft log, which is also the permanent block store.
+//!
+//! The log is a sequence of segment files. A segment is a stream of [records](record) stored in
+//! self-describing [sectors](sector), and is physically append-only: replacing a suffix appends
+//! entries whose indexes repeat. A batch is its entries and a commit record with the hard state,
+//! and costs one write and one sync. The batch that fills a segment also carries the segment's
+//! seal, which holds its sparse [index](layout), so changing segments adds no sync.
+//!
+//! # Invariants
+//!
+//! - Only the last batch can be torn, because a batch is written after the previous one is synced.
+//! - Every sector after the end of the stream is zero. [Recovery](recovery) restores this durably
+//!   before the first append, so the remains of a torn batch can never join a later one.
+//! - A segment is sealed only after its successor exists durably, so a missing last segment is
+//!   detected.
+
+mod damaged_stream;
+mod layout;
+mod preallocator;
+mod reader;
+mod record;
+mod recovery;
+mod repair;
+mod salvage;
+mod sector;
+mod segment;
+mod writer;
+
+use std::io;
+use std::sync::Arc;
+
+pub use preallocator::Preallocator;
+pub use reader::LogReader;
+pub use repair::{LogRepair, RepairStep};
+pub use salvage::Salvage;
+pub use writer::LogWriter;
+
+use crate::Disk;
+use crate::disk::SECTOR_SIZE;
+use crate::error::create_input_error;
+use segment::{Segment, SegmentName};
+
+const MIN_SEGMENT_BYTES: u64 = 2 * SECTOR_SIZE as u64;
+const MAX_SEGMENT_BYTES: u64 = 1 << 30;
+
+/// Tuning parameters of the log. They may change between runs.
+#[derive(Clone, Copy, Debug)]
+pub struct LogOptions {
+    /// Size of the first segment, at least 1 KiB. Each later one doubles it.
+    pub initial_segment_bytes: u64,
+    /// Limit of the doubling, at most 1 GiB. [`Log::open`] reads about two segments.
+    pub max_segment_bytes: u64,
+    /// Number of sealed segments whose file handle and sparse index stay cached, at least 1.
+    pub max_open_segments: usize,
+}
+
+impl Default for LogOptions {
+    fn default() -> Self {
+        Self { initial_segment_bytes: 4 << 20, max_segment_bytes: 32 << 20, max_open_segments: 128 }
+    }
+}
+
+impl LogOptions {
+    fn validate(&self) -> io::Result<()> {
+        let sizes = [
+            MIN_SEGMENT_BYTES,
+            self.initial_segment_bytes,
+            self.max_segment_bytes,
+            MAX_SEGMENT_BYTES,
+        ];
+        if !sizes.is_sorted() || self.max_open_segments == 0 {
+            return Err(create_input_error(format!(
+                "{self:?} violates {MIN_SEGMENT_BYTES} <= initial_segment_bytes <= \
+                 max_segment_bytes <= {MAX_SEGMENT_BYTES} or max_open_segments >= 1"
+            )));
+        }
+        Ok(())
+    }
+
+    fn get_segment_size(&self, sequence: u64) -> u64 {
+        let size = (self.initial_segment_bytes << sequence.min(30)).min(self.max_segment_bytes);
+        size.next_multiple_of(SECTOR_SIZE as u64)
+    }
+}
+
+/// Creates and opens the log of a directory.
+#[derive(Debug)]
+pub enum Log {}
+
+impl Log {
+    /// Creates an empty log, or fails with [`io::ErrorKind::AlreadyExists`].
+    pub fn format(disk: &Arc<dyn Disk>) -> io::Result<()> {
+        if let Some(name) = SegmentName::list_all(&**disk)?.first() {
+            let message = format!("cannot format the log: segment {name} exists");
+            return Err(io::Error::new(io::ErrorKind::AlreadyExists, message));
+        }
+        Segment::create(&**disk, 0, SECTOR_SIZE as u64).map(drop)
+    }
+
+    /// Opens the log and truncates a torn tail. Everything that remains is durable.
+    ///
+    /// Fails with [`io::ErrorKind::NotFound`] if the directory has no log, and with
+    /// [`io::ErrorKind::InvalidData`] if a segment is missing or the last one is corrupt.
+    /// Corruption in an older segment is reported by the read that reaches it.
+    pub fn open(disk: Arc<dyn Disk>, options: LogOptions) -> io::Result<(LogWriter, LogReader)> {
+        repair::check_no_repair(&*disk)?;
+        Self::open_segments(disk, options)
+    }
+
+    fn open_segments(
+        disk: Arc<dyn Disk>,
+        options: LogOptions,
+    ) -> io::Result<(LogWriter, LogReader)> {
+        options.validate()?;
+        let (state, hard_state) = recovery::recover_log(&*disk, &options)?;
+        let reader = LogReader::new(disk.clone(), options, state);
+        Ok((LogWriter::new(disk, reader.clone(), hard_state)?, reader))
+    }
+}

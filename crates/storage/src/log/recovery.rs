@@ -1,0 +1,203 @@
+//! Finds the end of the log, and distinguishes a torn tail from corruption.
+//!
+//! The stream of an unsealed segment ends at the first sector that is not full, and is valid up to
+//! its last commit record. What follows is a torn batch only if every sector is valid or zero and
+//! none was written after more of the stream had been synced.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use zledger_consensus::HardState;
+
+use super::LogOptions;
+use super::layout::{Catalog, Layout, Span};
+use super::reader::{DurableState, Tail};
+use super::record::{DecodeError, Record, decode_record};
+use super::sector::{
+    PAYLOAD_SIZE, align_to_sector, decode_sector, get_file_length, get_file_offset,
+};
+use super::segment::{Segment, SegmentName};
+use crate::Disk;
+use crate::disk::SECTOR_SIZE;
+use crate::error::create_corruption_error;
+
+/// Sectors per read. Small enough to stay in the processor's cache.
+const SCAN_SECTOR_COUNT: u64 = 512;
+
+pub(super) fn recover_log(
+    disk: &dyn Disk,
+    options: &LogOptions,
+) -> io::Result<(DurableState, HardState)> {
+    // After a process crash, the directory that is listed here may not be durable yet.
+    disk.sync_directory()?;
+    let names = list_contiguous_segments(disk)?;
+    let mut catalog = Catalog::default();
+    // The result of the previous segment, if that was scanned.
+    let mut previous = Some((HardState::default(), Layout::default()));
+    for (position, &name) in names.iter().enumerate() {
+        if let Some(first_index) = name.first_index {
+            catalog.add_segment(first_index, name.sequence);
+            previous = None;
+            continue;
+        }
+        let (hard_state, layout) = match previous {
+            Some(previous) => previous,
+            None => Segment::open(disk, names[position - 1])?.read_footer()?,
+        };
+        let scan = SectorScan::run(Segment::open(disk, name)?)?;
+        let replay = Replay::run(&scan, hard_state, layout.last_index)?;
+        if !replay.is_signing_point {
+            let preallocated_names = &names[position + 1..];
+            let hard_state = replay.hard_state;
+            return Ok((
+                resume_segment(disk, options, scan, replay, preallocated_names, catalog)?,
+                hard_state,
+            ));
+        }
+        scan.rewrite_tail(replay.end_offset)?;
+        scan.segment.rename_as_sealed(disk, replay.layout.get_first_index())?;
+        catalog.add_segment(replay.layout.get_first_index(), name.sequence);
+        previous = Some((replay.hard_state, replay.layout));
+    }
+    Err(create_missing_segment_error(names.len() as u64))
+}
+
+fn list_contiguous_segments(disk: &dyn Disk) -> io::Result<Vec<SegmentName>> {
+    let names = SegmentName::list_all(disk)?;
+    if names.is_empty() {
+        let message = "the data directory has no log segment: it is not formatted";
+        return Err(io::Error::new(io::ErrorKind::NotFound, message));
+    }
+    match names.iter().zip(0..).find(|(name, sequence)| name.sequence != *sequence) {
+        None => Ok(names),
+        Some((name, sequence)) if name.sequence > sequence => {
+            Err(create_missing_segment_error(sequence))
+        }
+        Some((name, _)) => Err(create_corruption_error(&name.to_string(), 0, "duplicate segment")),
+    }
+}
+
+fn create_missing_segment_error(sequence: u64) -> io::Error {
+    let name = SegmentName { sequence, first_index: None };
+    create_corruption_error(&name.to_string(), 0, "the segment is missing")
+}
+
+/// Prepares the first unsealed segment for appends. Changes nothing if there is corruption.
+fn resume_segment(
+    disk: &dyn Disk,
+    options: &LogOptions,
+    scan: SectorScan,
+    replay: Replay,
+    preallocated_names: &[SegmentName],
+    catalog: Catalog,
+) -> io::Result<DurableState> {
+    for &name in preallocated_names {
+        if SectorScan::run(Segment::open(disk, name)?)?.written_length > get_file_length(0) {
+            let cause = format!("the seal is missing, but {name} has data");
+            return Err(scan.segment.create_corruption_error(replay.end_offset, cause));
+        }
+    }
+    // A formatted segment has only its header.
+    let size = options.get_segment_size(scan.segment.sequence);
+    scan.segment.write_zeros(scan.segment.file.get_length()?..size)?;
+    scan.rewrite_tail(replay.end_offset)?;
+    for name in preallocated_names.iter().rev() {
+        disk.remove(&name.to_string())?;
+        disk.sync_directory()?;
+    }
+    let stream_offset = align_to_sector(replay.end_offset);
+    let bytes = &scan.stream[stream_offset as usize..replay.end_offset as usize];
+    let tail = Tail { stream_offset, bytes: Bytes::copy_from_slice(bytes) };
+    Ok(DurableState { catalog, segment: Arc::new(scan.segment), layout: replay.layout, tail })
+}
+
+/// What all sectors of a segment say.
+struct SectorScan {
+    segment: Segment,
+    /// The stream up to its first gap.
+    stream: Bytes,
+    /// The greatest stream length that some sector proves to have been durable.
+    durable_offset: u64,
+    /// The file offset after the last sector that is not zero.
+    written_length: u64,
+}
+
+impl SectorScan {
+    fn run(segment: Segment) -> io::Result<Self> {
+        let sector_count = segment.file.get_length()? / SECTOR_SIZE as u64 - 1;
+        let (mut stream, mut durable_offset, mut written_length) = (vec![], 0, get_file_length(0));
+        let mut buffer = Vec::new();
+        for first_index in (0..sector_count).step_by(SCAN_SECTOR_COUNT as usize) {
+            let count = SCAN_SECTOR_COUNT.min(sector_count - first_index);
+            buffer.resize(count as usize * SECTOR_SIZE, 0);
+            segment.file.read_exact(get_file_offset(first_index), &mut buffer)?;
+            let sectors = buffer.chunks_exact(SECTOR_SIZE).zip(first_index..);
+            for (bytes, index) in sectors.filter(|(bytes, _)| **bytes != [0; SECTOR_SIZE]) {
+                let stream_offset = index * PAYLOAD_SIZE as u64;
+                let sector = decode_sector(segment.sequence, index, bytes).ok_or_else(|| {
+                    segment.create_corruption_error(stream_offset, "invalid sector")
+                })?;
+                if stream.len() as u64 == stream_offset {
+                    stream.extend_from_slice(sector.payload);
+                }
+                durable_offset = sector.durable_offset.max(durable_offset);
+                written_length = get_file_offset(index + 1);
+            }
+        }
+        Ok(Self { segment, stream: stream.into(), durable_offset, written_length })
+    }
+
+    /// Durably erases the stream after `end_offset`. Also writes the last batch again, because it
+    /// may be only in the page cache, and even be marked clean there after a failed sync.
+    fn rewrite_tail(&self, end_offset: u64) -> io::Result<()> {
+        let start_offset = align_to_sector(self.durable_offset);
+        let last_batch = &self.stream[start_offset as usize..end_offset as usize];
+        self.segment.write_stream(self.durable_offset, last_batch)?;
+        self.segment.write_zeros(get_file_length(end_offset)..self.written_length)?;
+        self.segment.file.sync()
+    }
+}
+
+/// The effect of a segment's complete batches.
+struct Replay {
+    hard_state: HardState,
+    layout: Layout,
+    /// The stream offset after the last complete batch or the seal.
+    end_offset: u64,
+    is_signing_point: bool,
+}
+
+impl Replay {
+    fn run(scan: &SectorScan, hard_state: HardState, last_index: u64) -> io::Result<Self> {
+        let layout = Layout::new(last_index);
+        let mut replay = Self { hard_state, layout, end_offset: 0, is_signing_point: false };
+        let (mut remainder, mut spans) = (scan.stream.clone(), Vec::new());
+        let get_offset = |remainder: &Bytes| (scan.stream.len() - remainder.len()) as u64;
+        while !replay.is_signing_point {
+            let start = get_offset(&remainder);
+            match decode_record(&mut remainder) {
+                Ok(Record::Entry(entry)) => {
+                    let bytes = start..get_offset(&remainder);
+                    spans.push(Span { first_index: entry.index, term: entry.term, bytes });
+                    continue;
+                }
+                Ok(Record::Commit(hard_state)) => {
+                    replay.hard_state = hard_state;
+                    spans.drain(..).for_each(|span| replay.layout.add_entry(span));
+                }
+                Ok(Record::SigningPoint(..)) => replay.is_signing_point = true,
+                Err(DecodeError::Incomplete) => break,
+                Err(DecodeError::Malformed) => {
+                    return Err(scan.segment.create_corruption_error(start, "malformed record"));
+                }
+            }
+            replay.end_offset = get_offset(&remainder);
+        }
+        if replay.end_offset < scan.durable_offset {
+            let cause = "synced data is missing before a later batch";
+            return Err(scan.segment.create_corruption_error(scan.stream.len() as u64, cause));
+        }
+        Ok(replay)
+    }
+}

@@ -1,0 +1,165 @@
+//! Rewrites a damaged log from its intact entries and from entries that the caller supplies.
+//!
+//! The segments from the first damaged one on are renamed to `damaged-log-*`, and new segments
+//! take their sequence numbers. The damaged ones are removed only when the new ones are complete,
+//! so an entry that may be the last copy is always readable. An empty file names the phase:
+//!
+//! | File | A restart |
+//! |---|---|
+//! | `repair-renaming` | Renames the damaged segments back |
+//! | `repair-copying-SEQUENCE` | First removes the new segments, from that sequence number on |
+//! | Neither | Removes any damaged segment |
+
+use std::io;
+use std::ops::Range;
+
+use zledger_consensus::{Entry, HardState};
+
+use super::segment::{Segment, SegmentName};
+use super::{Log, LogOptions, LogWriter, Salvage};
+use crate::Disk;
+use crate::disk::SECTOR_SIZE;
+use crate::error::{create_corruption_error, create_input_error};
+
+const CORRUPTED_PREFIX: &str = "damaged-";
+const RENAMING_NAME: &str = "repair-renaming";
+const COPYING_PREFIX: &str = "repair-copying-";
+const COPY_STEP_BYTES: u64 = 4 << 20;
+
+/// A repair in progress. [`Log::open`] fails until it is finished.
+#[derive(Debug)]
+pub struct LogRepair {
+    salvage: Salvage,
+    writer: LogWriter,
+    next_index: u64,
+    phase_name: String,
+}
+
+/// The result of [`LogRepair::run_step`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RepairStep {
+    /// Intact entries were copied.
+    Copied,
+    /// The caller must pass entries to [`LogRepair::append_missing`].
+    Missing {
+        /// The missing entries. The entry at `indexes.end` is intact.
+        indexes: Range<u64>,
+        /// The term of the entry at `indexes.end`.
+        next_term: u64,
+    },
+    /// The caller must call [`LogRepair::finish`].
+    Complete,
+}
+
+impl LogRepair {
+    /// Starts to rewrite the log from its first damaged or unsealed segment.
+    pub fn begin(mut salvage: Salvage, options: LogOptions) -> io::Result<Self> {
+        let (disk, sequence) = (salvage.disk.clone(), salvage.intact_count);
+        disk.create(RENAMING_NAME)?;
+        disk.sync_directory()?;
+        for (_, name) in &mut salvage.segments[sequence..] {
+            let new_name = format!("{DAMAGED_PREFIX}{name}");
+            disk.rename(name, &new_name)?;
+            *name = new_name;
+        }
+        let phase_name = format!("{COPYING_PREFIX}{sequence}");
+        change_phase(&*disk, RENAMING_NAME, Some(&phase_name))?;
+        Segment::create(&*disk, sequence as u64, SECTOR_SIZE as u64)?;
+        let (writer, _) = Log::open_segments(disk, options)?;
+        Ok(Self { next_index: salvage.first_copied_index, salvage, writer, phase_name })
+    }
+
+    /// Returns the intact entries of the damaged log.
+    pub fn get_salvage(&self) -> &Salvage {
+        &self.salvage
+    }
+
+    /// Copies about 4 MiB of intact entries, unless the next entry is missing.
+    pub fn run_step(&mut self) -> io::Result<RepairStep> {
+        Ok(match self.salvage.find_intact_entry(self.next_index) {
+            None => RepairStep::Complete,
+            Some((index, next_term)) if index > self.next_index => {
+                RepairStep::Missing { indexes: self.next_index..index, next_term }
+            }
+            Some((index, _)) => {
+                self.append_entries(&self.salvage.read_entries(index..u64::MAX, COPY_STEP_BYTES)?)?;
+                RepairStep::Copied
+            }
+        })
+    }
+
+    /// Appends a prefix of the missing entries, which must equal those that the log had.
+    pub fn append_missing(&mut self, entries: &[Entry]) -> io::Result<()> {
+        let end = self.salvage.find_intact_entry(self.next_index).map_or(0, |(index, _)| index);
+        let (expected, count) = (self.next_index..end, entries.len());
+        if !entries.iter().map(|entry| entry.index).eq(expected.clone().take(count)) {
+            let message = format!("the {count} entries are not a prefix of indexes {expected:?}");
+            return Err(create_input_error(message));
+        }
+        self.append_entries(entries)
+    }
+
+    /// Replaces the damaged log with the entries so far. Before [`RepairStep::Complete`], this
+    /// discards the intact entries after the missing one.
+    pub fn finish(&mut self) -> io::Result<()> {
+        self.append_entries(&[])?;
+        change_phase(&*self.salvage.disk, &self.phase_name, None)?;
+        remove_corrupted_segments(&*self.salvage.disk)
+    }
+
+    fn append_entries(&mut self, entries: &[Entry]) -> io::Result<()> {
+        self.next_index += entries.len() as u64;
+        let hard_state = self.salvage.get_hard_state();
+        let commit_index = hard_state.commit_index.min(self.next_index - 1);
+        self.writer.append(&HardState { commit_index, ..hard_state }, entries)?;
+        self.writer.sync()
+    }
+}
+
+/// Fails if a repair is unfinished, and otherwise removes what a finished one left.
+pub(super) fn check_no_repair(disk: &dyn Disk) -> io::Result<()> {
+    match find_phase_name(disk)? {
+        Some(name) => Err(create_corruption_error(&name, 0, "the log's repair is unfinished")),
+        None => remove_corrupted_segments(disk),
+    }
+}
+
+pub(super) fn undo_unfinished_repair(disk: &dyn Disk) -> io::Result<()> {
+    let Some(phase_name) = find_phase_name(disk)? else { return remove_corrupted_segments(disk) };
+    if let Some(sequence) = parse_copying_name(&phase_name) {
+        for name in SegmentName::list_all(disk)?.iter().filter(|name| name.sequence >= sequence) {
+            disk.remove(&name.to_string())?;
+        }
+        change_phase(disk, &phase_name, Some(RENAMING_NAME))?;
+    }
+    for name in disk.list()? {
+        if let Some(original_name) = name.strip_prefix(CORRUPTED_PREFIX) {
+            disk.rename(&name, original_name)?;
+        }
+    }
+    change_phase(disk, RENAMING_NAME, None)
+}
+
+fn parse_copying_name(name: &str) -> Option<u64> {
+    name.strip_prefix(COPYING_PREFIX)?.parse().ok()
+}
+
+fn find_phase_name(disk: &dyn Disk) -> io::Result<Option<String>> {
+    // After a process crash, the last change of phase may not be durable yet.
+    disk.sync_directory()?;
+    let is_phase = |name: &String| name == RENAMING_NAME || parse_copying_name(name).is_some();
+    Ok(disk.list()?.into_iter().find(is_phase))
+}
+
+/// Orders the change after all earlier directory operations, and before all later ones.
+fn change_phase(disk: &dyn Disk, old_name: &str, new_name: Option<&str>) -> io::Result<()> {
+    disk.sync_directory()?;
+    new_name.map_or_else(|| disk.remove(old_name), |new_name| disk.rename(old_name, new_name))?;
+    disk.sync_directory()
+}
+
+fn remove_corrupted_segments(disk: &dyn Disk) -> io::Result<()> {
+    let names = disk.list()?;
+    let mut corrupted = names.iter().filter(|name| name.starts_with(CORRUPTED_PREFIX));
+    corrupted.try_for_each(|name| disk.remove(name))
+}

@@ -1,0 +1,76 @@
+use std::collections::BTreeSet;
+use std::io::ErrorKind;
+
+use zledger_storage::{Disk, Fault, FileSystemDisk, MemoryDisk};
+
+use crate::support::read_file;
+
+fn check_disk_contract(disk: &dyn Disk) {
+    let file = disk.create("first").unwrap();
+    file.write_at(2, b"abc").unwrap();
+    file.allocate(6).unwrap();
+    assert_eq!(read_file(disk, "first"), b"\0\0abc\0");
+    assert_eq!(file.read_at(4, &mut [0; 3]).unwrap_err().kind(), ErrorKind::UnexpectedEof);
+    disk.create("second").unwrap();
+    disk.rename("first", "second").unwrap();
+    assert_eq!(disk.list().unwrap(), ["second"]);
+    assert_eq!(disk.open("first").unwrap_err().kind(), ErrorKind::NotFound);
+    assert_eq!(disk.create("second").unwrap().get_length().unwrap(), 0);
+    assert_eq!(file.get_length().unwrap(), 6);
+    assert_eq!(disk.create("a/b").unwrap_err().kind(), ErrorKind::InvalidInput);
+    disk.remove("second").unwrap();
+    disk.sync_directory().unwrap();
+    assert!(disk.list().unwrap().is_empty());
+}
+
+#[test]
+fn both_disks_follow_the_same_contract() {
+    let directory = tempfile::tempdir().unwrap();
+    check_disk_contract(&FileSystemDisk::new(directory.path()).unwrap());
+    check_disk_contract(&MemoryDisk::new());
+}
+
+#[test]
+fn directory_lock_is_exclusive() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = FileSystemDisk::new(directory.path()).unwrap();
+    assert_eq!(FileSystemDisk::new(directory.path()).unwrap_err().kind(), ErrorKind::ResourceBusy);
+    drop(disk);
+    FileSystemDisk::new(directory.path()).unwrap();
+}
+
+#[test]
+fn crash_persists_every_subset_of_unsynced_sectors_and_names() {
+    let mut outcomes = BTreeSet::new();
+    for seed in 0..500 {
+        let disk = MemoryDisk::new();
+        let file = disk.create("synced").unwrap();
+        file.write_at(0, &[1; 1536]).unwrap();
+        file.sync().unwrap();
+        disk.sync_directory().unwrap();
+        file.write_at(512, &[2; 1024]).unwrap();
+        disk.create("unsynced").unwrap();
+        disk.crash(seed);
+        assert!(file.sync().is_err());
+        let bytes = read_file(&disk, "synced");
+        assert_eq!(bytes[..512], [1; 512]);
+        outcomes.insert((bytes, disk.list().unwrap()));
+    }
+    assert_eq!(outcomes.len(), 8);
+}
+
+#[test]
+fn injected_faults_fail_operations_and_spare_copies() {
+    let disk = MemoryDisk::new();
+    let file = disk.create("file").unwrap();
+    file.write_at(0, b"old").unwrap();
+    file.sync().unwrap();
+    disk.set_fault(Some(Fault::StorageFull));
+    assert_eq!(file.write_at(3, b"!").unwrap_err().kind(), ErrorKind::StorageFull);
+    file.write_at(0, b"new").unwrap();
+    let copy = disk.deep_copy();
+    disk.set_fault(Some(Fault::FailSync));
+    assert!(file.sync().is_err());
+    assert_eq!(read_file(&disk, "file"), b"old");
+    assert_eq!(read_file(&copy, "file"), b"new");
+}

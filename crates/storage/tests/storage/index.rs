@@ -1,0 +1,211 @@
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use zledger_storage::{Disk, Index, IndexOptions, MemoryDisk};
+
+use crate::support::*;
+
+const OPTIONS: IndexOptions = IndexOptions {
+    memtable_entries: 200,
+    merge_fanout: 3,
+    filter_cache_bytes: 3 * 4096,
+    step_entries: 500,
+};
+
+/// Returns mostly uniform pairs, with repeated and extreme keys and values of every width.
+fn generate_pairs(height: u64) -> Vec<(u64, u64)> {
+    let mut rng = SmallRng::seed_from_u64(height);
+    let max_count = if rng.random_bool(0.05) { 500 } else { 60 };
+    let count = rng.random_range(0..max_count);
+    let generate_pair = |_| {
+        let key = match rng.random_range(0..100) {
+            0 => rng.random_range(0..3),
+            1 => u64::MAX,
+            _ => rng.random(),
+        };
+        (key, rng.random::<u64>() >> rng.random_range(height % 64..64))
+    };
+    (0..count).map(generate_pair).collect()
+}
+
+/// Checks that `index` has exactly the pairs up to `height`, and none of the next height.
+fn check_contents(index: &Index, height: u64) -> io::Result<()> {
+    let mut expected: BTreeMap<u64, Vec<u64>> = BTreeMap::new();
+    expected.extend(generate_pairs(height + 1).iter().map(|pair| (pair.0, Vec::new())));
+    for (key, value) in (1..=height).flat_map(generate_pairs) {
+        expected.entry(key).or_default().push(value);
+    }
+    let keys: Vec<_> = expected.keys().copied().collect();
+    let mut actual = vec![Vec::new(); keys.len()];
+    index.lookup_batch(&keys, |key_index, value| actual[key_index].push(value))?;
+    for ((key, mut expected), mut actual) in expected.into_iter().zip(actual) {
+        expected.sort_unstable();
+        actual.sort_unstable();
+        assert_eq!(actual, expected, "key {key} at height {height}");
+    }
+    Ok(())
+}
+
+fn flush_index(index: &Index, height: u64) {
+    index.request_flush(height);
+    while index.get_maintainer().run_step().unwrap() {}
+    assert_eq!(index.get_durable_height(), height);
+}
+
+fn create_filled_index(height: u64) -> MemoryDisk {
+    let disk = MemoryDisk::new();
+    let index = Index::open(share_disk(&disk), "ids", OPTIONS).unwrap();
+    (1..=height).for_each(|height| index.insert(height, &generate_pairs(height)));
+    flush_index(&index, height);
+    disk
+}
+
+/// Recovers, replays from an earlier height, and inserts until the disk fails.
+fn run_until_failure(disk: &MemoryDisk, durable: &mut u64, rng: &mut SmallRng) -> io::Result<()> {
+    let index = Index::open(share_disk(disk), "ids", OPTIONS)?;
+    assert!(index.get_durable_height() >= *durable);
+    *durable = index.get_durable_height();
+    check_contents(&index, *durable)?;
+    let mut height = durable.saturating_sub(3);
+    loop {
+        height += 1;
+        index.insert(height, &generate_pairs(height));
+        if rng.random_bool(0.05) {
+            index.request_flush(height);
+        }
+        if rng.random_bool(0.4) {
+            let result = index.get_maintainer().run_step();
+            *durable = index.get_durable_height();
+            result.inspect_err(|_| check_contents(&index, height.max(*durable)).unwrap())?;
+        }
+    }
+}
+
+#[test]
+fn crash_keeps_exactly_the_entries_up_to_the_durable_height() {
+    for seed in 0..40 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let (disk, mut durable_height) = (MemoryDisk::new(), 0);
+        for _ in 0..12 {
+            schedule_failure(&disk, rng, 120);
+            assert_injected(&run_until_failure(&disk, &mut durable_height, rng).unwrap_err());
+            crash_randomly(&disk, rng);
+        }
+    }
+}
+
+#[test]
+fn merges_bound_the_run_count_and_keep_all_entries() {
+    let disk = create_filled_index(1500);
+    assert!(disk.list().unwrap().len() <= 15);
+    for filter_cache_bytes in [0, 1 << 20] {
+        let options = IndexOptions { filter_cache_bytes, ..OPTIONS };
+        check_contents(&Index::open(share_disk(&disk), "ids", options).unwrap(), 1500).unwrap();
+    }
+}
+
+#[test]
+fn identical_keys_span_many_pages() {
+    let disk = MemoryDisk::new();
+    let index = Index::open(share_disk(&disk), "ids", OPTIONS).unwrap();
+    index.insert(1, &(0..10_000).map(|value| (1 << 63, value)).collect::<Vec<_>>());
+    flush_index(&index, 1);
+    let mut values = index.lookup(1 << 63).unwrap();
+    values.sort_unstable();
+    assert!(values.into_iter().eq(0..10_000));
+    assert_eq!(index.lookup(0).unwrap().capacity(), 0);
+}
+
+#[test]
+fn damaged_page_gives_an_error_and_no_false_negative() {
+    let original = create_filled_index(120);
+    let reopen_and_check = |disk: &MemoryDisk| {
+        Index::open(share_disk(disk), "ids", OPTIONS).and_then(|index| check_contents(&index, 120))
+    };
+    for name in original.list().unwrap() {
+        let length = read_file(&original, &name).len();
+        for offset in [9, length - 1].into_iter().chain((4096..length).step_by(2500)) {
+            let disk = original.deep_copy();
+            flip_bit(&disk, &name, offset);
+            assert_corruption(reopen_and_check(&disk), &name);
+            disk.open(&name).unwrap().set_length(offset as u64).unwrap();
+            assert_corruption(reopen_and_check(&disk), &name);
+        }
+    }
+}
+
+#[test]
+fn flush_request_covers_heights_without_entries() {
+    let disk = create_filled_index(3);
+    flush_index(&Index::open(share_disk(&disk), "ids", OPTIONS).unwrap(), 10);
+    disk.crash(0);
+    assert_eq!(Index::open(share_disk(&disk), "ids", OPTIONS).unwrap().get_durable_height(), 10);
+}
+
+#[test]
+fn backlog_is_reported_until_maintenance() {
+    let index = Index::open(share_disk(&MemoryDisk::new()), "ids", OPTIONS).unwrap();
+    (1..=50).for_each(|height| index.insert(height, &generate_pairs(height)));
+    assert!(index.is_backlogged());
+    flush_index(&index, 50);
+    assert!(!index.is_backlogged());
+}
+
+#[test]
+fn runs_stay_bounded_if_only_flushes_and_a_backlog_get_steps() {
+    let disk = MemoryDisk::new();
+    let index = Index::open(share_disk(&disk), "ids", OPTIONS).unwrap();
+    let maintainer = index.get_maintainer();
+    for height in 1..=200 {
+        index.insert(height, &generate_pairs(height));
+        index.request_flush(height);
+        while index.get_durable_height() < height || index.is_backlogged() {
+            maintainer.run_step().unwrap();
+        }
+    }
+    let file_count = disk.list().unwrap().len();
+    assert!(file_count < 20 * OPTIONS.merge_fanout, "{file_count}");
+    check_contents(&index, 200).unwrap();
+}
+
+#[test]
+fn invalid_options_are_rejected() {
+    let options = IndexOptions { merge_fanout: 1, ..OPTIONS };
+    let error = Index::open(share_disk(&MemoryDisk::new()), "ids", options).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::InvalidInput);
+}
+
+#[test]
+fn lookup_sees_each_insert_once_during_flushes_and_merges() {
+    let get_key = |height: u64| height.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let index = Index::open(share_disk(&MemoryDisk::new()), "ids", OPTIONS).unwrap();
+    index.insert(1, &[(get_key(1), 1)]);
+    let inserted_height = AtomicU64::new(1);
+    thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            for height in 2..40_000 {
+                index.insert(height, &[(get_key(height), height)]);
+                inserted_height.store(height, Ordering::Release);
+                assert_eq!(index.lookup(get_key(height / 2)).unwrap(), [height / 2]);
+            }
+        });
+        thread::scope(|inner_scope| {
+            inner_scope.spawn(|| {
+                while !writer.is_finished() {
+                    index.get_maintainer().run_step().unwrap();
+                }
+            });
+            let mut rng = SmallRng::seed_from_u64(0);
+            while !writer.is_finished() {
+                let last_height = inserted_height.load(Ordering::Acquire);
+                for height in [last_height, rng.random_range(1..=last_height)] {
+                    assert_eq!(index.lookup(get_key(height)).unwrap(), [height]);
+                }
+            }
+        });
+    });
+}

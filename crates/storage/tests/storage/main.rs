@@ -1,0 +1,9 @@
+//! Seeded crash, corruption and concurrency tests against simple models.
+
+mod derived;
+mod disk;
+mod index;
+mod log;
+mod repair;
+mod snapshot;
+mod support;

@@ -1,0 +1,302 @@
+//! Administration: the operator's commands, and the replicated settings that they change.
+//!
+//! A command is an ordinary [`Request`](crate::Request). Its id therefore has one outcome forever,
+//! which makes a retry safe, and its event has a receipt and names the operator. Each region
+//! records its own commands, so a region that is cut off can still be administered.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    CredentialId, Credentials, Directory, DirectoryChange, Genesis, InitialCredential,
+    IssuedCredential, LedgerTime, LinkSettings, ProtocolVersion, Reason, RegionId, TransferId,
+};
+
+/// An operator's command to one region.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdminRequest {
+    /// Chosen by the operator. The same id may be used in every region.
+    pub id: TransferId,
+    /// The credential that sent the first attempt. It is the treasury's for a change of routing.
+    pub operator: CredentialId,
+    /// The change.
+    pub action: AdminAction,
+}
+
+impl AdminRequest {
+    /// Returns whether the command records the credential that sends it.
+    pub fn is_self_issuance(&self) -> bool {
+        matches!(self.action, AdminAction::IssueCredential { credential, .. } if credential == self.operator)
+    }
+}
+
+/// A change to a region's [`Administration`]. None of them moves money.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminAction {
+    /// Replaces the thresholds of this region's end of every link.
+    SetLinkSettings(LinkSettings),
+    /// Limits the rate at which this region credits incoming transfers.
+    LimitDrain {
+        /// The sending region, or `None` for each of them.
+        source: Option<RegionId>,
+        /// The limit for each source. 0 pauses the drain.
+        transfers_per_second: u32,
+        /// The time from this command's block until the limit expires.
+        duration_ms: u64,
+    },
+    /// Removes the limit for the sending region, or for each of them.
+    ResumeDrain(Option<RegionId>),
+    /// Makes a certificate that the authority has signed valid.
+    IssueCredential {
+        /// Its key.
+        credential: CredentialId,
+        /// What is recorded about it.
+        record: IssuedCredential,
+        /// A credential of the same role that is revoked in the same step.
+        replaces: Option<CredentialId>,
+    },
+    /// Makes a credential invalid forever.
+    RevokeCredential(CredentialId),
+    /// Changes the bank directory, in all of these ways or in none.
+    ChangeDirectory(Vec<DirectoryChange>),
+    /// Derives the region's next member set. [`Membership`](crate::Membership) executes it.
+    ChangeMembers(crate::MemberChange),
+    /// Records that the leader is to hand over to the voter with the index, or else to any.
+    TransferLeadership(Option<u8>),
+    /// Raises [`Administration::protocol_version`], from the next event on.
+    ActivateProtocolVersion(ProtocolVersion),
+    /// Raises [`Administration::time_epoch`], so that a later block may have an earlier Unix time.
+    /// It ends every drain limit, whose expiry may be in the future too.
+    ResetTime,
+    /// Lists the credentials that were generated with a ledger of version 1, and sets
+    /// [`Administration::listing_height`]. The sender must be listed afterwards.
+    RecordInitialCredentials(Vec<InitialCredential>),
+    /// Changes [`Administration::bank_limits`].
+    SetLimits(crate::LimitChange),
+    /// Sets [`Administration::has_resumed_local_writes`].
+    ResumeLocalWrites,
+}
+
+impl AdminAction {
+    /// Returns the lowest version that has the action.
+    pub fn get_version(&self) -> ProtocolVersion {
+        match self {
+            Self::SetLinkSettings(_)
+            | Self::LimitDrain { .. }
+            | Self::ResumeDrain(_)
+            | Self::IssueCredential { .. }
+            | Self::RevokeCredential(_)
+            | Self::ChangeDirectory(_)
+            | Self::ChangeMembers(_)
+            | Self::TransferLeadership(_) => ProtocolVersion::V1,
+            Self::ResetTime | Self::RecordInitialCredentials(_) => ProtocolVersion::V2,
+            Self::SetLimits(_) | Self::ResumeLocalWrites => ProtocolVersion::V2,
+            // A replica that does not support the version must not get past its activation.
+            Self::ActivateProtocolVersion(version) => ProtocolVersion::V2.max(*version),
+        }
+    }
+
+    /// Returns whether the action can end the validity of a credential.
+    pub fn is_revocation(&self) -> bool {
+        matches!(
+            self,
+            Self::RevokeCredential(_)
+                | Self::RecordInitialCredentials(_)
+                | Self::IssueCredential { replaces: Some(_), .. }
+        )
+    }
+
+    /// Returns the name that the API publishes.
+    pub fn get_name(&self) -> &'static str {
+        match self {
+            Self::SetLinkSettings(_) => "set_link_settings",
+            Self::LimitDrain { .. } => "limit_drain",
+            Self::ResumeDrain(_) => "resume_drain",
+            Self::ChangeMembers(_) => "change_members",
+            Self::TransferLeadership(_) => "transfer_leadership",
+            Self::IssueCredential { replaces: None, .. } => "issue_credential",
+            Self::IssueCredential { .. } => "rotate_credential",
+            Self::RevokeCredential(_) => "revoke_credential",
+            Self::ChangeDirectory(_) => "change_directory",
+            Self::SetLimits(_) => "set_limits",
+            Self::ActivateProtocolVersion(_) => "activate_protocol_version",
+            Self::ResetTime => "reset_time",
+            Self::ResumeLocalWrites => "resume_local_writes",
+            Self::RecordInitialCredentials(_) => "record_initial_credentials",
+        }
+    }
+}
+
+/// A limit on the rate at which one region's transfers are credited or refused.
+///
+/// A channel is ordered, so new transfers wait behind the backlog and count toward the limit. It
+/// expires, so that a forgotten pause cannot strand them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DrainLimit {
+    /// 0 if the drain is paused.
+    pub transfers_per_second: u32,
+    /// The Unix time from which the limit no longer applies.
+    pub expires_at_ms: u64,
+}
+
+impl DrainLimit {
+    /// The longest duration of one limit.
+    pub const MAX_DURATION_MS: u64 = 24 * 3600 * 1000;
+}
+
+/// The part of a region's replicated state that [`AdminAction`]s change.
+///
+/// The fields after `protocol_version` are stored only from version 2 on, and so must keep their
+/// defaults until then.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct Administration {
+    /// The height of the last command that took effect, or 0.
+    pub changed_height: u64,
+    /// If present, it overrides each replica's configuration file.
+    pub link: Option<LinkSettings>,
+    /// By sending region. Use [`Self::get_drain_limit`], which omits the expired ones.
+    pub drain_limits: BTreeMap<RegionId, DrainLimit>,
+    /// The client credentials that were issued or revoked.
+    pub credentials: Credentials,
+    /// `None` until its first change. Use [`Self::get_directory`].
+    pub directory: Option<Arc<Directory>>,
+    /// The version whose rules execution follows.
+    pub protocol_version: ProtocolVersion,
+    /// The highest [`LedgerTime::epoch`] that a later block may have.
+    pub time_epoch: u16,
+    /// The height after which only listed credentials and replicas work: 0 unless the trust root has
+    /// version 1, and then that of the first [`AdminAction::RecordInitialCredentials`].
+    pub listing_height: Option<u64>,
+    /// The limits on each bank's writes that differ from the defaults.
+    pub bank_limits: crate::BankLimits,
+    /// Whether the region accepts local writes despite an alarm about its own history.
+    pub has_resumed_local_writes: bool,
+}
+
+/// The block in which a command is executed.
+#[derive(Clone, Copy, Debug)]
+pub struct AdminContext<'a> {
+    /// The ledger.
+    pub genesis: &'a Genesis,
+    /// See [`BlockHeader::region`](crate::BlockHeader::region).
+    pub region: RegionId,
+    /// See [`BlockHeader::height`](crate::BlockHeader::height).
+    pub height: u64,
+    /// The Unix time in [`BlockHeader::time_ms`](crate::BlockHeader::time_ms).
+    pub time_ms: u64,
+}
+
+impl AdminContext<'_> {
+    /// Returns `source`, or every other region if it is `None`.
+    fn list_sources(&self, source: Option<RegionId>) -> Result<Vec<RegionId>, Reason> {
+        let peers = self.genesis.region_ids().filter(|&peer| peer != self.region);
+        let sources: Vec<_> = peers.filter(|&peer| source.is_none_or(|it| it == peer)).collect();
+        require(source.is_none() || !sources.is_empty(), Reason::InvalidCommand).map(|()| sources)
+    }
+}
+
+impl Administration {
+    /// Returns the state before the first block.
+    pub fn new(genesis: &Genesis) -> Self {
+        let (protocol_version, mut credentials) =
+            (genesis.protocol_version(), Credentials::default());
+        credentials.add_initial(genesis.credentials()).expect("the trust root is validated");
+        let listing_height = (protocol_version >= ProtocolVersion::V2).then_some(0);
+        Self { protocol_version, credentials, listing_height, ..Self::default() }
+    }
+
+    /// Returns the state after `request`, or the reason for its rejection. It is deterministic, and
+    /// does not panic on any input.
+    pub fn apply(&self, context: AdminContext<'_>, request: &AdminRequest) -> Result<Self, Reason> {
+        require(
+            !self.credentials.revoked.contains_key(&request.operator),
+            Reason::CredentialRevoked,
+        )?;
+        let is_activation = matches!(request.action, AdminAction::ActivateProtocolVersion(_));
+        require(
+            is_activation || request.action.get_version() <= self.protocol_version,
+            Reason::InvalidCommand,
+        )?;
+        let mut next = Self { changed_height: context.height, ..self.clone() };
+        match &request.action {
+            AdminAction::SetLinkSettings(settings) => {
+                require(settings.validate().is_ok(), Reason::InvalidCommand)?;
+                next.link = Some(*settings);
+            }
+            &AdminAction::LimitDrain { source, transfers_per_second, duration_ms } => {
+                require(duration_ms <= DrainLimit::MAX_DURATION_MS, Reason::InvalidCommand)?;
+                let expires_at_ms = context.time_ms.saturating_add(duration_ms);
+                let limit = DrainLimit { transfers_per_second, expires_at_ms };
+                next.drain_limits
+                    .extend(context.list_sources(source)?.into_iter().map(|peer| (peer, limit)));
+            }
+            AdminAction::ChangeMembers(_) | AdminAction::TransferLeadership(_) => {}
+            AdminAction::ResumeLocalWrites => next.has_resumed_local_writes = true,
+            AdminAction::ResetTime => {
+                require(self.time_epoch < LedgerTime::MAX_REGION_EPOCH, Reason::InvalidCommand)?;
+                next.time_epoch += 1;
+                next.drain_limits.clear();
+            }
+            AdminAction::SetLimits(change) => next.bank_limits.apply(change)?,
+            AdminAction::ResumeDrain(source) => {
+                let sources = context.list_sources(*source)?;
+                next.drain_limits.retain(|peer, _| !sources.contains(peer));
+            }
+            AdminAction::IssueCredential { credential, record, replaces } => {
+                next.credentials.issue(*credential, record)?;
+                if let Some(predecessor) = *replaces {
+                    require(predecessor != *credential, Reason::InvalidCommand)?;
+                    next.credentials.check_principal(predecessor, record.principal)?;
+                    next.credentials.revoke(predecessor, request.operator, context.height)?;
+                }
+            }
+            AdminAction::RevokeCredential(credential) => {
+                next.credentials.revoke(*credential, request.operator, context.height)?;
+            }
+            AdminAction::RecordInitialCredentials(credentials) => {
+                next.credentials.add_initial(credentials)?;
+                let is_sender_listed = next.credentials.issued.contains_key(&request.operator);
+                require(is_sender_listed, Reason::SelfRevocation)?;
+                next.listing_height.get_or_insert(context.height);
+            }
+            AdminAction::ChangeDirectory(changes) => {
+                let mut directory = Arc::unwrap_or_clone(self.get_directory(context.genesis));
+                changes.iter().try_for_each(|change| directory.apply(context.genesis, change))?;
+                next.directory = Some(Arc::new(directory));
+            }
+            &AdminAction::ActivateProtocolVersion(version) => {
+                require(version >= self.protocol_version, Reason::InvalidCommand)?;
+                next.protocol_version = version;
+            }
+        }
+        Ok(next)
+    }
+
+    /// Returns the bank directory.
+    pub fn get_directory(&self, genesis: &Genesis) -> Arc<Directory> {
+        self.directory.clone().unwrap_or_else(|| Arc::new(Directory::new(genesis)))
+    }
+
+    /// Returns the limit that applies to transfers from `source` at the Unix time `time_ms`.
+    pub fn get_drain_limit(&self, source: RegionId, time_ms: u64) -> Option<DrainLimit> {
+        self.drain_limits.get(&source).copied().filter(|limit| time_ms < limit.expires_at_ms)
+    }
+}
+
+/// A region's settings, as one replica applies them.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RegionSettings {
+    /// The replicated settings.
+    pub administration: Arc<Administration>,
+    /// [`Administration::link`], or else the replica's configured thresholds.
+    pub link: LinkSettings,
+    /// The Unix time of the read.
+    pub time_ms: u64,
+}
+
+pub(crate) fn require(condition: bool, reason: Reason) -> Result<(), Reason> {
+    condition.then_some(()).ok_or(reason)
+}

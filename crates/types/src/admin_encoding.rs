@@ -1,0 +1,75 @@
+//! The stored layouts of [`Administration`], which is nested in snapshots and replay states.
+//!
+//! At protocol version 1 it has the layout that release 0.1 reads. From version 2 on, a marker
+//! takes the position of that layout's first field, and all fields follow.
+
+use std::fmt;
+
+use serde::de::{self, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Administration, ProtocolVersion};
+
+/// No chain reaches this height.
+const VERSION_2_MARKER: u64 = u64::MAX;
+
+/// The derived layout.
+struct AllFields<T>(T);
+
+impl Serialize for AllFields<&Administration> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Administration::serialize(self.0, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for AllFields<Administration> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Administration::deserialize(deserializer).map(Self)
+    }
+}
+
+impl Serialize for Administration {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if self.protocol_version > ProtocolVersion::V1 {
+            return (VERSION_2_MARKER, AllFields(self)).serialize(serializer);
+        }
+        let Self { changed_height, link, drain_limits, credentials, directory, .. } = self;
+        (changed_height, (link, drain_limits, credentials, directory)).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Administration {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(2, LayoutVisitor)
+    }
+}
+
+struct LayoutVisitor;
+
+impl<'de> Visitor<'de> for LayoutVisitor {
+    type Value = Administration;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a height or a version marker, and the other fields")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Administration, A::Error> {
+        let create_error = |length| de::Error::invalid_length(length, &self);
+        let changed_height = parts.next_element()?.ok_or_else(|| create_error(0))?;
+        if changed_height == VERSION_2_MARKER {
+            let AllFields(administration) = parts.next_element()?.ok_or_else(|| create_error(1))?;
+            return Ok(administration);
+        }
+        let (link, drain_limits, credentials, directory) =
+            parts.next_element()?.ok_or_else(|| create_error(1))?;
+        let defaults = Administration::default();
+        Ok(Administration {
+            changed_height,
+            link,
+            drain_limits,
+            credentials,
+            directory,
+            ..defaults
+        })
+    }
+}

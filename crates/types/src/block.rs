@@ -1,0 +1,146 @@
+//! Blocks: the input of the state machine, and the header that commits to its output.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{Format, Tag};
+use crate::{
+    Alarm, CertifiedHead, GlobalEntry, Hash, HoldBatch, LinkState, OutcomeBatch, ProtocolVersion,
+    RegionId, Request, TreeHead,
+};
+
+/// The payload of one entry of a region's log. An entry without a payload is an empty block.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    /// A packed [`LedgerTime`](crate::LedgerTime) that a majority's clocks support, or 0. Execution
+    /// raises it to the previous block's time if it is lower.
+    pub time_ms: u64,
+    /// Whether every replica signs its head after this block.
+    pub is_signing_point: bool,
+    /// Executed first. Request `i` is event `i`. No key occurs twice in a region's log.
+    pub requests: Vec<Request>,
+    /// Executed after the requests.
+    pub commands: Vec<Command>,
+}
+
+impl Format for Block {
+    const TAG: Tag = Tag::Block;
+
+    fn get_version(&self) -> ProtocolVersion {
+        let commands = self.commands.iter().map(Command::get_version);
+        ProtocolVersion::find_highest(
+            self.requests.iter().map(Request::get_version).chain(commands),
+        )
+    }
+}
+
+/// A write that the region's own leader originates. A stale or repeated one has no effect.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// Credits or refuses the next parcel from the region. A recorded head must cover it.
+    DeliverHolds(RegionId, HoldBatch),
+    /// Releases or refunds the next holds for the region. A recorded head must cover it.
+    DeliverOutcomes(RegionId, OutcomeBatch),
+    /// Changes state other than balances.
+    Control(Control),
+}
+
+impl Command {
+    /// Returns the lowest version that has the command.
+    pub fn get_version(&self) -> ProtocolVersion {
+        match self {
+            Self::DeliverHolds(_, channel_batch) => channel_batch.get_version(),
+            Self::DeliverOutcomes(_, channel_batch) => channel_batch.get_version(),
+            Self::Control(control) => control.get_version(),
+        }
+    }
+
+    /// Returns the cost of ordering and executing the command, in units of one transfer.
+    pub fn get_weight(&self) -> usize {
+        match self {
+            Self::DeliverHolds(_, channel_batch) => channel_batch.transfers.len(),
+            Self::DeliverOutcomes(_, channel_batch) => channel_batch.count as usize,
+            Self::Control(Control::WriteGlobalLog { entries, .. }) => 1 + 64 * entries.len(),
+            Self::Control(_) => 1,
+        }
+    }
+}
+
+/// A command that is recorded as one event and moves no money.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Control {
+    /// Records verified heads of other regions. Heads below the recorded ones are ignored.
+    RecordHeads {
+        /// A head whose consistency with the recorded anchor was proven. It becomes the anchor.
+        head: Arc<CertifiedHead>,
+        /// The heads of third regions that `head` depends on, unless already recorded.
+        dependencies: Vec<Arc<CertifiedHead>>,
+    },
+    /// Records the state of the link to the region.
+    SetLinkState(RegionId, LinkState),
+    /// Stores this region's state as a member of the global consensus group.
+    WriteGlobalLog {
+        /// The global term.
+        term: u64,
+        /// The region that has this region's vote in `term`.
+        vote: Option<RegionId>,
+        /// The index of `entries[0]`. Uncommitted entries from there on are replaced, unless
+        /// `entries` is empty.
+        first_index: u64,
+        /// The new entries.
+        entries: Vec<GlobalEntry>,
+    },
+    /// Turns the stored global entries up to this index into checkpoints.
+    CommitGlobalLog(u64),
+    /// Raises the checkpoint at which remote accounts are read.
+    SetReadableCheckpoint(u64),
+    /// Stops the channels with a region, or all channels if it is this region. Only the first
+    /// alarm about a region is kept.
+    RaiseAlarm(Arc<Alarm>),
+    /// Records that an operator attested the disk of one of this region's replicas. It changes no
+    /// state, and may be recorded more than once.
+    RecordAttestation(Box<crate::DiskAttestation>),
+    /// Raises the base of the global log. It creates no checkpoint by itself.
+    SetGlobalBase(crate::GlobalBase),
+    /// Records the next member set of another region, or the endorsement of this region's.
+    RecordMemberSet(Arc<crate::EndorsedMemberSet>),
+}
+
+impl Control {
+    /// Returns the lowest version that has the command.
+    pub fn get_version(&self) -> ProtocolVersion {
+        match self {
+            Self::RecordHeads { .. }
+            | Self::SetLinkState(..)
+            | Self::WriteGlobalLog { .. }
+            | Self::CommitGlobalLog(_)
+            | Self::SetReadableCheckpoint(_)
+            | Self::RaiseAlarm(_)
+            | Self::RecordAttestation(_)
+            | Self::SetGlobalBase(_)
+            | Self::RecordMemberSet(_) => ProtocolVersion::V1,
+        }
+    }
+}
+
+/// The commitment to one executed block. Its hash is leaf `height - 1` of the region's tree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockHeader {
+    /// The region that ordered the block.
+    pub region: RegionId,
+    /// The index of the block's log entry, from 1.
+    pub height: u64,
+    /// The hash of the previous header, or the ledger id at height 1.
+    pub previous: Hash,
+    /// A packed [`LedgerTime`](crate::LedgerTime), which never decreases along the chain.
+    pub time_ms: u64,
+    /// See [`Block::is_sealed`].
+    pub is_signing_point: bool,
+    /// The tree of the block's events.
+    pub events: TreeHead,
+}
+
+impl Format for BlockHeader {
+    const TAG: Tag = Tag::BlockHeader;
+}

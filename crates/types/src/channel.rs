@@ -1,0 +1,210 @@
+//! The two streams that one region sends to another, and their counters.
+//!
+//! Each stream is an RFC 6962 tree whose leaves are *parcels*: runs of consecutive holds or
+//! outcomes. A parcel closes at a seal or when it is full, so every replica forms the same
+//! parcels. From protocol version 2 on, a seal leaves a parcel of holds open while its link
+//! may not send it, so an outage stores full parcels however slowly its holds arrive.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{Format, Tag};
+use crate::head::can_extend;
+use crate::{Currency, Head, ProtocolVersion, Reason, RegionId, Tally, Transfer, TreeHead};
+
+/// The largest number of holds or outcomes in one parcel.
+pub const MAX_CHANNEL_BATCH_SIZE: usize = 256;
+
+/// One of the two streams from a region to a peer region.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Stream {
+    /// The transfers that this region holds for the peer.
+    Holds,
+    /// This region's decisions on the peer's holds.
+    Outcomes,
+}
+
+/// Consecutive holds for one destination.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HoldBatch {
+    /// The sequence number of the first transfer.
+    pub first_sequence: u64,
+    /// The block time of the first transfer.
+    pub time_ms: u64,
+    /// From 1 to [`MAX_PARCEL_SIZE`] transfers.
+    pub transfers: Vec<Transfer>,
+}
+
+impl HoldBatch {
+    /// Returns whether the parcel has a valid size, and only transfers between these regions.
+    pub fn is_valid(&self, source: RegionId, destination: RegionId) -> bool {
+        (1..=MAX_CHANNEL_BATCH_SIZE).contains(&self.transfers.len())
+            && self.transfers.iter().all(|transfer| {
+                transfer.debit_account.region() == source
+                    && transfer.credit_account.region() == destination
+            })
+    }
+}
+
+impl Format for HoldBatch {
+    const TAG: Tag = Tag::HoldBatch;
+
+    fn get_version(&self) -> ProtocolVersion {
+        ProtocolVersion::find_highest(self.transfers.iter().map(Transfer::get_version))
+    }
+}
+
+/// Decisions on consecutive holds. Every hold that `refusals` does not list was credited.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutcomeBatch {
+    /// The sequence number of the first hold.
+    pub first_sequence: u64,
+    /// From 1 to [`MAX_PARCEL_SIZE`].
+    pub count: u32,
+    /// The refused holds, in increasing order of offset.
+    pub refusals: Vec<Refusal>,
+}
+
+impl OutcomeBatch {
+    /// Returns the sequence number after that of the last hold.
+    pub fn get_end(&self) -> u64 {
+        self.first_sequence.saturating_add(self.count.into())
+    }
+
+    /// Returns the reason why the hold `sequence` was refused, if the parcel lists one.
+    pub fn find_refusal(&self, sequence: u64) -> Option<Reason> {
+        let offset = sequence.checked_sub(self.first_sequence)?;
+        let refusal = self.refusals.iter().find(|refusal| u64::from(refusal.offset) == offset);
+        refusal.map(|refusal| refusal.reason)
+    }
+
+    /// Returns whether the parcel has a valid size, and its refusals are ordered and in range.
+    pub fn is_valid(&self) -> bool {
+        (1..=MAX_CHANNEL_BATCH_SIZE).contains(&(self.count as usize))
+            && self.refusals.is_sorted_by(|a, b| a.offset < b.offset)
+            && self.refusals.last().is_none_or(|last| last.offset < self.count)
+    }
+}
+
+impl Format for OutcomeBatch {
+    const TAG: Tag = Tag::OutcomeBatch;
+}
+
+/// A leaf of either stream.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ChannelBatch {
+    /// A leaf of [`Stream::Holds`].
+    Holds(HoldBatch),
+    /// A leaf of [`Stream::Outcomes`].
+    Outcomes(OutcomeBatch),
+}
+
+impl ChannelBatch {
+    /// Decodes a leaf of the `stream` to `peer` in `head`. Returns `None` if it is invalid, or
+    /// exceeds the head's counter.
+    pub fn decode_certified(
+        bytes: &[u8],
+        head: &Head,
+        peer: RegionId,
+        stream: Stream,
+    ) -> Option<Self> {
+        let channel_batch = match stream {
+            Stream::Holds => Self::Holds(HoldBatch::decode(bytes).ok()?),
+            Stream::Outcomes => Self::Outcomes(OutcomeBatch::decode(bytes).ok()?),
+        };
+        let is_valid = match &channel_batch {
+            Self::Holds(holds) => holds.is_valid(head.region, peer),
+            Self::Outcomes(outcomes) => outcomes.is_valid(),
+        };
+        let limit = head.channels.get(peer.index())?.get_count(stream);
+        (is_valid && channel_batch.get_sequences().end <= limit).then_some(channel_batch)
+    }
+
+    /// Returns the sequence numbers of the parcel's transfers.
+    pub fn get_sequences(&self) -> Range<u64> {
+        let (first_sequence, count) = match self {
+            Self::Holds(holds) => (holds.first_sequence, holds.transfers.len() as u64),
+            Self::Outcomes(outcomes) => (outcomes.first_sequence, outcomes.count.into()),
+        };
+        first_sequence..first_sequence.saturating_add(count)
+    }
+}
+
+/// A hold that the destination did not credit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refusal {
+    /// The distance from the parcel's `first_sequence`.
+    pub offset: u32,
+    /// The cause.
+    pub reason: Reason,
+}
+
+/// A region's side of both channels that it shares with one peer region.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChannelSummary {
+    /// The tree of hold parcels for the peer.
+    pub holds: TreeHead,
+    /// The tree of outcome parcels for the peer.
+    pub outcomes: TreeHead,
+    /// The number of holds for the peer, and so the next sequence number.
+    pub sent_count: u64,
+    /// The number of those that were released or refunded.
+    pub resolved_count: u64,
+    /// The number of the peer's holds that were credited or refused.
+    pub decided_count: u64,
+    /// The same counters by currency, with amounts.
+    pub flows: BTreeMap<Currency, Flows>,
+    /// Whether the region has recorded an alarm about the peer.
+    pub is_stopped: bool,
+}
+
+impl ChannelSummary {
+    /// Returns the tree of `stream`.
+    pub fn get_tree(&self, stream: Stream) -> TreeHead {
+        match stream {
+            Stream::Holds => self.holds,
+            Stream::Outcomes => self.outcomes,
+        }
+    }
+
+    /// Returns the number of transfers in `stream`.
+    pub fn get_count(&self, stream: Stream) -> u64 {
+        match stream {
+            Stream::Holds => self.sent_count,
+            Stream::Outcomes => self.decided_count,
+        }
+    }
+
+    /// Returns whether no tree, counter or tally shrinks from this summary to `later`.
+    pub(crate) fn can_precede(&self, later: &Self) -> bool {
+        let list_tallies =
+            |it: &Flows| [it.sent, it.released, it.refunded, it.credited, it.refused];
+        can_extend(&self.holds, &later.holds)
+            && can_extend(&self.outcomes, &later.outcomes)
+            && self.sent_count <= later.sent_count
+            && self.resolved_count <= later.resolved_count
+            && self.decided_count <= later.decided_count
+            && self.flows.iter().all(|(currency, old)| {
+                let new = later.flows.get(currency).copied().unwrap_or_default();
+                let mut pairs = list_tallies(old).into_iter().zip(list_tallies(&new));
+                pairs.all(|(old, new)| new.checked_sub(old).is_some())
+            })
+    }
+}
+
+/// Cumulative movements of one currency between a region and one peer region.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Flows {
+    /// Held for the peer.
+    pub sent: Tally,
+    /// Sent, and known to be credited.
+    pub released: Tally,
+    /// Sent, and returned to the payer.
+    pub refunded: Tally,
+    /// Received from the peer and credited.
+    pub credited: Tally,
+    /// Received from the peer and refused.
+    pub refused: Tally,
+}

@@ -1,0 +1,285 @@
+//! Global checkpoints, and the equations that they satisfy.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{Format, Tag};
+use crate::{CertifiedHead, ChannelSummary, Currency, Genesis, Hash, Head, RegionId, Tally};
+
+/// One certified head per region, indexed by region. A region without one is at its empty state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut(pub Vec<Option<Arc<CertifiedHead>>>);
+
+/// The transfers of one currency from one region to another: `sent = credited + refunded + open`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Corridor {
+    /// The payers' region.
+    pub source: RegionId,
+    /// The payees' region.
+    pub destination: RegionId,
+    /// The currency.
+    pub currency: Currency,
+    /// Acknowledged as held.
+    pub sent: Tally,
+    /// Credited at the destination.
+    pub credited: Tally,
+    /// Refunded at the source.
+    pub refunded: Tally,
+    /// Neither yet.
+    pub open: Tally,
+}
+
+/// The money of one currency in all regions: `available + in_flight = issued - redeemed`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct GlobalTotals {
+    /// The sum of all issuances.
+    pub issued: u128,
+    /// The sum of all redemptions.
+    pub redeemed: u128,
+    /// The sum of the accounts' `available`.
+    pub available: u128,
+    /// The sum of the accounts' `held`, which includes credits that are not yet released.
+    pub held: u128,
+    /// Sent, and neither credited nor refunded.
+    pub in_flight: u128,
+}
+
+/// The books of a valid [`Cut`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Reconciliation {
+    /// Each currency's totals.
+    pub totals: BTreeMap<Currency, GlobalTotals>,
+    /// Every corridor that has carried a transfer.
+    pub corridors: Vec<Corridor>,
+    /// The regions that `totals` and `corridors` omit. See [`Cut::reconcile`].
+    pub excluded_regions: Vec<RegionId>,
+}
+
+/// The equation that a [`Cut`] violates.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum CutError {
+    #[error("the head at index {region} has another region or another region count")]
+    Shape { region: RegionId },
+    #[error("the channel from region {from} to region {to} violates resolved <= decided <= sent")]
+    Inconsistent { from: RegionId, to: RegionId },
+    #[error("region {region} violates held = sent - released - refunded in {currency}")]
+    Held { region: RegionId, currency: Currency },
+    #[error("{currency} violates available + in_flight = issued - redeemed")]
+    NotConserved { currency: Currency },
+}
+
+impl Cut {
+    /// Returns the cut at which every region is empty.
+    pub fn new(region_count: usize) -> Self {
+        Self(vec![None; region_count])
+    }
+
+    /// Returns the head of `region`.
+    pub fn get_head(&self, region: RegionId) -> Option<&Head> {
+        self.0.get(region.index())?.as_ref().map(|certified| &certified.head)
+    }
+
+    /// Returns the side that the head of `region` has of its channels with `peer`.
+    pub fn get_channel(&self, region: RegionId, peer: RegionId) -> Option<&ChannelSummary> {
+        self.get_head(region)?.channels.get(peer.index())
+    }
+
+    /// Returns the height of `region`, which is 0 without a head.
+    pub fn get_height(&self, region: RegionId) -> u64 {
+        self.get_head(region).map_or(0, Head::height)
+    }
+
+    /// Iterates over the heads that are present.
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<CertifiedHead>> {
+        self.0.iter().flatten()
+    }
+
+    /// Replaces the head of `certified`'s region if `certified` is higher. Raising one consistent
+    /// cut by every head of another gives a consistent cut.
+    pub fn raise_head(&mut self, certified: &Arc<CertifiedHead>) {
+        let region = certified.head.region;
+        if region.index() < self.0.len() && certified.head.height() > self.get_height(region) {
+            self.0[region.index()] = Some(certified.clone());
+        }
+    }
+
+    /// Checks that the cut is consistent and conserves money, and returns its books. Signatures
+    /// are not checked. Sums saturate, so that no head can cause an overflow.
+    ///
+    /// If two regions consumed different forks of a third, no head of the third is consistent with
+    /// both. So a cut that fails is checked again without the regions that a majority has stopped.
+    pub fn reconcile(&self) -> Result<Reconciliation, CutError> {
+        self.reconcile_without(&[])
+            .or_else(|_| self.reconcile_without(&self.list_stopped_regions()))
+    }
+
+    /// Returns the regions about which a majority of all regions has recorded an alarm.
+    pub fn list_stopped_regions(&self) -> Vec<RegionId> {
+        let is_stopped = |region: &RegionId| {
+            let sides = self.iter().filter_map(|it| it.head.channels.get(region.index()));
+            2 * sides.filter(|side| side.is_stopped).count() > self.0.len()
+        };
+        self.list_regions().filter(is_stopped).collect()
+    }
+
+    fn list_regions(&self) -> impl Iterator<Item = RegionId> + use<> {
+        (0..self.0.len()).map(|index| RegionId(index as u8))
+    }
+
+    fn reconcile_without(&self, excluded: &[RegionId]) -> Result<Reconciliation, CutError> {
+        let regions = || self.list_regions().filter(|region| !excluded.contains(region));
+        let mut balances =
+            Reconciliation { excluded_regions: excluded.to_vec(), ..Default::default() };
+        for (region, head) in regions().filter_map(|region| Some((region, self.get_head(region)?)))
+        {
+            if head.region != region || head.channels.len() != self.0.len() {
+                return Err(CutError::Shape { region });
+            }
+            check_held(head)?;
+            for peer in excluded {
+                add_external_flows(&head.channels[peer.index()], &mut balances);
+            }
+            for (currency, regional) in &head.totals {
+                let totals = balances.totals.entry(*currency).or_default();
+                totals.issued = totals.issued.saturating_add(regional.issued);
+                totals.redeemed = totals.redeemed.saturating_add(regional.redeemed);
+                totals.available += u128::from(regional.available);
+                totals.held += u128::from(regional.held);
+            }
+        }
+        for (from, to) in regions().flat_map(|from| regions().map(move |to| (from, to))) {
+            self.add_corridors(from, to, &mut balances)
+                .ok_or(CutError::Inconsistent { from, to })?;
+        }
+        for (&currency, totals) in &balances.totals {
+            let supply = totals.issued.checked_sub(totals.redeemed);
+            if supply.is_none() || supply != totals.available.checked_add(totals.in_flight) {
+                return Err(CutError::NotConserved { currency });
+            }
+        }
+        Ok(balances)
+    }
+
+    /// Returns `None` if the channel from `source` to `destination` is inconsistent.
+    fn add_corridors(
+        &self,
+        source: RegionId,
+        destination: RegionId,
+        balances: &mut Reconciliation,
+    ) -> Option<()> {
+        let empty = ChannelSummary::default();
+        let get_side = |region, peer: RegionId| {
+            self.get_head(region).map_or(&empty, |head| &head.channels[peer.index()])
+        };
+        let (sender, receiver) = (get_side(source, destination), get_side(destination, source));
+        if !(sender.resolved_count..=sender.sent_count).contains(&receiver.decided_count) {
+            return None;
+        }
+        let currencies: BTreeSet<_> = sender.flows.keys().chain(receiver.flows.keys()).collect();
+        for &currency in currencies {
+            let outgoing = sender.flows.get(&currency).copied().unwrap_or_default();
+            let incoming = receiver.flows.get(&currency).copied().unwrap_or_default();
+            incoming.credited.checked_sub(outgoing.released)?;
+            incoming.refused.checked_sub(outgoing.refunded)?;
+            let (sent, credited, refunded) = (outgoing.sent, incoming.credited, outgoing.refunded);
+            let open = sent.checked_sub(credited)?.checked_sub(refunded)?;
+            if sent != Tally::default() {
+                let totals = balances.totals.entry(currency).or_default();
+                totals.in_flight = totals.in_flight.saturating_add(open.amount);
+                let corridor =
+                    Corridor { source, destination, currency, sent, credited, refunded, open };
+                balances.corridors.push(corridor);
+            }
+        }
+        Some(())
+    }
+}
+
+fn check_held(head: &Head) -> Result<(), CutError> {
+    let currency = head.list_currencies().find(|&currency| !head.is_held_correct(currency));
+    currency.map_or(Ok(()), |currency| Err(CutError::Held { region: head.region, currency }))
+}
+
+/// Books a channel with an excluded region from the other `side` alone. Money that came from the
+/// excluded region counts as issued, and money that it credited counts as redeemed.
+fn add_external_flows(side: &ChannelSummary, balances: &mut Reconciliation) {
+    for (&currency, flows) in &side.flows {
+        let totals = balances.totals.entry(currency).or_default();
+        // `check_held` has verified that this does not underflow.
+        let open_amount = flows.sent.amount - flows.released.amount - flows.refunded.amount;
+        totals.issued = totals.issued.saturating_add(flows.credited.amount);
+        totals.redeemed = totals.redeemed.saturating_add(flows.released.amount);
+        totals.in_flight = totals.in_flight.saturating_add(open_amount);
+    }
+}
+
+/// What the global leader proposes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointProposal {
+    /// A [`LedgerTime`](crate::LedgerTime) that a majority of the heads in `cut` supports.
+    pub time_ms: u64,
+    /// A consistent cut.
+    pub cut: Cut,
+}
+
+impl Format for CheckpointProposal {
+    const TAG: Tag = Tag::CheckpointProposal;
+}
+
+/// An entry of the global log. Once committed, entry `n` becomes checkpoint `n`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GlobalEntry {
+    /// The global term.
+    pub term: u64,
+    /// Absent in a new leader's first entry, which repeats the previous cut.
+    pub proposal: Option<CheckpointProposal>,
+}
+
+/// Leaf `number - 1` of the global tree. Every region derives the same bytes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    /// See [`Genesis::id`].
+    pub ledger: Hash,
+    /// The name of each region, so that a proof can be read without the trust root.
+    pub region_names: Vec<String>,
+    /// The index of the global entry, from 1.
+    pub number: u64,
+    /// The global term of that entry.
+    pub term: u64,
+    /// The hash of the previous checkpoint, or the ledger id.
+    pub previous: Hash,
+    /// A packed [`LedgerTime`](crate::LedgerTime), which never decreases along the chain.
+    pub time_ms: u64,
+    /// Each region's highest head so far.
+    pub cut: Cut,
+}
+
+impl Format for Checkpoint {
+    const TAG: Tag = Tag::Checkpoint;
+}
+
+impl Checkpoint {
+    /// Derives the checkpoint that `entry` becomes after `previous`. An entry that proposes a
+    /// checkpoint's own time and cut gives that checkpoint again, so checkpoints can stand in for
+    /// the entries that they came from.
+    pub fn derive(genesis: &Genesis, previous: Option<&Self>, entry: &GlobalEntry) -> Self {
+        let mut cut = previous.map_or_else(|| Cut::new(genesis.regions().len()), |p| p.cut.clone());
+        let mut time_ms = previous.map_or(0, |previous| previous.time_ms);
+        if let Some(proposal) = &entry.proposal {
+            proposal.cut.iter().for_each(|certified| cut.raise_head(certified));
+            time_ms = time_ms.max(proposal.time_ms);
+        }
+        Self {
+            ledger: genesis.id(),
+            region_names: genesis.regions().iter().map(|region| region.name.clone()).collect(),
+            number: previous.map_or(1, |previous| previous.number + 1),
+            term: entry.term,
+            previous: previous.map_or(genesis.id(), Self::compute_hash),
+            time_ms,
+            cut,
+        }
+    }
+}

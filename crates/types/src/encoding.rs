@@ -1,0 +1,156 @@
+//! The canonical encoding: a format tag, a version byte, then the value in the postcard format.
+//!
+//! The tag separates the domains of hashes and signatures, so that bytes of one format are never
+//! valid in another. The version is the lowest [`ProtocolVersion`] that can represent the value.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use zledger_merkle::{Hash, hash_leaf};
+
+use crate::ProtocolVersion;
+
+/// The first byte of every encoded value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+#[allow(missing_docs, reason = "each variant is named after the type that it tags")]
+pub enum Tag {
+    Genesis = 1,
+    Block = 2,
+    AccountChunk = 3,
+    Event = 4,
+    BlockHeader = 5,
+    Head = 6,
+    Checkpoint = 7,
+    HoldBatch = 8,
+    OutcomeBatch = 9,
+    Receipt = 10,
+    TransferProof = 11,
+    SignedDigest = 12,
+    CheckpointProposal = 13,
+    Snapshot = 14,
+    PeerMessage = 15,
+    WanMessage = 16,
+    MirrorMessage = 17,
+    MirrorManifest = 18,
+    ReplicaIdentity = 20,
+    Watermark = 21,
+    BlockRecord = 22,
+    SnapshotLayout = 19,
+    DiskStatement = 60,
+    DiskAttestation = 61,
+    RoutedMessage = 24,
+    RelayedEnvelope = 23,
+    Alarm = 32,
+    CertifiedHead = 41,
+    Statement = 33,
+    SignedTreeHead = 34,
+    Challenge = 35,
+    SignedCommitment = 36,
+    Evidence = 37,
+    BlockPage = 38,
+    CheckpointPage = 39,
+    ReplayState = 40,
+    MemberSet = 70,
+    EndorsedMemberSet = 71,
+    Applicant = 72,
+    Enrollment = 73,
+    CertificateClaim = 76,
+    ReplicaProof = 77,
+    LogPage = 80,
+    ScrubPosition = 75,
+    SegmentBoundary = 90,
+    PostingPage = 91,
+    StatementCursor = 92,
+}
+
+/// A type that is stored, hashed, signed or sent by itself.
+pub trait Format: Serialize {
+    /// Identifies the type.
+    const TAG: Tag;
+
+    /// Returns the lowest version that can represent this value. A type overrides it once any of
+    /// its parts has a variant or a layout that version 1 lacks.
+    fn get_version(&self) -> ProtocolVersion {
+        ProtocolVersion::V1
+    }
+
+    /// Appends the encoding to `buffer`.
+    fn encode_into(&self, buffer: &mut Vec<u8>) {
+        buffer.extend_from_slice(&[Self::TAG as u8, self.get_version().0]);
+        postcard::to_extend(self, buffer).expect("every format has sequences of known length");
+    }
+
+    /// Returns the encoding.
+    fn encode(&self) -> Vec<u8> {
+        let mut buffer = Vec::with_capacity(128);
+        self.encode_into(&mut buffer);
+        buffer
+    }
+
+    /// Returns the RFC 6962 leaf hash of the encoding.
+    fn compute_hash(&self) -> Hash {
+        hash_leaf(&self.encode())
+    }
+
+    /// Decodes a value that spans all of `bytes`.
+    fn decode(bytes: &[u8]) -> Result<Self, DecodeError>
+    where
+        Self: DeserializeOwned,
+    {
+        let format = Self::TAG;
+        match bytes {
+            [tag, version, body @ ..] if *tag == format as u8 => match ProtocolVersion(*version) {
+                actual if actual > ProtocolVersion::LATEST => {
+                    Err(DecodeError::Version { format, actual })
+                }
+                ProtocolVersion(0) => {
+                    Err(DecodeError::Malformed { format, cause: "the version is 0".to_owned() })
+                }
+                _ => postcard::from_bytes_exact(body)
+                    .map_err(|error| DecodeError::Malformed { format, cause: error.to_string() }),
+            },
+            _ => Err(DecodeError::Tag { format }),
+        }
+    }
+
+    /// Like [`Self::decode`], but also refuses padded integers, unsorted maps and any other version
+    /// than the value's own, so that a verifier which hashes the received bytes agrees.
+    fn decode_canonical(bytes: &[u8]) -> Result<Self, DecodeError>
+    where
+        Self: DeserializeOwned,
+    {
+        let value = Self::decode(bytes)?;
+        if value.encode() != bytes {
+            let cause = "the encoding is not canonical".to_owned();
+            return Err(DecodeError::Malformed { format: Self::TAG, cause });
+        }
+        Ok(value)
+    }
+}
+
+/// The reason why bytes are not a value of the expected format.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages describe the variants")]
+pub enum DecodeError {
+    #[error("the data does not start with the tag of a {format:?}")]
+    Tag { format: Tag },
+    #[error(
+        "the {format:?} has protocol version {actual}, and this release supports up to {}; \
+         upgrade zledger",
+        ProtocolVersion::LATEST
+    )]
+    Version { format: Tag, actual: ProtocolVersion },
+    #[error("malformed {format:?}: {cause}")]
+    Malformed { format: Tag, cause: String },
+}
+
+impl From<DecodeError> for std::io::Error {
+    /// Data of a later release is not damaged, so nothing may be repaired or discarded for it.
+    fn from(error: DecodeError) -> Self {
+        let kind = match error {
+            DecodeError::Version { .. } => std::io::ErrorKind::Unsupported,
+            _ => std::io::ErrorKind::InvalidData,
+        };
+        Self::new(kind, error)
+    }
+}

@@ -1,0 +1,100 @@
+//! Events: what a block did, as the leaves of its Merkle tree.
+
+use std::borrow::Cow;
+
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{Format, Tag};
+use crate::{Control, Outcome, ProtocolVersion, Reason, RegionId, Request, Transfer};
+
+/// A command together with its result. It borrows from its block where it can.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Event<'a> {
+    /// A client's request was executed. With [`Outcome::Held`] this is a *hold*.
+    Request {
+        /// What the client sent.
+        request: Cow<'a, Request>,
+        /// What happened.
+        outcome: Outcome,
+    },
+    /// The destination decided on a hold: a *credit* without a `refusal`.
+    Decision {
+        /// The hold's number in its channel.
+        sequence: u64,
+        /// The transfer as the source holds it.
+        transfer: Cow<'a, Transfer>,
+        /// The reason why the transfer was not credited.
+        refusal: Option<Reason>,
+    },
+    /// The source released consecutive holds, all of which were credited.
+    Release {
+        /// The region that credited them.
+        destination: RegionId,
+        /// The number of the first hold.
+        first_sequence: u64,
+        /// The number of holds.
+        count: u32,
+    },
+    /// The source returned a refused hold to the payer.
+    Refund {
+        /// The hold's number in its channel.
+        sequence: u64,
+        /// The refused transfer.
+        transfer: Cow<'a, Transfer>,
+        /// The destination's reason.
+        reason: Reason,
+    },
+    /// State other than balances changed.
+    Control(Cow<'a, Control>),
+}
+
+impl Format for Event<'_> {
+    const TAG: Tag = Tag::Event;
+
+    fn get_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Request { request, .. } => request.get_version(),
+            Self::Decision { transfer, .. } | Self::Refund { transfer, .. } => {
+                transfer.get_version()
+            }
+            Self::Release { .. } => ProtocolVersion::V1,
+            Self::Control(control) => control.get_version(),
+        }
+    }
+}
+
+impl Event<'_> {
+    /// Returns the one transfer that the event is about.
+    pub fn get_transfer(&self) -> Option<&Transfer> {
+        match self {
+            Self::Request { request, .. } => match request.as_ref() {
+                Request::Transfer(transfer) => Some(transfer),
+                _ => None,
+            },
+            Self::Decision { transfer, .. } | Self::Refund { transfer, .. } => Some(transfer),
+            Self::Release { .. } | Self::Control(_) => None,
+        }
+    }
+
+    /// Copies whatever the event borrows.
+    pub fn into_owned(self) -> Event<'static> {
+        fn to_owned<T: Clone>(value: Cow<'_, T>) -> Cow<'static, T> {
+            Cow::Owned(value.into_owned())
+        }
+        match self {
+            Self::Request { request, outcome } => {
+                Event::Request { request: to_owned(request), outcome }
+            }
+            Self::Decision { sequence, transfer, refusal } => {
+                Event::Decision { sequence, transfer: to_owned(transfer), refusal }
+            }
+            Self::Release { destination, first_sequence, count } => {
+                Event::Release { destination, first_sequence, count }
+            }
+            Self::Refund { sequence, transfer, reason } => {
+                Event::Refund { sequence, transfer: to_owned(transfer), reason }
+            }
+            Self::Control(control) => Event::Control(to_owned(control)),
+        }
+    }
+}

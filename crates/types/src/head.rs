@@ -1,0 +1,170 @@
+//! Heads: one region's signed summary of its chain and its money.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{Format, Tag};
+use crate::{
+    ChannelSummary, Currency, Flows, Genesis, RegionId, ReplicaSignature, SignatureError, Stream,
+    TreeHead,
+};
+
+/// The money of one currency in one region, in minor units.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    /// The sum of all issuances.
+    pub issued: u128,
+    /// The sum of all redemptions.
+    pub redeemed: u128,
+    /// The sum of the accounts' `available`.
+    pub available: u64,
+    /// The sum of the accounts' `held`.
+    pub held: u64,
+}
+
+/// A region's state after a sealed block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// The region.
+    pub region: RegionId,
+    /// The tree of block headers.
+    pub blocks: TreeHead,
+    /// The [`time_ms`](crate::BlockHeader::time_ms) of the last block.
+    pub time_ms: u64,
+    /// The latest sealed height, up to this one, by which an account had changed. Heads that
+    /// agree on it have the same accounts.
+    pub accounts_height: u64,
+    /// The region's money.
+    pub totals: BTreeMap<Currency, Totals>,
+    /// One summary per region. The region's own is empty.
+    pub channels: Vec<ChannelSummary>,
+    /// The tree of the checkpoints that the region knows.
+    pub checkpoints: TreeHead,
+}
+
+impl Format for Head {
+    const TAG: Tag = Tag::Head;
+}
+
+impl Head {
+    /// The height of the last block.
+    pub fn height(&self) -> u64 {
+        self.blocks.size
+    }
+
+    /// Returns the size and root of `tree`, or `None` if it names no region.
+    pub fn get_tree(&self, tree: Tree) -> Option<TreeHead> {
+        match tree {
+            Tree::Blocks => Some(self.blocks),
+            Tree::Checkpoints => Some(self.checkpoints),
+            Tree::Stream(peer, stream) => Some(self.channels.get(peer.index())?.get_tree(stream)),
+        }
+    }
+
+    /// Returns whether the head has one channel per region, and accounts for all of its region's
+    /// money. Any consistent cut of such heads conserves money.
+    pub fn is_valid(&self, region_count: usize) -> bool {
+        let is_unused = |own: &ChannelSummary| {
+            *own == ChannelSummary { is_stopped: own.is_stopped, ..Default::default() }
+        };
+        self.channels.len() == region_count
+            && self.channels.get(self.region.index()).is_some_and(is_unused)
+            && self.list_currencies().all(|currency| {
+                self.is_held_correct(currency) && self.is_balanced(currency) == Some(true)
+            })
+    }
+
+    /// Returns whether no time, counter or tree shrinks from this head to `later`. A region that
+    /// was restored from a backup signs a lower height with a later time, which distinguishes it
+    /// from a deposed leader.
+    pub fn can_precede(&self, later: &Self) -> bool {
+        self.time_ms <= later.time_ms
+            && can_extend(&self.checkpoints, &later.checkpoints)
+            && self.channels.iter().zip(&later.channels).all(|(old, new)| old.can_precede(new))
+    }
+
+    /// Iterates over the currencies of the totals and the channels, with repetitions.
+    pub(crate) fn list_currencies(&self) -> impl Iterator<Item = Currency> {
+        let flow_currencies = self.channels.iter().flat_map(|channel| channel.flows.keys());
+        self.totals.keys().chain(flow_currencies).copied()
+    }
+
+    /// Returns whether `held = sent - released - refunded`.
+    pub(crate) fn is_held_correct(&self, currency: Currency) -> bool {
+        let expected = self.list_flows(currency).try_fold(0_u128, |sum, flows| {
+            let open = flows.sent.checked_sub(flows.released)?.checked_sub(flows.refunded)?;
+            sum.checked_add(open.amount)
+        });
+        expected == Some(self.totals.get(&currency).map_or(0, |totals| totals.held.into()))
+    }
+
+    /// Returns whether `issued + credited = available + held + released + redeemed`, or `None` if
+    /// a sum overflows.
+    fn is_balanced(&self, currency: Currency) -> Option<bool> {
+        let totals = self.totals.get(&currency).copied().unwrap_or_default();
+        let balances = u128::from(totals.available) + u128::from(totals.held);
+        let (mut inflow, mut outflow) = (totals.issued, totals.redeemed.checked_add(balances)?);
+        for flows in self.list_flows(currency) {
+            inflow = inflow.checked_add(flows.credited.amount)?;
+            outflow = outflow.checked_add(flows.released.amount)?;
+        }
+        Some(inflow == outflow)
+    }
+
+    fn list_flows(&self, currency: Currency) -> impl Iterator<Item = &Flows> {
+        self.channels.iter().filter_map(move |channel| channel.flows.get(&currency))
+    }
+}
+
+/// Names a tree that a [`Head`] commits to, and that a peer region follows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tree {
+    /// The tree of block headers.
+    Blocks,
+    /// The tree of the stream to the region.
+    Stream(RegionId, Stream),
+    /// The tree of the checkpoints that the region knows.
+    Checkpoints,
+}
+
+/// Returns whether `old` can be a prefix of `new`, as far as that is decidable without a proof.
+pub(crate) fn can_extend(old: &TreeHead, new: &TreeHead) -> bool {
+    old.size < new.size || old == new
+}
+
+/// A head that a majority of its region's replicas computed and signed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CertifiedHead {
+    /// The signed head.
+    pub head: Head,
+    /// Signatures of its hash, in increasing order of replica.
+    pub signatures: Vec<ReplicaSignature>,
+}
+
+impl Format for CertifiedHead {
+    const TAG: Tag = Tag::CertifiedHead;
+}
+
+impl CertifiedHead {
+    /// Checks that a majority of the voters at the head's height signed it.
+    pub fn verify(&self, genesis: &Genesis) -> Result<(), SignatureError> {
+        let (region, history) = (self.head.region, genesis.get_member_history());
+        let set = history.find_set(region, self.head.height());
+        let set = set.ok_or(SignatureError::NoMajority { region })?;
+        set.verify_majority(genesis.id(), self.head.compute_hash(), &self.signatures)
+    }
+
+    /// Like [`Self::verify`], but also accepts a majority of an earlier set, with which a region
+    /// signs after a rollback to before a change of members. Such a head is only evidence against
+    /// its region. That set gains no power, since it can already sign a false head of its own blocks.
+    pub fn verify_as_evidence(&self, genesis: &Genesis) -> Result<(), SignatureError> {
+        self.verify(genesis).or_else(|error| {
+            let (history, digest) = (genesis.get_member_history(), self.head.compute_hash());
+            let sets = history.get_chain(self.head.region).iter().map(|endorsed| &endorsed.set);
+            let is_signed = (sets.take_while(|set| set.height < self.head.height()))
+                .any(|set| set.verify_majority(genesis.id(), digest, &self.signatures).is_ok());
+            is_signed.then_some(()).ok_or(error)
+        })
+    }
+}

@@ -1,0 +1,284 @@
+//! What a transfer carries for its two banks: the sender's text, or the ids of an ISO 20022 payment.
+//!
+//! Version 1 has only text, and so keeps a payment as a *summary*, whose last two fields are
+//! optional:
+//!
+//! ```text
+//! END_TO_END_ID [pacs.008 digest=HEX uetr=UUID rejected=CODE]
+//! ```
+
+use std::borrow::Cow;
+use std::fmt::Write;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use uuid::Uuid;
+
+use crate::{MAX_REFERENCE_BYTES, ProtocolVersion, TransferId};
+
+/// The largest number of characters in an ISO 20022 id.
+pub const MAX_PAYMENT_ID_LENGTH: usize = 35;
+/// An upper bound of the encoding of a transfer: three ids of 4-byte characters, and the rest.
+pub const MAX_TRANSFER_BYTES: usize = 3 * 4 * MAX_PAYMENT_ID_LENGTH + 108;
+/// Release 0.1 shortened `EndToEndId` at a character boundary, so a longer summary may lack its end.
+const MAX_COMPLETE_SUMMARY_BYTES: usize = MAX_REFERENCE_BYTES - 4;
+
+/// The content of [`Transfer::reference`](crate::Transfer::reference).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reference {
+    /// The sender's text, or the summary of a payment.
+    Text(Box<str>),
+    /// An ISO 20022 payment, from version 2.
+    Payment(Box<PaymentDetails>),
+    /// The sender's text where it would read as a summary, from version 2.
+    Literal(Box<str>),
+}
+
+/// The type of a payment message. It scopes ids, because a cover payment has its pacs.008's UETR.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PaymentType {
+    /// A pacs.008.
+    Customer,
+    /// A pacs.009.
+    Institution,
+}
+
+/// All that the chain keeps of an ISO 20022 payment's message.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PaymentDetails {
+    /// The type of the message.
+    pub payment_type: PaymentType,
+    /// `EndToEndId`. Empty if a summary does not have all of it.
+    pub end_to_end_id: String,
+    /// `InstrId`. A summary has none.
+    pub instruction_id: Option<String>,
+    /// `TxId`. A summary has none.
+    pub transaction_id: Option<String>,
+    /// `UETR`.
+    pub uetr: Option<[u8; 16]>,
+    /// Tells a resend from another payment with the same transfer id.
+    pub digest: [u8; 8],
+    /// The four-character reason code, if the payment was rejected for its message.
+    pub rejection_code: Option<String>,
+}
+
+impl PaymentType {
+    /// Every type.
+    pub const ALL: [Self; 2] = [Self::Customer, Self::Institution];
+
+    /// Returns the name of the message, without a version.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Customer => "pacs.008",
+            Self::Institution => "pacs.009",
+        }
+    }
+}
+
+impl Reference {
+    /// Returns the reference in which the `text` of the transfer `id` is never read as a payment.
+    pub fn from_text(id: TransferId, text: Box<str>) -> Self {
+        match PaymentDetails::parse_summary(id, &text) {
+            Some(_) => Self::Literal(text),
+            None => Self::Text(text),
+        }
+    }
+
+    /// Returns the lowest version that has the reference.
+    pub fn get_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Text(_) => ProtocolVersion::V1,
+            Self::Payment(_) | Self::Literal(_) => ProtocolVersion::V2,
+        }
+    }
+
+    /// Returns the text that the API shows, which for a `Payment` is its `EndToEndId`.
+    pub fn get_text(&self) -> &str {
+        match self {
+            Self::Text(text) | Self::Literal(text) => text,
+            Self::Payment(payment) => &payment.end_to_end_id,
+        }
+    }
+
+    /// Returns the payment, if the transfer `id` came from an ISO 20022 message.
+    pub fn get_payment(&self, id: TransferId) -> Option<Cow<'_, PaymentDetails>> {
+        match self {
+            Self::Text(text) => PaymentDetails::parse_summary(id, text).map(Cow::Owned),
+            Self::Payment(payment) => Some(Cow::Borrowed(payment)),
+            Self::Literal(_) => None,
+        }
+    }
+}
+
+impl From<&str> for Box<Reference> {
+    fn from(text: &str) -> Self {
+        Self::new(Reference::Text(text.into()))
+    }
+}
+
+impl From<String> for Box<Reference> {
+    fn from(text: String) -> Self {
+        Self::new(Reference::Text(text.into()))
+    }
+}
+
+impl PaymentDetails {
+    /// Returns the summary, or `None` if `end_to_end_id` has too many bytes for one.
+    pub fn to_summary(&self) -> Option<String> {
+        Some(self.format_summary()).filter(|text| text.len() <= MAX_COMPLETE_SUMMARY_BYTES)
+    }
+
+    fn format_summary(&self) -> String {
+        let (name, digest) = (self.payment_type.as_str(), u64::from_be_bytes(self.digest));
+        let mut text = format!("{} [{name} digest={digest:016x}", self.end_to_end_id);
+        if let Some(uetr) = self.uetr {
+            _ = write!(text, " uetr={}", Uuid::from_bytes(uetr));
+        }
+        if let Some(code) = &self.rejection_code {
+            _ = write!(text, " rejected={code}");
+        }
+        text + "]"
+    }
+
+    /// Returns `None` unless `text` is exactly what a payment with the transfer `id` can have.
+    fn parse_summary(id: TransferId, text: &str) -> Option<Self> {
+        let (end_to_end_id, fields) = text.strip_suffix(']')?.rsplit_once(" [")?;
+        let (type_name, fields) = fields.split_once(' ')?;
+        let find_field = |key| fields.split(' ').find_map(|field| field.strip_prefix(key));
+        let uetr = find_field("uetr=").and_then(|uetr| uetr.parse::<Uuid>().ok());
+        let mut payment = Self {
+            payment_type: PaymentType::ALL.into_iter().find(|it| it.as_str() == type_name)?,
+            digest: u64::from_str_radix(find_field("digest=")?, 16).ok()?.to_be_bytes(),
+            end_to_end_id: end_to_end_id.to_owned(),
+            instruction_id: None,
+            transaction_id: None,
+            uetr: uetr.map(Uuid::into_bytes),
+            rejection_code: find_field("rejected=").filter(|it| it.len() == 4).map(str::to_owned),
+        };
+        let has_own_id = match (payment.payment_type, payment.uetr) {
+            (PaymentType::Customer, Some(uetr)) => uetr == id.0,
+            _ => Uuid::from(id).get_version_num() == 8,
+        };
+        let is_uetr =
+            |it: Uuid| it.get_version_num() == 4 && it.get_variant() == uuid::Variant::RFC4122;
+        let is_summary = has_own_id
+            && uetr.is_none_or(is_uetr)
+            && end_to_end_id.chars().count() <= MAX_PAYMENT_ID_LENGTH
+            && payment.format_summary() == text;
+        if text.len() > MAX_COMPLETE_SUMMARY_BYTES {
+            payment.end_to_end_id.clear();
+        }
+        is_summary.then_some(payment)
+    }
+}
+
+/// The encoding of an optional reference. Its first two variants have the bytes of an `Option`.
+#[derive(Serialize, Deserialize)]
+enum Encoding<Text, Payment> {
+    None,
+    Text(Text),
+    Payment(Payment),
+    Literal(Text),
+}
+
+pub(crate) fn serialize<S: Serializer>(
+    reference: &Option<Box<Reference>>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    match reference.as_deref() {
+        None => Encoding::None,
+        Some(Reference::Text(text)) => Encoding::Text(text),
+        Some(Reference::Payment(payment)) => Encoding::Payment(payment),
+        Some(Reference::Literal(text)) => Encoding::Literal(text),
+    }
+    .serialize(serializer)
+}
+
+pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Box<Reference>>, D::Error> {
+    Ok(Some(Box::new(match Encoding::deserialize(deserializer)? {
+        Encoding::None => return Ok(None),
+        Encoding::Text(text) => Reference::Text(text),
+        Encoding::Payment(payment) => Reference::Payment(payment),
+        Encoding::Literal(text) => Reference::Literal(text),
+    })))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{AccountId, Amount, BankId, RegionId, Transfer};
+
+    const UETR: &str = "0f8fad5b-d9cb-469f-a165-70867728950e";
+
+    fn parse_id(text: &str) -> TransferId {
+        text.parse::<Uuid>().unwrap().into()
+    }
+
+    fn encode_transfer(reference: Option<Reference>) -> Vec<u8> {
+        let account = AccountId::new(RegionId(7), BankId::MAX, 10_u64.pow(14) - 1).unwrap();
+        let transfer = Transfer {
+            id: parse_id(UETR),
+            debit_account: account,
+            credit_account: account,
+            amount: Amount::MAX,
+            currency: "EUR".parse().unwrap(),
+            reference: reference.map(Box::new),
+            deadline_ms: Some(u64::MAX),
+        };
+        let mut bytes = Vec::new();
+        postcard::to_extend(&transfer, &mut bytes).unwrap();
+        assert_eq!(postcard::from_bytes_exact::<Transfer>(&bytes).unwrap(), transfer);
+        bytes
+    }
+
+    #[test]
+    fn text_has_the_encoding_of_version_1() {
+        const DEADLINE_BYTES: usize = 11;
+        for (text, expected) in [(None, &[0][..]), (Some("ab"), b"\x01\x02ab")] {
+            let bytes = encode_transfer(text.map(|text: &str| Reference::Text(text.into())));
+            assert!(bytes[..bytes.len() - DEADLINE_BYTES].ends_with(expected), "{bytes:?}");
+        }
+    }
+
+    #[test]
+    fn largest_transfer_is_within_its_bounds() {
+        let id = "\u{1f600}".repeat(MAX_PAYMENT_ID_LENGTH);
+        let payment = PaymentDetails {
+            payment_type: PaymentType::Customer,
+            end_to_end_id: id.clone(),
+            instruction_id: Some(id.clone()),
+            transaction_id: Some(id),
+            uetr: Some([1; 16]),
+            digest: [2; 8],
+            rejection_code: Some("AC02".to_owned()),
+        };
+        let length = encode_transfer(Some(Reference::Payment(payment.into()))).len();
+        assert!(length <= MAX_TRANSFER_BYTES, "{length}");
+        assert!(size_of::<Transfer>() <= 72);
+    }
+
+    #[test]
+    fn text_is_a_payment_only_if_it_is_an_exact_summary_for_its_id() {
+        let summary = format!("E [1] [pacs.008 digest=00000000000000ff uetr={UETR}]");
+        let get_payment = |id: &str, text: &str| {
+            Reference::Text(text.into()).get_payment(parse_id(id)).map(Cow::into_owned)
+        };
+        assert_eq!(get_payment(UETR, &summary).unwrap().end_to_end_id, "E [1]");
+        assert_eq!(get_payment(&UETR.replace("0f8f", "1f8f"), &summary), None);
+        for (old, new) in [("00000000000000", ""), ("ff", "FF"), ("]", " x]"), (".008", ".009")] {
+            let (end_to_end_id, fields) = summary.split_at(5);
+            let text = format!("{end_to_end_id}{}", fields.replace(old, new));
+            assert_eq!(get_payment(UETR, &text), None, "{text}");
+        }
+        let literal = Reference::from_text(parse_id(UETR), summary.as_str().into());
+        assert_eq!((literal.get_text(), literal.get_payment(parse_id(UETR))), (&*summary, None));
+    }
+
+    #[test]
+    fn shortened_id_is_not_reported() {
+        let text = format!("{} [pacs.008 digest={:016} uetr={UETR}]", "\u{20ac}".repeat(21), 0);
+        let reference = Reference::Text(text.into());
+        assert_eq!(reference.get_payment(parse_id(UETR)).unwrap().end_to_end_id, "");
+    }
+}

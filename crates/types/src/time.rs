@@ -1,0 +1,103 @@
+//! The time input of sans-IO code.
+
+/// A reading of both clocks, which the driver passes in.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Now {
+    /// Microseconds since an arbitrary start. It never decreases, and drives all timeouts.
+    pub monotonic_us: u64,
+    /// Unix time, which may jump. It is only recorded, or compared with recorded times.
+    pub unix_ms: u64,
+}
+
+impl Now {
+    /// Returns the monotonic time in milliseconds.
+    pub fn monotonic_ms(self) -> u64 {
+        self.monotonic_us / 1000
+    }
+}
+
+/// The `time_ms` of a block, a head or a checkpoint, unpacked.
+///
+/// The packed value never decreases along a chain. Its Unix time does so only where an operator's
+/// [`ResetTime`](crate::AdminAction::ResetTime) starts a new epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LedgerTime {
+    /// The number of resets so far: the bits from 48 on.
+    pub epoch: u16,
+    /// The low 48 bits.
+    pub unix_ms: u64,
+}
+
+impl LedgerTime {
+    /// The most resets of one region, so that the sum over all regions fits a checkpoint's epoch.
+    pub const MAX_REGION_EPOCH: u16 = u16::MAX / crate::MAX_REGION_COUNT as u16;
+    const UNIX_BIT_COUNT: u32 = 48;
+    /// In the year 10889.
+    const MAX_UNIX_MS: u64 = (1 << Self::UNIX_BIT_COUNT) - 1;
+
+    /// Splits a recorded `time_ms`.
+    pub fn unpack(time_ms: u64) -> Self {
+        let epoch = (time_ms >> Self::UNIX_BIT_COUNT) as u16;
+        Self { epoch, unix_ms: time_ms & Self::MAX_UNIX_MS }
+    }
+
+    /// Returns the `time_ms` to record. `unix_ms` saturates.
+    pub fn pack(self) -> u64 {
+        u64::from(self.epoch) << Self::UNIX_BIT_COUNT | self.unix_ms.min(Self::MAX_UNIX_MS)
+    }
+}
+
+/// Returns the Unix time in the `time_ms` of a block, a head or a checkpoint.
+pub fn get_unix_ms(time_ms: u64) -> u64 {
+    LedgerTime::unpack(time_ms).unix_ms
+}
+
+/// How far clocks may differ and still agree, and how far ledger time may pass a majority's clocks.
+pub const CLOCK_TOLERANCE_MS: u64 = 1000;
+
+/// Where a replica's estimate of its region's time comes from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum TimeSource {
+    /// The clocks of a majority of the region's voters agree.
+    #[default]
+    Majority,
+    /// They agree, but are ahead of those of a majority of the regions, whose time is used instead.
+    OtherRegions,
+    /// Too many voters run protocol version 1, which has no clock samples.
+    Minority,
+    /// No majority agrees, so ledger time is paused.
+    None,
+}
+
+/// What one replica knows about the clocks. A skew is positive if its subject is ahead.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClockStatus {
+    /// The replica's estimate of the Unix time.
+    pub unix_ms: u64,
+    /// The basis of `unix_ms`.
+    pub source: TimeSource,
+    /// The replica's clock minus the median of the voters' clocks, if a majority is sampled.
+    pub skew_ms: Option<i64>,
+    /// That median minus the time of the other regions, if any is sampled.
+    pub region_skew_ms: Option<i64>,
+    /// The number of other regions whose time is sampled.
+    pub sampled_region_count: u8,
+    /// How far the last executed seal's time is ahead of `unix_ms`.
+    pub ledger_lead_ms: u64,
+    /// How far the latest checkpoint's time is ahead of `unix_ms`.
+    pub checkpoint_lead_ms: u64,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn later_epoch_packs_above_any_earlier_time() {
+        let future = LedgerTime { epoch: 0, unix_ms: u64::MAX };
+        let reset = LedgerTime { epoch: 1, unix_ms: 1_800_000_000_000 };
+        assert!(future.pack() < reset.pack());
+        assert_eq!(LedgerTime::unpack(reset.pack()), reset);
+        assert_eq!(LedgerTime { epoch: 0, ..reset }.pack(), reset.unix_ms);
+    }
+}

@@ -1,0 +1,156 @@
+//! The UDP socket and the QUIC parameters.
+
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
+use std::time::Duration;
+
+use quinn::congestion::{BbrConfig, ControllerFactory};
+use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn::udp::UdpSocketState;
+use quinn::{
+    AckFrequencyConfig, ClientConfig, Endpoint, EndpointConfig, MtuDiscoveryConfig, ServerConfig,
+    TransportConfig,
+};
+use tokio::sync::{Semaphore, watch};
+
+use crate::congestion::RateControllerFactory;
+use crate::proof::PeerIdentity;
+use crate::{Authenticate, Identify, RegionDirectory, Standing, StartError, WanConfig};
+
+/// An ALPN name is this prefix and a version. Peers without a common one fail the TLS handshake.
+pub(crate) const ALPN_PREFIX: &str = "zledger-wan/";
+/// The largest UDP payload. A connection starts at QUIC's minimum of 1,200 bytes and probes up to
+/// this, because a tunnel such as WireGuard carries less.
+pub(crate) const MAX_DATAGRAM_BYTES: u16 = 1400;
+/// The resolution of that search, which then takes three round trips.
+const DATAGRAM_STEP_BYTES: u16 = 50;
+/// Loss can resemble a lowered MTU. The search then repeats after this delay.
+const BLACK_HOLE_COOLDOWN: Duration = Duration::from_secs(1);
+/// A session or an attempt ends after receiving nothing for this long.
+pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Every connection sends at least this often, so it notices the end of an outage promptly.
+pub(crate) const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(100);
+/// A receiver acknowledges once it has more packets than this, or after the delay below. QUIC's
+/// default of 1 fills the opposite direction, which has its own backlog, with acknowledgements.
+const MAX_UNACKNOWLEDGED_PACKETS: u32 = 15;
+const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(5);
+/// Absorbs scheduling delays at 1000 Mbit/s. Linux limits it to `net.core.rmem_max`.
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+/// Small because quinn allocates for each permitted stream, also in attempts that never connect.
+const INITIAL_STREAM_LIMIT: u32 = 256;
+
+/// Everything needed to connect to one remote region.
+pub(crate) struct Peer {
+    pub local_region: u8,
+    pub local_replica: u8,
+    pub region: u8,
+    pub bandwidth_mbit: u32,
+    pub directory: watch::Sender<RegionDirectory>,
+    pub identify: Identify,
+    pub authenticator: Option<Arc<dyn Authenticate>>,
+    pub endpoint: Endpoint,
+    pub client_config: ClientConfig,
+    pub server_config: Arc<ServerConfig>,
+    /// What remains of [`MAX_UNCONSUMED_BYTES`](crate::MAX_UNCONSUMED_BYTES), across sessions.
+    pub delivery_budget: Arc<Semaphore>,
+}
+
+impl Peer {
+    /// Returns what follows this end's hello in a session of `version`.
+    pub fn create_proof(&self, version: Option<u8>) -> Vec<u8> {
+        let authenticator = self.authenticator.as_ref().filter(|_| version >= Some(2));
+        authenticator.map_or_else(Vec::new, |it| it.create_proof())
+    }
+
+    pub fn find_standing(&self, identity: &PeerIdentity) -> Standing {
+        let PeerIdentity { replica, certificate, proof } = identity;
+        let check = |it: &Arc<dyn Authenticate>| {
+            it.check_proof((self.region, *replica), certificate, proof)
+        };
+        match self.authenticator.as_ref().map_or(Standing::Current, check) {
+            Standing::Current if self.directory.borrow().retired.contains(replica) => {
+                Standing::Retired
+            }
+            standing => standing,
+        }
+    }
+}
+
+pub(crate) fn bind_endpoints(mut config: WanConfig) -> Result<(Endpoint, Vec<Peer>), StartError> {
+    // rustls selects the server's first name that the client offers.
+    let names = (1..=config.max_version).rev().map(|version| format!("{ALPN_PREFIX}{version}"));
+    config.server_tls.alpn_protocols = names.map(String::into_bytes).collect();
+    config.client_tls.alpn_protocols = config.server_tls.alpn_protocols.clone();
+    let client_config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(config.client_tls)?));
+    let mut server_config =
+        ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(config.server_tls)?));
+    server_config.max_incoming(4096).incoming_buffer_size(64 << 10);
+    let endpoint = create_endpoint(config.listen, server_config.clone())
+        .map_err(|source| StartError::Bind { address: config.listen, source })?;
+
+    let peers = config.peers.into_iter().map(|peer| {
+        let transport = Arc::new(create_transport_config(peer.bandwidth_mbit));
+        let (mut client_config, mut server_config) = (client_config.clone(), server_config.clone());
+        client_config.transport_config(transport.clone());
+        server_config.transport_config(transport);
+        Peer {
+            local_region: config.region,
+            local_replica: config.replica,
+            region: peer.region,
+            bandwidth_mbit: peer.bandwidth_mbit,
+            directory: watch::Sender::new(RegionDirectory {
+                replicas: (0..=u8::MAX).zip(peer.replicas).collect(),
+                ..Default::default()
+            }),
+            identify: config.identify.clone(),
+            authenticator: config.authenticator.clone(),
+            endpoint: endpoint.clone(),
+            client_config,
+            server_config: Arc::new(server_config),
+            delivery_budget: Arc::new(Semaphore::new(crate::MAX_UNCONSUMED_BYTES)),
+        }
+    });
+    let peers = peers.collect();
+    Ok((endpoint, peers))
+}
+
+fn create_endpoint(address: SocketAddr, server_config: ServerConfig) -> io::Result<Endpoint> {
+    let socket = UdpSocket::bind(address)?;
+    let state = UdpSocketState::new((&socket).into())?;
+    state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
+    state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
+    let runtime = Arc::new(quinn::TokioRuntime);
+    Endpoint::new(EndpointConfig::default(), Some(server_config), socket, runtime)
+}
+
+fn create_transport_config(bandwidth_mbit: u32) -> TransportConfig {
+    let controller_factory: Arc<dyn ControllerFactory + Send + Sync> = match bandwidth_mbit {
+        0 => Arc::new(BbrConfig::default()),
+        _ => Arc::new(RateControllerFactory { bandwidth_mbit }),
+    };
+    let mut acknowledgements = AckFrequencyConfig::default();
+    acknowledgements
+        .ack_eliciting_threshold(MAX_UNACKNOWLEDGED_PACKETS.into())
+        .max_ack_delay(Some(MAX_ACKNOWLEDGEMENT_DELAY));
+    let mut mtu_discovery = MtuDiscoveryConfig::default();
+    mtu_discovery
+        .upper_bound(MAX_DATAGRAM_BYTES)
+        .minimum_change(DATAGRAM_STEP_BYTES)
+        .black_hole_cooldown(BLACK_HOLE_COOLDOWN);
+    let mut transport = TransportConfig::default();
+    transport
+        .ack_frequency_config(Some(acknowledgements))
+        .congestion_controller_factory(controller_factory)
+        .mtu_discovery_config(Some(mtu_discovery))
+        .max_idle_timeout(Some(SILENCE_TIMEOUT.try_into().expect("3 s is a valid idle timeout")))
+        .keep_alive_interval(Some(KEEP_ALIVE_INTERVAL))
+        .max_concurrent_bidi_streams(1u32.into())
+        .max_concurrent_uni_streams(INITIAL_STREAM_LIMIT.into())
+        .datagram_receive_buffer_size(Some(4096))
+        .datagram_send_buffer_size(4096)
+        .send_fairness(false)
+        // Each lane bounds its own bytes. A shared window would let one lane block another.
+        .send_window(u64::MAX);
+    transport
+}

@@ -1,0 +1,211 @@
+//! QUIC transport between regions. It knows no ledger types.
+//!
+//! Every replica binds an endpoint, but only a region's leader activates it. An active endpoint
+//! keeps one *session* with the active endpoint of each other region, which it finds by dialling
+//! all of that region's replicas. Both ends authenticate with TLS, and a peer speaks only for the
+//! region in its certificate. The owner can require a proof besides: see [`Authenticate`].
+//!
+//! # Guarantees
+//!
+//! - For each region, [`WanEvent::Connected`] and [`WanEvent::Disconnected`] alternate, and all
+//!   other events of a session lie between them.
+//! - Within a session, each [`Lane`] delivers a prefix of the messages sent on it, in order.
+//!   Whatever would leave a gap, such as a queue overflow, ends the session instead.
+//! - A message belongs to the session that is current when [`Wan::send`] is called. A caller that
+//!   handles events on another thread can therefore send into a session before it has handled
+//!   that session's `Connected`.
+//!
+//! # Layout
+//!
+//! A session has three connections: one for the control lane and the probes, and one per direction
+//! for the other lanes. Probes thus never wait behind bulk data, and acknowledgements never wait
+//! for the congestion window of the opposite direction. `journal/wan-transport.md` has the
+//! measurements behind this design.
+
+mod config;
+mod congestion;
+mod connections;
+mod endpoint;
+mod error;
+mod handshake;
+mod link;
+mod listener;
+mod priority_class;
+mod proof;
+mod session;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::{mpsc, watch};
+
+pub use config::{Identify, PeerRegion, PeerReplica, RegionDirectory, WanConfig};
+pub use error::StartError;
+pub use handshake::reencode_hello;
+use link::{Link, LinkHandle};
+pub use priority_class::{MAX_MESSAGE_BYTES, PriorityClass, reassemble_messages};
+pub use proof::{Authenticate, Standing};
+
+/// What the transport reports to its owner.
+#[derive(Clone, Debug, Eq, PartialEq)]
+pub enum WanEvent {
+    /// A new session began, in both directions. Earlier messages may have been lost.
+    Connected {
+        /// The remote region.
+        region: u8,
+    },
+    /// Like `Connected`, with a retired replica, which leads again if its region was rolled back.
+    /// Only [`Lane::Control`] is sent to it, and a session with any other replica replaces it.
+    RetiredConnected {
+        /// The remote region.
+        region: u8,
+    },
+    /// The session ended: it was silent for 3 s, closed by either end, or replaced.
+    Disconnected {
+        /// The remote region.
+        region: u8,
+    },
+    /// A message arrived.
+    Message {
+        /// The region in the sender's certificate.
+        region: u8,
+        /// The lane on which it was sent.
+        priority_class: PriorityClass,
+        /// The message.
+        payload: Bytes,
+    },
+    /// A probe was answered. Probes are sent every 100 ms and never retransmitted.
+    ProbeReply {
+        /// The remote region.
+        region: u8,
+        /// The time since that probe was sent.
+        round_trip: Duration,
+    },
+}
+
+/// The state of the link to one remote region.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub struct LinkStatistics {
+    /// The remote region.
+    pub region: u8,
+    /// The number of sessions since the start.
+    pub session_count: u64,
+    /// Whether a connection attempt in the region's name arrived recently. Without a session, this
+    /// shows that the inbound direction works. It precedes authentication, so it is only a hint.
+    pub is_dialled: bool,
+    /// The current session, if there is one.
+    pub session: Option<SessionStatistics>,
+}
+
+/// The counters of one session.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub struct SessionStatistics {
+    /// The remote leader's replica index.
+    pub remote_replica: u8,
+    /// The remote leader's term.
+    pub remote_term: u64,
+    /// The smoothed round trip of the control connection.
+    pub round_trip: Duration,
+    /// Bytes accepted by [`Wan::send`] and not yet acknowledged, indexed by `Lane as usize`.
+    pub queued_bytes: [usize; 3],
+    /// UDP payload bytes sent, including retransmissions.
+    pub sent_bytes: u64,
+    /// UDP payload bytes received.
+    pub received_bytes: u64,
+    /// Sent packets that were declared lost.
+    pub lost_packets: u64,
+}
+
+/// A session ends if the payloads from its region that were delivered and not yet dropped would
+/// exceed this size.
+pub const MAX_UNCONSUMED_BYTES: usize = 128 << 20;
+
+type EventHandler = Arc<dyn Fn(WanEvent) + Send + Sync>;
+
+/// A handle to the transport, usable from any thread. Dropping the last clone stops it.
+#[derive(Clone, Debug)]
+pub struct Wan {
+    /// The term while active.
+    activation: watch::Sender<Option<u64>>,
+    links: Arc<BTreeMap<u8, LinkHandle>>,
+    directories: Arc<BTreeMap<u8, watch::Sender<RegionDirectory>>>,
+}
+
+impl Wan {
+    /// Binds an inactive endpoint, whose tasks run on the current Tokio runtime.
+    ///
+    /// `on_event` runs on those tasks and must not block. It may call any method of [`Wan`].
+    pub fn start(
+        config: WanConfig,
+        on_event: impl Fn(WanEvent) + Send + Sync + 'static,
+    ) -> Result<Self, StartError> {
+        config.validate()?;
+        let runtime = tokio::runtime::Handle::try_current()?;
+        let (endpoint, peers) = endpoint::bind_endpoints(config)?;
+        let on_event: EventHandler = Arc::new(on_event);
+        let activation = watch::Sender::new(None);
+        let mut links = BTreeMap::new();
+        let mut acceptors = BTreeMap::new();
+        let directories =
+            Arc::new(peers.iter().map(|it| (it.region, it.directory.clone())).collect());
+        for peer in peers {
+            let region = peer.region;
+            let (acceptor, incoming) = mpsc::channel(listener::MAX_QUEUED_ATTEMPTS);
+            let (link, handle) = Link::new(peer, incoming, on_event.clone());
+            runtime.spawn(link.run(activation.subscribe()));
+            links.insert(region, handle);
+            acceptors.insert(region, acceptor);
+        }
+        runtime.spawn(listener::run_listener(endpoint, acceptors, activation.subscribe()));
+        Ok(Self { activation, links: Arc::new(links), directories })
+    }
+
+    /// Starts to connect as the leader of `term`. A different term ends the current sessions.
+    pub fn activate(&self, term: u64) {
+        self.set_activation(Some(term));
+    }
+
+    /// Ends all sessions and refuses new ones.
+    pub fn deactivate(&self) {
+        self.set_activation(None);
+    }
+
+    /// Replaces the replicas of `region`. A session ends when its replica is retired.
+    pub fn set_directory(&self, region: u8, directory: RegionDirectory) {
+        if let Some(current) = self.directories.get(&region) {
+            current.send_replace(directory);
+        }
+    }
+
+    /// Queues a message without blocking, or drops it if there is no session with `region`.
+    ///
+    /// The session ends if `payload` exceeds [`MAX_MESSAGE_BYTES`], or if the lane would hold more
+    /// than [`Lane::get_queue_limit`] unacknowledged bytes.
+    pub fn send(&self, region: u8, priority_class: PriorityClass, payload: Bytes) {
+        self.send_versioned(region, priority_class, 1, payload);
+    }
+
+    /// Like [`Self::send`], but drops the message if the session's version is below `version`.
+    pub fn send_versioned(
+        &self,
+        region: u8,
+        priority_class: PriorityClass,
+        version: u8,
+        payload: Bytes,
+    ) {
+        if let Some(link) = self.links.get(&region) {
+            link.send(priority_class, version, payload);
+        }
+    }
+
+    /// Returns the state of each link, ordered by region.
+    pub fn get_statistics(&self) -> Vec<LinkStatistics> {
+        self.links.iter().map(|(region, link)| link.get_statistics(*region)).collect()
+    }
+
+    fn set_activation(&self, term: Option<u64>) {
+        self.activation.send_if_modified(|current| std::mem::replace(current, term) != term);
+    }
+}

@@ -1,0 +1,317 @@
+//! The task that keeps a session with one remote region.
+//!
+//! It alone emits that region's events, which is what orders them across sessions.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{MissedTickBehavior, timeout};
+
+use crate::connections::Connections;
+use crate::endpoint::Peer;
+use crate::error::SessionError;
+use crate::handshake::{Candidate, Hello};
+use crate::listener::IncomingAttempt;
+use crate::session::{Session, SessionHandle};
+use crate::{EventHandler, LinkStatistics, PriorityClass, Standing, WanEvent};
+
+/// Without a session, the last known leader is dialled this often. Attempts overlap, because the
+/// retransmission timer of a single attempt backs off to seconds.
+const DIAL_INTERVAL: Duration = Duration::from_millis(100);
+/// All other replicas are dialled at every fourth interval.
+const INTERVALS_PER_SWEEP: u64 = 4;
+/// Leaves time for the 2.5 round trips of an attempt on the slowest usable link.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+/// At the end of an outage, every pending attempt arrives at once. Each costs three TLS handshakes.
+const MAX_ACCEPTED_ATTEMPTS: usize = 8;
+/// A timer that is later than this shows that the runtime is short of CPU.
+const MAX_TIMER_LATENESS: Duration = Duration::from_millis(20);
+/// Dialling then pauses for this multiple of the lateness, and at most for [`MAX_DIAL_PAUSE`].
+const DIAL_PAUSE_FACTOR: u32 = 20;
+const MAX_DIAL_PAUSE: Duration = Duration::from_secs(2);
+/// A remote leader without a session dials each replica five times within this period.
+const DIALLED_WINDOW: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Default)]
+struct SharedState {
+    session: Option<SessionHandle>,
+    /// See [`Link::is_peer_retired`].
+    is_peer_retired: bool,
+    session_count: u64,
+    last_incoming_attempt: Option<Instant>,
+}
+
+/// The part of a link that other threads use.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct LinkHandle(Arc<Mutex<SharedState>>);
+
+impl LinkHandle {
+    pub fn send(&self, priority_class: PriorityClass, version: u8, payload: Bytes) {
+        let SharedState { session, is_peer_retired, .. } = &mut *self.0.lock();
+        if let Some(session) = session
+            && version <= session.version
+            && (priority_class == PriorityClass::Control || !*is_peer_retired)
+        {
+            session.send(priority_class, payload);
+        }
+    }
+
+    pub fn get_statistics(&self, region: u8) -> LinkStatistics {
+        let state = self.0.lock();
+        let session = state.session.as_ref().filter(|_| !state.is_peer_retired);
+        let session = session.map(SessionHandle::get_statistics);
+        let is_dialled =
+            state.last_incoming_attempt.is_some_and(|it| it.elapsed() < DIALLED_WINDOW);
+        LinkStatistics { region, session_count: state.session_count, is_dialled, session }
+    }
+}
+
+pub(crate) struct Link {
+    peer: Arc<Peer>,
+    handle: LinkHandle,
+    on_event: EventHandler,
+    incoming: mpsc::Receiver<IncomingAttempt>,
+    session: Option<Session>,
+    /// Whether `session` began with a retired replica. The link keeps dialling the others then.
+    is_peer_retired: bool,
+    dialled_attempts: JoinSet<Result<Candidate, SessionError>>,
+    accepted_attempts: JoinSet<Result<Candidate, SessionError>>,
+    /// See [`Hello::epoch`].
+    epoch: u64,
+    elapsed_dial_intervals: u64,
+    last_leader: Option<u8>,
+    /// Keeps a persistent misconfiguration from being logged at every attempt.
+    has_logged_failure: bool,
+}
+
+impl Link {
+    pub fn new(
+        peer: Peer,
+        incoming: mpsc::Receiver<IncomingAttempt>,
+        on_event: EventHandler,
+    ) -> (Self, LinkHandle) {
+        let handle = LinkHandle::default();
+        let link = Self {
+            peer: Arc::new(peer),
+            handle: handle.clone(),
+            on_event,
+            incoming,
+            session: None,
+            is_peer_retired: false,
+            dialled_attempts: JoinSet::new(),
+            accepted_attempts: JoinSet::new(),
+            epoch: rand::random(),
+            elapsed_dial_intervals: 0,
+            last_leader: None,
+            has_logged_failure: false,
+        };
+        (link, handle)
+    }
+
+    /// Runs until the last [`Wan`](crate::Wan) handle is dropped.
+    pub async fn run(mut self, mut activation: watch::Receiver<Option<u64>>) {
+        loop {
+            let term = *activation.borrow_and_update();
+            let result = tokio::select! {
+                biased;
+                result = activation.changed() => result,
+                () = self.serve_term(term.unwrap_or(0)), if term.is_some() => continue,
+            };
+            self.reset_link(&SessionError::Deactivated);
+            if result.is_err() {
+                return;
+            }
+        }
+    }
+
+    async fn serve_term(&mut self, term: u64) {
+        let mut dial_timer = tokio::time::interval(DIAL_INTERVAL);
+        dial_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut directory = self.peer.directory.subscribe();
+        loop {
+            let has_session = self.get_current_peer().is_some();
+            let session = async { Some(self.session.as_mut()?.run(&self.on_event).await) };
+            tokio::select! {
+                Some(error) = session => match self.is_peer_retired {
+                    // It must not be able to abort the attempts of the other replicas.
+                    true => self.end_session(&error),
+                    false => self.reset_link(&error),
+                },
+                _ = directory.changed() => self.recheck_standing(),
+                due = dial_timer.tick(), if !has_session => {
+                    // The first tick after a session is late because it was not polled.
+                    if self.elapsed_dial_intervals > 0 {
+                        dial_timer.reset_after(compute_dial_delay(due.elapsed()));
+                    }
+                    self.dial_replicas(term);
+                }
+                Some(incoming) = self.incoming.recv() => self.accept_attempt(term, incoming),
+                Some(Ok(result)) = self.dialled_attempts.join_next() => {
+                    self.finish_attempt(term, result);
+                }
+                Some(Ok(result)) = self.accepted_attempts.join_next() => {
+                    self.finish_attempt(term, result);
+                }
+            }
+        }
+    }
+
+    fn dial_replicas(&mut self, term: u64) {
+        let is_sweep = self.elapsed_dial_intervals.is_multiple_of(INTERVALS_PER_SWEEP);
+        self.elapsed_dial_intervals += 1;
+        let replicas = self.peer.directory.borrow().replicas.clone();
+        for (replica, target) in replicas {
+            if is_sweep || self.last_leader == Some(replica) {
+                let peer = self.peer.clone();
+                let connect =
+                    async move { Connections::dial_region(&peer, replica, &target).await };
+                self.dialled_attempts.spawn(self.create_attempt(term, connect));
+            }
+        }
+    }
+
+    fn accept_attempt(&mut self, term: u64, incoming: IncomingAttempt) {
+        self.handle.0.lock().last_incoming_attempt = Some(Instant::now());
+        if self.accepted_attempts.len() < MAX_ACCEPTED_ATTEMPTS {
+            let peer = self.peer.clone();
+            let connect = async move { Connections::accept(&peer, incoming).await };
+            self.accepted_attempts.spawn(self.create_attempt(term, connect));
+        }
+    }
+
+    fn create_attempt<F: Future<Output = Result<Connections, SessionError>>>(
+        &self,
+        term: u64,
+        connect: F,
+    ) -> impl Future<Output = Result<Candidate, SessionError>> + use<F> {
+        let (peer, hello) = (self.peer.clone(), self.create_hello(term));
+        let attempt = async move { Candidate::exchange_hellos(&peer, connect.await?, hello).await };
+        async { timeout(ATTEMPT_TIMEOUT, attempt).await.unwrap_or(Err(SessionError::Timeout)) }
+    }
+
+    /// Returns the hello of the session's peer, unless that replica is retired.
+    fn get_current_peer(&self) -> Option<Hello> {
+        self.session.as_ref().filter(|_| !self.is_peer_retired).map(|session| session.remote)
+    }
+
+    /// Ends a session whose peer no longer has the standing with which it began.
+    fn recheck_standing(&mut self) {
+        let expected = if self.is_peer_retired { Standing::Retired } else { Standing::Current };
+        if self.session.as_ref().is_some_and(|it| self.peer.find_standing(&it.identity) != expected)
+        {
+            self.reset_link(&SessionError::Replaced);
+        }
+    }
+
+    /// A retired replica competes only with other retired ones, whatever its term.
+    fn is_preferred(&self, term: u64, candidate: &Candidate, is_retired: bool) -> bool {
+        match (is_retired, self.get_current_peer()) {
+            (true, Some(_)) => false,
+            (true, None) => candidate.is_preferred(term, self.session.as_ref().map(|it| it.remote)),
+            (false, current) => candidate.is_preferred(term, current),
+        }
+    }
+
+    fn create_hello(&self, term: u64) -> Hello {
+        let minimum_term = self.get_current_peer().map_or(0, |remote| remote.term);
+        Hello { term, epoch: self.epoch, minimum_term }
+    }
+
+    fn finish_attempt(&mut self, term: u64, result: Result<Candidate, SessionError>) {
+        let result =
+            result.and_then(|candidate| match self.peer.find_standing(&candidate.identity) {
+                Standing::Unlisted => Err(SessionError::Unlisted(candidate.identity.replica)),
+                standing => Ok((candidate, standing == Standing::Retired)),
+            });
+        match result {
+            Ok((candidate, is_retired)) if self.is_preferred(term, &candidate, is_retired) => {
+                self.end_session(&SessionError::Replaced);
+                self.begin_session(term, candidate, is_retired);
+            }
+            Err(error) if error.needs_attention() && !self.has_logged_failure => {
+                tracing::warn!(region = self.peer.region, %error, "cannot establish a WAN session");
+                self.has_logged_failure = true;
+            }
+            _ => {}
+        }
+    }
+
+    fn begin_session(&mut self, term: u64, candidate: Candidate, is_retired: bool) {
+        let (region, remote_replica) = (self.peer.region, candidate.connections.remote_replica);
+        let local_replica = self.peer.local_replica;
+        tracing::info!(
+            region,
+            remote_replica,
+            is_retired,
+            local_replica,
+            term,
+            "WAN session began"
+        );
+        let (session, handle) = Session::start(&self.peer, self.create_hello(term), candidate);
+        (self.session, self.is_peer_retired) = (Some(session), is_retired);
+        if !is_retired {
+            self.dialled_attempts = JoinSet::new();
+            self.last_leader = Some(remote_replica);
+        }
+        self.has_logged_failure = false;
+        {
+            let mut state = self.handle.0.lock();
+            (state.session, state.is_peer_retired) = (Some(handle), is_retired);
+            state.session_count += 1;
+        }
+        (self.on_event)(match is_retired {
+            true => WanEvent::RetiredConnected { region },
+            false => WanEvent::Connected { region },
+        });
+    }
+
+    fn end_session(&mut self, reason: &SessionError) {
+        let Some(session) = self.session.take() else { return };
+        let region = self.peer.region;
+        if reason.needs_attention() {
+            tracing::warn!(region, %reason, "WAN session failed");
+        } else {
+            tracing::info!(region, %reason, "WAN session ended");
+        }
+        self.handle.0.lock().session = None;
+        session.close(reason);
+        (self.on_event)(WanEvent::Disconnected { region });
+    }
+
+    /// Starts a new epoch, without the session and the attempts of the previous one.
+    fn reset_link(&mut self, reason: &SessionError) {
+        self.end_session(reason);
+        self.dialled_attempts = JoinSet::new();
+        self.accepted_attempts = JoinSet::new();
+        self.epoch = rand::random();
+        self.elapsed_dial_intervals = 0;
+    }
+}
+
+/// Returns the time until the next dial, given the `lateness` of the timer for this one.
+///
+/// Without a pause, attempts pile up on an overloaded runtime until each takes longer than its
+/// timeout, and the overload sustains itself. See `journal/narrow-links.md`.
+fn compute_dial_delay(lateness: Duration) -> Duration {
+    if lateness <= MAX_TIMER_LATENESS {
+        return DIAL_INTERVAL - lateness;
+    }
+    (lateness * DIAL_PAUSE_FACTOR).min(MAX_DIAL_PAUSE)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_late_timer_delays_the_next_dial() {
+        for (lateness_ms, expected_ms) in [(0, 100), (20, 80), (50, 1000), (60_000, 2000)] {
+            let delay = compute_dial_delay(Duration::from_millis(lateness_ms));
+            assert_eq!(delay, Duration::from_millis(expected_ms));
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! An established session: its lanes, its probes and its silence timeout.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, Interval, MissedTickBehavior};
+
+use crate::connections::Connections;
+use crate::endpoint::{Peer, SILENCE_TIMEOUT};
+use crate::error::SessionError;
+use crate::handshake::{Candidate, Hello};
+use crate::priority_class::{self, Outbox, PriorityClass, QueuedBytes, Reassembler, Segment};
+use crate::proof::PeerIdentity;
+use crate::{EventHandler, SessionStatistics, WanEvent};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// A probe datagram is one of these bytes, then the requester's clock in microseconds.
+const PROBE_REQUEST: u8 = 0;
+const PROBE_REPLY: u8 = 1;
+/// The bookkeeping charged for each delivered message, which bounds their number.
+const DELIVERY_OVERHEAD_BYTES: usize = 256;
+
+/// A message, and its share of the link's delivery budget.
+struct Delivery {
+    payload: Bytes,
+    _charge: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for Delivery {
+    fn as_ref(&self) -> &[u8] {
+        &self.payload
+    }
+}
+
+/// The part of a session that other threads use.
+#[derive(Debug)]
+pub(crate) struct SessionHandle {
+    connections: Connections,
+    remote_term: u64,
+    pub version: u8,
+    outboxes: [Outbox; 3],
+    /// Taken when a message is refused. Later ones are dropped, so that no lane has a gap.
+    failure: Option<mpsc::Sender<SessionError>>,
+}
+
+impl SessionHandle {
+    pub fn send(&mut self, priority_class: PriorityClass, payload: Bytes) {
+        if let Some(failure) = &self.failure
+            && let Err(error) = self.outboxes[priority_class as usize].push(payload)
+        {
+            // This fails only if the session is already ending.
+            let _ = failure.try_send(error);
+            self.failure = None;
+        }
+    }
+
+    pub fn get_statistics(&self) -> SessionStatistics {
+        let mut statistics = SessionStatistics {
+            remote_replica: self.connections.remote_replica,
+            remote_term: self.remote_term,
+            round_trip: self.connections.control.rtt(),
+            queued_bytes: self.outboxes.each_ref().map(Outbox::get_queued_bytes),
+            ..Default::default()
+        };
+        for counters in self.connections.iter().map(quinn::Connection::stats) {
+            statistics.sent_bytes += counters.udp_tx.bytes;
+            statistics.received_bytes += counters.udp_rx.bytes;
+            statistics.lost_packets += counters.path.lost_packets;
+        }
+        statistics
+    }
+}
+
+pub(crate) struct Session {
+    pub remote: Hello,
+    pub identity: PeerIdentity,
+    region: u8,
+    connections: Connections,
+    /// The first error of any task ends the session. Dropping the set stops them.
+    tasks: JoinSet<Result<(), SessionError>>,
+    failure: mpsc::Receiver<SessionError>,
+    segments: mpsc::Receiver<Segment>,
+    reassemblers: [Reassembler; 3],
+    delivery_budget: Arc<Semaphore>,
+    probe_timer: Interval,
+    start: Instant,
+    last_heard: Instant,
+}
+
+impl Session {
+    pub fn start(peer: &Peer, local: Hello, candidate: Candidate) -> (Self, SessionHandle) {
+        let Candidate { connections, remote, identity, confirmation } = candidate;
+        let mut tasks = JoinSet::new();
+        if let Some(stream) = confirmation {
+            tasks.spawn(local.write(peer.create_proof(connections.get_version()), stream));
+        }
+        let queued_bytes = Arc::<QueuedBytes>::default();
+        let outboxes = PriorityClass::ALL.map(|priority_class| {
+            let connection = match priority_class {
+                PriorityClass::Control => &connections.control,
+                PriorityClass::Bulk | PriorityClass::Background => &connections.outbound_bulk,
+            };
+            let (outbox, sender) = Outbox::new(
+                priority_class,
+                connection.clone(),
+                queued_bytes.clone(),
+                peer.bandwidth_mbit,
+            );
+            tasks.spawn(sender.run());
+            outbox
+        });
+        let (segment_sender, segments) = mpsc::channel(64);
+        for connection in [&connections.control, &connections.inbound_bulk] {
+            tasks.spawn(priority_class::receive_segments(
+                connection.clone(),
+                segment_sender.clone(),
+            ));
+        }
+        let outbound_bulk = connections.outbound_bulk.clone();
+        tasks.spawn(async move { Err(outbound_bulk.closed().await.into()) });
+
+        let (failure_sender, failure) = mpsc::channel(1);
+        let handle = SessionHandle {
+            connections: connections.clone(),
+            remote_term: remote.term,
+            // QUIC fails a handshake that selects no ALPN name.
+            version: connections.get_version().unwrap_or(1),
+            outboxes,
+            failure: Some(failure_sender),
+        };
+        let mut probe_timer = tokio::time::interval(PROBE_INTERVAL);
+        probe_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let session = Self {
+            remote,
+            identity,
+            region: peer.region,
+            connections,
+            tasks,
+            failure,
+            segments,
+            reassemblers: PriorityClass::ALL.map(Reassembler::new),
+            delivery_budget: peer.delivery_budget.clone(),
+            probe_timer,
+            start: Instant::now(),
+            last_heard: Instant::now(),
+        };
+        (session, handle)
+    }
+
+    /// Emits the session's events until it fails. The future is cancellation safe.
+    pub async fn run(&mut self, on_event: &EventHandler) -> SessionError {
+        loop {
+            let result = tokio::select! {
+                biased;
+                datagram = self.connections.control.read_datagram() => match datagram {
+                    Ok(datagram) => self.handle_probe(&datagram, on_event),
+                    Err(error) => Err(error.into()),
+                },
+                _ = self.probe_timer.tick() => self.handle_probe_timer(),
+                Some(error) = self.failure.recv() => Err(error),
+                Some(result) = self.tasks.join_next() => {
+                    result.unwrap_or_else(|error| Err(error.into()))
+                }
+                Some(segment) = self.segments.recv() => self.handle_segment(segment, on_event),
+            };
+            if let Err(error) = result {
+                return error;
+            }
+        }
+    }
+
+    /// Tells the peer why the session ended, if the link allows.
+    pub fn close(self, reason: &SessionError) {
+        let reason = reason.to_string();
+        for connection in self.connections.iter() {
+            connection.close(0u32.into(), reason.as_bytes());
+        }
+    }
+
+    fn handle_probe_timer(&mut self) -> Result<(), SessionError> {
+        // QUIC's own idle timeout is not enough: it grows with the round trip.
+        if self.last_heard.elapsed() >= SILENCE_TIMEOUT {
+            return Err(SessionError::Timeout);
+        }
+        self.send_probe(PROBE_REQUEST, (self.start.elapsed().as_micros() as u64).to_be_bytes())
+    }
+
+    fn handle_probe(
+        &mut self,
+        datagram: &[u8],
+        on_event: &EventHandler,
+    ) -> Result<(), SessionError> {
+        self.last_heard = Instant::now();
+        match datagram.split_last_chunk() {
+            Some(([PROBE_REQUEST], timestamp)) => self.send_probe(PROBE_REPLY, *timestamp),
+            Some(([PROBE_REPLY], timestamp)) => {
+                let sent = Duration::from_micros(u64::from_be_bytes(*timestamp));
+                let round_trip = self.start.elapsed().saturating_sub(sent);
+                on_event(WanEvent::ProbeReply { region: self.region, round_trip });
+                Ok(())
+            }
+            _ => {
+                Err(SessionError::Protocol(format!("unknown datagram of {} bytes", datagram.len())))
+            }
+        }
+    }
+
+    fn send_probe(&self, kind: u8, timestamp: [u8; 8]) -> Result<(), SessionError> {
+        Ok(self.connections.control.send_datagram([&[kind], &timestamp[..]].concat().into())?)
+    }
+
+    fn handle_segment(
+        &mut self,
+        segment: Segment,
+        on_event: &EventHandler,
+    ) -> Result<(), SessionError> {
+        self.last_heard = Instant::now();
+        let priority_class = segment.priority_class;
+        let reassembler = &mut self.reassemblers[priority_class as usize];
+        reassembler.insert_segment(segment)?;
+        while let Some(payload) = reassembler.take_message()? {
+            let cost = (payload.len() + DELIVERY_OVERHEAD_BYTES) as u32;
+            let charge = self.delivery_budget.clone().try_acquire_many_owned(cost);
+            let _charge = charge.map_err(|_| SessionError::Unconsumed)?;
+            let payload = Bytes::from_owner(Delivery { payload, _charge });
+            on_event(WanEvent::Message { region: self.region, priority_class, payload });
+        }
+        Ok(())
+    }
+}

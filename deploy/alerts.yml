@@ -1,0 +1,301 @@
+# Prometheus rules for zledger. docs/runbook.md has an entry for each alert.
+# A `page` needs a person now; a `ticket` can wait.
+groups:
+  - name: zledger
+    rules:
+      # A region of which no replica answers keeps a negative margin for a day.
+      - record: region:zledger_quorum_margin:sum
+        expr: |
+          sum by (region) (zledger_ready) - max by (region) (zledger_quorum_size)
+          or -max by (region) (last_over_time(zledger_quorum_size[1d]))
+
+      # Links are read from the leader, because a follower that is cut off reports an old state.
+      # These series have no replica label, so they continue across a leader change.
+      - record: link:zledger_link_mode:max
+        expr: |
+          max by (region, peer, mode) (zledger_link_mode and on (region, replica) zledger_leader == 1)
+      - record: link:zledger_link_buffered_transfers:max
+        expr: |
+          max by (region, peer) (
+            zledger_link_buffered_transfers and on (region, replica) zledger_leader == 1
+          )
+      # It is infinite while a reconciling backlog does not shrink.
+      - record: link:zledger_drain_remaining_seconds:deriv2m
+        expr: |
+          link:zledger_link_buffered_transfers:max
+          / clamp_min(-deriv(link:zledger_link_buffered_transfers:max[2m]), 0)
+          and on (region, peer) link:zledger_link_mode:max{mode="reconciling"} == 1
+      - record: replica:zledger_disk_remaining_seconds:deriv30m
+        expr: zledger_disk_headroom_bytes / (-deriv(zledger_disk_headroom_bytes[30m]) > 0)
+
+      # The alerts are generated from crates/console/src/conditions.
+
+      - alert: ZledgerQuorumLost
+        expr: >-
+          region:zledger_quorum_margin:sum < 0 unless on (region) (zledger_head_age_seconds <= 10 and zledger_ready == 1)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            {{ $labels.region }} has no quorum of ready replicas, and refuses writes
+          runbook: docs/runbook.md#zledgerquorumlost
+
+      - alert: ZledgerQuorumMarginZero
+        expr: >-
+          (region:zledger_quorum_margin:sum == 0 or region:zledger_quorum_margin:sum < 0 and on (region) (zledger_head_age_seconds <= 10 and zledger_ready == 1)) and on (region) zledger_quorum_size > 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            One more failure stops the writes of {{ $labels.region }}
+          runbook: docs/runbook.md#zledgerquorummarginzero
+
+      - alert: ZledgerReplicaDown
+        expr: >-
+          up{job="zledger"} == 0 or zledger_ready == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            {{ $labels.instance }} is unreachable or not ready
+          runbook: docs/runbook.md#zledgerreplicadown
+
+      - alert: ZledgerReplicaLag
+        expr: >-
+          zledger_head_age_seconds > 10 and zledger_ready == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            Replica {{ $labels.replica }} of {{ $labels.region }} lags by {{ $value | humanizeDuration }}
+          runbook: docs/runbook.md#zledgerreplicalag
+
+      - alert: ZledgerUpgradeIncomplete
+        expr: >-
+          max by (region) (zledger_protocol_version) < max by (region) (zledger_max_protocol_version)
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            {{ $labels.region }} is still at protocol version {{ $value }}
+          runbook: docs/runbook.md#zledgerupgradeincomplete
+
+      - alert: ZledgerLinkAutonomous
+        expr: >-
+          max by (region, peer) (max_over_time(link:zledger_link_mode:max{mode!="connected"}[15m])) == 1 unless on (region, peer) (zledger_link_blocked and on (region, replica) zledger_leader == 1)
+        for: 0s
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            The link from {{ $labels.region }} to {{ $labels.peer }} failed{{ range printf "zledger_link_receiving{region=%q,peer=%q} == 0" $labels.peer $labels.region | query }}; nothing from {{ .Labels.peer }} reaches {{ .Labels.region }}{{ end }}{{ range printf "zledger_link_receiving{region=%q,peer=%q} == 0" $labels.region $labels.peer | query }}; nothing from {{ .Labels.peer }} reaches {{ .Labels.region }}{{ end }}. Local settlement continues, and the ledger needs no action
+          runbook: docs/runbook.md#zledgerlinkautonomous
+
+      - alert: ZledgerBacklogCount
+        expr: >-
+          link:zledger_link_buffered_transfers:max > min by (region, peer) (zledger_link_max_buffered_transfers) * 0.5
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            {{ $labels.region }} holds {{ $value | humanize }} transfers for {{ $labels.peer }}, over half of its limit
+          runbook: docs/runbook.md#zledgerbacklogcount
+
+      - alert: ZledgerBacklogValue
+        expr: >-
+          max by (region, peer, currency) (zledger_link_buffered_value and on (region, replica) zledger_leader == 1) > 1000000000
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            {{ $labels.region }} holds {{ printf "%.0f" $value }} {{ $labels.currency }} for {{ $labels.peer }}
+          runbook: docs/runbook.md#zledgerbacklogvalue
+
+      - alert: ZledgerBacklogAge
+        expr: >-
+          max by (region, peer) (zledger_link_oldest_held_age_seconds and on (region, replica) zledger_leader == 1) > 3600
+        for: 0s
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            A transfer from {{ $labels.region }} to {{ $labels.peer }} has been held for {{ $value | humanizeDuration }}
+          runbook: docs/runbook.md#zledgerbacklogage
+
+      - alert: ZledgerDrainSlow
+        expr: >-
+          link:zledger_drain_remaining_seconds:deriv2m > 1800
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            The backlog from {{ $labels.region }} to {{ $labels.peer }} needs over 30 minutes to drain
+          runbook: docs/runbook.md#zledgerdrainslow
+
+      - alert: ZledgerDrainLimited
+        expr: >-
+          max by (region, peer) (zledger_link_drain_limit_transfers_per_second and on (region, replica) zledger_leader == 1)
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            An operator has limited the transfers from {{ $labels.peer }} to {{ $labels.region }} to {{ $value }} a second
+          runbook: docs/runbook.md#zledgerdrainlimited
+
+      - alert: ZledgerCheckpointStale
+        expr: >-
+          min by (region) (zledger_checkpoint_age_seconds) > 60 or max by (region) (zledger_checkpoint) == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            {{ if $value }}The latest checkpoint in {{ $labels.region }} is {{ $value | humanizeDuration }} old{{ else }}{{ $labels.region }} has no checkpoint{{ end }}
+          runbook: docs/runbook.md#zledgercheckpointstale
+
+      - alert: ZledgerDiskLow
+        expr: >-
+          zledger_disk_low == 1
+        for: 0s
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            Replica {{ $labels.replica }} of {{ $labels.region }} is low on disk space, and refuses new cross-region transfers
+          runbook: docs/runbook.md#zledgerdisklow
+
+      - alert: ZledgerDiskHeadroom
+        expr: >-
+          zledger_disk_headroom_bytes < 10737418240 unless zledger_disk_low == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            Replica {{ $labels.replica }} of {{ $labels.region }} has {{ $value | humanize1024 }}B of disk headroom
+          runbook: docs/runbook.md#zledgerdiskheadroom
+
+      - alert: ZledgerDiskFilling
+        expr: >-
+          replica:zledger_disk_remaining_seconds:deriv30m < 14400
+        for: 10m
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            The disk of replica {{ $labels.replica }} of {{ $labels.region }} reaches its limit in {{ $value | humanizeDuration }}
+          runbook: docs/runbook.md#zledgerdiskfilling
+
+      - alert: ZledgerStorageDamage
+        expr: >-
+          zledger_storage_damage_age_seconds < 3600 or increase(zledger_storage_damages_total[1h]) > 0 unless zledger_storage_damage_age_seconds
+        for: 0s
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            Replica {{ $labels.replica }} of {{ $labels.region }} found damaged files
+          runbook: docs/runbook.md#zledgerstoragedamage
+
+      - alert: ZledgerCertificateExpiring
+        expr: >-
+          zledger_certificate_expiry_timestamp_seconds{certificate=~"replica|authority"} - time() < 2592000
+        for: 0s
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            The {{ $labels.certificate }} certificate of replica {{ $labels.replica }} of {{ $labels.region }} expires in {{ $value | humanizeDuration }}
+          runbook: docs/runbook.md#zledgercertificateexpiring
+
+      - alert: ZledgerCredentialExpiring
+        expr: >-
+          min by (certificate) (zledger_certificate_expiry_timestamp_seconds{certificate!~"replica|authority"}) - time() < 2592000
+        for: 0s
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            A credential of the role {{ $labels.certificate }} expires in {{ $value | humanizeDuration }}
+          runbook: docs/runbook.md#zledgercredentialexpiring
+
+      - alert: ZledgerListingNotEnforced
+        expr: >-
+          max by (region) (zledger_listing_enforced and on (region, replica) zledger_ready == 1) == 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            {{ $labels.region }} accepts credentials and replicas that its chain does not list
+          runbook: docs/runbook.md#zledgerlistingnotenforced
+
+      - alert: ZledgerMemoryLow
+        expr: >-
+          zledger_memory_low == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            Replica {{ $labels.replica }} of {{ $labels.region }} is low on memory, and refuses the heaviest writers
+          runbook: docs/runbook.md#zledgermemorylow
+
+      - alert: ZledgerBankNearLimit
+        expr: >-
+          max by (region, limit) (zledger_banks_near_limit) > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            In {{ $labels.region }}, {{ $value }} bank(s) have used at least 80% of {{ $labels.limit }}
+          runbook: docs/runbook.md#zledgerbanknearlimit
+
+      - alert: ZledgerClockSkewed
+        expr: >-
+          abs(zledger_clock_skew_seconds) > 0.5
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            The clock of replica {{ $labels.replica }} of {{ $labels.region }} is {{ $value | humanizeDuration }} from its region's
+          runbook: docs/runbook.md#zledgerclockskewed
+
+      - alert: ZledgerLedgerTimePaused
+        expr: >-
+          max by (region) (zledger_clock_paused and on (region, replica) zledger_leader == 1) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            No majority of the clocks of {{ $labels.region }} agrees, so its time is paused
+          runbook: docs/runbook.md#zledgerledgertimepaused
+
+      - alert: ZledgerRegionClocksSkewed
+        expr: >-
+          max by (region) (abs(zledger_clock_region_skew_seconds) and on (region, replica) zledger_leader == 1) > 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            Most clocks of {{ $labels.region }} are {{ $value | humanizeDuration }} from those of the other regions
+          runbook: docs/runbook.md#zledgerregionclocksskewed
+
+      - alert: ZledgerTimeDiffersFromObserver
+        expr: >-
+          max by (region) (abs(zledger_clock_time_seconds - timestamp(zledger_clock_time_seconds)) and on (region, replica) zledger_leader == 1) > 60
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            The time of {{ $labels.region }} is {{ $value | humanizeDuration }} from that of Prometheus
+          runbook: docs/runbook.md#zledgertimediffersfromobserver
+
+      - alert: ZledgerLedgerTimeAhead
+        expr: >-
+          max by (region) ((zledger_clock_ledger_lead_seconds > 5 or zledger_clock_checkpoint_lead_seconds > 5) and on (region, replica) zledger_leader == 1)
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            The recorded time in {{ $labels.region }} is {{ $value | humanizeDuration }} ahead of its clocks
+          runbook: docs/runbook.md#zledgerledgertimeahead
+
+      - alert: ZledgerTamperAlarm
+        expr: >-
+          max by (region) (zledger_alarms) > 0
+        for: 0s
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            {{ $labels.region }} reports a fork, a rollback or a quarantined replica
+          runbook: docs/runbook.md#zledgertamperalarm

@@ -1,0 +1,94 @@
+# Backup and restore
+
+## What to copy
+
+| Option | Verdict |
+|---|---|
+| The data directory | The log's tail and the index change during the copy, the files are one replica's, and nothing in them is signed |
+| The auditor's export | It has events, not log entries. Terms, ignored commands and consensus entries are missing, so a replica could not continue from it |
+| The log's entries, up to a certified head | Chosen. Increments are suffixes, the server decodes nothing, and execution checks all of it against one majority signature |
+
+A restore then executes the whole log twice, once to verify it and once at the start. Restore time
+grows with the history. Including a snapshot would bound it, but no signature covers a snapshot's accounts.
+
+## When to compare with the other regions
+
+The first design started the restored region with writes gated until each peer had answered. That is too
+late: the region seals and certifies heads even without client writes, the first head to reach a peer
+raises the rollback alarm, and an operator who then finds a better disk has lost the chance to use it.
+It also puts a check on the write path.
+
+The comparison is therefore made while the region is stopped, and a directory that may vote is written
+only after it. Its result is a file in the backup, so that the hosts need no operator's key, and all get
+the same verdict.
+
+Heads are recorded about once a second, so an online backup of a connected region is always behind. A
+check that always fails would only train operators to override it. `create --from-disk` exists for that
+reason: one surviving disk completes the backup.
+
+The check alone was not enough. In an outage, or with one region, a backup of any age passes it, and
+`restore --whole-region --move-aside` then replaced disks that held the only copy of acknowledged
+transfers, with no consent to that loss. The restore now compares the host's own log with the backup. The
+check cannot, because it runs on a client that sees no disk.
+
+A restored region skips terms. Otherwise its new entries could have the height and term of lost
+ones, and both Raft and an incremental backup would take them to be the same. The first version added a
+constant, so two restores from one backup shared their terms. The time of the check is now added too.
+
+## A forgotten global vote
+
+A backup that covers every head passes the check, and can still lack the blocks after the last seal, which
+may store a global vote or entry. On 0.1.0, sg was restored, elected a leader with the lagging va, and
+checkpoint 10 got two roots. fra stayed at 10 while the others reached 110, with no alarm.
+
+| Option | Verdict |
+|---|---|
+| Fail the check if a peer has a later global entry | An online backup then almost never passes |
+| Copy the peers' terms and entries into the backup at the check | Checkpoints would resume with one link. But a gateway can hold the lost region's acknowledgement of an entry that it has not stored yet, which no read sees. Safety would rest on a delay |
+| Mark the member as `Behind`, as in a region | A global leader of 0.1.0 then appends a rejoin entry, and panics on its context |
+| **Abstain until a checkpoint has a head from after the restore** | Chosen. That head is the nonce of a rejoin entry, so it needs no new entry or replicated state, and works at protocol version 1 |
+
+The restore appends one entry in the next multiple of 2^44 terms, and each new gateway finds it by a binary
+search. While it abstains, the region acknowledges only committed entries, which lets it catch up.
+
+The first version sent no vote at all. That stops checkpoints for good once two of three regions are
+restored, which no test had; it was found by listing what a disaster drill does. A restored region's
+promises now count when every other region has made the same one. They travel in a version 2 message, and
+a restored candidate or leader applies the rule to what it receives. With two regions, every quorum is
+unanimous anyway.
+
+The cost: with the restored region and only one other, checkpoints wait. Transfers do not.
+
+The simulator's planted bug, which hides the restore, gave two values for one checkpoint in 11 of 60 seeds
+of 3 x 7 that plan a restore. Without the bug, 301 seeds of all sizes passed.
+
+## What else a restore forgets
+
+| Lost | Handling |
+|---|---|
+| Revocations | The restore's entry repeats those of the other regions. A list to replay by hand left a revoked key working until someone did |
+| Recorded credentials | Repeated too. Otherwise a rotated operator would lose both keys |
+| A head that is only in a peer's global log | The global leader proposes its own head before the others record it. The check missed it, and so did a peer's next gateway. Both read the global log now |
+| A member set | The check compares the sets, since a peer can have one without a later head |
+| Local transfers, freezes and other settings | No other region has them. Receipts and the operator's records do |
+
+## Effect on local latency
+
+One region of seven replicas served 3,000 transfers/s in phases of 6 s. In every second phase, full
+backups of about 5 MB ran back to back, at about 11 MB/s. This was a debug build on a busy machine (load
+average 50 on 32 cores), with the log in the page cache, so it shows only that no large effect exists.
+
+| Local p99 in ms | First | Second | Third |
+|---|---|---|---|
+| Without a backup | 106.5 | 17.5 | 13.1 |
+| With backups | 22.3 | 11.3 | 12.9 |
+
+## Two races in the test of an abstention
+
+`restored_region_is_no_part_of_a_global_majority_until_the_others_meet` failed once in CI. It waited for
+three checkpoints and then cut a link, but up to four entries from before the restore can commit first,
+and the region then rightly still abstains. In 96 runs under load, the last wait timed out in exactly the
+80 in which the abstention had not ended. The test now also waits for a checkpoint with a new head; a
+second review found it as strict. In 2 of about 410 further runs it failed early. The one whose output was
+kept had a log without a checkpoint that has the region's own head, which `backup check` rightly refuses.
+The test now waits for one before it stops the region.

@@ -1,0 +1,66 @@
+# Reconciliation by bank
+
+## Problem
+
+The report came from the latest checkpoint, whose heads count only by region pair and currency. It
+had no bank, no oldest hold and no refund reason. A region that is cut off gets no new checkpoint,
+so the report showed none of the holds that a treasurer needs to see.
+
+## Where the figures come from
+
+Only the last option was built; the others were rejected by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Each bank's counters in the head | Heads are in every proof, so every bank would read every other's volumes. A hash of them would cost hashing at each seal, and still be stale in an outage |
+| Counters as of the checkpoint's height | Needs a copy for every sealed height that a later checkpoint may name, which is unbounded during an outage |
+| Combine the source's and the destination's counters | Needs calls between regions, which fail exactly when the report matters, and a second update for each credit |
+| The source's own counters, read linearizably | Chosen. Needs no other region, and `open` equals the accounts' `held` |
+
+The cost: a credit counts as `open` until its confirmation arrives, and the bank rows are not signed
+figures. The reply therefore says whether its checkpoint covers every event that they count, and can
+wait for one that does.
+
+## The oldest open hold of a bank
+
+The channel's cursor gives the oldest hold of all banks. A quiet bank's oldest can be 39 million
+holds further on, and a list for each bank would grow with the backlog. Each row instead keeps at
+most 512 spans of sequence numbers, which double in width when they run out. A report reads the
+outbox from the start of the first open span. Releases do not touch the spans.
+
+Merging neighbouring spans in pairs was the first idea. It can join two holds that are 30 million
+apart, so spans are merged by width.
+
+## Measurements
+
+Release builds, on a 32-core machine with a load average near 35.
+
+`measure_bank_report`, with 39 million open holds of 14 banks and the outbox in memory:
+
+| | Before the drain | At 8 points in its first million |
+|---|---|---|
+| On the executor | 7 µs | 25 to 38 µs |
+| Whole report | 0.16 ms | 0.17 to 1.0 ms |
+
+The snapshot's summary, which has all spans, was 38,930 bytes.
+
+`measure_replay` could not resolve the counters' cost on that machine. In three alternating runs, a
+release took 228 to 294 ns without them and 202 to 270 ns with them, and a hold 438 to 679 ns and
+580 to 741 ns. A credit, whose code is the same in both, varied from 356 to 559 ns.
+
+## What "All equations hold" means
+
+After a rewritten history, 0.1.0 printed that sentence and exited with 0: checkpoints keep a stopped
+region's last honest head, or leave the region out, so they still balance. It did the same when the
+only region with a bank's rows gave no report.
+
+Reading the alarms is not enough, because the command can run before the regions have had contact. So
+it first waits for a checkpoint with a head of each region that is as high and as late as its report,
+and reads the alarms of all replicas afterwards. That raised its time on an idle 3 x 3 cluster from
+58-75 ms to 2.92-2.97 s, in three alternating runs. A fixed wait of 4 s left too little margin, so
+the wait now ends only when the missing heads stop advancing, or at `--timeout`.
+
+Failing for a region that is cut off was rejected: banks are told to run the command during an outage,
+and its rows are exact then. The verdict says "Provisional" instead. A rollback is still found without
+contact, for as long as the region is below a head in another region's checkpoint. An edit of the same
+height is not.

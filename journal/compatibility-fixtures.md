@@ -1,0 +1,24 @@
+# Compatibility fixtures
+
+## Problem
+
+A later version must read this release's data. Checking balances after a start does not show that: a
+replica discards what it cannot decode and rebuilds it from the log, or fetches it from another region.
+The answers stay right, and an upgrade of a large ledger would execute its whole history.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Require unchanged bytes in every file | Wrong. A start creates empty derived files and the preallocated segment again, and truncates the activity segments to the last leaf |
+| Require the same inode, a retained prefix, the delta's height in the log, and a clean scrub | Chosen. With `SnapshotLayout` at version 2, every answer was right and only this failed |
+| Start with the link up | Not used: the other region could refill a lost mirror. With 100% loss and `MirrorManifest` at version 2, the remote read failed |
+| Rely on those checks for the activity index | Not enough: a truncated and rebuilt index has the same inode and bytes. A second test flips a stored bit, and requires a report |
+| Compare saved receipts byte for byte with new ones | Failed. A cached block keeps its signature from before a key rotation, and a restarted replica signs with the new key. Saved receipts are verified instead |
+| Store certificates | Not used, because they expire. The test passed with the clock 5 years earlier and 12 years later |
+
+## Size
+
+Two regions of one replica take 130 kB compressed. A sealed log segment needs 4 MiB of entries; bulk
+issuances with repeated items fill one, and the set then has about 270 kB. It has no head with several
+signatures and no added replica; the test vectors have member sets and such heads.

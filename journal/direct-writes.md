@@ -1,0 +1,53 @@
+# Direct writes
+
+## Problem
+
+With a baseline p99 of 4 ms, the outage, after and rejoin phases of the reference scenario had p99
+values of 8 to 10.7 ms although no replay ran. The p99 of a log sync rose from 1.1 to 2.1 ms whenever
+snapshots and index merges were written, and a commit waits for the slowest of four syncs.
+
+## The probe
+
+A C program imitates the disk load of 21 replicas: 12 logs sync 870 times a second, and 9 logs sync
+ten times as much data 100 times a second. Each of 21 further threads writes a new file in the
+background. Two runs of 2 s on an idle 32-core virtual machine. The first run had to fault its page
+cache in from the host, and the second reused those pages.
+
+| Log write | Background writes of each replica | Sync p99, ms |
+|---|---|---|
+| 300 B, buffered | None | 1.12, 0.82 |
+| 300 B, direct | None | 1.15, 0.78 |
+| 300 B, buffered | 8 MiB/s, buffered, synced every 256 KiB | 1.87, 1.21 |
+| 300 B, buffered | The same at 2 MiB/s | 1.72, 0.90 |
+| 300 B, buffered | 8 MiB/s, synced every 1 MiB | 3.74, 1.43 |
+| 300 B, buffered | 8 MiB/s, `sync_file_range` | 1.92, 1.04 |
+| 300 B, buffered | 8 MiB/s, direct, synced every 256 KiB | 1.22, 1.12 |
+| 12 kB, buffered | None | 1.54, 1.72 |
+| 12 kB, direct | None | 1.17, 0.96 |
+| 12 kB, buffered | 18 MiB/s, buffered and synced: zero-filling during a replay | 2.39, 1.78 |
+| 12 kB, direct | 18 MiB/s, direct | 1.29, 1.04 |
+
+The device's cost is per request and per fresh page, hardly per byte. A quarter of the budget helps
+less than direct writes at the full budget. [log-store.md](log-store.md) had found no gain from
+`O_DIRECT`, but it measured a saturated disk, where only the request rate matters.
+
+## Choice
+
+The log, its zero-filling and the snapshots are written with `O_DIRECT` where `statx` reports that
+single sectors can be, and buffered elsewhere. Their reads stay buffered, without read-ahead, which
+was 8 MiB on the test machine. The gain was measured by itself only in the probe.
+
+## What failed
+
+- **Direct writes for the id index.** A filter's false positive reads a data page, and a new run's
+  filter is loaded by the first lookups. Both became disk reads on a request's path. Runs are buffered
+  again, and their merges wait for the end of a replay.
+- **The activity indexer** had read the log from the page cache. It now read 400 MB/s from the disk
+  after a drain, on 5 cores for 21 replicas. Its work now counts as the 32 bytes that it reads for an
+  event instead of 4.
+- **Freeing the outbox at once.** On a file system mounted with `discard`, 200 MB cost the device
+  33 ms, and 21 replicas did it together. It now proceeds at 2 MiB/s, when nothing else is due.
+
+## Cost
+
+A block that has left the replica's own cache is read from the disk once.

@@ -1,0 +1,156 @@
+# ISO 20022 gateway and bank directory
+
+## Problem
+
+A message names banks, and a transfer needs accounts. The mapping is state that operators change,
+but a payment must have one outcome forever: a bank's gateway can resend hours of messages after a
+restart. The chain must hold no customer names, and a payment to another region must be accepted
+while that region is cut off.
+
+## Where the directory lives
+
+| Option | Result |
+|---|---|
+| The configuration file | Replicas can disagree, and the auditor cannot see a change. Not built |
+| The global log | No change during an outage, and a write would depend on the global layer. Not built |
+| Each bank's entry in its home region only | Routing would need the creditor's region. Not built |
+| A full copy in each region, changed by administration commands | Chosen. Regions can differ until a command is repeated, which `admin bank list` shows |
+
+Ids are unique per region. If a default account could move to another region, a resend would follow
+it and settle again. So defaults are in the home region, which is fixed, and a message's region
+follows from its content alone. A message for another region is a 400 and not `RJCT`, because the
+right region may have settled it.
+
+Validating a JSON transfer needs the set of members. Reading the directory for each request would
+add a lock to the hot path, and a follower's copy could refuse a bank that was just added. Members
+are never removed, so a replica caches the added ones, and reads the directory linearizably only
+before it refuses a bank. A founding bank is checked against the trust root, as before.
+
+## Who changes the directory
+
+At first the operator did, who must not be able to move money. Mapping one branch BIC to another bank
+was enough to take its payments, and removing a BIC passes them to the head office or the next agent.
+
+| Sender | Verdict |
+|---|---|
+| The bank concerned | It could claim another bank's BIC |
+| The operator proposes, and the bank accepts | An operator and any one bank could still do that, and each region would need pending state |
+| The treasury | Chosen. It gains no power, since it redeems from and issues to any account, and no format changes |
+
+## Recognizing a resend
+
+The ledger compares a resend with the recorded transfer. After a change of the directory the same
+message yields another transfer, so the ledger reports a conflict. The gateway then reads the
+original and compares a digest of the message's content, which is kept in `reference`. The digest
+also makes a changed beneficiary a conflict, although both messages yield the same accounts.
+
+The digest first omitted the settlement date, which a gateway may renew in a resend. But a bank that
+uses one `TxId` again on another day then got `ACSC` for a payment that moved nothing. The date now
+counts unless the payment has a UETR, the only id that is unique forever.
+
+## Where the ids are stored
+
+Release 0.1 put them into `reference`, because a new field would cost every transfer of a drain a
+byte and change four decoders. That was wrong twice. 35 characters can have 140 bytes, so a long id
+was cut to 63, and any JSON sender could write a text that a statement read as ids.
+
+| Option | Result |
+|---|---|
+| A new field | Changes the bytes of every old transfer. Not built |
+| A three-variant enum in place of the `Option` | 24 bytes instead of 16 in `Transfer`. Not built |
+| `Option<Box<Reference>>`, encoded as one enum whose variants 0 and 1 are the old bytes | Chosen. `Transfer` has 72 bytes. A text costs a second allocation, which was not measured |
+
+An old text does not say who wrote it. It counts as a payment only if it is byte for byte what the
+gateway could have written for that transfer id; the sender could then have sent that message too.
+A new JSON text of that form becomes `Literal`. Deciding by the height of the activation would fail
+for a hold that leaves a region at version 1 and is credited at version 2.
+
+A transfer now has up to 528 bytes, and had about 200. From the constants: a range of parcels is at
+most 128 KiB and one parcel of 132 KiB, against a limit of 1 MiB; a round of the batcher is at most
+about 24,000 transfers or 12.7 MB, against a frame of 16 MiB.
+
+## Placeholders and duplicates
+
+`NOTPROVIDED` in `TxId` gave all of a bank's such payments one transfer id. They now use the id of a
+payment without `TxId`, which creates three ways to pay twice:
+
+| Case | Measure |
+|---|---|
+| 0.1 settled the payment under the placeholder's id | That id is looked up first, and used if the digest matches. The message's other such payments are `AM05` |
+| They would shift the count of the message's payments without `TxId` | They are counted last |
+| During an upgrade, a retry reaches a 0.1 replica | At version 1 they are rejected. Only one per bank had ever settled |
+
+Two errors remain, because 0.1 stored no `MsgId` and no `AM05`. A new message that equals that one old
+payment in every element, and in its date, is taken for its resend. And a message that 0.1 rejected
+only for its placeholder settles if it is sent again at version 2.
+
+For a flagged duplicate without an id, an index of content digests could find the original under
+another `MsgId`. But it cannot tell the original from an equal, earlier payment, and 0.1's history
+has no such index. The payment is rejected.
+
+## Dates, times and settlement accounts
+
+Queuing a future payment needs replicated timers and a cancellation, so it is rejected. Every new
+rejection is recorded, so that it is final, and so that an earlier record under the id is found first:
+a resend of what 0.1 settled, or one that arrives after its `RjctTm`, gets its first outcome. Leaving
+`RjctTm` to the `deadline` alone would hold an expired payment for a whole outage.
+
+Regions have no time zone. UTC alone rejects Singapore's payments until 08:00, and accepting any date
+that has begun somewhere settles up to a day early. The message's own offset decides.
+
+`SttlmAcct` cannot select another region: 0.1 ignored it and settled at home, so a resend would
+settle again there. A `SttlmAcct` that is no ledger account is rejected, although two third-party
+samples have one, because paying from the default account is not what the message says.
+
+## A receiver's status query
+
+The index is by sender and id, and a query names no sender. A second index by receiver would add a
+write to every transfer. The gateway instead looks the id up for each member, and throttles large
+queries. Senders' ids can collide, so the answer names the sender, the accounts and the amount.
+
+## Rejections that depend on the directory
+
+Answering `RC04` without a record looks harmless. But the bank then pays by another route, the
+operator adds the BIC, and a resend settles. Two replicas with different heights could also answer
+`RJCT` and `ACSC` to the same message. Such a rejection is therefore recorded, as a transfer to an
+account of bank 0, which the state machine always rejects. That gives it a receipt, a feed entry and
+a proof without a new request type. The missing debit account is recorded in the same way, because
+`account_not_found` does not say which account, and a later look at the accounts could change the
+code from `AC02` to `AC03`.
+
+## A status query for an unknown payment
+
+`RJCT AG09` is safe only if the id is then barred. Barring one id in one region is not enough: the
+query may quote `TxId` for a payment that is recorded under its UETR, or go to another region. The
+answer is `PDNG AG09`.
+
+## Parsing
+
+`quick-xml` is a pull parser, so the limits on depth, elements and tag size apply before anything is
+allocated for the excess. The tree is then searched by local name. Types generated from the schemas
+would need one set for each version, and would refuse two of the eleven third-party samples whose
+meaning is clear: one has elements out of order, and one has no `Document`.
+
+Elements shared a namespace only with their predecessor, so two alternating namespaces of 4,000 bytes
+were copied 500,000 times. Interning would still hash 2 GB. Each declaration is now copied once, and
+found by its prefix. The threads for large bodies were first in, first out; callers now take turns,
+and one holds at most two of the four. The two changes were measured together.
+
+One region of three replicas, on a shared 32-core machine with a load average of 38 to 135. Eight
+connections of one bank repeat the 3 MB message, while another bank sends batches of 100 transfers to
+the same replica for 10 s. The runs alternated; the new binary had the dev profile. No batch failed.
+
+| | 0.1.0 | Now |
+|---|---|---|
+| One message: growth of the peak RSS, MiB | 2,135; 2,133; 2,135 | 91; 89; 91 |
+| One message: seconds | 4.8; 7.4; 2.7 | 0.14; 0.23; 0.23 |
+| Eight connections: peak RSS, MiB | 8,433; 8,540; 7,234 | 416; 386; 418 |
+| The other bank's p99 alone, ms | 12.0; 11.3; 14.5 | 14.6; 14.0; 17.3 |
+| Beside them, ms | 6,652; 8,252; 4,558 (the worst of 3 to 5 batches) | 23.7; 34.5; 24.5 |
+| Ratio | | 1.6; 2.5; 1.4 |
+
+The load average rose from 45 to 75 around the run with 2.5, whose cause was not isolated.
+
+The first camt.053 writer split paths and text with `str::split`, and took 3.2 µs for an entry in one
+run on a busy machine. Splitting bytes, and copying plain ASCII without escaping, gave 0.8 to 1.9 µs
+in two runs. The two changes were not measured separately.

@@ -1,0 +1,93 @@
+# Mirrors
+
+## Problem
+
+A remote read must work during an outage, and return the account's exact state at its region's head
+in one checkpoint. Each region mirrors 36 million accounts on three replicas. Mirrors are the
+lowest-priority user of a disk whose `fdatasync` tail sets the ledger's p99, and of links whose
+bandwidth sets the drain time.
+
+## Design
+
+Applying the values at seal `h` of all accounts changed in `(s, h]` to an exact state at any height
+in `[s, h]` gives the exact state at `h`. Pushes, pulls, scans and stored layers are all such sets,
+so loss, duplication and leader changes need no other safety argument.
+
+The alternatives in this table were rejected by reasoning, and were not built.
+
+| Decision | Alternative | Why |
+|---|---|---|
+| The leader gives all holders one target checkpoint | Each holder follows the latest | Slow holders skip different checkpoints, and no majority forms |
+| A pull copies per-seal changes into the requester's buffer | The origin coalesces a delta | Pushed, pulled and third-region data take one path, and can be cut at any head |
+| One scan feeds several holders; one that lags by 2 s is excluded | A scan per holder | A third of the bytes on the link, and of the pinned state at the origin |
+| Holders write scan chunks as they arrive, and merge afterward | Sort before serving | The origin sorts only 32,768 accounts at a time, and reads start after one pass |
+| Small layers share a file; two manifest files are overwritten in turn | A file per layer, and a renamed manifest | 2 syncs per checkpoint, instead of 5 with three regions |
+| Pages omit fields that repeat, in the same bytes on the wire and on disk | Fixed 27-byte records | 6.3 bytes per account in the run below; holders write without decoding |
+
+## Measurements
+
+`cargo test --release -p zledger-mirror -- --ignored --nocapture`, on an AMD EPYC virtual machine
+with ext4, shared with other builds (load average 8 to 18). One region mirrors two others of 18
+million accounts each, with interleaved banks and random 27-bit balances. Each origin changes 6,000
+accounts per second. The round trip is 240 ms, without loss or a bandwidth limit.
+
+Durations are **virtual time**: they include windows and pacing, and exclude CPU and disk time. Real
+time is for all replicas on one thread. Disk figures are for one holder.
+
+| Phase | Virtual | Real | Written | Syncs | Disk at end (peak) | Read, cached |
+|---|---|---|---|---|---|---|
+| First load, until readable | 11.0 s | 5.3 s | 229 MB | 194 | 229 MB | 1.6 ms |
+| Merge of the scans | 9.2 s | 9.0 s | 227 MB | 210 | 229 MB (342 MB) | 75 µs |
+| Steady state | 120 s | 7.5 s | 82 MB | 322 | 241 MB (247 MB) | 48 µs |
+
+- The first load sent 229 MB between regions, once for the three holders.
+- Steady state makes 2.7 syncs per second. Two are the checkpoint's; merges and new files add the
+  rest. With 250 changes per second and origin, a test bounds it at 62 in 30 s.
+- The whole process, with two origin leaders and three holders, peaked at 61 MB through the merge,
+  and at 211 MB after the steady state. That includes the test model's history of 1.4 million
+  values, which was not measured separately. Change buffers are capped at 48 MiB per replica.
+- A holder reopens its files in 13 ms.
+- Reads are slow until the merge ends, because a scan arrives as 550 runs per origin whose id ranges
+  overlap.
+
+## What failed
+
+- **Pulling only up to the next buffered seal.** It avoided duplicate bytes, but filled one gap per
+  round trip. In the random simulation (seed 1, under 10% message loss) holders advanced more slowly
+  than the origin, and the readable checkpoint stayed at 49 while the latest passed 100. Seals too
+  large to push have the same effect without any loss. A pull now extends to the target.
+- **Leaving a large merge's commit to the next checkpoint.** The peak was 359 MB instead of 342 MB,
+  and reads still took 2.0 ms when the mirror reported no background work.
+
+## Holders that are down, and origins that are cut off
+
+At first replicas 0 to 2 were the only holders, so two of them down froze remote reads although five
+of seven replicas ran. A cut-off origin whose head no majority of holders had froze them too.
+
+| Option | Verdict |
+|---|---|
+| Every replica holds a mirror | 2.3 times the mirror writes on a shared disk, always. Rejected by reasoning |
+| Advance with one holder | One failure then removes the readable checkpoint, and three still freeze it |
+| The holder set as replicated state | Needs a command, and gains nothing: any pinned copy is exact |
+| **The leader derives the set from reports** | Chosen. The healthy case adds no disk I/O; other replicas send a 3-byte report twice a second |
+
+For a cut-off origin, the first idea was to omit it from the target, like a stopped region. That
+refuses reads that one holder could still answer. Its head is *optional* instead: a holder pins it if
+it has it. Silence was also the wrong signal, because large seals are not pushed during a replay.
+A head that stays the same for 10 checkpoints needs no clock, and never fires in the region that is
+itself cut off, which gets no checkpoints. The cost: if no holder has that head, the origin's
+accounts get 503 where they used to get an older exact answer. One number covers all origins, so
+the older answer and progress for the others exclude each other.
+
+The simulator now requires remote reads with any minority down.
+
+## Limits
+
+- A seal whose changes exceed 1 MB or 131,072 accounts is covered only by a scan. If every seal is
+  that large, the readable checkpoint does not advance. The leader avoids that by sealing after
+  30,000 units of weight.
+- Holders do not copy from each other, so a wiped holder stays empty while an origin is cut off.
+- During a replay of 50,000 transfers or more, scans and large merges do not start, for at most
+  60 s, and pulls are 3 s apart. Those in progress continue. The effect on the local p99 has not
+  been measured by itself. The tables above are for writes at 25 MB/s; under load, holders now use the
+  background budget ([replay-pacing.md](replay-pacing.md#the-seconds-after-a-drain)).

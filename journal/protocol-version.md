@@ -1,0 +1,61 @@
+# The protocol version
+
+## Problem
+
+Release 0.1.0 could not be changed. A block with a new request type decodes as malformed on an old
+replica, which then quarantines itself as tampered. `Format::VERSION` was one constant for reading,
+writing and hashing, so raising it would have changed the hash of every old event. Execution had no
+rule version, so a corrected rule would have made a wiped replica diverge. The released binary cannot
+be taught anything, so all safety had to come from the new side.
+
+## Which version an encoding has
+
+| Option | For | Against |
+|---|---|---|
+| The version that is active at the block's height | The obvious reading of "version" | Every hash needs the height's version, also in a receipt, a proof or a parcel that another region made. Offline verifiers would need each region's activation height. Every transfer would be unreadable to old verifiers from the activation on |
+| **The lowest version that can represent the value** | A hash stays a function of the value alone. Old values keep their bytes without any code. A plain transfer's receipt stays readable to a 0.1 verifier | Each enum that grows needs a `get_version`, and a struct cannot simply gain a field |
+
+The second was built. The matches in `get_version` are exhaustive, so a new variant does not compile
+without a version. Rules, unlike encodings, do follow the height: they read
+`Administration::protocol_version`.
+
+`Administration` is the one stored struct that had to grow. It is nested in the snapshot and in the
+auditor's replay state. Giving both containers two layouts would have repeated the migration, so the
+struct describes itself: a height of `u64::MAX` marks the later layout. At version 1 it is written in
+the old layout, which is what lets a replica go back to 0.1.0 without rebuilding its snapshot.
+
+## What makes it safe
+
+The first design had two recorded steps: each region *prepares* a version, which shuts older binaries
+out, and *activates* it once it has every region's signed preparation. That makes the operator's check
+the safety argument, and a check is stale as soon as it has waited: a replica can be downgraded, or a
+region restored, between the check and the commit.
+
+So safety is in the transports instead. ALPN selects the highest common version, and a sender drops
+every message above it. An append has the version of its entries, and a range of parcels that of its
+parcels. An old replica therefore never stores a block that it cannot decode, and an old region never
+gets a parcel that it would report as an `invalid_head`. With that, one step is enough, and the check
+before the activation only prevents stalls.
+
+Two consequences were accepted:
+
+- A region that has not activated still credits holds of a later version from one that has. Holding
+  them back would block the ordered channel, and all of its replicas passed the other region's check.
+- The activation needs every member to be reachable, learners too, not a majority. A dead replica
+  must be removed first. Assuming its version would let it return as a voter that can never catch up.
+
+An old binary on an activated directory would have taken the snapshot for damage and deleted the
+derived files before it stopped at the first new block. The identity file is read first, and 0.1.0
+already refuses another version of it, so the log's writer raises that version before it appends the
+first later entry.
+
+## Tests
+
+`checks/upgrade/run` lets 0.1.0's own `dev up` create and supervise 3 x 7 replicas, and replaces the
+binary underneath it. Three seeds in eight of the simulator run mixed versions, with downgrades and
+activations at random times. The simulator's older release is the present code behind the version
+filter, so only the real upgrade shows that the old *decoder* agrees.
+
+Two runs of the real upgrade sent 40,983 and 25,445 transfers, and none failed. With the version of an
+append forced to 1, one of the first 240 seeds fails, with an entry on a machine that cannot decode it.
+That is rare because it needs a downgrade between the check and the machine's first later entry.

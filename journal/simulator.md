@@ -1,0 +1,75 @@
+# The deterministic simulator
+
+## Problem
+
+Consensus, storage, the gateway and the mirror each had a randomized test with its own stand-ins for the rest. Nothing ran them together under faults, apart from process tests that take seconds per fault and cannot be replayed. The budget was 10,000 seeds in about 8 minutes on 12 cores: 576 ms per seed.
+
+All times below are from a 32-thread AMD EPYC that other builds and clusters kept at a load average of 25 to 240, so they are upper bounds.
+
+## Decisions
+
+**A reference model instead of a history search.** The committed chain already is the linearization, and the simulator sees it as the first replica passes an entry to its executor. The model executes it with its own accounting, down to the header hashes. A read is then checked by a scan of the heights between its start and its end. A Wing-Gong search over client records was not built: it is exponential, and blind to whatever no client read.
+
+**Real Ed25519.** The guess was that signatures would dominate, and need memoization or a cheap scheme behind a feature. In two profiles they took about 30% and 19%, and the rest was flat. Neither was built. A feature would also have been dangerous: `cargo build --release` builds every crate of the workspace, and unifies their features into the server.
+
+**Cost.** The first version took 530 ms of CPU per seed without LTO. Permanent faults, the scrub and bit flips raised that to 650 ms. Thin LTO, a binary heap instead of a B-tree of events, and encoding only one in eight messages within a region brought it to 423 ms. Those three were measured only together.
+
+**Long outages by late timers.** Jumping the clock would skip every timer at once, and no replica would do anything during the outage. Instead each timer fires late by up to 1% of the outage, which a real scheduler may do too. One virtual hour of 3 x 3 (seed 1, scrub off) takes 1.0 s of CPU that way, and 16.4 s with `--exact-timers`. With the scrub on (seed 5), the exact run had not finished after 150 s. Its profile was mostly `LogReader::read_entries` decoding records, probably because the scrub reads each block by itself. No exact run of 4 hours has been completed.
+
+**Planted bugs outside the product.** All six are interceptions of effects, of the disk or of the marker. Among the first 24 seeds of 3 x 7, in the first version, the intended check found them this often:
+
+| Bug | Seeds |
+|---|---|
+| Double credit | 24 |
+| Inconsistent cut | 24 |
+| Refund on a timer | 18 |
+| Stale read | 13 |
+| Vote with a restored disk | 8 |
+| Acknowledge before sync | 2 |
+
+The last needs a power cut on a majority right after a commit. At first each file deferred its own sync, so a segment's seal was never synced. Nine seeds then failed in the replicas' own checks, and only one on a lost entry. The deferred sync now moves across segments, and the test accepts only the checker's finding.
+
+**Liveness with permanent faults.** The first 2,600 seeds found nothing, so the liveness phase was made harder: a minority stays down, and a link stays cut or slow. Faults were also timed to follow protocol steps. That found no bug either, in another 1,500 seeds with shed inputs. All three bugs below were in the handling of damaged disks.
+
+## Bugs found
+
+| Seed, at the time | Bug | Fix |
+|---|---|---|
+| 351 | A new leader whose checkpoint file was corrupt stopped for good. `Gateway::new` wrapped the read error as `Other`, so it was not recognized as damage | Consensus errors convert to `io::Error` with their kind |
+| 104994, 105212 | A region of two stayed down after one log was damaged in entries that the other replica could not supply. The repair gave up entries only on a leader's word, and half of an even region cannot elect one | A proven half without a leader is enough. It holds every committed entry, and the repaired replica rejoins as behind |
+| 107139 | A power cut during an update tore an identity copy, whose hash was in its last sector. The next start reported disk damage | The hash comes first, so an ordinary update changes one sector |
+
+Each has a regression test in its own crate, because any change to the product or the simulator changes what a seed does.
+
+## Mistakes in the simulator
+
+- The counter of log repair messages stayed at 0 after 576 flipped bits. The log corrects a single bit from its checksum, so no peer was ever asked. Flips now usually change seven bits of a byte, and the two-replica deadlock appeared in the next long run.
+- Five seeds failed because a required write went to a dead link whose outbox was full. The refusal was right. That write is now local if the link is down.
+- Seed 104018 failed because the model dropped a currency whose totals were all zero, and a head keeps its row.
+- With exact timers, load and faults at first kept their usual rates, and one virtual hour of 3 x 3 had not finished after 124 s of CPU. They are now as sparse as with late timers.
+
+A second review found the currency check wrong and its replacement as strict: only rows that are all zero are dropped, on both sides, and the replicas' heads must still be identical. The required write was wrong too, but its replacement is broader than needed: it avoids a dead link even when the outbox has room, so only the process tests require a new hold during an outage. The review also found an exemption that hides a limit of the product: final remote reads are skipped while a majority of the mirror holders is down, although two of the three holders are a minority of seven replicas. `docs/guarantees.md` now states that limit.
+
+## A seed that did not end
+
+One seed of 500000..510000 (507414) ran until it had 9 GB. Its profile was head decoding and Ed25519, so the first guess was a storm of heads. A log of every message refuted that: about 10 messages per second and link, the idle rate, with virtual time advancing 30 s per second. The seed had 8 regions and a 24-hour outage of one. A message wakes an actor, which runs its overdue timers and sends to six peers, so the late timers were never late.
+
+Delaying each message beyond a quota by a random slack did not help (stopped after 190 s): every late message was a wake-up of its own. Delivering them together at the period's end did; the seed takes 11 s in a debug build. Each seed now has limits on events and on the message rate.
+
+The search did find one unpaced exchange in the product. Each status with another epoch or incarnation made the sender repeat a head, or a window of parcels. Restarts are now limited to a burst of 8 and 4 per second.
+
+The two exemptions above are gone: a write over a dead link is excused only if the model's outbox is full, and remote reads are required with any minority down.
+
+## Long runs
+
+| Seeds | Failures | CPU per seed | Wall time on 12 threads |
+|---|---|---|---|
+| 100000..110000, before the last two fixes | 4, listed above | 423 ms | 499 s |
+| 200000..210000, after all fixes | 0 | 380 ms | 318 s |
+| 610000..612000, with the limits and without the exemptions | 0 | 392 ms | 78 s on 10 threads |
+| 9100000..9103000, release 0.2 with upgrades, clock steps and restores | 1 | 1,171 ms | 439 s on 8 threads, on a busy machine |
+
+That failure, seed 9101906, is the simulator's client and not the ledger. Its region ends with one member
+and eight removed machines that still run. A required read goes to a random one of the nine, a removed one
+takes about 3 s to refuse it, and one read drew no member in 60 s. No request to the member failed. The
+client is unchanged, so the seed still fails.

@@ -1,0 +1,178 @@
+"""One call: attempts of the same bytes against a region's replicas until a reply is final."""
+
+import random
+import time
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from http import HTTPStatus
+
+import httpx
+from pydantic import ValidationError
+
+from ._process_local import ProcessLocal
+from .config import Config
+from .errors import OutcomeUnknownError, RefusedError, UnavailableError, ZledgerError
+from .models import Problem
+
+# A replica that is silent for this long is left. It doubles each time, so a slow request finishes.
+INITIAL_SILENCE_SECONDS = 2.0
+# After one such silence, a body gets the time that it takes on a link of 256 kbit/s.
+MIN_UPLOAD_BYTES_PER_SECOND = 32_000
+MIN_BACKOFF_SECONDS = 0.002
+MAX_BACKOFF_SECONDS = 0.5
+DEFAULT_RETRY_AFTER_SECONDS = 1
+# After these replies, an earlier attempt with an unknown outcome may still have passed.
+TIME_DEPENDENT_CODES = ("overloaded", "forbidden", "channel_stopped")
+NO_EFFECT_CODES = ("unavailable", "request_timeout")
+
+
+@dataclass(frozen=True)
+class Call:
+    """A request. It is a GET if it has no `body`."""
+
+    region: str
+    path: str
+    query: Mapping[str, str | int | None] = field(default_factory=dict)
+    body: bytes | None = None
+    content_type: str = "application/json"
+    is_write: bool = False
+    wait_seconds: float = 0
+    """How long the server may deliberately wait before it replies."""
+
+
+@dataclass
+class _Region:
+    """The threads of a client share it. A lost update only costs one forwarded request."""
+
+    urls: Sequence[str]
+    preferred_index: int
+
+    def report_failure(self, index: int) -> None:
+        if self.preferred_index == index:
+            self.preferred_index = (index + 1) % len(self.urls)
+
+    def report_leader(self, url: str | None) -> None:
+        if url in self.urls:
+            self.preferred_index = self.urls.index(url)
+
+
+class Transport:
+    """Keeps connections for each process, and prefers each region's leader."""
+
+    def __init__(self, config: Config) -> None:
+        self._regions = {
+            name: _Region(urls, random.randrange(len(urls)))
+            for name, urls in config.regions.items()
+        }
+        limits = httpx.Limits(max_connections=None, max_keepalive_connections=64)
+        context = config.create_ssl_context()
+        self._http = ProcessLocal(
+            lambda: httpx.Client(verify=context, limits=limits, trust_env=False)
+        )
+
+    def close(self) -> None:
+        self._http.get_value().close()
+
+    def execute_call(self, call: Call, timeout: float) -> bytes:
+        """Return the body of the first successful reply within `timeout` seconds."""
+        if call.region not in self._regions:
+            raise ValueError(f"unknown region {call.region!r}; expected {list(self._regions)}")
+        http, region = self._http.get_value(), self._regions[call.region]
+        return _Attempts(http, region, call, timeout).run_until_final()
+
+
+class _Attempts:
+    def __init__(self, http: httpx.Client, region: _Region, call: Call, timeout: float) -> None:
+        self._http, self._region, self._call, self._timeout = http, region, call, timeout
+        self._start_time = time.monotonic()
+        self._silence_seconds = INITIAL_SILENCE_SECONDS + call.wait_seconds
+        self._is_sent = False
+        self._may_have_applied = False
+        self._last_failure = "no attempt was made"
+
+    def run_until_final(self) -> bytes:
+        while self._get_remaining_seconds() > 0:
+            result = self._run_attempt(self._region.preferred_index)
+            if isinstance(result, bytes):
+                return result
+            time.sleep(max(0, min(result, self._get_remaining_seconds())))
+        cause = f"timed out after {self._timeout} s; last failure: {self._last_failure}"
+        raise self._select_error(UnavailableError(cause))
+
+    def _run_attempt(self, index: int) -> bytes | float:
+        """Return the reply's body, or the seconds to wait before the next attempt."""
+        url = self._region.urls[index]
+        try:
+            response, body = self._send_request(url)
+        except httpx.TransportError as error:
+            if isinstance(error, httpx.TimeoutException):
+                upload_seconds = len(self._call.body or b"") / MIN_UPLOAD_BYTES_PER_SECOND
+                self._silence_seconds = 2 * self._silence_seconds + upload_seconds
+            return self._record_failure(index, repr(error), may_have_applied=self._is_sent)
+        if not response.is_server_error:
+            self._region.report_leader(response.headers.get("zledger-leader"))
+        if response.status_code == HTTPStatus.OK:
+            return body
+        try:
+            problem = Problem.model_validate_json(body)
+        except ValidationError:
+            cause = f"HTTP {response.status_code} without a problem document"
+            return self._record_failure(index, cause, may_have_applied=True)
+        return self._handle_problem(index, problem, response.headers.get("retry-after", ""))
+
+    def _handle_problem(self, index: int, problem: Problem, retry_after: str) -> float:
+        if problem.code in NO_EFFECT_CODES:
+            return self._record_failure(index, str(problem), may_have_applied=False)
+        if problem.status == HTTPStatus.TOO_MANY_REQUESTS:
+            seconds = int(retry_after) if retry_after.isdecimal() else DEFAULT_RETRY_AFTER_SECONDS
+            delay = seconds * random.uniform(1, 1.25)
+            if delay < self._get_remaining_seconds():
+                self._last_failure = str(problem)
+                return delay
+        if problem.code in TIME_DEPENDENT_CODES:
+            raise self._select_error(RefusedError(problem))
+        if problem.status >= HTTPStatus.INTERNAL_SERVER_ERROR and self._call.is_write:
+            return self._record_failure(index, str(problem), may_have_applied=True)
+        raise RefusedError(problem)
+
+    def _record_failure(self, index: int, cause: str, *, may_have_applied: bool) -> float:
+        """Back off in proportion to the time spent, so that retries add little to an outage."""
+        self._region.report_failure(index)
+        self._may_have_applied |= may_have_applied
+        self._last_failure = f"{self._region.urls[index]}: {cause}"
+        backoff = (time.monotonic() - self._start_time) / 8
+        return min(max(backoff, MIN_BACKOFF_SECONDS), MAX_BACKOFF_SECONDS) * random.uniform(0.5, 1)
+
+    def _select_error(self, definite_error: ZledgerError) -> ZledgerError:
+        if self._call.is_write and self._may_have_applied:
+            return OutcomeUnknownError(f"resend with the same id: {definite_error}")
+        return definite_error
+
+    def _send_request(self, url: str) -> tuple[httpx.Response, bytes]:
+        # httpx times each step separately, so every step gets only what remains of the call's time.
+        timeouts: dict[str, float] = {}
+
+        def start_step(name: str = "", _details: object = None) -> None:
+            self._is_sent |= name.endswith("send_request_headers.started")
+            seconds = min(self._silence_seconds, self._get_remaining_seconds())
+            timeouts.update(dict.fromkeys(("pool", "connect", "write", "read"), max(seconds, 1e-3)))
+
+        self._is_sent, call = False, self._call
+        start_step()
+        with self._http.stream(
+            "GET" if call.body is None else "POST",
+            url + call.path,
+            params={name: value for name, value in call.query.items() if value is not None},
+            content=call.body,
+            headers={} if call.body is None else {"content-type": call.content_type},
+            extensions={"timeout": timeouts, "trace": start_step},
+        ) as response:
+            chunks = []
+            for chunk in response.iter_raw():
+                if self._get_remaining_seconds() <= 0:
+                    raise httpx.ReadTimeout("the reply is incomplete")
+                chunks.append(chunk)
+        return response, b"".join(chunks)
+
+    def _get_remaining_seconds(self) -> float:
+        return self._start_time + self._timeout - time.monotonic()

@@ -1,0 +1,189 @@
+"""The documents of the API. Amounts are `Decimal`, and times are aware `datetime`."""
+
+from decimal import Decimal
+from enum import StrEnum
+from typing import Annotated, Literal
+from uuid import UUID
+
+from pydantic import (
+    AfterValidator,
+    AwareDatetime,
+    BaseModel,
+    BeforeValidator,
+    ConfigDict,
+    Field,
+    PlainSerializer,
+)
+
+
+def _refuse_float(value: object) -> object:
+    if isinstance(value, float):
+        raise ValueError(f"the float {value!r} is inexact; pass a Decimal")  # noqa: TRY004
+    return value
+
+
+def _format_amount(amount: Decimal) -> str:
+    """Omit trailing zeros, which arithmetic adds and the API counts as decimals."""
+    text = f"{amount:f}"
+    return text.rstrip("0").removesuffix(".") if "." in text else text
+
+
+Amount = Annotated[
+    Decimal, BeforeValidator(_refuse_float), PlainSerializer(lambda amount: f"{amount:f}")
+]
+RequestAmount = Annotated[Decimal, BeforeValidator(_refuse_float), PlainSerializer(_format_amount)]
+AccountId = Annotated[str, Field(pattern=r"^[^:/?#%]+:[0-9]+:[0-9]+$")]
+Deadline = Annotated[
+    AwareDatetime,
+    AfterValidator(lambda time: time.replace(microsecond=time.microsecond // 1000 * 1000)),
+]
+AccountAction = Literal["freeze", "unfreeze", "close"]
+
+
+class Request(BaseModel):
+    """A request document. An unknown field is an error, so that no misspelling is ignored."""
+
+    model_config = ConfigDict(frozen=True, extra="forbid")
+
+
+class Reply(BaseModel):
+    """A reply document. An unknown field is ignored, so that a newer server works."""
+
+    model_config = ConfigDict(frozen=True)
+
+
+class OpenAccountRequest(Request):
+    """A request to open the account `id`, which is `REGION:BANK:NUMBER`."""
+
+    id: AccountId
+    currency: str
+
+
+class TransferRequest(Request):
+    """A request to move money. Store `id` before sending: it is the idempotency key."""
+
+    id: UUID
+    debit_account: AccountId
+    credit_account: AccountId
+    amount: RequestAmount
+    currency: str
+    reference: str | None = None
+    deadline: Deadline | None = None
+    """The time after which the credit account's region refuses the credit, in milliseconds."""
+
+
+class SupplyRequest(Request):
+    """The treasury's request to issue or redeem money."""
+
+    id: UUID
+    account: AccountId
+    amount: RequestAmount
+    currency: str
+
+
+class Status(StrEnum):
+    """The status of a write. Only `HELD` can change."""
+
+    SETTLED = "settled"
+    HELD = "held"
+    REFUNDED = "refunded"
+    REJECTED = "rejected"
+
+
+class Position(Reply):
+    """The position of an event in its region's chain."""
+
+    region: str
+    height: int
+    index: int
+
+
+class Outcome(Reply):
+    """The recorded result of a write. `id` is the request's, or the account's."""
+
+    id: str
+    status: Status
+    reason: str | None = None
+    position: Position
+    receipt: str | None = Field(default=None, repr=False)
+    """Absent in a batch, whose results share receipts."""
+
+
+class Problem(Reply):
+    """An RFC 9457 problem document."""
+
+    status: int
+    code: str
+    detail: str
+    field: str | None = None
+    value: str | None = None
+    checkpoint: int | None = None
+    limit: str | None = None
+    """For a 429 at one of the bank's limits, its name, such as `write_burst`."""
+    retry_after_seconds: int | None = None
+
+    def __str__(self) -> str:
+        """Name the code, the offending input and the cause."""
+        subject = f"{self.field} = {self.value!r}: " if self.field else ""
+        return f"{self.code} (HTTP {self.status}): {subject}{self.detail}"
+
+
+class FailedItem(Reply):
+    """A batch item whose id was already used with other content."""
+
+    id: str
+    error: Problem
+
+
+class BatchReply(Reply):
+    """One result for each item of a batch, and the receipts that cover them."""
+
+    results: list[Annotated[Outcome | FailedItem, Field(union_mode="left_to_right")]]
+    receipts: list[str] = []
+
+
+class Iso20022Payment(Reply):
+    """The ids that an ISO 20022 message gave a transfer."""
+
+    message_type: str
+    end_to_end_id: str | None = None
+    instruction_id: str | None = None
+    transaction_id: str | None = None
+    uetr: UUID | None = None
+    rejection_code: str | None = None
+
+
+class Transfer(Reply):
+    """A recorded transfer with its current status."""
+
+    id: UUID
+    debit_account: str
+    credit_account: str
+    amount: Amount
+    currency: str
+    reference: str | None = None
+    iso20022: Iso20022Payment | None = None
+    deadline: AwareDatetime | None = None
+    status: Status
+    reason: str | None = None
+    position: Position
+    receipt: str | None = Field(default=None, repr=False)
+
+
+class Account(Reply):
+    """An account. One that was read through another region has `checkpoint` and `as_of`."""
+
+    id: str
+    currency: str
+    status: Literal["open", "frozen", "closed"]
+    available: Amount
+    held: Amount
+    checkpoint: int | None = None
+    as_of: AwareDatetime | None = None
+
+
+class MemberSets(Reply):
+    """The signed changes of replicas and keys that a region knows. `number` counts its own."""
+
+    number: int
+    sets: list[str]

@@ -1,0 +1,148 @@
+"""Verifies receipts offline, and keeps them in a file."""
+
+import fcntl
+import mmap
+import os
+import tempfile
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from datetime import datetime
+from os import PathLike
+from pathlib import Path
+from typing import BinaryIO
+
+from ._encoding import Reader, Tag, compute_range_root, decode_base64
+from .errors import InvalidReceiptError
+from .events import Event, EventDecoder, read_block_time
+from .models import Outcome, Position, Status, Transfer
+from .trust_root import Signature, TrustRoot
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """Consecutive events, from `first_index`, that `replica` signed as committed in one block."""
+
+    region: str
+    height: int
+    time: datetime
+    replica: int
+    first_index: int
+    events: list[Event]
+
+
+@dataclass(frozen=True)
+class _Header:
+    region: str
+    height: int
+    time: datetime
+    event_count: int
+    event_root: bytes
+
+
+def verify_receipt(encoded: str, trust_root: TrustRoot) -> Receipt:
+    """Return the contents of a reply's `receipt`, or raise `InvalidReceiptError`."""
+    with decode_base64(encoded, Tag.RECEIPT) as reader:
+        header, digest = reader.read_hashed(
+            Tag.BLOCK_HEADER, lambda: _read_header(reader, trust_root)
+        )
+        signature, first_index = Signature.decode(reader), reader.read_integer(32)
+        decoder = EventDecoder(reader, trust_root.region_names)
+        pairs = reader.read_list(lambda: reader.read_hashed(Tag.EVENT, decoder.read_event))
+        proof = reader.read_list(reader.read_hash)
+    leaves, events = [leaf for _, leaf in pairs], [event for event, _ in pairs]
+    if compute_range_root(leaves, first_index, proof, header.event_count) != header.event_root:
+        raise InvalidReceiptError(f"the events are not in block {header.height}")
+    trust_root.verify_signature(header.region, header.height, digest, signature)
+    return Receipt(
+        header.region, header.height, header.time, signature.replica, first_index, events
+    )
+
+
+def _read_header(reader: Reader, trust_root: TrustRoot) -> _Header:
+    region, height = reader.read_variant(trust_root.region_names), reader.read_integer()
+    _previous, time, _is_sealed = reader.read_hash(), read_block_time(reader), reader.read_boolean()
+    return _Header(region, height, time, reader.read_integer(), reader.read_hash())
+
+
+class ProvenEvents:
+    """The events of one reply's receipts."""
+
+    def __init__(self, receipts: Iterable[str | None], trust_root: TrustRoot) -> None:
+        """Verify each of `receipts`."""
+        self._events = {
+            (receipt.region, receipt.height, index): event
+            for receipt in (verify_receipt(text, trust_root) for text in receipts if text)
+            for index, event in enumerate(receipt.events, receipt.first_index)
+        }
+
+    def check_result(
+        self, result: Outcome | Transfer, operation: str, fields: Mapping[str, object]
+    ) -> None:
+        """Check that the event at the position of `result` has its status and this request.
+
+        A receipt covers only a transfer's first event. The end of a hold needs an inclusion proof.
+        """
+        event = self.get_event(result.position)
+        if (event.operation, event.fields) != (operation, fields):
+            raise InvalidReceiptError(f"the receipt of {result.id} is of another request: {event}")
+        is_equal = (result.status, result.reason) == (event.status, event.reason)
+        # A hold can have ended since, and a refusal is `held` until its refund is known.
+        is_later = event.status is Status.HELD and result.status is not Status.REJECTED
+        is_earlier = event.status is Status.REFUNDED and result.status is Status.HELD
+        if not (is_equal or is_later or is_earlier):
+            raise InvalidReceiptError(f"{result.id} is {result.status}; its receipt has {event}")
+
+    def get_event(self, position: Position) -> Event:
+        """Return the event at `position`, or raise `InvalidReceiptError`."""
+        if event := self._events.get((position.region, position.height, position.index)):
+            return event
+        raise InvalidReceiptError(f"no receipt covers {position!r}")
+
+
+class ReceiptFile:
+    """Replies as JSON lines, which `zledger audit verify-receipt` reads.
+
+    Any number of threads and processes can append to one file.
+    """
+
+    def __init__(self, path: str | PathLike[str]) -> None:
+        """Create the file, readable only by its owner, unless it exists."""
+        self._path = Path(path).absolute()
+        self._path.touch(mode=0o600)
+        self._sync_directory()
+
+    def save_member_sets(self, region: str, number: int, body: bytes) -> None:
+        """Keep a reply of `GET /v1/member-sets` next to the file, for `--member-sets`."""
+        with tempfile.NamedTemporaryFile(dir=self._path.parent, delete=False) as file:
+            file.write(body)
+            file.flush()
+            os.fsync(file.fileno())
+        Path(file.name).replace(f"{self._path}.member-sets-{region}-{number}.json")
+        self._sync_directory()
+
+    def append_reply(self, body: bytes) -> None:
+        """Return once `body` is durable."""
+        with self._path.open("r+b") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            self._remove_torn_line(file)
+            file.write(body.replace(b"\n", b"") + b"\n")
+            file.flush()
+            fcntl.flock(file, fcntl.LOCK_UN)
+            os.fsync(file)
+
+    def _sync_directory(self) -> None:
+        directory = os.open(self._path.parent, os.O_RDONLY)
+        try:
+            os.fsync(directory)
+        finally:
+            os.close(directory)
+
+    @staticmethod
+    def _remove_torn_line(file: BinaryIO) -> None:
+        """Seek to the end of the last whole line. The call that tore a line has not returned."""
+        if size := file.seek(0, os.SEEK_END):
+            with mmap.mmap(file.fileno(), size, access=mmap.ACCESS_READ) as contents:
+                end = contents.rfind(b"\n") + 1
+                is_torn = end < size
+            if is_torn:
+                file.truncate(file.seek(end))
