@@ -3,21 +3,35 @@
 groups:
   - name: zledger
     rules:
+      # A removed or prepared host is never ready, and can have the size of another member set.
+      - record: region:zledger_quorum_size:max
+        expr: |
+          max by (region) (zledger_quorum_size and on (region, replica) zledger_ready == 1)
+          or max by (region) (zledger_quorum_size)
       # A region of which no replica answers keeps a negative margin for a day.
       - record: region:zledger_quorum_margin:sum
         expr: |
-          sum by (region) (zledger_ready) - max by (region) (zledger_quorum_size)
+          sum by (region) (zledger_ready) - region:zledger_quorum_size:max
           or -max by (region) (last_over_time(zledger_quorum_size[1d]))
 
       # Links are read from the leader, because a follower that is cut off reports an old state.
+      # Scrapes are staggered, so a leader change can show no leader. Ready followers then stand in.
+      # During an election none is ready, and those that just were stand in. After that, all do with
+      # the value 0: their backlog is still real, but the rules about clocks skip them.
+      - record: replica:zledger_reporting:bool
+        expr: |
+          zledger_leader == 1
+          or on (region) zledger_ready == 1
+          or on (region) max_over_time(zledger_ready[70s]) == 1
+          or on (region) zledger_ready
       # These series have no replica label, so they continue across a leader change.
       - record: link:zledger_link_mode:max
         expr: |
-          max by (region, peer, mode) (zledger_link_mode and on (region, replica) zledger_leader == 1)
+          max by (region, peer, mode) (zledger_link_mode and on (region, replica) replica:zledger_reporting:bool)
       - record: link:zledger_link_buffered_transfers:max
         expr: |
           max by (region, peer) (
-            zledger_link_buffered_transfers and on (region, replica) zledger_leader == 1
+            zledger_link_buffered_transfers and on (region, replica) replica:zledger_reporting:bool
           )
       # It is infinite while a reconciling backlog does not shrink.
       - record: link:zledger_drain_remaining_seconds:deriv2m
@@ -42,7 +56,7 @@ groups:
 
       - alert: ZledgerQuorumMarginZero
         expr: >-
-          (region:zledger_quorum_margin:sum == 0 or region:zledger_quorum_margin:sum < 0 and on (region) (zledger_head_age_seconds <= 10 and zledger_ready == 1)) and on (region) zledger_quorum_size > 1
+          (region:zledger_quorum_margin:sum == 0 or region:zledger_quorum_margin:sum < 0 and on (region) (zledger_head_age_seconds <= 10 and zledger_ready == 1)) and on (region) region:zledger_quorum_size:max > 1
         for: 2m
         labels: { severity: page }
         annotations:
@@ -52,7 +66,7 @@ groups:
 
       - alert: ZledgerReplicaDown
         expr: >-
-          up{job="zledger"} == 0 or zledger_ready == 0
+          max without (region, replica) (up{job="zledger"} == 0 or zledger_ready == 0)
         for: 5m
         labels: { severity: ticket }
         annotations:
@@ -80,9 +94,39 @@ groups:
             {{ $labels.region }} is still at protocol version {{ $value }}
           runbook: docs/runbook.md#zledgerupgradeincomplete
 
+      - alert: ZledgerWritesFailing
+        expr: >-
+          sum by (region) (rate(zledger_writes_failed_total[2m])) / sum by (region) (rate(zledger_writes_total[2m])) > 0.05
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            {{ $value | humanizePercentage }} of the writes in {{ $labels.region }} fail
+          runbook: docs/runbook.md#zledgerwritesfailing
+
+      - alert: ZledgerWritesSlow
+        expr: >-
+          (sum by (region) (rate(zledger_writes_slow_total[2m])) >= 1) / sum by (region) (rate(zledger_writes_total[2m])) > 0.1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            {{ $value | humanizePercentage }} of the writes in {{ $labels.region }} take over 250 ms
+          runbook: docs/runbook.md#zledgerwritesslow
+
+      - alert: ZledgerSyncSlow
+        expr: >-
+          zledger_log_sync_time_seconds > 0.25
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            Replica {{ $labels.replica }} of {{ $labels.region }} needs {{ $value | humanizeDuration }} to sync its log
+          runbook: docs/runbook.md#zledgersyncslow
+
       - alert: ZledgerLinkAutonomous
         expr: >-
-          max by (region, peer) (max_over_time(link:zledger_link_mode:max{mode!="connected"}[15m])) == 1 unless on (region, peer) (zledger_link_blocked and on (region, replica) zledger_leader == 1)
+          max by (region, peer) (max_over_time(link:zledger_link_mode:max{mode!="connected"}[15m])) == 1 unless on (region, peer) (zledger_link_blocked and on (region, replica) replica:zledger_reporting:bool)
         for: 0s
         labels: { severity: page }
         annotations:
@@ -92,17 +136,17 @@ groups:
 
       - alert: ZledgerBacklogCount
         expr: >-
-          link:zledger_link_buffered_transfers:max > min by (region, peer) (zledger_link_max_buffered_transfers) * 0.5
+          link:zledger_link_buffered_transfers:max > min by (region, peer) (zledger_link_max_buffered_transfers) * 0.25
         for: 1m
         labels: { severity: page }
         annotations:
           summary: >-
-            {{ $labels.region }} holds {{ $value | humanize }} transfers for {{ $labels.peer }}, over half of its limit
+            {{ $labels.region }} holds {{ $value | humanize }} transfers for {{ $labels.peer }}, over a quarter of its limit
           runbook: docs/runbook.md#zledgerbacklogcount
 
       - alert: ZledgerBacklogValue
         expr: >-
-          max by (region, peer, currency) (zledger_link_buffered_value and on (region, replica) zledger_leader == 1) > 1000000000
+          max by (region, peer, currency) (zledger_link_buffered_value and on (region, replica) replica:zledger_reporting:bool) > 1000000000
         for: 5m
         labels: { severity: ticket }
         annotations:
@@ -112,7 +156,7 @@ groups:
 
       - alert: ZledgerBacklogAge
         expr: >-
-          max by (region, peer) (zledger_link_oldest_held_age_seconds and on (region, replica) zledger_leader == 1) > 3600
+          max by (region, peer) (zledger_link_oldest_held_age_seconds and on (region, replica) replica:zledger_reporting:bool) > 3600
         for: 0s
         labels: { severity: ticket }
         annotations:
@@ -132,7 +176,7 @@ groups:
 
       - alert: ZledgerDrainLimited
         expr: >-
-          max by (region, peer) (zledger_link_drain_limit_transfers_per_second and on (region, replica) zledger_leader == 1)
+          max by (region, peer) (zledger_link_drain_limit_transfers_per_second and on (region, replica) replica:zledger_reporting:bool)
         for: 15m
         labels: { severity: ticket }
         annotations:
@@ -149,6 +193,16 @@ groups:
           summary: >-
             {{ if $value }}The latest checkpoint in {{ $labels.region }} is {{ $value | humanizeDuration }} old{{ else }}{{ $labels.region }} has no checkpoint{{ end }}
           runbook: docs/runbook.md#zledgercheckpointstale
+
+      - alert: ZledgerRemoteReadsStale
+        expr: >-
+          max by (region) (zledger_checkpoint) - max by (region) (zledger_readable_checkpoint) > 60 and on (region) zledger_link_mode
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            Remote reads in {{ $labels.region }} are {{ $value }} checkpoints behind
+          runbook: docs/runbook.md#zledgerremotereadsstale
 
       - alert: ZledgerDiskLow
         expr: >-
@@ -182,13 +236,23 @@ groups:
 
       - alert: ZledgerStorageDamage
         expr: >-
-          zledger_storage_damage_age_seconds < 3600 or increase(zledger_storage_damages_total[1h]) > 0 unless zledger_storage_damage_age_seconds
+          zledger_storage_damage_age_seconds < 3600
         for: 0s
         labels: { severity: ticket }
         annotations:
           summary: >-
             Replica {{ $labels.replica }} of {{ $labels.region }} found damaged files
           runbook: docs/runbook.md#zledgerstoragedamage
+
+      - alert: ZledgerCommitRecordFailing
+        expr: >-
+          zledger_commit_record_failing == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            Replica {{ $labels.replica }} of {{ $labels.region }} cannot write the commit index beside its signing key
+          runbook: docs/runbook.md#zledgercommitrecordfailing
 
       - alert: ZledgerCertificateExpiring
         expr: >-
@@ -252,7 +316,7 @@ groups:
 
       - alert: ZledgerLedgerTimePaused
         expr: >-
-          max by (region) (zledger_clock_paused and on (region, replica) zledger_leader == 1) == 1
+          max by (region) (zledger_clock_paused and on (region, replica) zledger_clock_skew_seconds and on (region, replica) replica:zledger_reporting:bool == 1) == 1
         for: 30s
         labels: { severity: page }
         annotations:
@@ -260,9 +324,19 @@ groups:
             No majority of the clocks of {{ $labels.region }} agrees, so its time is paused
           runbook: docs/runbook.md#zledgerledgertimepaused
 
+      - alert: ZledgerTimeUnconfirmed
+        expr: >-
+          max by (region) (zledger_clock_unconfirmed and on (region, replica) replica:zledger_reporting:bool == 1) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            The clocks of {{ $labels.region }} agree on a time that is not confirmed
+          runbook: docs/runbook.md#zledgertimeunconfirmed
+
       - alert: ZledgerRegionClocksSkewed
         expr: >-
-          max by (region) (abs(zledger_clock_region_skew_seconds) and on (region, replica) zledger_leader == 1) > 1
+          max by (region) (abs(zledger_clock_region_skew_seconds) and on (region, replica) replica:zledger_reporting:bool == 1) > 1
         for: 30s
         labels: { severity: page }
         annotations:
@@ -272,7 +346,7 @@ groups:
 
       - alert: ZledgerTimeDiffersFromObserver
         expr: >-
-          max by (region) (abs(zledger_clock_time_seconds - timestamp(zledger_clock_time_seconds)) and on (region, replica) zledger_leader == 1) > 60
+          max by (region) (abs(zledger_clock_time_seconds - timestamp(zledger_clock_time_seconds)) and on (region, replica) replica:zledger_reporting:bool == 1) > 60
         for: 1m
         labels: { severity: page }
         annotations:
@@ -282,7 +356,7 @@ groups:
 
       - alert: ZledgerLedgerTimeAhead
         expr: >-
-          max by (region) ((zledger_clock_ledger_lead_seconds > 5 or zledger_clock_checkpoint_lead_seconds > 5) and on (region, replica) zledger_leader == 1)
+          max by (region) ((zledger_clock_ledger_lead_seconds > 5 or zledger_clock_checkpoint_lead_seconds > 5) and on (region, replica) replica:zledger_reporting:bool == 1)
         for: 30s
         labels: { severity: page }
         annotations:
@@ -292,10 +366,10 @@ groups:
 
       - alert: ZledgerTamperAlarm
         expr: >-
-          max by (region) (zledger_alarms) > 0
+          max by (region, subject, kind) (zledger_alarm{kind=~"fork|rollback|invalid_head"}) > 0 or max by (region, replica, subject, kind) (zledger_alarm{kind!~"fork|rollback|invalid_head"}) > 0
         for: 0s
         labels: { severity: page }
         annotations:
           summary: >-
-            {{ $labels.region }} reports a fork, a rollback or a quarantined replica
+            {{ $labels.region }} reports the alarm {{ $labels.kind }} about {{ $labels.subject }}
           runbook: docs/runbook.md#zledgertamperalarm

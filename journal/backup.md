@@ -92,3 +92,24 @@ and the region then rightly still abstains. In 96 runs under load, the last wait
 second review found it as strict. In 2 of about 410 further runs it failed early. The one whose output was
 kept had a log without a checkpoint that has the region's own head, which `backup check` rightly refuses.
 The test now waits for one before it stops the region.
+
+## A refused connection is no evidence
+
+`check` took a refused connection to a replica's URL for its host's statement that no process runs. A
+firewall's `REJECT` and a stopped proxy refuse too: with a running region's URLs at closed ports, it wrote
+a clearance. Three sources of a real statement were considered:
+
+- The directory lock of `create --from-disk`. It also succeeds on a copy of the disk, and a lost disk has none.
+- Binding the replica's address on its host. A stopped tunnel on the operator's own machine passes that.
+- The operator, with `--stopped-replica` (chosen). Only the operator can know about a host that is gone.
+
+A flag that is always needed is passed by habit, so it no longer switches the probes off. An accepted
+connection now fails the check with or without it.
+
+## What a passed check cannot promise
+
+The other regions know a region only up to the last head that reached them. A region that settled a
+transfer or a freeze after that head and then lost every disk looks to them, and in the backup, exactly
+like one that did not. No check can tell the two apart, so no alarm can follow. The same holds for
+`resume-local-writes`: the chain that it continues has no trace of a lost local debit. Both are the
+contract, and the commands print it, also with `--json`, which had omitted it.

@@ -64,3 +64,10 @@ Failing for a region that is cut off was rejected: banks are told to run the com
 and its rows are exact then. The verdict says "Provisional" instead. A rollback is still found without
 contact, for as long as the region is below a head in another region's checkpoint. An edit of the same
 height is not.
+
+## The exit status of a provisional result
+
+`reconcile` exited with 0 while a region's history was unchecked, so a script could close an outage on a
+rolled-back region. It now fails. Always failing would leave a bank no way to read its figures in an outage
+from a script, and `--require-final` cannot be the default, because some holds are always open under
+traffic. So `--allow-provisional` is the caller's statement.

@@ -75,3 +75,42 @@ of 0.1.0, it also paid a label's row again from another debit account.
 A labelled import needs no search on a ledger that began at protocol version 2, because 0.1.0 cannot
 read its trust root. A region that does not answer the label's lookup used to cause only a warning; it
 now needs `--skip-region`. `--allow-new-rows` would have served, but it also accepts changed rows.
+
+## Ids or a label, instead of a search for similar rows
+
+Release 0.3.0 compared an unlabelled row with earlier debits through encodings, date formats and number
+notations, and ordered such imports with reservations. Each patch added a case, and `Invoice 4711` saved
+as `Inv 4711` was still paid twice: an edited file and next month's file are the same data. The caller now
+names the payments, and all of that is deleted. The import's source, with its unit tests, went from 5,216
+to 2,889 lines, and without them from 4,486 to 2,632. About 400 of those are new: control totals, content
+markers, and the lookups of what earlier releases paid.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| What may `--allow-new-rows` add? | A row count in the marker; the digest of the file's recorded rows | The digest must equal the last marker's. It is exact, works on the markers of 0.2.0 and 0.3.0, and needs the last file to be finished, so no batch of it is in flight. It also refuses the option under a mistyped label, which has no recorded row |
+| A paid file under another label | A marker for each row; one for the file; one for each bank and region | The last. A marker for each row doubles the writes, and makes every recurring payment need `--repeat`, which users would then always pass. The label's marker goes first, so the loser of a race does not mark rows that it never pays |
+| Files that 0.1.0 to 0.3.0 paid under another label | Accept the risk; guess spellings, as before; search for equal debits | Their digests include the label, so no lookup finds them. The search compares accounts, amount and reference, and replaces the guessed spellings. A start marker ends it, so its cost does not grow, and later files do not match |
+| Trimmed references | Hash the untrimmed cell and send the trimmed one; trim both | Both, or a file with spaces would differ from a clean one. The untrimmed id is looked up first. One hit keeps the whole file untrimmed, because its label's digest has those ids. A choice for each row could give `a` and ` a` one id |
+| No line end after the last row | Always refuse; refuse by column | By column: many exporters write none. `1,25` has two decimals and is the start of `1,250.50`, so an amount also needs a known separator. A cut reference moves no other money, and gets a warning |
+| Rows with ids | Also record a content marker | Not built. Their ids already identify them, and each import would add a rejection to the feed |
+
+What remains is the contract: a file that differs from a paid one is paid in full under a new label. Only
+`--total` detects `net 1,250.50` in a row that omits a cell, because its bytes are also a valid row.
+
+The released binaries imported five files each, clean and with spaces, with ids, a label or neither. After
+the upgrade, 50 resends for each release, under the same, respelled, new and no labels, paid nothing.
+`released_requests.json` has those binaries' requests, which the tests repeat on each release's fixture.
+
+Development builds, three alternating runs, one replica in each region, at a load average of 30 to 66. Each
+run imported 100 rows, and then two files of 200,000. The table has the second of those.
+
+| Ledger | Import | 100 rows | 200,000 rows | The command's CPU time |
+|---|---|---|---|---|
+| New | Before, with a label | 0.05-0.06 s | 3.3-3.8 s | 2.0-2.2 s |
+| New | After | 0.06-0.12 s | 3.4-3.6 s | 2.1-2.4 s |
+| Of 0.3.0 | Before, without a label | 0.04-0.08 s | 3.5-5.4 s | 2.9-4.3 s |
+| Of 0.3.0 | Before, with a label | 0.06-0.08 s | 1.9-3.0 s | 1.5-2.0 s |
+| Of 0.3.0 | After | 0.05-0.06 s | 3.0-3.7 s | 2.3-2.7 s |
+
+On a ledger of 0.3.0, the lookup of unlabelled ids costs that difference. A history of 500,000 debits from
+before the upgrade added about 2 s to an import of 500,000 rows: 9.2-9.8 s against 6.5-8.1 s.

@@ -88,6 +88,49 @@ For a flagged duplicate without an id, an index of content digests could find th
 another `MsgId`. But it cannot tell the original from an equal, earlier payment, and 0.1's history
 has no such index. The payment is rejected.
 
+## Identity by exact keys
+
+Release 0.3 compared a payment with its candidates by resemblance, and searched up to 67 million derived
+ids for payments without UETR and `TxId`. Each patch had added a case, and three wrong results remained in
+plain use: such a payment was paid again under a new `MsgId`, two that differed in `InstrId` were both `ACSC`
+for one transfer, and one UETR was paid in each of two regions. The section above describes that code.
+
+A payment now needs one of the two ids, and `identity.rs` has one table. The ISO code lost 1,428 lines. With
+the debit scopes and the leader's check for release 0.3, all source lost about 1,260.
+
+| Question | Options |
+|---|---|
+| A flagged payment with an unknown id | Withholding all of them needs no key, but a gateway that flags every retry would never get a lost original paid. Not built. It is withheld only if it shares a key |
+| Accounts in the key of `EndToEndId` | Not built. They depend on the directory, a rejection for the message has none, and 0.3 refuses a resend to another bank. Each would pay a copy that 0.3 refused. The key has only the amount |
+| A placeholder in `EndToEndId` | Letting it match any id would need no further key. But one flagged payment would then block every later one of its amount, with no remedy. The content digest replaces it |
+| Old records without digests | A setting for each bank was planned. One key, the amount, does the same for only the payments at risk |
+| Recurring payments after a flagged one | An exact key alone would block them forever. A later settlement date exempts them, as in 0.3 |
+| The status of a conflict | `RJCT` invites a bank to pay again under new ids, and needs a record to stay true. Only an equal `TxId` without two UETRs, which is one payment by contract, gets it. The others are `PDNG` `DUPL` |
+| Keeping the keys of 0.3 | It needs no rebuild and no code for mixed releases, but keeps 16 kinds of key, and has none for `MsgId` with `EndToEndId`. Not built. The manifest has a key version instead |
+| Old debits in another region | Asking for every payment of an upgraded ledger would stop all of them in an outage, and a cached answer is lost by a restart. The activating command finds the banks that have such debits, and records `home_checked` for only those |
+
+A leader checks a precondition against the keys of its own release. So until version 4, a new replica also
+sends the keys of 0.3, and a new leader replaces the keys of a 0.3 replica with the amount and `TxId`. The first
+list of those keys lacked the one for a flagged resend that adds `EndToEndId`; keys dumped from the code of 0.3
+showed that, and are now a test.
+
+12,000 random pairs of payments (ids, flags, dates, names, payee and funds) went to real processes:
+
+| First and second message | Both releases record the second as new | Neither | Only 0.3 | Only 0.4 |
+|---|---|---|---|---|
+| 0.3, then 0.4 after an upgrade | 4,350 | 5,312 | 984 | 0 |
+| Both on 0.4 | 3,534 | 5,177 | 768 | 0 |
+
+The other pairs had a payment without its own id. In a region with replicas of both releases, 648 resends raced
+with their originals under a leader of each, and no pair was paid twice.
+
+Two cases stay undecidable. A resend that replaces its UETR or `TxId` without a flag is a new payment by
+contract. And a bank with the scope `any` can pay one UETR in two regions, because neither may wait for the other.
+
+The fixtures `0.1.0-payments` and `0.3.0-payments` exist because this release can no longer write old records,
+and the set of 0.1.0 has no ISO 20022 payment. The released binaries wrote them with
+`dev up --regions sg,fra --replicas 1 --banks 2`, from the messages in `saved/`.
+
 ## Dates, times and settlement accounts
 
 Queuing a future payment needs replicated timers and a cancellation, so it is rejected. Every new

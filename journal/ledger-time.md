@@ -96,3 +96,81 @@ seeds 0 to 299 and 1000 to 2499. With one part removed, these many of seeds 0 to
 
 Wrong guess: a test expected a correct clock to be used after replies that took 3 s. They prove only
 the time of 3 s ago, so the time is late until the next sample, as the bound requires.
+
+## Pauses and restarts
+
+Release 0.3.0 had patched the handling of a paused machine three times ([bug 229](bug-229-suspended-machine.md)), and four
+cases remained. They had three causes.
+
+| Case | Cause |
+|---|---|
+| A paused leader whose wall clock had been ahead settled expired deadlines for 5 s | The request after a transfer's arrival was only a probe. The decision still used an older round, unless a voter was ahead by *both* its clocks |
+| Followers that restarted beside a paused minority made the bookings early until a link returned | A restarted replica copied the first reference that it heard, and the median counted the copies |
+| A cut-off region that restarted with clocks 2 s behind refused every deadline | The stored time was only a lower bound, although the uptime gave it exactly |
+| A follower that reached only its leader refused scheduled ISO 20022 payments | It needed a majority of its own |
+
+**Options.**
+
+| Option | Verdict |
+|---|---|
+| Trust a majority of the wall clocks, and stop a replica outside a bound | Simplest, and brings back [bug 55](bug-055-majority-of-clocks-ahead.md) |
+| A new clock: each voter reports its wall clock and its own offset, never copies one, and a majority must agree on both | Not built. With three of seven paused and one rebooted, no majority agrees on both, although every wall clock is right. It needs the rule below too, and the exchange with 0.3 voters for a rolling upgrade |
+| Drop every older round once a majority has answered a new one | Not built. With one wrong clock and one slow voter of three, the time would pause until the slow reply, every second |
+| Drop the older rounds that do not predict the new wall clocks | Rejected on paper: a voter that answers an old request after the pause is predicted correctly, and keeps that round. `late_reply_to_an_old_request_revives_no_round_from_before_a_pause` has the case |
+| **Three rules, which replace the detection of pauses** | Chosen |
+
+1. *Every request for the clocks is a round.* One that a majority has answered replaces the older ones, unless each reply has
+   a reference that is not ahead of the own one. Wall clocks play no part in that.
+2. *A pause only makes a reference late*, and every majority has a voter that was not paused. So any later reference that the
+   wall clocks continue beats the median, and the bounds reach to the latest reference. A voter without one counts by its wall clock.
+3. *The reference is an offset from `CLOCK_BOOTTIME`.* It survives a restart and a suspension, so that both are no special case.
+   Only a reboot needs the comparison with the records.
+
+A follower whose rounds get no majority asks its leader, which answers after a round of its own. The probes, `detect_pause`, the
+tie rule, the exact prediction, the step filter and the source `minority` are gone.
+
+**Wrong guess.** With rule 1, a round can have a majority a moment before it has agreement. That restarted the age of a step, so
+samples of other regions no longer confirmed it, and `connected_region_does_not_return_to_accepted_clocks_that_are_ahead`
+failed. A step now ends only by another agreed time.
+
+**Cost.** A ledger of one region that restarts, without a reboot, with other clocks now treats that as a step, and accepts them after
+60 s instead of at once. While no majority agrees, a rebooted voter whose clock is ahead delays the deadlines up to its time.
+
+### What no design can decide
+
+Each row has two executions in which the region's replicas read the same clocks and get the same messages. It must keep settling
+while cut off, so it gives the same answer in both, and that is wrong in one.
+
+| One execution | The other | Answer | Test, expected to fail |
+|---|---|---|---|
+| A reboot of the whole region takes `d`, and the clocks come up wrong by `e > -d` | It takes `d + e`, and they are right | Accepts the clocks after 10 s. Waiting would refuse every deadline after each power cut in an outage | `statement_that_closed_after_an_unwitnessed_restart_never_changes`, `clocks_behind_by_less_than_the_downtime_decide_no_deadline` |
+| After such a reboot, the only reachable region is behind by less than the downtime | That region is right, and this one ahead | Deadlines between the two times wait, and bookings get the earlier | `region_behind_by_less_than_the_downtime_moves_no_booking_time` |
+| A hypervisor pauses every running machine that has not rebooted, and the wall clocks are set | Nothing is paused, and the wall clocks step ahead | Likewise. A ledger time in the past catches up by itself, and one in the future needs a reset | `hypervisor_pause_of_a_cut_off_region_moves_no_booking_time` |
+| Most wall and monotonic clocks drift or stop together | No time has passed, or the only other region drifts | Follows the clocks | `drift_that_the_monotonic_clocks_share_is_not_confirmed` |
+| A leader is paused, and too few voters can replace it | It is not paused | Books a transfer without a deadline by its last round, for up to 1 s. Only a round trip before every block could tell, which doubles the latency of all transfers | |
+
+After a reboot with clocks behind the last block, the clocks are certainly wrong, and the downtime is unknown. No deadline is then
+safely ahead, so all that the clocks have not passed wait. Without a reboot, only those between the two times do.
+
+**An undecidable incoming deadline still blocks its channel.** The destination decides at one cursor, and the source ends holds at
+one cursor, which is what makes each hold end once. Skipping a hold needs a set of open sequence numbers in both regions, in heads and in
+the auditor. Deciding it at once is wrong at one of the two bounds, and final. A link that delivers holds also delivers samples, so the
+wait needs clocks that disagree, two regions that disagree without a third, or a ledger time in the future, and each has an alert.
+
+## Drain limits
+
+A limit ended at a ledger time. It therefore ended early when clocks that were behind were corrected, and needed two timers in each
+replica's memory for the periods in which that time stands still (bugs [235](bug-235-limits-and-wall-clocks.md) and
+[273](bug-273-slow-drain-starved-by-leader-changes.md)). A restart lost both: an ended limit came back, and a slow drain never earned a parcel.
+
+From protocol version 4 on, the state has each limit's remaining duration, and the time since its channel last delivered. While a limit
+exists, the leader records its elapsed monotonic time every 250 ms. Both timers are gone, also before the activation, where a limit is
+again only a ledger time.
+
+| Option | Verdict |
+|---|---|
+| Record the elapsed time in each seal | Not built. Seals are 15 ms apart in a drain, where each count would copy the settings, and 1 s apart when idle, which is the whole term of a leader in `slow_drain_advances_within_its_limit_across_leader_changes` |
+| One command when the limit ends | Not built. A new leader would not know how much is left |
+| **A command of its own, four times a second** | Chosen. A limit of one day adds 345,600 small blocks |
+
+A limit never ends early. It is lengthened by the time without a leader, and by up to 250 ms for each change of leader or new limit.

@@ -44,8 +44,8 @@ A fixed 1,232 bytes would also fit every path, but needs 14% more packets. It wa
 
 **raft-rs**
 
-- The driver uses `Raft` without `RawNode`, so it implements the `Ready` contract itself. Votes,
-  vote requests and acknowledgements wait for the write that covers them. `persisted` falls when a
+- The driver uses `Raft` without `RawNode`, so it implements the `Ready` contract itself. Votes
+  and acknowledgements wait for the write that covers them, and a candidate leads only after its own. `persisted` falls when a
   suffix is replaced, also for writes in flight. The stored commit index covers only durable entries.
 - `Storage::entries` may return a prefix or `LogTemporarilyUnavailable`. Any other error would start
   a snapshot or panic, and is never returned.
@@ -78,9 +78,8 @@ A fixed 1,232 bytes would also fit every path, but needs 14% more packets. It wa
 
 ## Remaining limits
 
-- A device with 4 KiB physical sectors rewrites acknowledged neighbors of the last log sector. If a
-  power cut destroys them, the replica sees corruption and repairs from its peers. A region of one
-  replica cannot.
-- An established connection between replicas outlives the expiry of its certificates.
+- A device with 4 KiB physical sectors rewrites acknowledged neighbors of the last log sector, and a
+  power cut could destroy them. That is [fixed](bug-198-torn-physical-sector.md).
+- An established connection between replicas outlived the expiry of its certificates. That is [fixed](bug-127-connections-outlive-certificates.md).
 - Linux silently limits the UDP buffers to `net.core.rmem_max`.
 - A kill inside a key rotation can leave a temporary file of mode 0600 with the keys.

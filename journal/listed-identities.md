@@ -55,3 +55,11 @@ Two cases shaped the rest. Both were found by reasoning, not by a failure:
   both the retired key and `ca.key`.
 - Clients do not ask a server for the proof.
 - The cost of a proof with many member sets was not measured. Known sets are compared, not verified.
+
+## Why a ledger of 0.1 still waits for `record-initial`
+
+Its trust root lists no credentials, so only an operator can say which initial certificates are genuine.
+For replicas, enforcement from the first start looked possible once every peer sent a proof. It was
+rejected after reading the start-up path: 0.1 wrote no listing file, so a replica whose key was rotated
+can prove that key only after it has executed the rotation, which can need an election among peers that
+refuse it.

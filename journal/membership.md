@@ -94,3 +94,14 @@ A rollback to before a rotation, and a fork of the keys, are in [fork-detection.
 - The exhaustive rejoin model has no configuration changes. The argument above and the tests cover them.
 - The simulator never cuts a removed replica off, so only the cluster and transport tests cover the
   refusal of its certificate.
+
+## No removal down to two voters
+
+After a removal from three voters, the pending set needs both of the rest. If one was lost with its key,
+the set was never endorsed, and it cannot be withdrawn because it is signed. The leader now refuses that
+removal. The rule is not part of execution, where it would need a new protocol version and would add
+nothing: only a leader admits a member command, and it never forwards one.
+
+From four voters to three, every majority of the old set contains one of the new. From five to four, or
+seven to six, the loss of half of the new set just after the removal still blocks it, but that is the
+loss of a majority. A region of one voter must pass through two to grow, so a promotion is not refused.

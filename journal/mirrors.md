@@ -61,6 +61,8 @@ time is for all replicas on one thread. Disk figures are for one holder.
 
 ## Holders that are down, and origins that are cut off
 
+Both decisions of this section were later reversed: see [refused remote reads](bug-068-refused-remote-reads.md).
+
 At first replicas 0 to 2 were the only holders, so two of them down froze remote reads although five
 of seven replicas ran. A cut-off origin whose head no majority of holders had froze them too.
 
@@ -86,7 +88,6 @@ The simulator now requires remote reads with any minority down.
 - A seal whose changes exceed 1 MB or 131,072 accounts is covered only by a scan. If every seal is
   that large, the readable checkpoint does not advance. The leader avoids that by sealing after
   30,000 units of weight.
-- Holders do not copy from each other, so a wiped holder stays empty while an origin is cut off.
 - During a replay of 50,000 transfers or more, scans and large merges do not start, for at most
   60 s, and pulls are 3 s apart. Those in progress continue. The effect on the local p99 has not
   been measured by itself. The tables above are for writes at 25 MB/s; under load, holders now use the

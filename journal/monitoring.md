@@ -60,6 +60,51 @@ Withholding amounts from banks is incomplete. Every proof contains its checkpoin
 each region's totals and each channel's sums. Hiding those needs heads that commit to a salted hash of
 them, a new format for every verifier.
 
+## Slow disks and failed writes
+
+In 0.3.0 a follower whose disk completed no sync stayed ready, because it executes what the others commit.
+With syncs of 4 s on all disks every write failed, and `status --check` exited with 0.
+
+| Question | Options | Choice |
+|---|---|---|
+| When a disk makes a replica unready | The gap between commit index and durable index; the request timeout of 3 s; a sync that is late while the others commit; 10 s | 10 s. The gap grows by only one a second in an idle region. 3 s makes a load balancer drop every replica on shared slow storage, which still answers reads. The relative rule makes the slowest of equally slow disks flap. A majority above 10 s is unready by the age of its seal anyway. Below 10 s, `ZledgerSyncSlow` fails the check |
+| The sync time | The last sync; a histogram; the median of five, or the age of a stalled one | The median. The last sync makes one outlier fail `status --check`, and a histogram records nothing while a sync hangs |
+| Where a sync is timed | Around the system call; from the node's request | From the request, without the wait for the previous sync. The simulator and the in-process tests delay the actor and not the call |
+| Where writes are counted | By HTTP status; in the replica's service | The service. A status does not tell a write from a query on the ISO 20022 route, and an abandoned request has none |
+| Failures of an unready replica | In the alert; apart | Apart. Clients leave that replica and succeed, and its immediate refusals would page for one isolated follower |
+
+Only the chosen options were built. A write that fails before it reaches the service, in a read of the
+directory, is not counted; that needs a lost quorum, which has its own alert.
+
+## A refusal that arrived too late
+
+A replica without a leader held each request for 3 s. The Python SDK left it after 2 s, and the Rust client's
+timeout ended during such a wait, so both had to report an unknown outcome. Now a replica that has had no leader for
+a whole request timeout fails what waits at its next scan, within 50 ms. A shorter period would refuse during
+ordinary elections.
+
+That alone leaves the attempt that is in flight at the client's timeout: at a round trip of 250 ms and a mean
+backoff of 375 ms, an estimated two calls in five. Extending the timeout would break its promise, so the clients start no attempt
+within the last refusal's duration, plus a margin, of its end. They do that only after a majority's worth of
+failures, since the slow refusal of one isolated replica says nothing about the next one.
+
+A resend of a recorded id got `unavailable` from such a replica. That is true of the attempt, but reads as
+"unpaid", so it is `outcome_unknown` now. A replica that lacks the record cannot know, so the rule stays that a
+refusal does not resolve an earlier unknown outcome.
+
+## One silent replica
+
+The console joined all requests of a poll, so a paused follower delayed every figure by the 10 s of its `/metrics`
+call. A shorter timeout would still delay all by that timeout, and would exclude regions behind a slow link. Each
+request is now a task of its own, with one in flight for each source, and a poll takes what has arrived after 500 ms.
+
+## Heads for banks
+
+`/v1/audit/head`, the pages of checkpoints and the evidence of alarms gave a bank signed heads, and so channel
+sums, without a transfer of its own. A head cannot be redacted under its signature, so a bank gets none there. The
+watcher decides from its own certificate that it skips them: if a 403 decided that, a region could switch off an
+auditor's checks.
+
 ## Cost
 
 `checks/monitoring/run` takes 54 s on 2 cores of a busy machine, beside `checks/go/run`. The cost of the

@@ -240,3 +240,9 @@ violations that buried the real ones. Checks that need the model are now `unknow
 - While a minority is down, `progress` requires only settled transfers and local reads. It does not
   see that remote reads depend on the three mirror holders.
 - A seed fixes the random choices but not the timing, so a failure is investigated from its record.
+
+## The recorded-history checker at protocol version 3
+
+[check-promises-version-3.diff](check-promises-version-3.diff) teaches the external `check_promises.py` the new
+formats. Independent tests wrote it. On commit e916f39, two histories with 580,000 operations passed all 30
+checks, and all 54 planted violations were detected.

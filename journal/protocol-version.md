@@ -59,3 +59,46 @@ filter, so only the real upgrade shows that the old *decoder* agrees.
 Two runs of the real upgrade sent 40,983 and 25,445 transfers, and none failed. With the version of an
 append forced to 1, one of the first 240 seeds fails, with an entry on a machine that cannot decode it.
 That is rare because it needs a downgrade between the check and the machine's first later entry.
+
+## Running beside one release only
+
+Release 0.3 ran beside 0.1 and 0.2. That took branches in elections, restores, answers, global consensus
+and the mirror, and left four known issues that no branch could end, because the old binary was the one
+that misbehaved. Two designs were considered:
+
+| Design | Cost |
+|---|---|
+| Start only on data where version 3 is active and the mirror is rebuilt | Also deletes the mirror's rebuild, about 200 lines. But an old backup or a stopped 0.1 ledger then needs a 0.3 binary and a running cluster |
+| Open all data, and refuse old peers (chosen) | The rebuild and the old execution rules stay |
+
+The refusal is the ALPN list: versions below 3 are not offered. Both old releases answer that with the TLS
+alert `no_application_protocol`, on TCP and on QUIC, so the new replica can name the cause. Such a peer
+counts as running, as one with a refused key does. The cause was first shown only as the reason for a
+missing leader. With real binaries it never appeared: a replica that has just been upgraded is unproven, so
+its rejoin was reported instead. It now comes first.
+
+On 3 x 7 real replicas under load, no transfer failed: 31,678 during the rolling upgrade from 0.3.0, and
+78,997 and 79,270 while each region of 0.2.0 and 0.1.0 was stopped once. The simulator's older release
+now has version 3. A third of its complete upgrades start with a ledger of version 1 or 2, which keeps
+the old execution rules under faults. Its check of block times, which version 1 peers had switched off,
+now covers the upgrades too.
+
+## Freezing the released variants
+
+The encoding is positional, and an unreleased line had given ten types other meanings at released
+indexes, with the released version 2. A list of names and indexes, read from the source, would miss three
+kinds of that collision: the same name with another payload, a new variant with a released version, and
+new fields under an old layout marker. Handwritten samples would miss the next variant that nobody adds
+to them. So a deserializer without input builds one value for each path of variants that a format can
+contain, about 2,400 in all, and the test compares each one's version and hash. A path with an unknown
+variant must have an unreleased version, in every format that contains it. The two marker layouts have
+literal bytes.
+
+Five planted changes all failed the test: a lowered version, swapped variants, an unlisted variant of
+version 3, and a field appended to each marker layout. The first new variant after it found a real
+fault: `ClosureAnswer` had version 3 whatever its events were.
+
+The first rule was that every unlisted path is new. But `channel_stopped` occurs only in a refund, and
+other events do not take its version. Freezing those impossible values would have forbidden the natural
+way to version a later reason, so they are left out. The test cannot see two fields of one type that
+change places. The fixtures do.

@@ -14,7 +14,7 @@ for terms, votes, log matching and flow control, and replaces these parts:
 
 | raft-rs | Problem | Driver |
 |---|---|---|
-| `Ready` | Delivers only entries that are durable locally, and holds every follower message behind the pending write | Holds only acknowledgements, vote requests and vote grants |
+| `Ready` | Delivers only entries that are durable locally, and holds every follower message behind the pending write | Holds only acknowledgements and vote grants |
 | Commit, election and check-quorum on any majority | Cannot discount a member | Restores the commit index after each step and computes its own; withholds grants until they are a quorum |
 | Election timer | Draws from an unseeded generator | Its own seeded timer |
 | ReadIndex | One queue entry and one broadcast per request; a reused context gives a stale read; each reply may trigger an append | Numbered rounds, with one slot per member |
@@ -64,7 +64,8 @@ leader's lease. That can also happen over TCP, when each direction has its own c
 
 In a group of one, raft-rs becomes the leader before its term is durable, so after a crash it led
 the same term again. The driver now waits for the sync. For the same reason, any candidate's timeout
-starts only when its vote is durable: a sync slower than the timeout would otherwise never elect.
+starts only when its vote is durable: a sync slower than the timeout would otherwise never elect. That was
+not enough: see [slow-replicas.md](slow-replicas.md).
 
 ## Bounds
 

@@ -72,4 +72,4 @@ The two exemptions above are gone: a write over a dead link is excused only if t
 That failure, seed 9101906, is the simulator's client and not the ledger. Its region ends with one member
 and eight removed machines that still run. A required read goes to a random one of the nine, a removed one
 takes about 3 s to refuse it, and one read drew no member in 60 s. No request to the member failed. The
-client is unchanged, so the seed still fails.
+client was [corrected later](bug-096-weakened-checks.md).

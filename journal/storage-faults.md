@@ -64,7 +64,7 @@ interval to a restart under load.
 Deleting the marker at the format hides a mistaken `--format new` on a live member. Keeping it makes
 every replica of a re-created cluster behind, forever. The two cases look the same locally, so the
 peers decide: the replica is behind until all of them have announced term 0. A forgotten vote or
-acknowledgement implies a peer with a higher term.
+acknowledgement implies a peer with a higher term. That [now applies](#a-commit-index-beside-the-signing-key) without a marker too.
 
 ## Slow leader
 
@@ -83,6 +83,77 @@ good over a lack of descriptors, which has the same error kind.
 
 Running on to report the cause as a metric was rejected: a process that has lost its disk should do
 nothing more. The alert is that of any stopped replica.
+
+## An unreadable sector is unknown, not lost
+
+Release 0.3 had patched read errors twice ([249](bug-249-unreadable-file-overwritten-in-place.md),
+[271](bug-271-read-errors-erased-the-log.md)), and still wrote after a failed read in three places. It wrote the older slot
+over an unreadable sector, which destroyed a batch that exceeds its slot. It replaced two unreadable identities with one
+that says "behind". And it gave up an unreadable end of the log at any leader's first reply, or after 60 s. A fault of a few
+seconds on a majority therefore needed a restore.
+
+The rule is now that nothing unreadable is overwritten until its contents are known or unnecessary.
+
+- **The slot's copy is a patch in memory** unless both slots prove it to be the latest. The same path serves garbage, so there
+  is one case and not two.
+- **An unreadable identity suspends the replica**, with a stand-in that is never stored.
+- **Data is given up only after the region has committed without it.** A leader's reply alone is not enough: the leader of a
+  majority of failed followers still answers until its quorum check. So a reply counts from four election timeouts after
+  the wait began, and a later reply must have a higher commit index. Take the last replica to begin a wait that it gives up.
+  The majority that it saw has none that gave up and has not rejoined, so read errors never leave a majority behind. The
+  timer affects only availability, and no message was added, so it works beside 0.3.
+- **The 60 s timeout is gone.** It existed so that an election need not wait for a silent voter, but a waiting replica already
+  abstains. Its other use was to allow an attestation, so a first `--attest-disk` now ends the wait.
+- **A repaired log that covers the rejoin marker has lost nothing**, and is not behind.
+
+Rejected: returning to `retained-*` when it becomes readable. The replica may have voted or acknowledged since, so that
+needs a second kind of proof in consensus.
+
+The cost is that a permanently bad sector on a minority is replaced after 1.2 s and the next commit, not at once.
+
+## When a retained log is removed
+
+Release 0.3 removed it at a rejoin whose log reached `commit-index`. That compares only lengths. After a false attestation
+the new history soon grows longer, and the next rejoin of any replica deleted the only copy of the old one. The retained
+segments may be unreadable, so they cannot be compared with the new log. But a region loses a committed entry only in a
+restore or an election without a proven quorum, and the log marks both. So they are removed only if the log has the term and
+index that the host last recorded as committed, and no such mark after it. Otherwise an empty file makes them permanent. That
+also keeps some that are useless, as after an ordinary power cut, and the operator is told.
+
+## A commit index beside the signing key
+
+With every data directory rolled back and the hosts rebooted, a cut-off region lost transfers and reported nothing
+([8](bug-008-cut-off-region-rolled-back.md)). That entry rejected a counter outside the directory, because it is restored with the
+host. That holds for images of whole machines, but not for the commoner restore of a data volume.
+
+The maintenance thread writes the record with `commit-index`, so the commit path has no new write or sync.
+
+| Choice | Reason |
+|---|---|
+| It has the term, and is compared as Raft compares logs | An index alone misses an old copy with a long uncommitted tail, and would refuse a region that release 0.3 restored, whose terms are higher |
+| It has the cluster's creation time | Release 0.3 can create a cluster again without resetting it. Directories of an earlier cluster are caught too |
+| It is not bound to one directory, and only advances | A copy from before a wipe is old too, also while the replacement is still empty |
+| It is removed after a restore of the region, a creation, or a rejoin with an older log | Those give up history on purpose. A repeated restore can have lower terms |
+| A failed write only shows in the status | The replica is then as safe as in 0.3, and keys on a read-only mount keep working |
+
+What remains is a rollback of whole machines, for which the proof of entry 8 holds, and a copy that lacks only the last 50 ms,
+or 2 s with a power cut. Closing that gap takes a second sync for each commit.
+
+`--format new` had the same hole: after a reboot it counted as a disk that may be current. It is now always behind until every
+other voter reports term 0. It then becomes unverified, where 0.3 made it proven if it had found a marker. Proof would skip the
+wait for the other regions, which is what stops a region whose every disk was formatted by mistake. Two details keep a
+creation from stalling: the result is stored before any message leaves, and no marker is written while it is unknown.
+
+## No option for a region of one voter
+
+The only voter can lose its last 2 s if the device drops a synced batch together with its copy, and the power fails before
+either commit index is synced. Every file on the host then equals that of a run in which the batch was never written, so no
+start can tell them apart. `zeroed_last_batch_of_the_only_voter_is_detected` stays an expected failure. A sync of the second
+commit index before each acknowledgement would show it, but doubles the latency, and only where the key is on an honest device.
+
+Requiring an option for such a region was considered, and not built. It prevents no loss. At a start it would stop every
+upgraded region of one voter, and no replica could cover for it. In `init` it would break the documented way to begin with one
+host and grow. The same region loses everything with its disk, which is far likelier, so `init` warns about that.
 
 ## Measurements
 
@@ -106,3 +177,12 @@ Single runs of a development build, on a 32-core machine shared with compile job
 - An attestation is signed with the replica's key, so the chain proves access to that host, and
   names the operator only in free text.
 - The disk limit is that of the replica that receives the request, not the leader's.
+
+## A self-restart died of SIGPIPE
+
+A region once was not ready 90 s after its derived files were damaged. A tester traced it: `CommandExt::exec`
+restores the default action of SIGPIPE before `execve`, while the API threads still write replies. One write to a
+closed connection in that window ended the process, in 1 of 192 restarts under load, and systemd counts SIGPIPE as a clean
+exit. The earlier guess, the mirror's readiness rule, was wrong. The replica now calls `execv`, which leaves the signal
+ignored. Ignoring it again in `pre_exec` would only shorten the window. `scrub_repairs_flipped_bits_on_every_running_replica` raises the
+signal inside the call.

@@ -184,7 +184,7 @@ func TestRunningCluster(t *testing.T) {
 		tree := fetchSignedTree(auditor, root, document.Checkpoint, 0)
 		status, err := verifyProof(document, tree.Root)
 		requireSuccess(t, err)
-		requireEqual(t, "the status", status, expected.status)
+		requireEqual(t, "the status", status, provenStatus{Status: expected.status})
 		requireEqual(t, "the transfer", document.Transfer, sent)
 		requireSensitivity(t, "the proof", document.Proof, func() error {
 			_, err := verifyProof(document, tree.Root)
@@ -195,7 +195,7 @@ func TestRunningCluster(t *testing.T) {
 			path := fmt.Sprintf("/v1/transfers/%s/proof?checkpoint=%d", sent.ID, document.Checkpoint)
 			status, err := verifyProof(pollReply[proofDocument](c.createClient(t, "bank-1", "fra"), path, nil, nil), tree.Root)
 			requireSuccess(t, err)
-			requireEqual(t, "the status at the destination", status, expected.status)
+			requireEqual(t, "the status at the destination", status, provenStatus{Status: expected.status})
 		}
 
 		var proof transferProof

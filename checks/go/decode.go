@@ -16,7 +16,7 @@ import (
 
 const (
 	formatVersion = 1
-	latestVersion = 2
+	latestVersion = 4
 )
 
 // enum, embedded in a struct, makes the exported fields its variants. Each is a pointer, and
@@ -35,6 +35,11 @@ type taggedValue interface{ getTag() byte }
 
 // rangedValue is a type that has fewer values than its encoding.
 type rangedValue interface{ isInRange() bool }
+
+// variableLayout is a struct whose encoding does not always have every field.
+type variableLayout interface {
+	readFields(*decoder, []reflect.Value)
+}
 
 func (fields encoding) getFields() []byte { return fields }
 
@@ -151,6 +156,12 @@ func (d *decoder) readValue(value reflect.Value) {
 	}
 }
 
+func (d *decoder) readValues(values []reflect.Value) {
+	for _, value := range values {
+		d.readValue(value)
+	}
+}
+
 func (d *decoder) readNew(valueType reflect.Type) reflect.Value {
 	pointer := reflect.New(valueType)
 	d.readValue(pointer.Elem())
@@ -193,10 +204,10 @@ func (d *decoder) readStruct(value reflect.Value) {
 				d.raiseVersion(byte(version))
 			}
 		}
+	} else if layout, ok := value.Addr().Interface().(variableLayout); ok {
+		layout.readFields(d, fields)
 	} else {
-		for _, field := range fields {
-			d.readValue(field)
-		}
+		d.readValues(fields)
 	}
 	if versioned, ok := value.Addr().Interface().(interface{ getVersion() byte }); ok {
 		d.require(versioned.getVersion() <= latestVersion, "a version is unknown")

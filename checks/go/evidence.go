@@ -23,17 +23,18 @@ type commitment struct {
 	hasRoots bool
 }
 
+// verifyWitness also accepts retired keys. Those of all sets are valid at height 0.
 func (root *trustRoot) verifyWitness(w witness) (commitment, error) {
 	switch {
 	case w.Receipt != nil:
 		header := w.Receipt.Header
-		return commitment{header.Region, [2]treeHead{{Size: header.Height}}, false}, root.verifyDecodedReceipt(w.Receipt)
+		return commitment{header.Region, [2]treeHead{{Size: header.Height}}, false}, root.verifyDecodedReceipt(w.Receipt, 0)
 	case w.Head != nil:
 		h := w.Head.Head
-		return commitment{h.Region, [2]treeHead{h.Blocks, h.Checkpoints}, true}, root.verifyCertifiedHead(w.Head)
+		return commitment{h.Region, [2]treeHead{h.Blocks, h.Checkpoints}, true}, root.verifyAlarmHead(w.Head)
 	default:
 		s := w.Statement.Statement
-		return commitment{s.Region, [2]treeHead{s.Blocks, s.Checkpoints}, true}, root.verifySignature(s, s.Region, s.Blocks.Size, w.Statement.Signature)
+		return commitment{s.Region, [2]treeHead{s.Blocks, s.Checkpoints}, true}, root.verifySignature(s, s.Region, 0, w.Statement.Signature)
 	}
 }
 
@@ -212,6 +213,10 @@ func decodeParcel(data []byte, sender region, name streamName) (first, count uin
 		isValid = decodeValue(data, &holds) == nil
 		for _, held := range holds.Transfers {
 			isValid = isValid && held.DebitAccount.getRegion() == sender && held.CreditAccount.getRegion() == name.Peer
+		}
+		for index, change := range holds.TimeChanges {
+			isOrdered := index == 0 || holds.TimeChanges[index-1].Index < change.Index
+			isValid = isValid && isOrdered && int(change.Index) < len(holds.Transfers)
 		}
 		return holds.FirstSequence, uint64(len(holds.Transfers)), isValid
 	}

@@ -45,18 +45,25 @@ var statuses = map[string]string{
 	"hold refund": "refunded", "hold refusal refund": "refunded",
 }
 
-// verifyProof implements the section "Verifying a transfer proof", and returns the status.
-func verifyProof(document proofDocument, root tlog.Hash) (string, error) {
+// provenStatus is what a valid proof establishes.
+type provenStatus struct {
+	Status string
+	// MayOmitEnding is set if the proof has no release or refund, and does not exclude one.
+	MayOmitEnding bool
+}
+
+// verifyProof implements the section "Verifying a transfer proof".
+func verifyProof(document proofDocument, root tlog.Hash) (provenStatus, error) {
 	var proof transferProof
 	if err := decodeValue(document.Proof, &proof); err != nil {
-		return "", err
+		return provenStatus{}, err
 	}
 	if err := proof.verifyPaths(root); err != nil {
-		return "", err
+		return provenStatus{}, err
 	}
 	steps, err := proof.listSteps(root)
 	if err != nil {
-		return "", err
+		return provenStatus{}, err
 	}
 	var kinds []string
 	for _, step := range steps {
@@ -64,18 +71,29 @@ func verifyProof(document proofDocument, root tlog.Hash) (string, error) {
 	}
 	status, isLegal := statuses[strings.Join(kinds, " ")]
 	if !isLegal {
-		return "", fmt.Errorf("the steps %q are not the history of one transfer", kinds)
+		return provenStatus{}, fmt.Errorf("the steps %q are not the history of one transfer", kinds)
 	}
 	if err := proof.verifyCompleteness(kinds, document.UnavailableRegions); err != nil {
-		return "", err
+		return provenStatus{}, err
 	}
 	expected := document
 	expected.Version, expected.Checkpoint, expected.Root = 1, proof.Checkpoint.Number, hexHash(root)
 	expected.Transfer, expected.Steps = proof.renderTransfer(), steps
 	if !reflect.DeepEqual(document, expected) {
-		return "", fmt.Errorf("the readable fields differ from %+v and %+v", expected.Transfer, expected.Steps)
+		return provenStatus{}, fmt.Errorf("the readable fields differ from %+v and %+v", expected.Transfer, expected.Steps)
 	}
-	return status, nil
+	return provenStatus{status, status == "held" && proof.isBehindSkippedHold()}, nil
+}
+
+// isBehindSkippedHold returns whether the source has ended holds behind an earlier, open one.
+func (proof *transferProof) isBehindSkippedHold() bool {
+	sent, result := proof.getRequest()
+	side := proof.Checkpoint.Cut.getChannel(sent.DebitAccount.getRegion(), sent.CreditAccount.getRegion())
+	var endingCount uint64
+	for _, own := range side.Flows {
+		endingCount += own.Released.Count + own.Refunded.Count
+	}
+	return side.ResolvedCount < result.Held.Sequence && side.ResolvedCount < endingCount
 }
 
 func (proof *transferProof) verifyPaths(root tlog.Hash) error {

@@ -82,10 +82,10 @@ func (root *trustRoot) verifyReceipt(data []byte) error {
 	if err := decodeValue(data, &decoded); err != nil {
 		return err
 	}
-	return root.verifyDecodedReceipt(&decoded)
+	return root.verifyDecodedReceipt(&decoded, decoded.Header.Height)
 }
 
-func (root *trustRoot) verifyDecodedReceipt(decoded *receipt) error {
+func (root *trustRoot) verifyDecodedReceipt(decoded *receipt, keyHeight uint64) error {
 	var leaves []tlog.Hash
 	for _, leaf := range decoded.Events {
 		leaves = append(leaves, computeHash(leaf))
@@ -93,7 +93,7 @@ func (root *trustRoot) verifyDecodedReceipt(decoded *receipt) error {
 	if err := verifyRange(leaves, uint64(decoded.FirstIndex), decoded.Proof, decoded.Header.Events); err != nil {
 		return err
 	}
-	return root.verifySignature(decoded.Header, decoded.Header.Region, decoded.Header.Height, decoded.Signature)
+	return root.verifySignature(decoded.Header, decoded.Header.Region, keyHeight, decoded.Signature)
 }
 
 func (root *trustRoot) verifyCheckpoint(decoded *checkpoint) error {

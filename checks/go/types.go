@@ -1,6 +1,11 @@
 package verifier
 
-import "golang.org/x/mod/sumdb/tlog"
+import (
+	"math"
+	"reflect"
+
+	"golang.org/x/mod/sumdb/tlog"
+)
 
 // This file transcribes the section "Types" of docs/formats.md. A pointer is an optional value.
 
@@ -58,12 +63,23 @@ type event struct {
 		FirstSequence uint64
 		Count         uint32
 	}
-	Refund *struct {
-		Sequence uint64
-		Transfer transfer
-		Reason   reason
-	}
+	Refund  *refund
 	Control *control
+}
+
+const channelStopped reason = 15
+
+type refund struct {
+	Sequence uint64
+	Transfer transfer
+	Reason   reason
+}
+
+func (value refund) getVersion() byte {
+	if value.Reason == channelStopped {
+		return 3
+	}
+	return formatVersion
 }
 
 type request struct {
@@ -180,6 +196,13 @@ type directoryChange struct {
 		Bank     uint16
 		Currency currency
 	}
+	SetDebitScope *struct {
+		Bank  uint16
+		Scope struct {
+			enum
+			Home, HomeChecked, Any *struct{}
+		}
+	} `version:"4"`
 }
 
 type transfer struct {
@@ -197,6 +220,17 @@ type reference struct {
 	Text    *string
 	Payment *payment `version:"2"`
 	Literal *string  `version:"2"`
+
+	PaymentWithOrigin *paymentWithOrigin `version:"3"`
+}
+
+type paymentWithOrigin struct {
+	Payment       payment
+	MessageDigest [8]byte
+	ContentDigest [8]byte
+	SettlementDay *uint32
+	IsFlagged     bool
+	SiblingCount  uint16
 }
 
 type payment struct {
@@ -216,6 +250,8 @@ func (r reference) getText() *string {
 	switch {
 	case r.Payment != nil:
 		return &r.Payment.EndToEndID
+	case r.PaymentWithOrigin != nil:
+		return &r.PaymentWithOrigin.Payment.EndToEndID
 	case r.Literal != nil:
 		return r.Literal
 	default:
@@ -257,7 +293,10 @@ type control struct {
 		Reason              string
 		Signature           signature
 	}
-	RecordMemberSet *endorsedMemberSet
+	SetGlobalBase        *struct{ Number, Term uint64 }
+	RecordMemberSet      *endorsedMemberSet
+	RecordFinalHead      *certifiedHead `version:"3"`
+	CountDownDrainLimits *uint32        `version:"4"`
 }
 
 type globalEntry struct {
@@ -316,6 +355,21 @@ type holdParcel struct {
 	encoding
 	FirstSequence, TimeMs uint64
 	Transfers             []transfer
+	TimeChanges           []struct {
+		Index          uint8
+		ZigzagOffsetMs uint64
+	}
+}
+
+// readFields reads either layout of a parcel. Only the one that starts with a marker has time changes.
+func (parcel *holdParcel) readFields(d *decoder, fields []reflect.Value) {
+	if d.readValue(fields[0]); parcel.FirstSequence != math.MaxUint64 {
+		d.readValues(fields[1:3])
+		return
+	}
+	d.readValues(fields)
+	d.raiseVersion(3)
+	d.require(len(parcel.TimeChanges) > 0, "the version 3 layout has no time changes")
 }
 
 type outcomeParcel struct {
@@ -476,7 +530,7 @@ func (evidence) getTag() byte      { return 37 }
 func (a account) isInRange() bool   { return a.getBank() < 16384 && a.Number < 1e14 }
 func (a amount) isInRange() bool    { return 1 <= a && a <= 1e18 }
 func (a action) isInRange() bool    { return a <= 2 }
-func (r reason) isInRange() bool    { return r <= 14 }
+func (r reason) isInRange() bool    { return r <= channelStopped }
 func (m linkMode) isInRange() bool  { return m <= 2 }
 func (s stream) isInRange() bool    { return s <= 1 }
 func (t auditTree) isInRange() bool { return t <= 1 }

@@ -14,6 +14,7 @@ const vectorDirectory = "../../test-vectors"
 
 // vector has the fields of every file.
 type vector struct {
+	MayOmitEnding                                 bool `json:"may_omit_ending"`
 	Name, Type, Bytes, Note, Status, Region, Kind string
 	Valid                                         bool
 	Hash, Root                                    hexHash
@@ -145,7 +146,7 @@ func TestTransferProofVectors(t *testing.T) {
 	checkVerdicts(t, "transfer-proofs.json", func(t *testing.T, _ *trustRoot, v vector) error {
 		status, err := verifyProof(v.Document, tlog.Hash(v.Root))
 		if err == nil {
-			requireEqual(t, "the status", status, v.Status)
+			requireEqual(t, "the status", status, provenStatus{v.Status, v.MayOmitEnding})
 		}
 		return err
 	})

@@ -27,15 +27,16 @@ BICS = {
     5: ["BNPAFRPP", "HSBCGB2L", "PQRSUSNO", "BBBBUS33", "OPQRUSST", "CBFCCHZZ003"],
 }
 # The sample's number, its sender, and the first status of the message and of each payment.
+# A mix of pending and rejected payments has no status.
 SUBMISSIONS = [
     ("01", 1, ["ACSC", "ACSC"]),
     # Its payments have three payers, and each sender can make only its own.
-    ("02", 1, ["PART", "PDNG", "RJCT AG01", "RJCT AG01"]),
+    ("02", 1, ["", "PDNG", "RJCT AG01", "RJCT AG01"]),
     ("02", 2, ["PART", "RJCT AG01", "ACSC", "RJCT AG01"]),
-    ("02", 3, ["PART", "RJCT AG01", "RJCT AG01", "PDNG"]),
+    ("02", 3, ["", "RJCT AG01", "RJCT AG01", "PDNG"]),
     ("03", 1, ["ACSC", "ACSC"]),
-    # Its reject time has passed.
-    ("04", 1, ["RJCT", "RJCT TM01"]),
+    # It is a copy for information.
+    ("04", 1, ["RJCT", "RJCT AG03"]),
     ("07", 1, ["PDNG", "PDNG"]),
     ("09", 2, ["PDNG", "PDNG"]),
     # It has the UETR of sample 09, and another amount.
@@ -181,8 +182,15 @@ def check_samples(cluster: Cluster, samples: dict[str, bytes]) -> None:
         check_equal(f"sample {number}", cluster.send_message(bank, samples[number]), expected)
     cluster.run_command("dev", "heal", "--dir", ".")
     for number, bank, first_statuses in SUBMISSIONS:
-        expected = [status.replace("PDNG", "ACSC") for status in first_statuses]
+        expected = [status.replace("PDNG", "ACSC") or "PART" for status in first_statuses]
         wait_for_statuses(cluster, bank, samples[number], expected)
+    # The copy has not used the id of its original, whose reject time has passed.
+    original = samples["04"].replace(b"<CpyDplct>CODU</CpyDplct>", b"")
+    # It is flagged, and has the MsgId and EndToEndId of sample 03.
+    check_equal("flagged 04", cluster.send_message(1, original), ["PDNG", "PDNG DUPL NARR"])
+    original = original.replace(b"<PssblDplct>true</PssblDplct>", b"")
+    for _ in range(2):
+        check_equal("original 04", cluster.send_message(1, original), ["RJCT", "RJCT TM01"])
 
 
 def wait_for_statuses(cluster: Cluster, bank: int, message: bytes, expected: list[str]) -> None:

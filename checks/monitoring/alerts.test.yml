@@ -3,6 +3,43 @@ rule_files: [../../deploy/alerts.yml]
 evaluation_interval: 1m
 
 tests:
+  # sg has shrunk from 5 to 3 members, and fra from 3 to 1. va has grown from 3 to 5.
+  - name: the quorum size of a removed or prepared host does not count
+    interval: 1m
+    input_series:
+      - { series: 'zledger_ready{region="sg",replica="0"}', values: 1x20 }
+      - { series: 'zledger_ready{region="sg",replica="1"}', values: 1x20 }
+      - { series: 'zledger_ready{region="sg",replica="2"}', values: 1x9 0x10 }
+      - { series: 'zledger_ready{region="sg",replica="3"}', values: 0x20 }
+      - { series: 'zledger_quorum_size{region="sg",replica="0"}', values: 2x20 }
+      - { series: 'zledger_quorum_size{region="sg",replica="3"}', values: 3x20 }
+      - { series: 'zledger_ready{region="fra",replica="0"}', values: 1x20 }
+      - { series: 'zledger_ready{region="fra",replica="1"}', values: 0x20 }
+      - { series: 'zledger_head_age_seconds{region="fra",replica="0"}', values: 1x20 }
+      - { series: 'zledger_quorum_size{region="fra",replica="0"}', values: 1x20 }
+      - { series: 'zledger_quorum_size{region="fra",replica="1"}', values: 2x20 }
+      - { series: 'zledger_ready{region="va",replica="0"}', values: 1x20 }
+      - { series: 'zledger_ready{region="va",replica="1"}', values: 1x20 }
+      - { series: 'zledger_ready{region="va",replica="2"}', values: 1x20 }
+      - { series: 'zledger_ready{region="va",replica="3"}', values: 1x9 0x10 }
+      - { series: 'zledger_ready{region="va",replica="5"}', values: 0x20 }
+      - { series: 'zledger_quorum_size{region="va",replica="0"}', values: 3x20 }
+      - { series: 'zledger_quorum_size{region="va",replica="5"}', values: 2x20 }
+    alert_rule_test:
+      - { eval_time: 8m, alertname: ZledgerQuorumMarginZero }
+      - { eval_time: 15m, alertname: ZledgerQuorumLost }
+      - eval_time: 15m
+        alertname: ZledgerQuorumMarginZero
+        exp_alerts:
+          - exp_labels: { severity: page, region: sg }
+            exp_annotations:
+              summary: One more failure stops the writes of sg
+              runbook: docs/runbook.md#zledgerquorummarginzero
+          - exp_labels: { severity: page, region: va }
+            exp_annotations:
+              summary: One more failure stops the writes of va
+              runbook: docs/runbook.md#zledgerquorummarginzero
+
   - name: the margin falls to zero, then below, and stays there when the last replica disappears
     interval: 1m
     input_series:
@@ -103,7 +140,7 @@ tests:
       - { series: 'zledger_checkpoint_age_seconds{region="sg",replica="0"}', values: 0+60x90 }
     alert_rule_test:
       - { eval_time: 5m, alertname: ZledgerCheckpointStale }
-      - { eval_time: 50m, alertname: ZledgerBacklogCount }
+      - { eval_time: 25m, alertname: ZledgerBacklogCount }
       - { eval_time: 50m, alertname: ZledgerBacklogValue }
       - { eval_time: 60m, alertname: ZledgerBacklogAge }
       - { eval_time: 70m, alertname: ZledgerDrainSlow }
@@ -119,7 +156,7 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, region: sg, peer: va }
             exp_annotations:
-              summary: sg holds 70k transfers for va, over half of its limit
+              summary: sg holds 70k transfers for va, over a quarter of its limit
               runbook: docs/runbook.md#zledgerbacklogcount
       - eval_time: 70m
         alertname: ZledgerBacklogValue
@@ -191,11 +228,35 @@ tests:
               summary: Replica 0 of sg is low on disk space, and refuses new cross-region transfers
               runbook: docs/runbook.md#zledgerdisklow
 
+  - name: a permanent alarm hides no later alarm or quarantine
+    interval: 1m
+    input_series:
+      - { series: 'zledger_alarm{region="sg",replica="0",subject="fra",kind="rollback"}', values: 1x9 }
+      - { series: 'zledger_alarm{region="sg",replica="1",subject="fra",kind="rollback"}', values: 1x9 }
+      - { series: 'zledger_alarm{region="sg",replica="0",subject="va",kind="rollback"}', values: _x5 1x4 }
+      - { series: 'zledger_alarm{region="sg",replica="2",subject="sg",kind="divergence"}', values: _x5 1x4 }
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: ZledgerTamperAlarm
+        exp_alerts:
+          - exp_labels: { severity: page, region: sg, subject: fra, kind: rollback }
+            exp_annotations:
+              summary: sg reports the alarm rollback about fra
+              runbook: docs/runbook.md#zledgertamperalarm
+          - exp_labels: { severity: page, region: sg, subject: va, kind: rollback }
+            exp_annotations:
+              summary: sg reports the alarm rollback about va
+              runbook: docs/runbook.md#zledgertamperalarm
+          - exp_labels: { severity: page, region: sg, replica: "2", subject: sg, kind: divergence }
+            exp_annotations:
+              summary: sg reports the alarm divergence about sg
+              runbook: docs/runbook.md#zledgertamperalarm
+
   - name: damage, an alarm and the last 30 days of a certificate
     interval: 1m
     input_series:
-      - { series: 'zledger_storage_damages_total{region="sg",replica="0"}', values: 3x9 4x9 }
-      - { series: 'zledger_alarms{region="sg",replica="0"}', values: 0x9 1x9 }
+      - { series: 'zledger_storage_damage_age_seconds{region="sg",replica="0"}', values: 7200x9 0+60x9 }
+      - { series: 'zledger_alarm{region="sg",replica="0",subject="fra",kind="fork"}', values: _x10 1x9 }
       - { series: 'zledger_certificate_expiry_timestamp_seconds{region="sg",replica="0",certificate="replica"}', values: 2592540x19 }
       - { series: 'zledger_certificate_expiry_timestamp_seconds{region="sg",replica="0",certificate="bank"}', values: 2592540x19 }
       - { series: 'zledger_certificate_expiry_timestamp_seconds{region="sg",replica="1",certificate="bank"}', values: 2592570x19 }
@@ -214,9 +275,9 @@ tests:
       - eval_time: 10m
         alertname: ZledgerTamperAlarm
         exp_alerts:
-          - exp_labels: { severity: page, region: sg }
+          - exp_labels: { severity: page, region: sg, subject: fra, kind: fork }
             exp_annotations:
-              summary: sg reports a fork, a rollback or a quarantined replica
+              summary: sg reports the alarm fork about fra
               runbook: docs/runbook.md#zledgertamperalarm
       - eval_time: 10m
         alertname: ZledgerCertificateExpiring
@@ -232,3 +293,92 @@ tests:
             exp_annotations:
               summary: A credential of the role bank expires in 29d 23h 59m 0s
               runbook: docs/runbook.md#zledgercredentialexpiring
+
+  - name: a replica that is alternately down and not ready is one incident
+    interval: 1m
+    input_series:
+      - { series: 'up{job="zledger",instance="a:1"}', values: 0 0 1 1 0 0 1 1 }
+      - series: 'zledger_ready{job="zledger",instance="a:1",region="sg",replica="0"}'
+        values: _ _ 0 0 stale _ 0 0
+    alert_rule_test:
+      - eval_time: 7m
+        alertname: ZledgerReplicaDown
+        exp_alerts:
+          - exp_labels: { severity: ticket, job: zledger, instance: "a:1" }
+            exp_annotations:
+              summary: a:1 is unreachable or not ready
+              runbook: docs/runbook.md#zledgerreplicadown
+
+  - name: a lasting loss of the quorum keeps a backlog's page, and adds none about links or clocks
+    interval: 1m
+    input_series:
+      - { series: 'zledger_ready{region="sg",replica="0"}', values: 1 1 0x8 }
+      - { series: 'zledger_clock_skew_seconds{region="sg",replica="0"}', values: 0 0 stale }
+      - { series: 'zledger_clock_paused{region="sg",replica="0"}', values: 0 0 1x8 }
+      - { series: 'zledger_link_mode{region="sg",replica="0",peer="fra",mode="autonomous"}', values: 1x10 }
+      - { series: 'zledger_link_blocked{region="sg",replica="0",peer="fra"}', values: 1x10 }
+      - { series: 'zledger_link_buffered_transfers{region="sg",replica="0",peer="va"}', values: 90x10 }
+      - { series: 'zledger_link_max_buffered_transfers{region="sg",replica="0",peer="va"}', values: 100x10 }
+    promql_expr_test:
+      - expr: sum(count_over_time(ALERTS{alertname="ZledgerBacklogCount",alertstate="firing"}[1h]))
+        eval_time: 10m
+        exp_samples:
+          - { labels: "{}", value: 10 }
+      - expr: count_over_time(ALERTS{alertname=~"ZledgerLinkAutonomous|ZledgerLedgerTimePaused"}[1h])
+        eval_time: 10m
+        exp_samples: []
+
+  - name: a page continues while an election leaves no replica ready
+    interval: 1m
+    input_series:
+      - { series: 'zledger_leader{region="sg",replica="0"}', values: 1 1 1 stale }
+      - { series: 'zledger_ready{region="sg",replica="0"}', values: 1 1 1 stale }
+      - { series: 'zledger_clock_region_skew_seconds{region="sg",replica="0"}', values: 9x2 stale }
+      - { series: 'zledger_leader{region="sg",replica="1"}', values: 0 0 0 0 1 }
+      - { series: 'zledger_ready{region="sg",replica="1"}', values: 1 1 1 0 1 }
+      - { series: 'zledger_clock_region_skew_seconds{region="sg",replica="1"}', values: 9x4 }
+      # A replica that has long been cut off stands in for no leader.
+      - { series: 'zledger_ready{region="sg",replica="2"}', values: 0x4 }
+      - { series: 'zledger_clock_paused{region="sg",replica="2"}', values: 1x4 }
+      - { series: 'zledger_clock_skew_seconds{region="sg",replica="2"}', values: 0x4 }
+    promql_expr_test:
+      - expr: sum(count_over_time(ALERTS{alertname="ZledgerRegionClocksSkewed",alertstate="firing"}[1h]))
+        eval_time: 4m
+        exp_samples:
+          - { labels: "{}", value: 4 }
+      - expr: count_over_time(ALERTS{alertname="ZledgerLedgerTimePaused"}[1h])
+        eval_time: 4m
+        exp_samples: []
+
+  - name: a page continues while the scrapes of a leader change show no leader
+    interval: 1m
+    input_series:
+      - { series: 'zledger_leader{region="sg",replica="0"}', values: 1 1 1 stale }
+      - { series: 'zledger_leader{region="sg",replica="1"}', values: 0 0 0 0 1 }
+      - { series: 'zledger_ready{region="sg",replica="1"}', values: 1x4 }
+      - { series: 'zledger_link_buffered_transfers{region="sg",replica="0",peer="va"}', values: 90x2 stale }
+      - { series: 'zledger_link_buffered_transfers{region="sg",replica="1",peer="va"}', values: 90x4 }
+      - { series: 'zledger_link_max_buffered_transfers{region="sg",replica="1",peer="va"}', values: 100x4 }
+    promql_expr_test:
+      - expr: sum(count_over_time(ALERTS{alertname="ZledgerBacklogCount",alertstate="firing"}[1h]))
+        eval_time: 4m
+        exp_samples:
+          - { labels: "{}", value: 4 }
+
+  - name: the failed writes of one election do not page, and lasting ones do
+    interval: 15s
+    input_series:
+      - { series: 'zledger_writes_total{region="sg",replica="0"}', values: 0+1500x80 }
+      - { series: 'zledger_writes_failed_total{region="sg",replica="0"}', values: 0x9 300x30 300+1500x39 }
+    promql_expr_test:
+      - expr: count_over_time(ALERTS{alertname="ZledgerWritesFailing",alertstate="firing"}[1h])
+        eval_time: 11m
+        exp_samples: []
+    alert_rule_test:
+      - alertname: ZledgerWritesFailing
+        eval_time: 14m
+        exp_alerts:
+          - exp_labels: { region: sg, severity: page }
+            exp_annotations:
+              summary: 100% of the writes in sg fail
+              runbook: docs/runbook.md#zledgerwritesfailing

@@ -2,7 +2,7 @@
 
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { Agent, request } from "node:https";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -79,10 +79,22 @@ export class Cluster {
   }
 
   /** @param {string} credential */
-  async startConsole(credential) {
-    const args = ["console", "--credential", credential];
+  async startConsole(credential, clusterPath = "cluster.json") {
+    const args = ["console", "--credential", credential, "--cluster", clusterPath];
     const { child, match } = await this.startProcess(BINARY, args, /http:\S+/);
     return { child, url: new URL(match) };
+  }
+
+  /**
+   * Writes a cluster file that lacks `region`, and returns its path.
+   * @param {string} region
+   */
+  writeFileWithoutRegion(region) {
+    const file = JSON.parse(this.#readFile("cluster.json"));
+    delete file.regions[region];
+    const path = join(this.directory, `cluster-without-${region}.json`);
+    writeFileSync(path, JSON.stringify(file));
+    return path;
   }
 
   /** @param {string} command The arguments of `zledger`, separated by spaces. */

@@ -129,9 +129,36 @@ async function lookUpTransfer(id, bank, target = page) {
 }
 
 /** @param {string} name */
-async function saveScreenshot(name) {
+async function saveScreenshot(name, target = page, fullPage = true) {
   const directory = process.env.ZLEDGER_SCREENSHOTS;
-  if (directory) await page.screenshot({ path: join(directory, `${name}.png`), fullPage: true });
+  if (directory) await target.screenshot({ path: join(directory, `${name}.png`), fullPage });
+}
+
+/**
+ * Returns whether all of the element is in the viewport, and nothing covers or clips its corners.
+ * @param {import("playwright-core").Locator} locator
+ */
+function isInView(locator) {
+  return locator.evaluate((element) => {
+    const { left, top, right, bottom } = element.getBoundingClientRect();
+    const corners = [
+      document.elementFromPoint(left + 2, top + 2),
+      document.elementFromPoint(right - 2, bottom - 2),
+    ];
+    return corners.every((it) => element.contains(it));
+  });
+}
+
+/** Waits for five points of fra's latency in 6 s. Polls that wait for a silent replica give fewer. */
+function waitForRegularPolls() {
+  const { origin, hash } = operatorConsole.url;
+  const headers = { authorization: `Bearer ${hash.replace("#token=", "")}` };
+  return retryUntilPassing(async () => {
+    const reply = await fetch(`${origin}/api/state?window_seconds=6`, { headers });
+    /** @type {{ local_p99_ms: number | null }[]} */
+    const points = (await reply.json()).history.fra;
+    assert.ok(points.filter((it) => it.local_p99_ms !== null).length >= 5, JSON.stringify(points));
+  });
 }
 
 /**
@@ -244,6 +271,45 @@ test("a one-way cut shows its direction, and then its backlog", async () => {
   assert.match(status, /down from sg to fra/);
 });
 
+test("a narrow page keeps the scroll position and focus of its links", async () => {
+  const narrowPage = await openPage(operatorConsole.url);
+  await narrowPage.setViewportSize({ width: 390, height: 800 });
+  const scroller = narrowPage.locator("#links .scroll");
+  await retryUntilPassing(async () => {
+    await scroller.focus();
+    assert.equal(
+      await scroller.evaluate((it) => Object.assign(it, { scrollLeft: 50 }).scrollLeft),
+      50,
+    );
+  });
+  const text = await scroller.innerText();
+  await retryUntilPassing(async () => assert.notEqual(await scroller.innerText(), text));
+  assert.deepEqual(await scroller.evaluate((it) => [it.scrollLeft, it.matches(":focus")]), [
+    50,
+    true,
+  ]);
+  await narrowPage.close();
+});
+
+test("a narrow page keeps each link's backlog beside its name", async () => {
+  const narrowPage = await openPage(operatorConsole.url);
+  await narrowPage.setViewportSize({ width: 390, height: 800 });
+  const cell = narrowPage.locator("#links td", { hasText: "sg → fra" });
+  await retryUntilPassing(async () => assert.match(await cell.innerText(), /fra\s+120,001$/));
+  const scroller = narrowPage.locator("#links .scroll");
+  await scroller.evaluate((it) => it.scrollIntoView({ block: "center" }));
+  for (const scrollLeft of [0, 10_000]) {
+    await scroller.evaluate((it, left) => it.scrollTo({ left }), scrollLeft);
+    await retryUntilPassing(async () => assert.ok(await isInView(cell)));
+    await saveScreenshot(`narrow-links-${scrollLeft}`, narrowPage, false);
+  }
+  // The charts take the new width with the next poll.
+  await retryUntilPassing(async () =>
+    assert.equal(await narrowPage.evaluate(() => document.documentElement.scrollWidth), 390),
+  );
+  await narrowPage.close();
+});
+
 test("Prometheus evaluates every rule, and its alert names the direction", async () => {
   await retryUntilPassing(async () => {
     const rules = await (await fetch(`http://${prometheusAddress}/api/v1/rules`)).text();
@@ -268,6 +334,20 @@ test("a held transfer has a verified proof, and its reference stays text", async
   assert.equal(await page.locator("#lookup-result img, #lookup-result b").count(), 0);
 });
 
+test("a lookup says so if its proof does not cover the status beside it", async () => {
+  const otherPage = await openPage(operatorConsole.url);
+  await otherPage.route("**/api/transfer?*", async (route) => {
+    const json = await (await route.fetch()).json();
+    json.matches[0].transfer.status = "settled";
+    await route.fulfill({ json });
+  });
+  await retryUntilPassing(async () => {
+    const pattern = /settled.*Only the hold is proven.*sg now reports it as settled/s;
+    assert.match(await lookUpTransfer(heldTransfer.id, "1", otherPage), pattern);
+  });
+  await otherPage.close();
+});
+
 test("a lookup works with either bank or none, and says what a wrong input needs", async () => {
   for (const bank of ["2", ""]) {
     await retryUntilPassing(async () =>
@@ -288,6 +368,21 @@ test("a lookup shows each transfer that a bank sent with one id", async () => {
   await cluster.sendRequest("bank-1", "va", "/v1/transfers", second);
   const pattern = /settled.*10.00 EUR.*Proof verified.*rejected.*20.00 EUR.*Proof verified/s;
   await retryUntilPassing(async () => assert.match(await lookUpTransfer(first.id, "3"), pattern));
+  await waitForText("#lookup-result", /^2 transfers share this id.*are sg:1:1, va:1:1\./s);
+  assert.doesNotMatch(await lookUpTransfer(heldTransfer.id, ""), /share this id/);
+
+  for (const width of [390, 1320]) {
+    const otherPage = await openPage(operatorConsole.url);
+    await otherPage.setViewportSize({ width, height: 800 });
+    await waitForText("#conservation", /EUR/, otherPage);
+    await retryUntilPassing(async () => {
+      await lookUpTransfer(first.id, "", otherPage);
+      assert.ok(await isInView(otherPage.locator("#lookup-result > *").first()));
+      assert.ok(await isInView(otherPage.locator("#lookup-result dd").nth(1)), "the status");
+    });
+    await saveScreenshot(`lookup-${width}`, otherPage, false);
+    await otherPage.close();
+  }
 });
 
 test("a bank's console shows no transfer or amount of other banks", async () => {
@@ -342,6 +437,31 @@ test("the drain shows its rate and remaining time, and ends with a proof of each
   );
 });
 
+test("a silent replica or region delays no other figure", async (context) => {
+  const indexes = [...(cluster.regions.va?.replicas.keys() ?? [])];
+  const resumeReplicas = () =>
+    Promise.allSettled(indexes.map((it) => cluster.runCommand(`dev resume va ${it}`)));
+  // After a failure, the load would wait for a paused replica forever.
+  context.after(resumeReplicas);
+  await cluster.runCommand("dev pause va 1");
+  await waitForText("[data-region=va]", /1\s+unreachable.*Replica 1: timed out/s);
+  // The age counts from the replica's last reply, which precedes the timeout of 3 s.
+  const text = await page.innerText("[data-region=va]");
+  assert.doesNotMatch(text, /Replica 1: .*stale: [0-2] s ago/);
+  await waitForRegularPolls();
+  await saveScreenshot("silent-replica");
+  for (const index of indexes.filter((it) => it !== 1)) {
+    await cluster.runCommand(`dev pause va ${index}`);
+  }
+  await waitForText("[data-region=va]", /va\s+stale: \d+ s ago\s+unreachable/);
+  await waitForRegularPolls();
+  await waitForText("[data-region=fra]", /^fra\s+[01] s ago\s+(\d) of \1 ready/);
+  await waitForText("#links", /sg → fra\s+connected[^\n]*\s[01] s ago/);
+  await saveScreenshot("silent-region");
+  await resumeReplicas();
+  await waitForText("[data-region=va]", /(\d) of \1 ready/);
+});
+
 test("a killed replica lowers the quorum margin", async () => {
   const margin = page.locator("[data-region=va] dd").first();
   const expected = String(Number(await margin.innerText()) - 1);
@@ -366,11 +486,27 @@ test("with all links cut, the conservation is marked as stale", async () => {
   await saveScreenshot("cut");
 });
 
+test("conservation has the age of a region that the cluster file lacks", async () => {
+  const { child, url } = await cluster.startConsole(
+    "operator",
+    cluster.writeFileWithoutRegion("va"),
+  );
+  const partialPage = await openPage(url);
+  await waitForText("#conservation", /Figures of.*va stale: \d+ s ago/s, partialPage);
+  child.kill();
+  await partialPage.close();
+});
+
 test("a region without a quorum blocks its links, and is not searched", async () => {
   isLoadRunning = false;
   await load;
   await killReplicas("va", 1);
   await waitForText("#links", /sg → va\s+blocked.*va → sg\s+blocked.*to sg: va has no quorum/s);
+  await waitForText("#links", /va → sg\s+blocked[^\n]*stale: \d+ s ago/);
+  assert.match(
+    await cluster.runCommand("status").catch((it) => it.stdout),
+    /va -> sg[^\n]* 1 \(stale\) /,
+  );
   assert.match(await lookUpTransfer(strandedTransfer.id, ""), /in fra, sg\..*va did not answer/s);
   await saveScreenshot("no-quorum");
 });

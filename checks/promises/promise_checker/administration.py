@@ -40,7 +40,7 @@ class Administration(Injector):
     async def run_episodes(self, end_time: float) -> None:
         """Run every episode in random order, and repeat until `end_time`."""
         episodes = [self._fill_outbox, self._limit_drain, self._revoke_credential]
-        episodes += [] if self.client.has_previous_release else [self._limit_bank]
+        episodes.append(self._limit_bank)
         await self._change_settings({})
         while True:
             for episode in self.random.sample(episodes, len(episodes)):

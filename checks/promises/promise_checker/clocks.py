@@ -10,10 +10,6 @@ from .record import Fault
 # A certificate is valid from a day before its creation, so a clock may also be this far behind.
 MAX_OFFSET_SECONDS = 20 * 3_600
 OFFSET_RANGES = ((10, 50), (100, MAX_OFFSET_SECONDS))
-# A sample counts for 5 s, so successive minorities with one offset would be an agreeing majority.
-# An episode lasts at least 1 s, and its offset keeps this distance from a region's last few.
-MIN_OFFSET_DISTANCE_SECONDS = 3
-RECENT_OFFSET_COUNT = 6
 
 
 class ClockFaults(Injector):
@@ -24,7 +20,6 @@ class ClockFaults(Injector):
         super().__init__(cluster, client, f"clocks {client.record.seed}")
         self._minority = (client.replica_count - 1) // 2
         self._regions = [RegionFaults(cluster, client, region) for region in client.regions]
-        self._offsets: dict[str, list[int]] = {region: [] for region in client.regions}
 
     async def run_stages(self) -> None:
         """Run the rows of docs/time.md that hold only while the links and other replicas work."""
@@ -37,6 +32,8 @@ class ClockFaults(Injector):
         await third.apply_fault("restart", (await third.list_leader_first())[:1])
         await self.hold_window("wrong_clocks", third.region)
         self._correct_clocks()
+        await self._restart_with_clocks_ahead(third)
+        await self._step_successive_minorities(first)
         # Ledger time pauses in both regions, and their writes continue.
         await self._step_clocks(first, majority, -1)
         for replica in self.client.members[second.region]:
@@ -54,19 +51,34 @@ class ClockFaults(Injector):
             await asyncio.sleep(self.random.uniform(1, 4))
             self._correct_clocks()
 
+    async def _restart_with_clocks_ahead(self, faults: RegionFaults) -> None:
+        """Restart a whole region with a small and with a large lead."""
+        for offset_range in OFFSET_RANGES:
+            replicas = await faults.list_leader_first()
+            await faults.apply_fault("kill", replicas)
+            offset_seconds = self.random.randint(*offset_range)
+            for replica in replicas:
+                self._set_offset(faults.region, replica, offset_seconds)
+            await faults.apply_fault("restart", replicas)
+            await faults.wait_until_ready()
+            await self.hold_window("wrong_clocks", faults.region)
+        self._correct_clocks()
+
+    async def _step_successive_minorities(self, faults: RegionFaults) -> None:
+        """Give one offset to a minority of followers, and right after them to the leader's."""
+        replicas = await faults.list_leader_first()
+        offset_seconds = self.random.randint(*self.random.choice(OFFSET_RANGES))
+        for minority in (replicas[::-1][: self._minority], replicas[: self._minority]):
+            for replica in minority:
+                self._set_offset(faults.region, replica, offset_seconds)
+            await self.hold_window("wrong_clocks", faults.region)
+            self._correct_clocks()
+
     async def _step_clocks(self, faults: RegionFaults, count: int, sign: int) -> None:
         """Give one offset to `count` replicas, the leader among them."""
-        offset_seconds = self._draw_offset(faults.region, sign)
+        offset_seconds = sign * self.random.randint(*self.random.choice(OFFSET_RANGES))
         for replica in (await faults.list_leader_first())[:count]:
             self._set_offset(faults.region, replica, offset_seconds)
-
-    def _draw_offset(self, region: str, sign: int) -> int:
-        recent = self._offsets[region][-RECENT_OFFSET_COUNT:]
-        while True:
-            offset = sign * self.random.randint(*self.random.choice(OFFSET_RANGES))
-            if all(abs(offset - other) >= MIN_OFFSET_DISTANCE_SECONDS for other in recent):
-                self._offsets[region].append(offset)
-                return offset
 
     def _set_offset(self, region: str, replica: int, offset_seconds: int) -> None:
         self.cluster.replace_link(region, replica, "clock-offset", str(offset_seconds))

@@ -173,6 +173,7 @@ def verify_proof(proof: Proof, root: bytes, unavailable_regions: list[str]) -> N
     first, *later = (step.chained.event for step in proof.steps)
     source, destination = map(get_region, (first.request.account, first.request.credit_account))
     _verify_outcome(proof, root)
+    _verify_refund(proof)
     expected_regions = [source]
     if first.kind == "hold" or first.kind in ENDINGS_BY_DECISION:
         outgoing = _get_channel(checkpoint, source, destination)
@@ -181,7 +182,8 @@ def verify_proof(proof: Proof, root: bytes, unavailable_regions: list[str]) -> N
         is_decided = first.sequence < _get_channel(checkpoint, destination, source).decided_count
         if is_decided and destination not in unavailable_regions:
             expected_regions.append(destination)
-        if first.sequence < outgoing.resolved_count:
+        has_refund = any(event.kind == "refund" for event in later)
+        if has_refund or first.sequence < outgoing.resolved_count:
             expected_regions.append(source)
     regions = [step["region"] for step in list_steps(proof)]
     if regions != expected_regions:
@@ -190,6 +192,42 @@ def verify_proof(proof: Proof, root: bytes, unavailable_regions: list[str]) -> N
         is_same = event.destination == destination or event.request == first.request
         if not is_same or not event.sequence <= first.sequence < event.sequence + event.count:
             raise EvidenceError(f"the step {event} does not belong to {first}")
+
+
+def _verify_refund(proof: Proof) -> None:
+    """Verify a refund in `proof` against its decision, and the heads in its checkpoint."""
+    events = [step.chained.event for step in proof.steps]
+    if not (refund := next((event for event in events if event.kind == "refund"), None)):
+        return
+    checkpoint, sequence, transfer = proof.checkpoint, refund.sequence, refund.request
+    source, destination = map(get_region, (transfer.account, transfer.credit_account))
+    outgoing = _get_channel(checkpoint, source, destination)
+    is_source_stopped = _get_channel(checkpoint, source, source).is_stopped
+    is_stopped = outgoing.is_stopped or is_source_stopped
+    # The reason of each decision, which is None for a credit.
+    decisions = [event.reason for event in events if event.kind in ENDINGS_BY_DECISION]
+    if proof.outcome:
+        decisions.append(proof.outcome.refusals.get(sequence))
+    is_counted = sequence < outgoing.resolved_count
+    if refund.reason == "channel_stopped":
+        # A source with an alarm about itself may have used the sequence number twice.
+        is_decided = sequence < _get_channel(checkpoint, destination, source).decided_count
+        if not is_stopped or decisions or (is_decided and not is_source_stopped):
+            raise EvidenceError(f"{refund} is not of an undecided hold on a stopped channel")
+    elif decisions != [refund.reason] and (decisions or not is_counted):
+        raise EvidenceError(f"{refund} follows the decisions {decisions}, expected its refusal")
+    if is_counted:
+        return
+    # Only a stopped channel skips a hold. The counter stays at that hold, while the flows go on.
+    ending_count = sum(
+        count
+        for (_, name), (count, _) in outgoing.flows.items()
+        if name in ("released", "refunded")
+    )
+    count, amount = outgoing.flows.get((transfer.currency, "refunded"), (0, 0))
+    has_skipped_hold = is_stopped and outgoing.resolved_count < min(sequence, ending_count)
+    if not has_skipped_hold or count == 0 or amount < transfer.amount:
+        raise EvidenceError(f"the head of {source} does not count {refund}")
 
 
 def _verify_outcome(proof: Proof, root: bytes) -> None:

@@ -119,7 +119,7 @@ class RegionFaults(Injector):
         await self.wait_until_ready()
 
     def _list_episodes(self) -> list[Episode]:
-        episodes: list[Episode] = [
+        return [
             self._kill_minority,
             self._pause_minority,
             self._isolate_minority,
@@ -137,9 +137,8 @@ class RegionFaults(Injector):
             self._rotate_key_then_restore,
             self._replace_replica,
             self._interrupt_batch,
+            self._reboot_old_disks,
         ]
-        # A leader of the previous release does not wait for the current disks.
-        return episodes + ([] if self.client.has_previous_release else [self._reboot_old_disks])
 
     async def apply_fault(self, name: str, replicas: Iterable[int]) -> None:
         """Run the `dev` command `name` on each of `replicas`."""

@@ -13,7 +13,7 @@ from .money import CURRENCIES_BY_NUMBER
 T = TypeVar("T")
 
 VERSION = 1
-LATEST_VERSION = 2
+LATEST_VERSION = 4
 GENESIS_TAG, EVENT_TAG, HEADER_TAG, HEAD_TAG, CHECKPOINT_TAG = 1, 4, 5, 6, 7
 OUTCOME_PARCEL_TAG, RECEIPT_TAG, PROOF_TAG, SIGNED_MESSAGE_TAG = 9, 10, 11, 12
 MEMBER_SET_TAG, ENDORSED_MEMBER_SET_TAG = 70, 71
@@ -27,6 +27,7 @@ REASONS = (
     "account_not_empty",
     "supply_cap_exceeded",
 )
+CHANNEL_STOPPED_VARIANT = bytes([15])
 STATUS_CHANGES = ("freeze", "unfreeze", "close")
 REQUEST_KINDS = ("transfer", "open", "change", "issue", "redeem", "issue_bulk", "administer")
 LINK_SETTING_COUNT = 10
@@ -301,6 +302,10 @@ class _Reader:
         return self.read_variant(self.regions)
 
     def read_reason(self) -> str:
+        if self.data.startswith(CHANNEL_STOPPED_VARIANT, self.offset):
+            self.read_bytes(1)
+            self.record_version(3)
+            return "channel_stopped"
         return self.read_variant(REASONS)
 
     def read_currency(self) -> str:
@@ -340,7 +345,7 @@ class _Reader:
 
         Each payment of the workload is a pacs.008 whose only other id is its UETR, `transfer_id`.
         """
-        kind = self.read_variant(("none", "text", "payment", "literal"))
+        kind = self.read_variant(("none", "text", "payment", "literal", "origin"))
         if kind == "none":
             return None
         if kind == "text":
@@ -358,6 +363,12 @@ class _Reader:
         if (actual := (message_type, *other_ids, uetr)) != ("pacs.008", None, None, transfer_id):
             raise EvidenceError(f"the payment {transfer_id} is recorded with {actual}")
         _rejection_code = self.read_optional(self.read_string)
+        if kind == "origin":
+            self.record_version(3)
+            _message_and_content_digests = self.read_bytes(16)
+            origin = (self.read_optional(self.read_integer), self.read_bool(), self.read_integer())
+            if origin != (None, False, 0):
+                raise EvidenceError(f"the payment {transfer_id} has the date and flags {origin}")
         return end_to_end_id
 
     def read_request(self) -> Request:

@@ -1,6 +1,5 @@
 """Indexes a record by what each request asked and each reply stated. It judges nothing."""
 
-import math
 import re
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
@@ -13,7 +12,6 @@ from urllib.parse import parse_qsl, urlsplit
 
 from . import iso20022
 from .formats import (
-    LATEST_VERSION,
     STATUS_CHANGES,
     ChainedEvent,
     MemberSet,
@@ -134,9 +132,14 @@ class History:
         for fault in self.record.faults:
             if fault.arguments[0] == "activate-version":
                 return fault.start, fault.end
-        return (
-            (0, 0) if self.record.trust_root["version"] == LATEST_VERSION else (math.inf, math.inf)
-        )
+        return 0, 0
+
+    def get_final_version(self) -> int:
+        """Return the protocol version that the run activated, or else that of the trust root."""
+        for fault in self.record.faults:
+            if fault.arguments[0] == "activate-version":
+                return int(fault.arguments[1])
+        return int(self.record.trust_root["version"])
 
     def index_checkpoints(self) -> dict[int, Json]:
         """Return a published document for each checkpoint number."""

@@ -25,12 +25,10 @@ async def run_upgrade(cluster: Cluster, client: Client, links: LinkFaults) -> No
             group.create_task(operator.run_episodes(0))
         while not all(upgrade.done() for upgrade in upgrades):
             await links.run_random_episode()
-    client.has_previous_release = False
     async with asyncio.TaskGroup() as group:
         activation = group.create_task(_activate_version(links))
         for injector in (links, *regions):
             group.create_task(_repeat_episode(injector, activation))
-    await links.administer("credential", "record-initial")
 
 
 async def _upgrade_region(faults: RegionFaults) -> None:

@@ -252,8 +252,6 @@ class Workload:
 
     async def _reuse_id(self, region: str) -> None:
         """Pay into `region` from every region under one id, and read each transfer there."""
-        if self._client.has_previous_release:
-            return
         transfer = {"id": self._draw_id(), "credit_account": self._draw_account(region, "EUR")}
         path = f"/v1/transfers/{transfer['id']}?bank={self._guest_bank}&source_region="
 
@@ -275,8 +273,6 @@ class Workload:
             payments.append(payment | {"reference": iso20022.format_reference(payment["id"])})
             items.append(payments[-1])
             earlier = self._random.choice(payments[-self._random.choice((1, 20, 20)) :])
-            if self._client.has_previous_release and any(i["id"] == earlier["id"] for i in items):
-                continue
             if earlier["debit_account"] in accounts and self._draw_chance(0.4):
                 amount = format_amount(MAX_AMOUNT + 1, earlier["currency"])
                 items.append(earlier | ({"amount": amount} if self._draw_chance(0.3) else {}))
@@ -286,8 +282,6 @@ class Workload:
     async def _query_payments(self, region: str) -> None:
         """Send a pacs.028 for recent payments, also for those of the region's other bank."""
         owner, payments = get_owner(self._draw_account(region)), self._payments[region][-30:]
-        if self._client.has_previous_release:
-            payments = [item for item in payments if get_owner(item["debit_account"]) == owner]
         if payments:
             body = {"ids": [payment["id"] for payment in self._random.choices(payments, k=3)]}
             await self._send_call(Call(owner, region, iso20022.PATH, body, "POST"))

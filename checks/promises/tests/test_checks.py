@@ -10,6 +10,7 @@ import pickle
 import unittest
 from collections.abc import Callable
 from copy import deepcopy
+from dataclasses import replace
 from functools import cached_property
 from pathlib import Path
 from uuid import UUID
@@ -17,8 +18,8 @@ from uuid import UUID
 from promise_checker.checks import CHECKS, run_checks
 from promise_checker.checks.proofs import build_trust_root
 from promise_checker.evidence import verify_proof
-from promise_checker.formats import ChainedEvent, encode_integer
-from promise_checker.history import Attempt, History, build_history, get_position
+from promise_checker.formats import ChainedEvent, Channel, Proof, encode_integer
+from promise_checker.history import Attempt, History, build_history, get_position, get_region
 from promise_checker.merkle import EvidenceError
 from promise_checker.money import format_amount, parse_amount
 from promise_checker.record import Exchange, Json, Record, Window, load_record
@@ -40,6 +41,17 @@ def replace_bytes(text: str, old: bytes, new: bytes) -> str:
 
 def flip_bit(data: bytes) -> bytes:
     return bytes([data[0] ^ 1]) + data[1:]
+
+
+def replace_channel(
+    proof: Proof, regions: tuple[str, str], edit: Callable[[Channel], Channel]
+) -> Proof:
+    """Edit the first region's side of its channel with the second, and keep every hash."""
+    region, peer = regions
+    heads = proof.checkpoint.heads
+    channels = heads[region].channels | {peer: edit(heads[region].channels[peer])}
+    heads = heads | {region: heads[region]._replace(channels=channels)}
+    return proof._replace(checkpoint=proof.checkpoint._replace(heads=heads))
 
 
 def add_amount(document: Json, field: str, currency: str, minor_units: int = 10**9) -> None:
@@ -374,6 +386,64 @@ class EvidenceTest(RecordTest):
         ):
             with self.assertRaises(EvidenceError):
                 verify_proof(altered, claimed_root, [])
+
+    def find_refund_proof(self) -> tuple[Proof, bytes]:
+        """Return a source's proof of a hold, an outcome parcel and a refund, with its root."""
+        return next(
+            (proof, bytes.fromhex(exchange.reply["root"]))
+            for exchange, _, proof in self.history.proofs
+            if proof.outcome and proof.steps[-1].chained.event.kind == "refund"
+        )
+
+    def test_refund_of_a_stopped_channel_needs_evidence(self) -> None:
+        refused, root = self.find_refund_proof()
+        hold, refund = refused.steps
+        sequence, request = hold.chained.event.sequence, hold.chained.event.request
+        source, destination = get_region(request.account), get_region(request.credit_account)
+
+        def build_proof(
+            reason: str | None = "channel_stopped",
+            *,
+            is_stopped: bool = True,
+            resolved_count: int = sequence - 1,
+            decided_count: int = sequence,
+            refunded: tuple[int, int] = (1, request.amount),
+        ) -> Proof:
+            """By default, the hold before this one stays open, and this one was never decided."""
+            flows = {(request.currency, "released"): (sequence - 1, 0)}
+            flows[request.currency, "refunded"] = refunded
+            proof = replace_channel(
+                refused,
+                (source, destination),
+                lambda it: it._replace(
+                    is_stopped=is_stopped, resolved_count=resolved_count, flows=flows
+                ),
+            )
+            proof = replace_channel(
+                proof, (destination, source), lambda it: it._replace(decided_count=decided_count)
+            )
+            event = replace(refund.chained.event, reason=reason)
+            step = refund._replace(chained=refund.chained._replace(event=event))
+            return proof._replace(steps=[hold, step], outcome=None)
+
+        reason = refund.chained.event.reason
+        decided = build_proof(reason, decided_count=sequence + 1)
+        verify_proof(build_proof(), root, [])
+        verify_proof(decided._replace(outcome=refused.outcome), root, [])
+        for index, proof in enumerate(
+            (
+                build_proof(reason),
+                decided,
+                build_proof(decided_count=sequence + 1),
+                build_proof(is_stopped=False),
+                build_proof(is_stopped=False, resolved_count=sequence + 1),
+                build_proof(resolved_count=sequence, refunded=(2, request.amount)),
+                build_proof(refunded=(0, request.amount)),
+                build_proof(refunded=(1, request.amount - 1)),
+            )
+        ):
+            with self.subTest(index), self.assertRaises(EvidenceError):
+                verify_proof(proof, root, [destination])
 
     def test_head_lacks_a_majority_of_distinct_signers(self) -> None:
         trust_root = build_trust_root(self.history)

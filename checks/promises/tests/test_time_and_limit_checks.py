@@ -6,7 +6,7 @@ from test_checks import RecordTest, flip_bit, replace_bytes
 
 from promise_checker import iso20022
 from promise_checker.batches import ITEM_COUNT
-from promise_checker.formats import LATEST_VERSION, encode_integer
+from promise_checker.formats import encode_integer
 from promise_checker.history import SETTINGS_PATH, get_position, get_query
 from promise_checker.record import Exchange, Fault
 from promise_checker.statements import list_statements
@@ -136,6 +136,10 @@ class VersionTest(RecordTest):
         self.record.faults.append(Fault(end + 1, end + 2, ["activate-version", "2"]))
         self.assert_violation("protocol_versions", "early receipt")
 
+    def test_receipt_has_a_version_that_was_never_activated(self) -> None:
+        self.record.faults.append(Fault(0, 0, ["activate-version", "1"]))
+        self.assert_violation("protocol_versions", "late receipt")
+
     def test_upgrade_changes_a_closed_statement(self) -> None:
         statements = list_statements(self.history)
         exchange = next(
@@ -148,5 +152,5 @@ class VersionTest(RecordTest):
 
     def test_reboot_loses_the_activation(self) -> None:
         settings = self.find_exchange(lambda e: e.path == SETTINGS_PATH).reply
-        settings["protocol_version"] = LATEST_VERSION - 1
+        settings["protocol_version"] -= 1
         self.assert_violation("protocol_versions", "active version")

@@ -17,7 +17,7 @@ pub struct OpenAccountRequest {
     pub currency: Currency,
 }
 
-/// The optional body of a request to freeze, unfreeze or close an account.
+/// The body of a request to freeze, unfreeze or close an account. An unfreeze needs its `id`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct StatusChangeRequest {

@@ -58,6 +58,9 @@ pub struct StatementSummary {
     pub direction: Option<Direction>,
     /// Whether the ledger's time has reached `to`, so that the statement can never change.
     pub is_closed: bool,
+    /// How often a time reset has reopened the period. Absent if none has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u16>,
     /// `available` at the start of the period.
     pub opening_balance: Amount,
     /// `available` at the end of the period.
@@ -92,7 +95,7 @@ pub struct StatementEntry {
     /// The sender's free text.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
-    /// The ids of a transfer that was sent as an ISO 20022 payment.
+    /// The ids of a transfer that was sent as an ISO 20022 payment, from protocol version 2.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub iso20022: Option<Box<crate::Iso20022Payment>>,
     /// The cause of a `refund`.
@@ -117,7 +120,7 @@ pub struct OpenHold {
     /// The sender's free text.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
-    /// The ids of a transfer that was sent as an ISO 20022 payment.
+    /// The ids of a transfer that was sent as an ISO 20022 payment, from protocol version 2.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub iso20022: Option<Box<crate::Iso20022Payment>>,
 }

@@ -74,8 +74,8 @@ pub enum AdminAction {
         /// Every initial credential that is to keep working.
         credentials: Vec<InitialCredential>,
     },
-    /// Changes the bank directory, in all of these ways or in none. Every change but `add_bank`
-    /// needs the treasury's credential.
+    /// Changes the bank directory, in all of these ways or in none. Every change but `add_bank` and
+    /// the debit scope `home_checked` needs the treasury's credential.
     ChangeDirectory {
         /// The changes, in order.
         #[schema(min_items = 1)]
@@ -232,4 +232,16 @@ impl std::fmt::Display for DrainLimit {
             rate => write!(formatter, "limited to {rate}/s until {:.0}", self.expires_at),
         }
     }
+}
+
+/// The regions in which a bank's ISO 20022 payments are debited.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum DebitScope {
+    /// Its home region.
+    Home,
+    /// Its home region, once every other region has confirmed that it lacks the payment.
+    HomeChecked,
+    /// Any region. An unflagged resend that debits another region is paid again.
+    Any,
 }

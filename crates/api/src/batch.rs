@@ -46,7 +46,6 @@ pub enum BatchResult<Id> {
     /// The item failed by itself.
     Failed {
         /// The item's id.
-        #[schema(inline)]
         id: Id,
         /// The problem that a single request would have returned.
         error: Box<Problem>,

@@ -13,6 +13,10 @@ pub struct Clock {
     pub time: Timestamp,
     /// The basis of `time`.
     pub source: TimeSource,
+    /// Whether the clocks agree on a time that neither continues the previous one nor has the support
+    /// of other regions. A request whose outcome depends on the difference waits, or gets 503.
+    #[serde(default)]
+    pub is_unconfirmed: bool,
     /// The replica's own clock minus the median of the region's voters, if a majority answers.
     pub skew_ms: Option<i64>,
     /// That median minus the time of most other regions, if any answered in the last minute.
@@ -31,10 +35,8 @@ pub struct Clock {
 pub enum TimeSource {
     /// The clocks of a majority of the region's voters agree within 1 s.
     Majority,
-    /// They agree, but are ahead of a majority of the regions, whose time is used instead.
+    /// They agree, but are ahead of a time that other regions confirm, which is used instead.
     OtherRegions,
-    /// Fewer clocks, because some voters run a release that does not report its clock.
-    Minority,
     /// No majority agrees, so ledger time is paused.
     None,
 }

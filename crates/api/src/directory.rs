@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{AccountId, Currency, RegionName};
+use crate::{AccountId, Currency, DebitScope, RegionName};
 
 /// One region's copy of the directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -25,6 +25,13 @@ pub struct Bank {
     pub identifiers: Vec<String>,
     /// Its default account for each currency. A bank sees only its own.
     pub settlement_accounts: BTreeMap<Currency, AccountId>,
+    /// The recorded scope. Without one it is `home`, or `any` before protocol version 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub debit_scope: Option<DebitScope>,
+    /// Whether it has no recorded scope, and an earlier protocol version has recorded its ISO 20022
+    /// payments in this region, which is not its home. A bank does not see this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_remote_debits: bool,
 }
 
 /// A change of the directory: an object whose only key names it. Repeating one changes nothing.
@@ -73,11 +80,23 @@ pub enum DirectoryChange {
         /// The currency.
         currency: Currency,
     },
+    /// Sets the regions in which a bank's ISO 20022 payments are debited, from protocol version 4.
+    SetDebitScope {
+        /// The bank.
+        #[schema(minimum = 1, maximum = 16_383)]
+        bank: u16,
+        /// The scope.
+        scope: DebitScope,
+    },
 }
 
 impl DirectoryChange {
-    /// Returns whether the change can alter the accounts of a payment, and so needs the treasury.
+    /// Returns whether the change can alter the accounts of a payment or let it be paid twice, and so
+    /// needs the treasury.
     pub fn affects_routing(&self) -> bool {
-        !matches!(self, Self::AddBank { .. })
+        !matches!(
+            self,
+            Self::AddBank { .. } | Self::SetDebitScope { scope: DebitScope::HomeChecked, .. }
+        )
     }
 }

@@ -81,6 +81,8 @@ pub enum Reason {
     IdentifierInUse,
     /// The bank's home region, which holds its settlement accounts, is another one.
     HomeRegionMismatch,
+    /// An alarm stopped the channel before the destination decided on the transfer.
+    ChannelStopped,
     /// A reason that this version of the client does not know.
     #[serde(other)]
     Unknown,

@@ -136,7 +136,8 @@ impl fmt::Display for Problem {
             (Some(field), None) => write!(formatter, "{field}: ")?,
             (None, _) => {}
         }
-        formatter.write_str(&self.detail)
+        formatter.write_str(&self.detail)?;
+        self.checkpoint.map_or(Ok(()), |number| write!(formatter, " as of checkpoint {number}"))
     }
 }
 

@@ -78,9 +78,10 @@ macro_rules! define_string {
 }
 
 define_string! {
-    /// `REGION:BANK:NUMBER`. The bank chooses the number, of up to 14 digits.
+    /// `REGION:BANK:NUMBER`. The bank chooses the number, of up to 14 digits. Bank 0 has no account, and
+    /// appears only as the creditor of an ISO 20022 payment that was rejected for its message.
     #[schema(value_type = String, example = "fra:17:1001")]
-    #[schema(pattern = "^[a-z][a-z0-9]{0,15}:[1-9][0-9]{0,4}:(0|[1-9][0-9]{0,13})$")]
+    #[schema(pattern = "^[a-z][a-z0-9]{0,15}:(0|[1-9][0-9]{0,4}):(0|[1-9][0-9]{0,13})$")]
     AccountId
 }
 

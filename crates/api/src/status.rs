@@ -37,7 +37,7 @@ pub struct Status {
     /// The age in milliseconds of the last applied sealed block. A leader seals at least once a
     /// second, so the rest is this replica's lag.
     pub head_age_ms: Option<u64>,
-    /// Whether the replica is caught up and knows a leader.
+    /// Whether the replica is caught up, knows a leader and can sync its log.
     pub ready: bool,
     /// What the replica waits for, if it is not ready.
     pub waiting_for: Option<String>,
@@ -81,6 +81,10 @@ pub struct Status {
     pub limits: crate::LimitStatus,
     /// The replica's memory, if the operating system reports it.
     pub memory: Option<crate::Memory>,
+    /// The syncs of its log. Release 0.3.0 does not report them.
+    pub log_syncs: Option<crate::LogSyncs>,
+    /// The writes of its own clients. Release 0.3.0 does not report them.
+    pub writes: Option<crate::Writes>,
 }
 
 impl Status {
@@ -133,6 +137,11 @@ pub struct Storage {
     pub damage_age_ms: Option<u64>,
     /// The finding that keeps the replica out of its region until its directory is replaced.
     pub quarantine: Option<String>,
+    /// Whether the signing key is on the data directory's volume. A rollback of that volume is then
+    /// undetected after a reboot. It is null for a replica of release 0.3.
+    pub is_key_on_data_volume: Option<bool>,
+    /// Why the commit index beside the signing key, which detects a rollback, cannot be written.
+    pub commit_record_error: Option<String>,
 }
 
 impl Storage {
@@ -162,8 +171,8 @@ pub struct Alarm {
     /// The signed evidence, in base64, which can be verified offline against the trust root.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub evidence: Option<String>,
-    /// Whether `evidence` is omitted because it contains transfers. Only the operator and the
-    /// auditor get such evidence.
+    /// Whether `evidence` is omitted because it contains transfers or their sums. Only the operator
+    /// and the auditor get such evidence.
     #[serde(default)]
     pub is_evidence_withheld: bool,
 }

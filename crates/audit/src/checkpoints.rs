@@ -1,5 +1,6 @@
 //! Verifies the chain of checkpoints, one at a time.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use zledger_merkle::Frontier;
@@ -9,20 +10,30 @@ use zledger_types::{Alarm, AlarmKind, CertifiedHead, Checkpoint, CutError, Genes
 use crate::readable::get_region_name;
 use crate::{Evidence, Finding, FindingKind};
 
+/// The first finding about the heads of each region in a chain of checkpoints. A region that lost
+/// or forked its member sets causes one that does not name it, because honest regions accept its
+/// heads with the keys that they know. So callers omit those of a region with a proven fault.
+pub(crate) type HeadFaults = BTreeMap<RegionId, Finding>;
+
 /// The end of a verified chain of checkpoints.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct CheckpointChain {
     pub tree: Frontier,
     pub last: Option<Checkpoint>,
+    /// The tree without `last`, which proves that `last` is the last leaf of `tree`.
+    pub previous_tree: Frontier,
 }
 
 impl CheckpointChain {
-    /// Appends `checkpoint`, which the region `source` committed, and returns its new heads.
+    /// Appends `checkpoint`, which the region `source` committed, and returns its new heads. A
+    /// head that is uncertified or contradicts the previous one goes to `head_faults`: it stays in
+    /// the chain for good, and must not prevent the verification of the later checkpoints.
     pub fn append(
         &mut self,
         genesis: &Genesis,
         source: RegionId,
         checkpoint: Checkpoint,
+        head_faults: &mut HeadFaults,
     ) -> Result<Vec<Arc<CertifiedHead>>, Box<Finding>> {
         let number = self.tree.size() + 1;
         let reject = |region, cause: String| {
@@ -36,17 +47,24 @@ impl CheckpointChain {
             let Some(certified) = certified.as_ref().filter(|&it| Some(it) != previous) else {
                 continue;
             };
-            certified.verify(genesis).map_err(|cause| {
+            if let Err(cause) = certified.verify(genesis) {
                 let name = get_region_name(genesis, region);
                 let finding = reject(source, format!("has an uncertified head of {name}: {cause}"));
                 // An honest `source` accepts retired keys until it knows the set that retires them.
                 let has_retired_keys = certified.verify_as_evidence(genesis).is_ok();
-                Box::new(Finding {
-                    region: finding.region.filter(|_| !has_retired_keys),
-                    ..*finding
-                })
-            })?;
-            find_head_fault(genesis, certified, previous).map_or(Ok(()), |it| Err(Box::new(it)))?;
+                let accused = finding.region.filter(|_| !has_retired_keys);
+                head_faults.entry(region).or_insert(Finding { region: accused, ..*finding });
+                if !has_retired_keys {
+                    continue;
+                }
+            }
+            match find_head_fault(genesis, certified, previous) {
+                Some(finding) if finding.kind == FindingKind::InvalidHead => {
+                    return Err(finding.into());
+                }
+                Some(finding) => _ = head_faults.entry(region).or_insert(finding),
+                None => {}
+            }
             new_heads.push(certified.clone());
         }
         checkpoint.cut.reconcile().map_err(|cause| {
@@ -56,9 +74,15 @@ impl CheckpointChain {
             };
             reject(region, format!("is not a valid cut: {cause}"))
         })?;
+        self.push_checkpoint(checkpoint);
+        Ok(new_heads)
+    }
+
+    /// Appends `checkpoint` without verifying it.
+    pub fn push_checkpoint(&mut self, checkpoint: Checkpoint) {
+        self.previous_tree.clone_from(&self.tree);
         self.tree.push(checkpoint.compute_hash());
         self.last = Some(checkpoint);
-        Ok(new_heads)
     }
 
     fn check_link(&self, genesis: &Genesis, checkpoint: &Checkpoint) -> Result<(), String> {

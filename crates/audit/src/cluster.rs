@@ -1,24 +1,32 @@
 //! The connection to a cluster.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use zledger_client::{Client, ClientConfig};
-use zledger_types::{Genesis, Receipt, RegionId, SignedTreeHead};
+use zledger_types::{Genesis, Principal, RegionId};
 
 use crate::readable::get_region_name;
 use crate::remote::Remote;
-use crate::{Failure, Finding, SignedCommitment};
+use crate::{Failure, Finding};
 
-/// An unreachable region delays the verification of the others' receipts by this long.
-const MEMBER_SET_TIMEOUT: Duration = Duration::from_secs(3);
+/// What the statuses of some replicas report.
+#[derive(Default)]
+pub(crate) struct Alarms {
+    /// The faults, starting with those that have evidence.
+    pub findings: Vec<Finding>,
+    /// The replicas that answered. Nothing is known about the others.
+    pub reporters: BTreeSet<(RegionId, u8)>,
+}
 
 /// A cluster's replicas, and the trust root against which their replies are verified.
 pub struct Cluster {
     pub(crate) genesis: Arc<Genesis>,
     client: Client,
+    /// False for a bank's credential. A region's refusal must not decide what is verified.
+    pub(crate) can_read_heads: bool,
     /// Each replica, by region and index.
     pub(crate) replicas: Vec<Vec<Remote>>,
 }
@@ -34,12 +42,14 @@ impl Cluster {
             })?;
             let pin_replica = |index| {
                 let (genesis, client) = (genesis.clone(), client.pin_replica(name, index)?);
-                Ok(Remote { genesis, client, region, replica: Some(index) })
+                Ok(Remote { genesis, other_keys: None, client, region, replica: Some(index) })
             };
             (0..urls.len()).map(pin_replica).collect::<Result<_>>()
         };
         let replicas = genesis.region_ids().map(list_replicas).collect::<Result<_>>()?;
-        Ok(Self { genesis, client, replicas })
+        let principal = zledger_config::read_client_identity(&config.certificate)?.principal;
+        let can_read_heads = !matches!(principal, Principal::Bank(_));
+        Ok(Self { genesis, client, can_read_heads, replicas })
     }
 
     /// The trust root.
@@ -47,65 +57,45 @@ impl Cluster {
         &self.genesis
     }
 
-    /// Adds the member sets of every region that answers to [`Self::genesis`].
-    pub async fn update_member_sets(&self) -> Result<(), Failure> {
-        let update_region = async |region| {
-            let remote = self.get_region(region);
-            let client =
-                remote.client.with_timeout(remote.client.get_timeout().min(MEMBER_SET_TIMEOUT));
-            Remote { client, ..remote }.update_member_sets().await
-        };
-        let results = join_all(self.genesis.region_ids().map(update_region)).await;
-        results
-            .into_iter()
-            .find(|result| matches!(result, Err(Failure::Finding(_))))
-            .unwrap_or(Ok(()))
-    }
-
-    /// Checks that the present chain of each receipt's region contains the receipt's block. The
-    /// receipts must be verified. It reads only headers and hashes, so any credential will do.
-    pub async fn check_receipts(&self, receipts: Vec<Receipt>) -> Result<(), Failure> {
-        let mut by_region = vec![Vec::new(); self.replicas.len()];
-        for receipt in receipts {
-            by_region[receipt.header.region.index()].push(SignedCommitment::Receipt(receipt));
-        }
-        for (region, commitments) in self.genesis.region_ids().zip(by_region) {
-            if !commitments.is_empty() {
-                self.attest_region(region, &commitments).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// See [`Remote::attest`]. A region that has stopped answering because of an alarm about itself
-    /// is at fault, and not merely unavailable.
-    pub(crate) async fn attest_region(
+    /// A region that has stopped answering because of an alarm about itself is at fault, and not
+    /// merely unavailable.
+    pub(crate) async fn explain_failure<T>(
         &self,
         region: RegionId,
-        commitments: &[SignedCommitment],
-    ) -> Result<SignedTreeHead, Failure> {
-        let remote = self.get_region(region);
-        match remote.attest(commitments).await {
-            Err(failure @ Failure::Incomplete(_)) => {
-                let alarms = Self::read_alarms(&self.replicas[region.index()]).await;
-                let alarm = alarms
-                    .into_iter()
-                    .find(|it| it.region.as_deref() == Some(remote.get_region_name()));
-                Err(alarm.map_or(failure, Failure::from))
-            }
-            result => result,
-        }
+        result: Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        self.explain_by_alarms(region, &self.replicas[region.index()], result).await
     }
 
-    /// Returns the faults that `replicas` report, starting with those that have evidence.
-    pub(crate) async fn read_alarms(replicas: impl IntoIterator<Item = &Remote>) -> Vec<Finding> {
-        let mut alarms = join_all(replicas.into_iter().map(Remote::read_alarms)).await.concat();
-        alarms.sort_by_key(|alarm| alarm.evidence.is_none());
+    /// Replaces an incomplete `result` by an alarm of `reporters` about `region`, if there is one.
+    pub(crate) async fn explain_by_alarms<T>(
+        &self,
+        region: RegionId,
+        reporters: impl IntoIterator<Item = &Remote>,
+        result: Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        let Err(failure @ Failure::Incomplete(_)) = result else { return result };
+        let alarms = Self::read_alarms(reporters).await.findings;
+        let name = get_region_name(&self.genesis, region);
+        let alarm = alarms.into_iter().find(|it| it.region.as_deref() == Some(name));
+        Err(alarm.map_or(failure, Failure::from))
+    }
+
+    pub(crate) async fn read_alarms(replicas: impl IntoIterator<Item = &Remote>) -> Alarms {
+        let read_replica = async |it: &Remote| Some((it.region, it.read_alarms().await.ok()?));
+        let responses = join_all(replicas.into_iter().map(read_replica)).await;
+        let mut alarms = Alarms::default();
+        for (region, (replica, findings)) in responses.into_iter().flatten() {
+            alarms.reporters.insert((region, replica));
+            alarms.findings.extend(findings);
+        }
+        alarms.findings.sort_by_key(|alarm| alarm.evidence.is_none());
         alarms
     }
 
     /// Returns a remote that fails over between the replicas of `region`.
     pub(crate) fn get_region(&self, region: RegionId) -> Remote {
-        Remote { genesis: self.genesis.clone(), client: self.client.clone(), region, replica: None }
+        let (genesis, client) = (self.genesis.clone(), self.client.clone());
+        Remote { genesis, other_keys: None, client, region, replica: None }
     }
 }

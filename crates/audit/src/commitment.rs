@@ -44,6 +44,23 @@ impl SignedCommitment {
         }
     }
 
+    /// Like [`Self::verify`], but also accepts a key that was retired below the witness's height,
+    /// as a region's keys are if it loses blocks and then changes them. That gives such a key no new
+    /// power, since it can already sign false evidence about its own blocks.
+    pub(crate) fn verify_as_evidence(&self, genesis: &Genesis) -> Result<(), AuditError> {
+        let Err(error) = self.verify(genesis) else { return Ok(()) };
+        let (digest, signature) = match self {
+            Self::Head(certified) => return Ok(certified.verify_as_evidence(genesis)?),
+            Self::Receipt(receipt) => {
+                receipt.verify_events().map_err(AuditError::Receipt)?;
+                (receipt.header.compute_hash(), &receipt.signature)
+            }
+            Self::Statement(signed) => (signed.statement.compute_hash(), &signed.signature),
+        };
+        // The keys of all sets are valid at height 0.
+        genesis.verify_signature(self.get_region(), 0, digest, signature).map_err(|_| error)
+    }
+
     /// Returns the signers' region.
     pub fn get_region(&self) -> RegionId {
         match self {

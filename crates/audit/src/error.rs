@@ -39,12 +39,20 @@ pub enum AuditError {
     NoResult,
     #[error("the receipt is invalid: {0}")]
     Receipt(ReceiptError),
+    #[error(
+        "the receipt is invalid: its signature is by a key that was retired below its height, {0}"
+    )]
+    RetiredKey(u64),
+    #[error("the reply has {0}, which no receipt covers")]
+    UncoveredMembers(&'static str),
     #[error("no receipt covers region {}, height {}, index {}", .0.region, .0.height, .0.index)]
     MissingReceipt(Position),
     #[error("the result has no `position`")]
     MissingPosition,
     #[error("the event at the result's position is neither a request nor a decision")]
     UnexpectedEvent,
+    #[error("the receipt of {0} is about an account of another region")]
+    ForeignAccount(RegionName),
     #[error(transparent)]
     Signature(#[from] SignatureError),
     #[error(transparent)]

@@ -76,6 +76,9 @@ pub struct EvidenceDocument {
     /// The member sets that lead from the trust root to the keys in `evidence`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub member_sets: Vec<String>,
+    /// Whether a receipt, head or statement in `evidence` is above the last block of its key.
+    #[serde(skip)]
+    pub(crate) has_retired_key: bool,
 }
 
 impl EvidenceDocument {
@@ -87,6 +90,10 @@ impl EvidenceDocument {
             verdict,
             evidence: encode_base64(evidence),
             member_sets: encode_member_sets(genesis),
+            has_retired_key: evidence
+                .list_signed_parts()
+                .iter()
+                .any(|it| it.verify(genesis).is_err()),
         })
     }
 
@@ -95,16 +102,18 @@ impl EvidenceDocument {
         let base64 = alarm.evidence.as_deref().ok_or(AuditError::NoFault("the alarm has none"))?;
         let document = Self::new(&Evidence::Alarm(decode_evidence(base64)?), genesis)?;
         check_field("region", &*alarm.region, &document.verdict.region)?;
+        check_field("kind", &alarm.kind, &document.verdict.kind.to_string())?;
         Ok(document)
     }
 
-    /// Verifies the evidence, and that the document names the region at fault.
-    pub fn verify(&self, genesis: &Genesis) -> Result<Verdict, AuditError> {
+    /// Verifies the evidence and the document's verdict, and returns the document that follows
+    /// from the evidence.
+    pub fn verify(&self, genesis: &Genesis) -> Result<Self, AuditError> {
         check_field("ledger", &self.ledger, &genesis.id())?;
         add_member_sets(genesis, &self.member_sets)?;
-        let verdict = decode_evidence::<Evidence>(&self.evidence)?.verify(genesis)?;
-        check_field("", &self.verdict, &verdict)?;
-        Ok(verdict)
+        let document = Self::new(&decode_evidence(&self.evidence)?, genesis)?;
+        check_field("", &self.verdict, &document.verdict)?;
+        Ok(document)
     }
 }
 
@@ -114,7 +123,7 @@ impl Evidence {
     /// Checks every signature and proof against the trust root, and that they show a fault.
     pub fn verify(&self, genesis: &Genesis) -> Result<Verdict, AuditError> {
         let signed_parts = self.list_signed_parts();
-        signed_parts.iter().try_for_each(|commitment| commitment.verify(genesis))?;
+        signed_parts.iter().try_for_each(|commitment| commitment.verify_as_evidence(genesis))?;
         let (region, kind, detail) = self.find_fault(genesis)?;
         let other_region =
             signed_parts.iter().map(SignedCommitment::get_region).find(|it| *it != region);
@@ -143,7 +152,8 @@ impl Evidence {
         }
     }
 
-    fn find_fault(&self, genesis: &Genesis) -> Result<ProvenFault, AuditError> {
+    /// Checks the proofs, and none of the signatures outside an alarm.
+    pub(crate) fn find_fault(&self, genesis: &Genesis) -> Result<ProvenFault, AuditError> {
         match self {
             Self::Rollback { commitment, challenge, statement } => {
                 verify_rollback(commitment, challenge, statement)

@@ -2,26 +2,40 @@
 //!
 //! Pages are stored as they arrive, and [`replay_export`](crate::replay_export) verifies them. The
 //! checkpoints need no file, because each region's events contain the global log.
+//!
+//! A finding can be permanent, so it ends only the export of its own region.
 
 mod manifest;
+mod start_statements;
 
 use std::cell::RefCell;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::anyhow;
-use futures_util::future::try_join_all;
+use anyhow::{Result, anyhow, ensure};
+use futures_util::future::join_all;
 use zledger_types::{AuditTree, RegionId, SignedTreeHead};
 
 pub(crate) use self::manifest::get_blocks_path;
-pub use self::manifest::{Manifest, RegionExport};
+pub use self::manifest::{Manifest, Omission, RegionExport};
+pub(crate) use self::start_statements::StartStatements;
+use crate::finding::merge_finding;
 use crate::readable::encode_base64;
 use crate::record_file::{RecordFile, lock_directory};
 use crate::remote::Remote;
-use crate::{Cluster, Failure, SignedCommitment};
+use crate::{Challenge, Cluster, Failure, Finding, SignedCommitment};
 
 /// An interrupted export repeats at most this much work.
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The result of an export.
+#[derive(Debug)]
+pub struct ExportReport {
+    /// What the directory has, or the reason why the export must be repeated.
+    pub manifest: Result<Manifest>,
+    /// The faults, for each of which the manifest omits a region.
+    pub findings: Vec<Finding>,
+}
 
 /// Exports all that each region has committed by now, after what `directory` already has. Blocks
 /// come from the replica with index `replica` in each region, or by default from followers.
@@ -31,44 +45,11 @@ pub async fn export_history(
     directory: &Path,
     replica: Option<usize>,
     report_progress: impl Fn(u64, u64),
-) -> Result<Manifest, Failure> {
-    let (genesis, _lock) = (cluster.genesis(), lock_directory(directory)?);
-    let (mut manifest, previous) = match Manifest::get_path(directory).try_exists()? {
-        true => Manifest::load(directory, genesis)?,
-        false => (Manifest::new(genesis), Vec::new()),
-    };
-    let starts = attest_regions(cluster, &previous).await?;
-    let statements = attest_regions(cluster, &starts).await?;
-    for ((export, start), statement) in manifest.regions.iter_mut().zip(starts).zip(&statements) {
-        (export.statement, export.start_height) =
-            (encode_base64(statement), start.statement.blocks.size);
-    }
-    for region in genesis.region_ids() {
-        cluster.get_region(region).update_member_sets().await?;
-    }
-    manifest.member_sets = crate::members::encode_member_sets(genesis);
-    manifest.save(directory)?;
-    let total_count = statements.iter().map(|signed| signed.statement.blocks.size).sum();
-    let heights = RefCell::new(manifest.regions.iter().map(|it| it.height).collect::<Vec<_>>());
-    let report_height = |region: RegionId, height| {
-        heights.borrow_mut()[region.index()] = height;
-        report_progress(heights.borrow().iter().sum(), total_count);
-    };
-    let exporter = Exporter { cluster, directory, replica, manifest: RefCell::new(manifest) };
-    try_join_all(statements.iter().map(|it| exporter.export_region(it, &report_height))).await?;
-    Ok(exporter.manifest.into_inner())
-}
-
-/// Returns a statement of each region that extends its `previous` one, if there is one.
-async fn attest_regions(
-    cluster: &Cluster,
-    previous: &[SignedTreeHead],
-) -> Result<Vec<SignedTreeHead>, Failure> {
-    let attest_region = async |region: RegionId| {
-        let commitment = previous.get(region.index()).copied().map(SignedCommitment::Statement);
-        cluster.attest_region(region, commitment.as_slice()).await
-    };
-    try_join_all(cluster.genesis().region_ids().map(attest_region)).await
+) -> ExportReport {
+    let manifest = RefCell::new(Manifest::new(cluster.genesis()));
+    let exporter = Exporter { cluster, directory, replica, manifest, findings: RefCell::default() };
+    let manifest = exporter.export_regions(report_progress).await;
+    ExportReport { manifest, findings: exporter.findings.into_inner() }
 }
 
 struct Exporter<'a> {
@@ -76,12 +57,169 @@ struct Exporter<'a> {
     directory: &'a Path,
     replica: Option<usize>,
     manifest: RefCell<Manifest>,
+    findings: RefCell<Vec<Finding>>,
 }
 
 impl Exporter<'_> {
+    async fn export_regions(&self, report_progress: impl Fn(u64, u64)) -> Result<Manifest> {
+        let (genesis, _lock) = (self.cluster.genesis(), lock_directory(self.directory)?);
+        let (path, extension_path) =
+            (Manifest::get_path(self.directory), Manifest::get_extension_path(self.directory));
+        let progress_path = if path.try_exists()? { &extension_path } else { &path };
+        let (mut previous, mut complete_rows) = (vec![None; genesis.regions().len()], Vec::new());
+        for saved_path in [&path, &extension_path] {
+            if saved_path.try_exists()? {
+                let (saved, statements) = Manifest::load(saved_path, genesis)?;
+                if *saved_path == path {
+                    let signed = Vec::from_iter(statements.iter().flatten().copied());
+                    let starts = StartStatements::load(self.directory, &signed);
+                    starts.save_as_previous(self.directory)?;
+                    let rows = saved.regions.iter().cloned().zip(&statements);
+                    complete_rows.extend(rows.filter_map(|(row, signed)| {
+                        let statement = signed.as_ref()?.statement;
+                        (row.height == statement.blocks.size).then_some((statement.region, row))
+                    }));
+                }
+                let rows = &mut self.manifest.borrow_mut().regions;
+                if saved.regions.iter().zip(&*rows).all(|(new, old)| new.height >= old.height) {
+                    (*rows, previous) = (saved.regions, statements);
+                }
+            }
+        }
+        let (starts, statements) = self.attest_regions(&previous).await?;
+        // A wrong trust root causes this, and must not leave a manifest of its ledger.
+        ensure!(!statements.is_empty(), "no region was exported");
+        // The start statements belong to `manifest.json`, which an extension replaces at its end.
+        let save_manifest = |manifest: &Manifest| {
+            starts.save(self.directory)?;
+            manifest.save(&path)
+        };
+        if *progress_path == path {
+            save_manifest(&self.manifest.borrow())?;
+        } else {
+            self.manifest.borrow().save(&extension_path)?;
+        }
+        let heights = Vec::from_iter(self.manifest.borrow().regions.iter().map(|it| it.height));
+        let count_missing = |it: &SignedTreeHead| {
+            it.statement.blocks.size.saturating_sub(heights[it.statement.region.index()])
+        };
+        let total_count = statements.iter().map(count_missing).chain(heights.clone()).sum();
+        let heights = RefCell::new(heights);
+        let report_height = |region: RegionId, height| {
+            heights.borrow_mut()[region.index()] = height;
+            report_progress(heights.borrow().iter().sum(), total_count);
+        };
+        self.run_step(async |region| {
+            let signed = statements.iter().find(|it| it.statement.region == region);
+            let signed = signed.expect("a region without a statement is omitted");
+            self.export_region(signed, progress_path, &report_height).await
+        })
+        .await?;
+
+        // The earlier copy of an omitted region stays usable, and its extension stays unfinished.
+        let progress = self.manifest.borrow().clone();
+        let mut manifest = progress.clone();
+        for (region, row) in complete_rows.into_iter().filter(|it| progress.is_omitted(it.0)) {
+            manifest.regions[region.index()] = row;
+        }
+        let is_finished = manifest.regions == progress.regions;
+        if !is_finished {
+            progress.save(&extension_path)?;
+        }
+        save_manifest(&manifest)?;
+        if is_finished && extension_path.try_exists()? {
+            std::fs::remove_file(&extension_path)?;
+        }
+        Ok(manifest)
+    }
+
+    /// Runs `step` for each region that is not omitted, and omits those that have a finding.
+    /// Returns the outputs by region.
+    async fn run_step<T>(
+        &self,
+        step: impl AsyncFn(RegionId) -> Result<T, Failure>,
+    ) -> Result<Vec<Option<T>>> {
+        let run_region = async |region| {
+            if self.manifest.borrow().is_omitted(region) {
+                return Ok(None);
+            }
+            match step(region).await {
+                Ok(output) => Ok(Some(output)),
+                Err(Failure::Finding(finding)) => {
+                    self.omit_region(region, *finding);
+                    Ok(None)
+                }
+                Err(Failure::Incomplete(error)) => Err(error),
+            }
+        };
+        join_all(self.cluster.genesis().region_ids().map(run_region)).await.into_iter().collect()
+    }
+
+    fn omit_region(&self, region: RegionId, finding: Finding) {
+        self.manifest.borrow_mut().omit_region(region, &finding);
+        merge_finding(&mut self.findings.borrow_mut(), finding);
+    }
+
+    /// A region about which any replica has an alarm may never answer again.
+    async fn explain_failure<T>(
+        &self,
+        region: RegionId,
+        result: Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        self.cluster.explain_by_alarms(region, self.cluster.replicas.iter().flatten(), result).await
+    }
+
+    /// Returns a statement of each region that is not omitted, and puts them in the manifest. Each
+    /// extends the region's `previous` one, if there is one, and is signed after the start statements.
+    async fn attest_regions(
+        &self,
+        previous: &[Option<SignedTreeHead>],
+    ) -> Result<(StartStatements, Vec<SignedTreeHead>)> {
+        let genesis = self.cluster.genesis();
+        let attest_region = async |region: RegionId,
+                                   known: &[Option<SignedTreeHead>],
+                                   challenge: Option<Challenge>| {
+            let commitment = known[region.index()].map(SignedCommitment::Statement);
+            let challenge = challenge.unwrap_or_else(|| Challenge::new(commitment.as_slice()));
+            let remote = self.cluster.get_region(region);
+            self.explain_failure(region, remote.attest_with(challenge, commitment.as_slice()).await)
+                .await
+        };
+        let starts = self.run_step(async |it| attest_region(it, previous, None).await).await?;
+        let all_starts = StartStatements(starts.iter().flatten().copied().collect());
+        let challenge = Some(all_starts.create_challenge());
+        let statements =
+            self.run_step(async |it| attest_region(it, &starts, challenge.clone()).await).await?;
+        let merge_member_sets = async |region| {
+            let result = self.cluster.get_region(region).merge_member_sets().await;
+            self.explain_failure(region, result).await
+        };
+        for fork in self.run_step(merge_member_sets).await?.into_iter().flatten().flatten() {
+            if let Some(region) = genesis.region_ids().find(|it| fork.accuses_region(genesis, *it))
+            {
+                self.omit_region(region, fork);
+            }
+        }
+        let record_statement = async |region: RegionId| {
+            let both = starts[region.index()].zip(statements[region.index()]);
+            let (start, signed) = both.expect("a region without a statement is omitted");
+            self.cluster
+                .get_region(region)
+                .check_current_key(&SignedCommitment::Statement(signed))?;
+            let export = &mut self.manifest.borrow_mut().regions[region.index()];
+            (export.statement, export.start_height) =
+                (encode_base64(&signed), start.statement.blocks.size);
+            Ok(signed)
+        };
+        let statements = self.run_step(record_statement).await?;
+        self.manifest.borrow_mut().member_sets = crate::members::encode_member_sets(genesis);
+        Ok((all_starts, statements.into_iter().flatten().collect()))
+    }
+
     async fn export_region(
         &self,
         SignedTreeHead { statement, .. }: &SignedTreeHead,
+        progress_path: &Path,
         report_height: impl Fn(RegionId, u64),
     ) -> Result<(), Failure> {
         let (region, last_height) = (statement.region, statement.blocks.size);
@@ -90,8 +228,10 @@ impl Exporter<'_> {
         let path = get_blocks_path(self.directory, self.cluster.genesis(), region);
         let mut file = RecordFile::open_for_append(&path, byte_count)?;
         let (mut sources, mut save_time) = (self.list_sources(region).await?, Instant::now());
+        let mut is_attested = false;
         while height < last_height {
-            let (page, block_count) = read_page(&mut sources, height + 1, last_height).await?;
+            let result = read_page(&mut sources, &mut is_attested, height + 1, last_height).await;
+            let (page, block_count) = self.explain_failure(region, result).await?;
             file.append(&page)?;
             height += block_count;
             report_height(region, height);
@@ -99,7 +239,7 @@ impl Exporter<'_> {
                 let mut manifest = self.manifest.borrow_mut();
                 let export = &mut manifest.regions[region.index()];
                 (export.height, export.byte_count) = (height, file.sync()?);
-                manifest.save(self.directory)?;
+                manifest.save(progress_path)?;
                 save_time = Instant::now();
             }
         }
@@ -124,14 +264,24 @@ impl Exporter<'_> {
     }
 }
 
-/// Returns a page and its block count. Drops each of `sources` that fails, except the last.
+/// Returns a page and its block count. Drops each of `sources` that fails, except the last. Pages are
+/// not signed, so a source first shows by a statement that its URL leads to this region and ledger.
 async fn read_page(
     sources: &mut Vec<Remote>,
+    is_attested: &mut bool,
     first: u64,
     last: u64,
 ) -> Result<(Vec<u8>, u64), Failure> {
     let page = loop {
-        match sources[0].read_page(AuditTree::Blocks, first, last).await {
+        let read_attested_page = async {
+            if !*is_attested {
+                sources[0].attest(&[]).await?;
+            }
+            sources[0].read_page(AuditTree::Blocks, first, last).await
+        };
+        let result = read_attested_page.await;
+        *is_attested = result.is_ok();
+        match result {
             Err(_) if sources.len() > 1 => _ = sources.remove(0),
             result => break result?,
         }

@@ -70,6 +70,11 @@ impl Finding {
         Self { region: None, kind, detail: detail.to_string(), evidence: None }
     }
 
+    /// Returns whether the finding names `region` as the one at fault.
+    pub(crate) fn accuses_region(&self, genesis: &Genesis, region: RegionId) -> bool {
+        self.region.as_deref() == Some(get_region_name(genesis, region))
+    }
+
     /// Returns `None` if `evidence` proves no fault.
     pub(crate) fn from_evidence(genesis: &Genesis, evidence: &Evidence) -> Option<Self> {
         EvidenceDocument::new(evidence, genesis).ok().map(Self::from)
@@ -104,9 +109,25 @@ impl Finding {
     }
 }
 
+/// Keeps one finding for each region, and one of each kind among those that name none: the first
+/// with evidence, or else the first.
+pub(crate) fn merge_finding(findings: &mut Vec<Finding>, new: Finding) {
+    let is_same =
+        |it: &Finding| it.region == new.region && (it.region.is_some() || it.kind == new.kind);
+    match findings.iter_mut().find(|it| is_same(it)) {
+        Some(known) if known.evidence.is_none() && new.evidence.is_some() => *known = new,
+        Some(_) => {}
+        None => findings.push(new),
+    }
+}
+
 impl From<EvidenceDocument> for Finding {
     fn from(document: EvidenceDocument) -> Self {
-        let Verdict { region, other_region, kind, detail } = document.verdict.clone();
+        let Verdict { region, other_region, kind, mut detail } = document.verdict.clone();
+        if document.has_retired_key {
+            detail += "; a signer's key was retired below the height that it signed, so either the \
+                       region lost blocks, or a copy of that key was kept";
+        }
         let evidence = Some(document);
         match other_region {
             Some(other) => {

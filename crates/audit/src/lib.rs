@@ -3,16 +3,19 @@
 //! - [`verify_proof_document`] and [`verify_reply`] check saved documents offline. They derive the
 //!   readable fields from the binary evidence and require them to be equal, so a reader can trust
 //!   what a document says.
-//! - [`Cluster::check_receipts`] and [`watch_once`] compare what a region signed earlier with its
+//! - [`ChainCheck`] and [`watch_once`] compare what a region signed earlier with its
 //!   present chain. A contradiction is a [`Finding`], with [`Evidence`] that verifies offline.
 //! - [`export_history`] copies the history, and [`replay_export`] recomputes all of it.
 //!
 //! The crate shares no code with the state machine or the HTTP server, and so cannot share their
 //! bugs. `docs/auditing.md` is the guide.
 
+mod branches;
+mod chain_check;
 mod checkpoints;
 mod cluster;
 mod commitment;
+mod document;
 mod error;
 mod evidence;
 mod export;
@@ -28,11 +31,14 @@ mod replay;
 mod request;
 mod watch;
 
+pub use branches::MemberBranches;
+pub use chain_check::ChainCheck;
 pub use cluster::Cluster;
 pub use commitment::{Challenge, SignedCommitment};
+pub use document::parse_document;
 pub use error::AuditError;
 pub use evidence::{Evidence, EvidenceDocument, Verdict};
-pub use export::{Manifest, RegionExport, export_history};
+pub use export::{ExportReport, Manifest, Omission, RegionExport, export_history};
 pub use finding::{Failure, Finding, FindingKind};
 pub use members::add_member_sets;
 pub use proof::{ProvenTransfer, verify_proof_document};

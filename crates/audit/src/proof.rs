@@ -12,7 +12,9 @@ use zledger_types::{
 
 use crate::AuditError;
 use crate::lifecycle::{Lifecycle, Step};
-use crate::readable::{RegionNames, check_field, convert_reason, convert_time, decode_evidence};
+use crate::readable::{
+    RegionNames, check_field, convert_reason, convert_time, decode_evidence, select_deadline,
+};
 
 /// What a valid proof establishes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -37,6 +39,10 @@ pub struct ProvenTransfer {
     /// Contains the credit account's region if the checkpoint covers its decision, and the server
     /// could not obtain the proof of it.
     pub unavailable_regions: Vec<api::RegionName>,
+    /// Whether the proof does not exclude a release or refund, although it has none: the channel
+    /// is stopped, and has ended holds behind an earlier one that stays open.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub may_omit_ending: bool,
 }
 
 /// Verifies that `document` proves its readable fields against `root`, which the caller must have
@@ -58,7 +64,9 @@ pub fn verify_proof_document(
     let proven = describe_proof(&proof, &lifecycle, root, &document.unavailable_regions)?;
     check_field("checkpoint", &document.checkpoint, &proven.checkpoint)?;
     check_field("root", &document.root, &root.to_string())?;
-    check_field("transfer", &document.transfer, &proven.transfer)?;
+    let deadline = select_deadline(proven.transfer.deadline, document.transfer.deadline);
+    let transfer = api::TransferContent { deadline, ..proven.transfer.clone() };
+    check_field("transfer", &document.transfer, &transfer)?;
     check_field("steps", &document.steps, &proven.steps)?;
     Ok(proven)
 }
@@ -136,7 +144,16 @@ fn describe_proof(
             &names,
             claimed_unavailable,
         )?,
+        may_omit_ending: may_omit_ending(lifecycle, &checkpoint.cut),
     })
+}
+
+fn may_omit_ending(lifecycle: &Lifecycle, cut: &Cut) -> bool {
+    let side = cut.get_channel(lifecycle.get_source(), lifecycle.get_destination());
+    !matches!(lifecycle.get_last_kind(), StepKind::Release | StepKind::Refund)
+        && side.zip(lifecycle.sequence).is_some_and(|(side, sequence)| {
+            side.resolved_count < sequence.min(side.count_endings())
+        })
 }
 
 /// Uses the channel counters in `cut` to detect omitted steps, so that a final transfer cannot be

@@ -41,8 +41,22 @@ impl RegionNames<'_> {
 
 /// Saturates at the last time that RFC 3339 can express, as the API does.
 pub fn convert_time(unix_ms: u64) -> Timestamp {
-    let time = i64::try_from(unix_ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
-    time.unwrap_or(Timestamp::MAX)
+    // `Timestamp::from_millisecond` refuses the fraction of the last second.
+    Timestamp::UNIX_EPOCH
+        .checked_add(std::time::Duration::from_millis(unix_ms))
+        .unwrap_or(Timestamp::MAX)
+}
+
+/// Returns the deadline to compare with `stated`. Releases 0.1 and 0.2 rendered each fraction of the
+/// last representable second as [`Timestamp::MAX`].
+pub fn select_deadline(signed: Option<Timestamp>, stated: Option<Timestamp>) -> Option<Timestamp> {
+    let was_saturated =
+        |it: Timestamp| it.as_second() == Timestamp::MAX.as_second() && it.subsec_nanosecond() > 0;
+    if stated == Some(Timestamp::MAX) && signed.is_some_and(was_saturated) {
+        stated
+    } else {
+        signed
+    }
 }
 
 pub fn convert_reason(reason: Reason) -> api::Reason {

@@ -118,8 +118,8 @@ impl RecordFile {
         Ok(())
     }
 
-    /// A record is either all written or all buffered.
-    fn read_exact(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+    /// The range must be all written or all buffered, as each record is.
+    pub fn read_exact(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
         let result = match offset.checked_sub(self.written_length) {
             None => self.file.read_exact_at(bytes, offset),
             Some(index) => {

@@ -1,30 +1,35 @@
 //! Reads from a region, each verified before it is returned.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::fmt::Display;
 use std::sync::Arc;
 
-use anyhow::anyhow;
+use anyhow::{anyhow, ensure};
 use serde::de::DeserializeOwned;
 use zledger_api::{self as api, MAX_PROOF_COUNT, TreeName};
 use zledger_client::Client;
 use zledger_merkle::{verify_consistency, verify_inclusion};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AuditTree, CertifiedHead, Genesis, Hash, HeaderProof, PrefixProof, Receipt, RegionId,
-    SignatureError, SignedTreeHead, TreeHead,
+    AlarmError, AuditTree, CertifiedHead, EndorsedMemberSet, Genesis, Hash, HeaderProof,
+    PrefixProof, Receipt, RegionId, SignedTreeHead, TreeHead,
 };
 
 use crate::evidence::find_shorter_tree;
-use crate::members::{add_member_sets, find_fork};
+use crate::members::find_fork;
 use crate::readable::{decode_evidence, get_region_name};
 use crate::{
-    Challenge, Evidence, EvidenceDocument, Failure, Finding, FindingKind, SignedCommitment,
+    AuditError, Challenge, Evidence, EvidenceDocument, Failure, Finding, FindingKind,
+    SignedCommitment,
 };
 
 /// One replica, or whichever replica of a region answers.
 #[derive(Clone)]
 pub(crate) struct Remote {
     pub genesis: Arc<Genesis>,
+    /// Present if the witnesses can have keys of member sets that the region has lost.
+    pub other_keys: Option<Arc<Genesis>>,
     pub client: Client,
     pub region: RegionId,
     pub replica: Option<usize>,
@@ -41,7 +46,15 @@ impl Remote {
         &self,
         commitments: &[SignedCommitment],
     ) -> Result<SignedTreeHead, Failure> {
-        let challenge = Challenge::new(commitments);
+        self.attest_with(Challenge::new(commitments), commitments).await
+    }
+
+    /// Like [`Self::attest`], with a `challenge` that is bound to `witnesses` and possibly to more.
+    pub async fn attest_with(
+        &self,
+        challenge: Challenge,
+        commitments: &[SignedCommitment],
+    ) -> Result<SignedTreeHead, Failure> {
         let statement = self.read_statement(challenge.compute_hash()).await?;
         let get_size = |tree| statement.statement.get_tree(tree).size;
         if let Some(commitment) =
@@ -112,27 +125,32 @@ impl Remote {
     pub async fn read_certified_head(&self) -> Result<Arc<CertifiedHead>, Failure> {
         let reply = self.client.get_certified_head(self.get_region_name()).await;
         let subject = "the certified head";
-        let certified: CertifiedHead =
-            self.decode_value(subject, &self.require_reply(reply)?.head)?;
-        self.verify_signed(subject, |genesis| certified.verify(genesis)).await?;
-        if certified.head.region != self.region {
-            return Err(self.reject_reply(subject, "it is of another region"));
-        }
-        Ok(Arc::new(certified))
+        let certified: Arc<CertifiedHead> =
+            Arc::new(self.decode_value(subject, &self.require_reply(reply)?.head)?);
+        self.verify_signed(subject, SignedCommitment::Head(certified.clone())).await?;
+        Ok(certified)
     }
 
-    /// Returns the faults that the replica reports, and none if it does not answer.
-    pub async fn read_alarms(&self) -> Vec<Finding> {
-        let status = self.client.get_status(self.get_region_name()).await;
-        let alarms = status.map(|status| status.alarms).unwrap_or_default();
+    /// Returns the index of the replica that answers, and the faults that it reports.
+    pub async fn read_alarms(&self) -> Result<(u8, Vec<Finding>), Failure> {
+        let status = self.require_reply(self.client.get_status(self.get_region_name()).await)?;
+        self.require_own_region(*status.region == *self.get_region_name())?;
+        Ok((status.replica, self.verify_alarms(&status.alarms).await))
+    }
+
+    async fn verify_alarms(&self, alarms: &[api::Alarm]) -> Vec<Finding> {
         if alarms.is_empty() {
             return Vec::new();
         }
-        let has_member_sets = match self.update_member_sets().await {
-            Err(Failure::Finding(fork)) => return vec![*fork],
-            result => result.is_ok(),
+        let (has_member_sets, fork) = match self.merge_member_sets().await {
+            Ok(Some(fork)) => (false, Some(fork)),
+            Err(Failure::Finding(fork)) => (false, Some(*fork)),
+            result => (result.is_ok(), None),
         };
-        alarms.iter().map(|alarm| self.verify_alarm(alarm, has_member_sets)).collect()
+        let findings = alarms.iter().map(|alarm| self.verify_alarm(alarm, has_member_sets));
+        // Evidence with the keys of the other side of `fork` cannot be verified.
+        let findings = findings.filter(|it| fork.is_none() || it.region.is_some());
+        fork.iter().cloned().chain(findings).collect()
     }
 
     /// A replica needs evidence to accuse another region, but not its own. Evidence that is
@@ -156,6 +174,9 @@ impl Remote {
         let obstacle = match (alarm.is_evidence_withheld, has_member_sets) {
             (true, _) => "only the auditor and operator credentials may read",
             (false, false) => "cannot be verified until the region serves its member sets",
+            (false, true) if matches!(cause, AuditError::Alarm(AlarmError::Signature(_))) => {
+                return self.describe_foreign_reply("an alarm", cause);
+            }
             (false, true) => return self.describe_invalid_reply("an alarm", cause),
         };
         let detail = format!(
@@ -165,26 +186,66 @@ impl Remote {
         Finding::unattributed(FindingKind::Alarm, detail)
     }
 
-    /// Adds the member sets that verify all that the region has signed so far.
-    pub async fn update_member_sets(&self) -> Result<(), Failure> {
+    /// Returns the member sets of all regions that this one has recorded, which are not verified.
+    pub async fn read_member_sets(&self) -> Result<Vec<Arc<EndorsedMemberSet>>, Failure> {
         let reply = self.client.with_retries(true).get_member_sets(self.get_region_name()).await;
-        add_member_sets(&self.genesis, &self.require_reply(reply)?.sets).map_err(|error| {
-            let reject = || self.reject_reply("a member set", &error);
-            find_fork(&error).map_or_else(reject, |evidence| self.create_evidence_failure(evidence))
-        })
+        let sets = self.require_reply(reply)?.sets;
+        sets.iter().map(|it| self.decode_value("a member set", it).map(Arc::new)).collect()
     }
 
-    /// Runs `verify`, and if that fails, once more with the region's latest member sets.
+    /// Adds the member sets that verify all that the region has signed so far. Returns a fork of
+    /// another region's sets, which does not prevent the verification of this region.
+    pub async fn merge_member_sets(&self) -> Result<Option<Finding>, Failure> {
+        let mut forks = BTreeMap::new();
+        for endorsed in self.read_member_sets().await? {
+            if let Entry::Vacant(entry) = forks.entry(endorsed.set.region)
+                && let Err(error) = self.genesis.add_member_set(&endorsed)
+            {
+                let error = AuditError::from(error);
+                let reject = || self.describe_foreign_reply("a member set", &error);
+                entry.insert(find_fork(&error).ok_or_else(reject)?);
+            }
+        }
+        if let Some(evidence) = forks.remove(&self.region) {
+            return Err(self.create_evidence_failure(evidence));
+        }
+        match forks.pop_first().map(|(_, evidence)| self.create_evidence_failure(evidence)) {
+            Some(Failure::Finding(fork)) => Ok(Some(*fork)),
+            Some(failure) => Err(failure),
+            None => Ok(None),
+        }
+    }
+
+    /// Verifies `witness`, and if that fails, once more with the region's latest member sets. Only
+    /// a signature by a present or retired key of this region attributes a reply to it.
     async fn verify_signed(
         &self,
         subject: &str,
-        verify: impl Fn(&Genesis) -> Result<(), SignatureError>,
+        commitment: SignedCommitment,
     ) -> Result<(), Failure> {
-        if verify(&self.genesis).is_err() {
-            self.update_member_sets().await?;
-            verify(&self.genesis).map_err(|cause| self.reject_reply(subject, cause))?;
+        self.require_own_region(commitment.get_region() == self.region)?;
+        if commitment.verify(&self.genesis).is_ok() {
+            return Ok(());
         }
-        Ok(())
+        self.merge_member_sets().await?;
+        commitment.verify(&self.genesis).map_err(|cause| {
+            // A head is read only from a replica whose statement is valid.
+            let is_attributable = matches!(commitment, SignedCommitment::Head(_))
+                || commitment.verify_as_evidence(&self.genesis).is_ok();
+            match is_attributable {
+                true => self.reject_reply(subject, cause),
+                false => self.describe_foreign_reply(subject, cause).into(),
+            }
+        })
+    }
+
+    /// Verifies `witness` again, with the member sets that all regions have supplied since. A region
+    /// that lost a set, or a host that kept a retired key, does not supply that set.
+    pub fn check_current_key(&self, commitment: &SignedCommitment) -> Result<(), Failure> {
+        commitment.verify(&self.genesis).map_err(|cause| {
+            let cause = format!("its key is retired at that height: {cause}");
+            self.reject_reply(commitment.describe(), cause)
+        })
     }
 
     /// Returns an encoded page, which is not verified.
@@ -209,6 +270,16 @@ impl Remote {
         Finding::new(&self.genesis, self.region, FindingKind::InvalidReply, detail)
     }
 
+    /// Returns the finding that no key of the trust root signs `subject`, which accuses no region.
+    pub fn describe_foreign_reply(&self, subject: &str, cause: impl Display) -> Finding {
+        let (replica, name) = (self.describe_replica(), self.get_region_name());
+        let detail = format!(
+            "{subject} from the URL of {replica} of {name} is invalid: {cause}; check that the \
+             cluster file and the trust root are of the same ledger"
+        );
+        Finding::unattributed(FindingKind::InvalidReply, detail)
+    }
+
     fn describe_replica(&self) -> String {
         self.replica.map_or("a replica".into(), |index| format!("replica {index}"))
     }
@@ -218,8 +289,8 @@ impl Remote {
         let subject = "the statement";
         let signed: SignedTreeHead =
             self.decode_value(subject, &self.require_reply(reply)?.statement)?;
-        self.verify_signed(subject, |genesis| signed.verify(genesis)).await?;
-        if (signed.statement.region, signed.statement.nonce) != (self.region, nonce) {
+        self.verify_signed(subject, SignedCommitment::Statement(signed)).await?;
+        if signed.statement.nonce != nonce {
             return Err(self.reject_reply(subject, "it has another region or nonce"));
         }
         Ok(signed)
@@ -273,8 +344,27 @@ impl Remote {
     }
 
     fn create_evidence_failure(&self, evidence: Evidence) -> Failure {
-        let finding = Finding::from_evidence(&self.genesis, &evidence);
-        finding.expect("each part of the evidence was verified").into()
+        let finding = Finding::from_evidence(&self.genesis, &evidence).or_else(|| {
+            let other_keys = self.other_keys.as_ref()?;
+            // No document can have the keys of both sides of a fork.
+            Finding::from_evidence(other_keys, &evidence).or_else(|| {
+                let (region, kind, detail) = evidence.find_fault(&self.genesis).ok()?;
+                Some(Finding::new(&self.genesis, region, kind, detail))
+            })
+        });
+        // A member set that has arrived since a part was verified can invalidate that part.
+        let describe_failure = || {
+            let region = self.get_region_name();
+            anyhow!("region {region} contradicts a value that its member sets do not verify").into()
+        };
+        finding.map_or_else(describe_failure, Failure::from)
+    }
+
+    /// A reply of another region shows a mistake in the cluster file, and no fault.
+    fn require_own_region(&self, is_own_region: bool) -> anyhow::Result<()> {
+        let (replica, name) = (self.describe_replica(), self.get_region_name());
+        ensure!(is_own_region, "the URL of {replica} of region {name} leads to another region");
+        Ok(())
     }
 
     fn require_reply<T>(&self, reply: Result<T, zledger_client::Error>) -> Result<T, Failure> {

@@ -8,7 +8,7 @@ use zledger_api as api;
 use zledger_types::{AccountAction, Currency, PaymentDetails, Request, SupplyChange};
 
 use crate::AuditError;
-use crate::readable::RegionNames;
+use crate::readable::{RegionNames, select_deadline};
 
 /// The fields of a request, other than its id. A reply to a write has none of them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,7 +38,7 @@ impl Content {
     /// Returns the fields to compare with `stated`. A reply of release 0.1 has no `iso20022`.
     pub(crate) fn select_stated(&self, stated: &Self) -> Self {
         let iso20022 = self.iso20022.clone().filter(|_| stated.iso20022.is_some());
-        Self { iso20022, ..self.clone() }
+        Self { iso20022, deadline: select_deadline(self.deadline, stated.deadline), ..self.clone() }
     }
 
     fn from_amount(currency: Currency, minor_units: impl Into<u128>) -> Self {

@@ -6,15 +6,17 @@
 mod region;
 mod state;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::future::{join, join_all};
 use serde::Serialize;
 use zledger_types::encoding::Format;
-use zledger_types::{AuditTree, CheckpointPage, Hash, RegionId};
+use zledger_types::{AuditTree, CheckpointPage, Hash, RegionId, TreeHead};
 
 use self::region::{Observation, observe_region};
 pub use self::state::WatchState;
+use crate::checkpoints::{CheckpointChain, HeadFaults};
+use crate::finding::merge_finding;
 use crate::readable::get_region_name;
 use crate::{Cluster, Failure, Finding, FindingKind, SignedCommitment};
 
@@ -31,9 +33,12 @@ pub struct WatchReport {
     pub checkpoint: u64,
     /// The root of the global tree at that checkpoint.
     pub root: Hash,
+    /// Whether the credential is a bank's, which gets no heads. The checkpoints' contents are then
+    /// not verified, and `root` is one that each region that answered has signed or extended.
+    pub are_heads_withheld: bool,
     /// Each region by name.
     pub regions: BTreeMap<String, RegionReport>,
-    /// The faults. If there is one, nothing new was pinned.
+    /// The faults. If there is one, no new checkpoint was pinned.
     pub findings: Vec<Finding>,
 }
 
@@ -46,13 +51,16 @@ pub struct RegionReport {
     pub certified_height: Option<u64>,
     /// The number of replicas that signed the pinned chain in this round.
     pub replica_count: usize,
+    /// The members whose alarms or whose statement did not arrive, also for lack of a URL.
+    pub unchecked_replicas: Vec<u8>,
     /// The reason why the region was not checked completely, which is not a finding.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub unavailable: Option<String>,
 }
 
 /// Checks that every reachable replica extends `state` and the states of `other_watchers`, and
-/// verifies the new checkpoints. `state` advances only if there is no finding.
+/// verifies the new checkpoints. After a finding, `state` keeps its checkpoint and the pins of
+/// each region that failed a check. The other regions' pins advance, because a finding can be permanent.
 pub async fn watch_once(
     cluster: &Cluster,
     state: &mut WatchState,
@@ -60,20 +68,28 @@ pub async fn watch_once(
 ) -> WatchReport {
     let genesis = cluster.genesis();
     let regions = genesis.region_ids().map(|_| RegionReport::default()).collect();
-    let mut round = Round { cluster, next: state.clone(), regions, findings: Vec::new() };
+    let (findings, alarms, common_tree) = Default::default();
+    let mut round = Round { cluster, next: state.clone(), regions, findings, alarms, common_tree };
     round.run(other_watchers).await;
-    if round.findings.is_empty() {
+    if round.findings.is_empty() && round.alarms.is_empty() {
         *state = round.next;
+    } else {
+        for region in genesis.region_ids().filter(|it| !round.has_failed_check(*it)) {
+            state.commitments[region.index()].clone_from(&round.next.commitments[region.index()]);
+        }
     }
+    round.alarms.into_iter().for_each(|alarm| merge_finding(&mut round.findings, alarm));
     let regions = genesis.region_ids().zip(round.regions).map(|(region, report)| {
         let height = state.get_height(region.index());
         (get_region_name(genesis, region).to_owned(), RegionReport { height, ..report })
     });
-    let tree = state.checkpoints.tree.head();
+    let tree = round.common_tree.filter(|_| round.findings.is_empty());
+    let tree = tree.unwrap_or(state.checkpoints.tree.head());
     WatchReport {
         ledger: genesis.id(),
         checkpoint: tree.size,
         root: tree.root,
+        are_heads_withheld: !cluster.can_read_heads,
         regions: regions.collect(),
         findings: round.findings,
     }
@@ -83,12 +99,16 @@ struct Round<'a> {
     cluster: &'a Cluster,
     next: WatchState,
     regions: Vec<RegionReport>,
+    /// The faults that this round's checks found.
     findings: Vec<Finding>,
+    /// The faults that the replicas report.
+    alarms: Vec<Finding>,
+    /// Without access to the heads, the smallest tree of checkpoints that a region has signed.
+    common_tree: Option<TreeHead>,
 }
 
 impl<'a> Round<'a> {
-    /// Each step runs only if the earlier ones found nothing, so that the consequences of one
-    /// region's fault are not attributed to the others.
+    /// A fault of one region stops no check of another, because it can be permanent.
     async fn run(&mut self, other_watchers: &[WatchState]) {
         let mut commitments = self.next.commitments.clone();
         for other in other_watchers {
@@ -100,29 +120,104 @@ impl<'a> Round<'a> {
         }
         let alarms = Cluster::read_alarms(self.cluster.replicas.iter().flatten());
         let (observations, alarms) = join(self.observe_regions(&commitments), alarms).await;
-        for alarm in alarms {
-            match self.findings.iter_mut().find(|finding| finding.region == alarm.region) {
-                Some(known) if known.evidence.is_none() && alarm.evidence.is_some() => {
-                    *known = alarm
-                }
-                Some(_) => {}
-                None => self.findings.push(alarm),
+        self.record_unchecked_replicas(&observations, &alarms.reporters);
+        self.alarms = alarms.findings;
+        self.check_checkpoints(&observations, commitments).await;
+    }
+
+    fn has_failed_check(&self, region: RegionId) -> bool {
+        self.findings.iter().any(|it| it.accuses_region(&self.cluster.genesis, region))
+    }
+
+    fn has_proven_fault(&self, region: RegionId) -> bool {
+        let mut proven =
+            self.findings.iter().chain(&self.alarms).filter(|it| it.evidence.is_some());
+        proven.any(|it| it.accuses_region(&self.cluster.genesis, region))
+    }
+
+    /// Follows the largest of each group of consistent trees. Omits the findings that another
+    /// region's proven fault explains.
+    async fn check_checkpoints(
+        &mut self,
+        observations: &[Observation<'_>],
+        commitments: Vec<Vec<SignedCommitment>>,
+    ) {
+        let disagreements = self.compare_checkpoint_trees(observations, commitments).await;
+        if !disagreements.is_empty() && self.findings.is_empty() && self.alarms.is_empty() {
+            self.findings.extend(disagreements.into_values());
+            return self.record_unchecked_heads("the regions' checkpoints differ");
+        }
+        let mut sources = Vec::from_iter(observations);
+        sources.sort_by_key(|it| it.statement.statement.checkpoints.size);
+        if !self.cluster.can_read_heads {
+            self.common_tree = sources.first().map(|it| it.statement.statement.checkpoints);
+            sources.clear();
+        }
+        let (pinned, mut head_faults) = (self.next.checkpoints.clone(), HeadFaults::new());
+        while let Some(source) = sources.pop() {
+            let region = source.remote.region;
+            sources.retain(|it| disagreements.contains_key(&order_pair(region, it.remote.region)));
+            self.next.checkpoints.clone_from(&pinned);
+            let result = self.follow_checkpoints(source, observations, &mut head_faults).await;
+            if self.record_result(region, result).is_none() {
+                let name = source.remote.get_region_name();
+                self.record_unchecked_heads(&format!("those of {name} could not be verified"));
             }
         }
-        if self.findings.is_empty() {
-            self.compare_checkpoint_trees(&observations, commitments).await;
+        for (region, finding) in head_faults {
+            if !self.has_proven_fault(region) {
+                merge_finding(&mut self.findings, finding);
+            }
         }
-        let source = observations.iter().max_by_key(|it| it.statement.statement.checkpoints.size);
-        if let Some(source) = source.filter(|_| self.findings.is_empty()) {
-            let result = self.follow_checkpoints(source, &observations).await;
-            self.record_result(source.remote.region, result);
+        for ((first, second), finding) in disagreements {
+            if !self.has_proven_fault(first) && !self.has_proven_fault(second) {
+                self.findings.push(finding);
+            }
+        }
+    }
+
+    fn record_unchecked_heads(&mut self, cause: &str) {
+        for (region, report) in self.cluster.genesis.regions().iter().zip(&mut self.regions) {
+            let name = &region.name;
+            report
+                .unavailable
+                .get_or_insert(format!("the heads of {name} in new checkpoints: {cause}"));
+        }
+    }
+
+    fn record_unchecked_replicas(
+        &mut self,
+        observations: &[Observation<'_>],
+        reporters: &BTreeSet<(RegionId, u8)>,
+    ) {
+        let (genesis, history) = (&self.cluster.genesis, self.cluster.genesis.get_member_history());
+        for (region, report) in genesis.region_ids().zip(&mut self.regions) {
+            let observation = observations.iter().find(|it| it.remote.region == region);
+            for (&index, member) in &history.get_latest(region).members {
+                let has_signed = observation.is_some_and(|it| it.signer_indexes.contains(&index));
+                if !reporters.contains(&(region, index)) || (member.is_voter && !has_signed) {
+                    report.unchecked_replicas.push(index);
+                }
+            }
+            if reporters.iter().all(|it| it.0 != region) {
+                let name = get_region_name(genesis, region);
+                let cause = format!("region {name} did not answer the request for its alarms");
+                report.unavailable.get_or_insert(cause);
+            }
         }
     }
 
     fn record_result<T>(&mut self, region: RegionId, result: Result<T, Failure>) -> Option<T> {
         match result {
             Ok(value) => return Some(value),
-            Err(Failure::Finding(finding)) => self.findings.push(*finding),
+            Err(Failure::Finding(finding)) => {
+                if !finding.accuses_region(&self.cluster.genesis, region) {
+                    let name = get_region_name(&self.cluster.genesis, region);
+                    let cause = format!("a finding ended the check of region {name}");
+                    self.regions[region.index()].unavailable.get_or_insert(cause);
+                }
+                merge_finding(&mut self.findings, *finding);
+            }
             Err(failure) => self.regions[region.index()].unavailable = Some(format!("{failure:#}")),
         }
         None
@@ -140,21 +235,24 @@ impl<'a> Round<'a> {
             let result = result.and_then(|it| it.check_current_keys().map(|()| it));
             let Some(observation) = self.record_result(region, result) else { continue };
             let report = &mut self.regions[region.index()];
-            report.replica_count = observation.replica_count;
+            report.replica_count = observation.signer_indexes.len();
             report.certified_height = observation.head.as_ref().map(|it| it.head.height());
             self.next.commitments[region.index()] = observation.list_pins(observation.statement);
+            if let Some(finding) = observation.member_set_fork.clone() {
+                merge_finding(&mut self.findings, finding);
+            }
             observations.push(observation);
         }
         observations
     }
 
-    /// Reports each pair of regions whose trees differ. The region that disagrees with all others
+    /// Returns each pair of regions whose trees differ. The region that disagrees with all others
     /// need not be at fault: it is the honest one if a third region voted on both sides.
     async fn compare_checkpoint_trees(
         &mut self,
         observations: &[Observation<'_>],
         mut commitments: Vec<Vec<SignedCommitment>>,
-    ) {
+    ) -> BTreeMap<(RegionId, RegionId), Finding> {
         for observation in observations {
             commitments[observation.remote.region.index()] =
                 vec![SignedCommitment::Statement(observation.statement)];
@@ -166,26 +264,35 @@ impl<'a> Round<'a> {
                 let claims = &commitments[other.index()];
                 match remote.check_prefixes(AuditTree::Checkpoints, claims, *statement).await {
                     Err(Failure::Finding(it)) if it.kind == FindingKind::DivergedCheckpoints => {
-                        let pair = (other.min(remote.region), other.max(remote.region));
-                        disagreements.entry(pair).or_insert(*it);
+                        disagreements.entry(order_pair(other, remote.region)).or_insert(*it);
                     }
                     result => _ = self.record_result(remote.region, result),
                 }
             }
         }
-        self.findings.extend(disagreements.into_values());
+        disagreements
     }
 
     async fn follow_checkpoints(
         &mut self,
         source: &Observation<'_>,
         observations: &[Observation<'_>],
+        head_faults: &mut HeadFaults,
     ) -> Result<(), Failure> {
-        let last_number = source.statement.statement.checkpoints.size;
-        while self.next.checkpoints.tree.size() < last_number && self.findings.is_empty() {
-            let heads = self.append_checkpoint_page(source).await?;
+        let signed_tree = source.statement.statement.checkpoints;
+        let pinned_tree = self.next.checkpoints.tree.head();
+        // The pinned tree can be that of a region from which `source` has diverged.
+        if (1..signed_tree.size).contains(&pinned_tree.size) {
+            let sizes = [pinned_tree.size];
+            let prefixes = source.remote.read_prefixes(AuditTree::Checkpoints, &sizes, signed_tree);
+            if prefixes.await?[0].root != pinned_tree.root {
+                self.next.checkpoints = CheckpointChain::default();
+            }
+        }
+        while self.next.checkpoints.tree.size() < signed_tree.size {
+            let heads = self.append_checkpoint_page(source, head_faults).await?;
             for (region, heads) in self.cluster.genesis.region_ids().zip(heads) {
-                if !heads.is_empty() {
+                if !heads.is_empty() && !self.has_proven_fault(region) {
                     let observation = observations.iter().find(|it| it.remote.region == region);
                     self.pin_heads(region, observation, heads).await;
                 }
@@ -198,6 +305,7 @@ impl<'a> Round<'a> {
     async fn append_checkpoint_page(
         &mut self,
         source: &Observation<'_>,
+        head_faults: &mut HeadFaults,
     ) -> Result<Vec<Vec<SignedCommitment>>, Failure> {
         let (remote, signed_tree) = (source.remote, source.statement.statement.checkpoints);
         let mut chain = self.next.checkpoints.clone();
@@ -212,7 +320,7 @@ impl<'a> Round<'a> {
         }
         let mut heads = vec![Vec::new(); self.regions.len()];
         for checkpoint in checkpoints {
-            let new_heads = chain.append(&remote.genesis, remote.region, checkpoint);
+            let new_heads = chain.append(&remote.genesis, remote.region, checkpoint, head_faults);
             for certified in new_heads.map_err(Failure::Finding)? {
                 heads[certified.head.region.index()].push(SignedCommitment::Head(certified));
             }
@@ -221,6 +329,9 @@ impl<'a> Round<'a> {
             remote.read_prefixes(AuditTree::Checkpoints, &[chain.tree.size()], signed_tree).await?;
         if prefixes[0].root != chain.tree.head().root {
             return Err(reject_page("the signed tree has other checkpoints".into()));
+        }
+        if chain.tree.head() == signed_tree {
+            self.next.signed_checkpoints = Some((chain.clone(), source.statement));
         }
         self.next.checkpoints = chain;
         Ok(heads)
@@ -243,8 +354,14 @@ impl<'a> Round<'a> {
         }
         let pinned = &mut self.next.commitments[region.index()];
         for head in heads {
+            // A round with a finding pins no checkpoint, so the next one has the same heads.
+            pinned.retain(|it| *it != head);
             pinned.truncate(MAX_COMMITMENT_COUNT - 1);
             pinned.push(head);
         }
     }
+}
+
+fn order_pair(first: RegionId, second: RegionId) -> (RegionId, RegionId) {
+    (first.min(second), first.max(second))
 }

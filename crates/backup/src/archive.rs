@@ -9,7 +9,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use serde::{Deserialize, Serialize};
-use zledger_config::{Access, create_directory, read_json, write_file, write_json};
+use zledger_config::{
+    Access, create_directory, is_temporary_name, read_json, write_file, write_json,
+};
 use zledger_consensus::Entry;
 use zledger_merkle::hash_leaf;
 use zledger_replica::LogPage;
@@ -21,6 +23,8 @@ const VERSION: u8 = 1;
 /// A file ends with the first page that takes it beyond this size.
 const TARGET_FILE_BYTES: usize = 32 << 20;
 const MAX_FILE_BYTES: u64 = 256 << 20;
+/// The least that the scrub charges for a file, since opening one has a cost too.
+const MIN_SCRUB_CHARGE_BYTES: u64 = 16 << 10;
 /// The memory that an entry takes besides its payload.
 const ENTRY_OVERHEAD_BYTES: usize = size_of::<Entry>();
 
@@ -40,6 +44,9 @@ pub struct Manifest {
     pub last_file_height: u64,
     /// The encoded `CertifiedHead` at which the last online backup ended, in base64.
     pub head: Option<String>,
+    /// The first height of the file with which the next online backup continues to verify checksums.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scrub_height: Option<u64>,
 }
 
 /// A backup, which is locked until the value is dropped.
@@ -65,7 +72,15 @@ impl Archive {
         create_directory(directory, Access::OwnerOnly).with_context(context)?;
         let (lock, path) =
             (lock_directory(directory, File::try_lock)?, directory.join(MANIFEST_FILE));
-        if fs::read_dir(directory).with_context(context)?.next().is_none() {
+        let names = fs::read_dir(directory).with_context(context)?.map(|it| Ok(it?.file_name()));
+        let names = names.collect::<Result<Vec<_>>>().with_context(context)?;
+        let is_empty = names.iter().all(|name| name == "lost+found" || is_temporary_name(name));
+        if is_empty || path.exists() {
+            for name in names.iter().filter(|name| is_temporary_name(name)) {
+                fs::remove_file(directory.join(name)).with_context(context)?;
+            }
+        }
+        if is_empty {
             let (ledger, region) = (genesis.id(), region.to_owned());
             let manifest = Manifest {
                 version: VERSION,
@@ -74,6 +89,7 @@ impl Archive {
                 height: 0,
                 last_file_height: 0,
                 head: None,
+                scrub_height: None,
             };
             let archive = Self::new(directory, manifest, genesis, lock)?;
             return Ok(write_json(&path, &archive.manifest).map(|()| archive)?);
@@ -122,6 +138,21 @@ impl Archive {
             next_height = entries.as_ref().ok().map(|entries| height + entries.len() as u64);
             Some(entries)
         })
+    }
+
+    /// Verifies about `max_bytes` of the files, from where the previous call stopped. That position
+    /// is durable after [`Self::flush`].
+    pub(crate) fn scrub_files(&mut self, max_bytes: u64) -> Result<()> {
+        let (mut height, mut byte_count) = (self.manifest.scrub_height.unwrap_or(1), 0);
+        while height <= self.manifest.height && byte_count < max_bytes {
+            let entries = (self.read_file(height))
+                .context("the backup is damaged; start a new one in an empty directory")?;
+            let length = fs::metadata(self.get_file_path(height))?.len();
+            byte_count += length.max(MIN_SCRUB_CHARGE_BYTES);
+            height += entries.len() as u64;
+        }
+        self.manifest.scrub_height = (height <= self.manifest.height).then_some(height);
+        Ok(())
     }
 
     pub(crate) fn read_last_entry(&self) -> Result<Option<Entry>> {
@@ -206,4 +237,56 @@ fn lock_directory(
     let file = File::open(directory).with_context(|| format!("cannot open {directory:?}"))?;
     try_lock(&file).map_err(|error| anyhow!("another command is using {directory:?}: {error}"))?;
     Ok(file)
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use zledger_types::{Region, SigningKey};
+
+    use super::*;
+
+    pub fn open_archive(directory: &Path) -> Result<Archive> {
+        let key = (&SigningKey::from_bytes(&[1; 32])).into();
+        let region = Region { name: "sg".into(), banks: Vec::new(), replica_keys: vec![key] };
+        Archive::open_for_append(directory, &Genesis::new(vec![region])?, "sg")
+    }
+
+    #[test]
+    fn new_volume_and_interrupted_write_are_no_foreign_files() {
+        let directory = tempfile::tempdir().unwrap();
+        fs::create_dir(directory.path().join("lost+found")).unwrap();
+        for name in [".backup.json.tmp-a1B2c3", ".tmpa1B2c3"] {
+            let path = directory.path().join(name);
+            fs::write(&path, "").unwrap();
+            open_archive(directory.path()).unwrap();
+            assert!(!path.exists());
+        }
+    }
+
+    #[test]
+    fn directory_with_a_foreign_file_is_refused_unchanged() {
+        let directory = tempfile::tempdir().unwrap();
+        fs::write(directory.path().join("notes"), "").unwrap();
+        let (_, path) = tempfile::NamedTempFile::new_in(&directory).unwrap().keep().unwrap();
+        assert!(open_archive(directory.path()).is_err() && path.exists());
+    }
+
+    #[test]
+    fn scrub_continues_across_runs_and_stays_at_a_damaged_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut archive = open_archive(directory.path()).unwrap();
+        for index in 1..=3 {
+            archive.append(vec![Entry { index, ..Entry::default() }]).unwrap();
+            archive.flush().unwrap();
+        }
+        let path = archive.get_file_path(2);
+        drop(archive);
+        let scrub_one_file = |_| {
+            let mut archive = open_archive(directory.path()).unwrap();
+            archive.scrub_files(1).and_then(|()| archive.flush()).is_ok()
+        };
+        assert_eq!([1, 2].map(scrub_one_file), [true, true]);
+        fs::write(path, "damaged").unwrap();
+        assert_eq!([3, 1, 2, 2].map(scrub_one_file), [true, true, false, false]);
+    }
 }

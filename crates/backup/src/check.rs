@@ -13,24 +13,30 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join3};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
-use zledger_client::{Client, api};
+use zledger_client::Client;
 use zledger_config::{read_json, write_json};
 use zledger_consensus::Entry;
 use zledger_replica::{create_restore_entry, decode_block};
+use zledger_state::OpenHolds;
 use zledger_types::encoding::Format;
 use zledger_types::{CredentialId, Genesis, Hash, Head, MemberSet, Outcome};
 
 use crate::archive::{decode_head, decode_member_set};
-use crate::verify::{ExecutedBackup, OpenHolds, execute_backup};
+use crate::credentials::PeerCredentials;
+use crate::stopped::{list_added_urls, require_stopped};
+use crate::verify::{ExecutedBackup, execute_backup};
 use crate::{Archive, CredentialChanges, Progress, Verification};
 
 const CLEARANCE_FILE: &str = "clearance.json";
+const REMEDY: &str = "run `zledger backup check`";
 /// After this, the restored region may have run and failed again.
 const CLEARANCE_LIFETIME: SignedDuration = SignedDuration::from_hours(1);
 /// Between the machine that checks a backup and one that restores it.
 const MAX_CLOCK_DIFFERENCE: SignedDuration = SignedDuration::from_mins(1);
 /// A region records a head that it has received within about a second.
 const RECORDING_DELAY: Duration = Duration::from_secs(2);
+/// A comparison is repeated if a region has recorded another head meanwhile.
+const MAX_COMPARISON_COUNT: usize = 4;
 
 /// The operator, and the risks that it accepts explicitly.
 #[derive(Clone, Debug)]
@@ -39,6 +45,8 @@ pub struct CheckOptions {
     pub operator: CredentialId,
     /// Regions that need not answer.
     pub skipped_regions: Vec<String>,
+    /// The indexes of the replicas that it knows to be stopped. A check needs every one.
+    pub stopped_replicas: Vec<u8>,
     /// Whether to clear a backup that contradicts another region's record, or is behind a disk.
     pub accepts_rollback: bool,
 }
@@ -87,6 +95,9 @@ pub struct Clearance {
     pub expires_at: Timestamp,
     /// See [`CheckOptions::accepts_rollback`].
     pub accepts_rollback: bool,
+    /// See [`CheckOptions::stopped_replicas`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stopped_replicas: Vec<u8>,
     /// By other region. The operator accepted each one that is not `Covered`.
     pub findings: BTreeMap<String, PeerFinding>,
     /// What the restored region records before it serves a client.
@@ -94,17 +105,12 @@ pub struct Clearance {
 }
 
 impl Clearance {
-    /// Returns the unexpired clearance of `archive`, whose contents are `verification`.
-    pub(crate) fn load(archive: &Archive, verification: &Verification) -> Result<Self> {
-        const REMEDY: &str = "run `zledger backup check`";
-        let clearance @ Self { header_hash, expires_at, .. } =
-            read_json(&get_clearance_path(archive)).with_context(|| {
+    /// Returns the unexpired clearance of `archive`.
+    pub(crate) fn load(archive: &Archive) -> Result<Self> {
+        let clearance @ Self { expires_at, .. } = read_json(&get_clearance_path(archive))
+            .with_context(|| {
                 format!("the backup was not checked with the other regions; {REMEDY}")
             })?;
-        ensure!(
-            header_hash == verification.header_hash,
-            "the backup changed after its check; {REMEDY}"
-        );
         ensure!(
             Timestamp::now() < expires_at,
             "the backup's check expired at {expires_at:.0}; {REMEDY}"
@@ -115,6 +121,20 @@ impl Clearance {
             "the backup's check is dated after this machine's time; correct the clocks, and {REMEDY}"
         );
         Ok(clearance)
+    }
+
+    /// Fails unless the check was of the blocks that `verification` describes.
+    pub(crate) fn require_match(&self, verification: &Verification) -> Result<()> {
+        ensure!(
+            self.header_hash == verification.header_hash,
+            "the backup changed after its check; {REMEDY}"
+        );
+        Ok(())
+    }
+
+    /// Returns the Unix time of the check.
+    pub(crate) fn get_check_time_ms(&self) -> u64 {
+        (self.expires_at - CLEARANCE_LIFETIME).as_millisecond() as u64
     }
 
     /// Returns the entry that every host appends to `archive`.
@@ -128,12 +148,13 @@ impl Clearance {
 }
 
 /// Verifies `archive` and compares it with every other region. Stores a clearance if `options`
-/// accepts every finding, and otherwise fails with all of them.
+/// accepts every finding, and otherwise fails with all of them. `replica_urls` are those that the
+/// client knows of the backup's region, by index.
 pub async fn check_backup(
     archive: &Archive,
     genesis: &Arc<Genesis>,
     client: &Client,
-    replica_indexes: impl Iterator<Item = usize>,
+    replica_urls: &BTreeMap<u8, String>,
     options: &CheckOptions,
     report_progress: Progress<'_>,
 ) -> Result<Clearance> {
@@ -149,12 +170,17 @@ pub async fn check_backup(
     if let Some(name) = options.skipped_regions.iter().find(|name| !peers.contains(name)) {
         bail!("cannot skip {name:?}; expected one of {peers:?}");
     }
-    require_stopped(client, region, replica_indexes).await?;
-    tokio::time::sleep(RECORDING_DELAY).await;
-    let records = join_all(peers.iter().map(|peer| PeerRecords::read(client, peer, archive))).await;
+    let (records, mut backup) = read_final_records(
+        archive,
+        genesis,
+        client,
+        &peers,
+        replica_urls,
+        options,
+        report_progress,
+    )
+    .await?;
     let responses = || records.iter().flatten();
-    let heights: Vec<_> = responses().filter_map(|it| it.head.as_ref().map(Head::height)).collect();
-    let mut backup = execute_backup(archive, genesis, &heights, report_progress)?;
     let Verification { height, header_hash, .. } = backup.verification;
     let findings = records.iter().map(|records| match records {
         Ok(records) => records.compare_backup(&backup),
@@ -168,14 +194,15 @@ pub async fn check_backup(
     let accepts_rollback = options.accepts_rollback;
     let credential_changes = CredentialChanges::find_missing(
         options.operator,
-        &backup.ledger.administration().credentials,
-        &responses().map(|it| &it.credentials[..]).collect::<Vec<_>>(),
+        backup.ledger.administration(),
+        &responses().map(|it| &it.credentials).collect::<Vec<_>>(),
     )?;
     let clearance = Clearance {
         height,
         header_hash,
         expires_at,
         accepts_rollback,
+        stopped_replicas: options.stopped_replicas.clone(),
         findings,
         credential_changes,
     };
@@ -189,6 +216,45 @@ pub async fn check_backup(
         );
     }
     Ok(write_json(&path, &clearance).map(|()| clearance)?)
+}
+
+/// Returns the records of `peers`, which were still current once every replica of the backup's region
+/// had been seen stopped, and the backup with its heads at their heights.
+async fn read_final_records(
+    archive: &Archive,
+    genesis: &Arc<Genesis>,
+    client: &Client,
+    peers: &[&String],
+    replica_urls: &BTreeMap<u8, String>,
+    options: &CheckOptions,
+    report_progress: Progress<'_>,
+) -> Result<(Vec<Result<PeerRecords>>, ExecutedBackup)> {
+    let region = &archive.manifest.region;
+    require_no_answer(client, region, replica_urls).await?;
+    tokio::time::sleep(RECORDING_DELAY).await;
+    for _ in 0..MAX_COMPARISON_COUNT {
+        let records = join_all(peers.iter().map(|it| PeerRecords::read(client, it, archive))).await;
+        let responses = || records.iter().flatten();
+        let heights: Vec<_> = responses().filter_map(PeerRecords::get_height).collect();
+        let backup = execute_backup(archive, genesis, &heights, report_progress)?;
+
+        let membership = backup.ledger.get_view().membership;
+        let own_sets = backup.list_member_sets();
+        let mut urls = list_added_urls(responses().flat_map(|it| &it.member_sets).chain(&own_sets));
+        urls.extend(replica_urls.clone());
+        urls.retain(|&index, _| !membership.history.is_retired(archive.region, index));
+        require_no_answer(client, region, &urls).await?;
+        // A client need not reach any `peer_address`, so each host's restore probes those.
+        require_stopped(region, &urls, &BTreeMap::new(), &options.stopped_replicas)?;
+
+        let pairs = peers.iter().zip(&records);
+        let answered = pairs.filter_map(|(peer, records)| Some((peer, records.as_ref().ok()?)));
+        let checks = answered.map(|(peer, records)| records.is_current(client, peer, archive));
+        if !join_all(checks).await.contains(&false) {
+            return Ok((records, backup));
+        }
+    }
+    bail!("the other regions' records of {region} keep changing, so it may be running")
 }
 
 impl CheckOptions {
@@ -223,17 +289,19 @@ impl CheckOptions {
 struct PeerRecords {
     head: Option<Head>,
     member_sets: Vec<MemberSet>,
-    credentials: Vec<api::Credential>,
+    credentials: PeerCredentials,
 }
 
 impl PeerRecords {
     async fn read(client: &Client, peer: &str, archive: &Archive) -> Result<Self> {
-        let (heads, sets, credentials) = try_join3(
+        let (heads, sets, list) = try_join3(
             client.list_recorded_heads(peer),
             client.get_member_sets(peer),
             client.list_credentials(peer),
         )
         .await?;
+        let is_listing_enforced = client.get_status(peer).await?.is_listing_enforced;
+        let credentials = PeerCredentials { list, is_listing_enforced };
         let head = heads.iter().find(|head| head.region.as_str() == archive.manifest.region);
         let head = head.map(|head| decode_head(&head.head)).transpose()?.map(|it| it.head);
         let sets = sets.sets.iter().map(|base64| Ok(decode_member_set(base64)?.set));
@@ -242,10 +310,17 @@ impl PeerRecords {
         Ok(Self { head, member_sets, credentials })
     }
 
+    fn get_height(&self) -> Option<u64> {
+        self.head.as_ref().map(Head::height)
+    }
+
+    async fn is_current(&self, client: &Client, peer: &str, archive: &Archive) -> bool {
+        let current = Self::read(client, peer, archive).await;
+        current.is_ok_and(|it| it.head == self.head && it.member_sets == self.member_sets)
+    }
+
     fn compare_backup(&self, backup: &ExecutedBackup) -> PeerFinding {
-        let membership = backup.ledger.get_view().membership;
-        let chain = membership.history.get_chain(membership.region);
-        let own_sets: Vec<_> = chain.iter().map(|it| &it.set).chain(&membership.pending).collect();
+        let own_sets = backup.list_member_sets();
         let lost_set = self.member_sets.iter().find(|set| !own_sets.contains(set));
         let is_lost = |it: &&Head| backup.head_hashes.get(&it.height()) != Some(&it.compute_hash());
         let lost_head = self.head.as_ref().filter(is_lost);
@@ -258,13 +333,13 @@ impl PeerRecords {
 }
 
 /// A replica that still runs could show the other regions a later head after the check.
-async fn require_stopped(
+async fn require_no_answer(
     client: &Client,
     region: &str,
-    replica_indexes: impl Iterator<Item = usize>,
+    urls: &BTreeMap<u8, String>,
 ) -> Result<()> {
-    let check_replica = async |index| match client
-        .pin_replica(region, index)?
+    let check_replica = async |(index, url): (_, &String)| match client
+        .pin_url(url)?
         .get_status(region)
         .await
     {
@@ -274,7 +349,7 @@ async fn require_stopped(
              region. While the region has a majority, restore single replicas instead"
         ),
     };
-    join_all(replica_indexes.map(check_replica)).await.into_iter().collect()
+    join_all(urls.iter().map(check_replica)).await.into_iter().collect()
 }
 
 fn get_clearance_path(archive: &Archive) -> PathBuf {

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use zledger_client::api;
 use zledger_merkle::hash_leaf;
 use zledger_types::{
-    AdminAction, AdminRequest, CredentialId, Credentials, Hash, IssuedCredential, Request,
-    TransferId,
+    AdminAction, AdminRequest, Administration, CredentialId, Credentials, Hash, INITIAL_HOLDER,
+    IssuedCredential, ProtocolVersion, Request, TransferId,
 };
 
 /// The commands that a region's restore repeats. A credential's id is written as a hash.
@@ -21,35 +21,73 @@ pub struct CredentialChanges {
     pub operator: Hash,
     /// Revoked in any other region.
     pub revoked: BTreeSet<Hash>,
-    /// Active in every other region that answered. Without these, revoking the predecessors of
-    /// rotated credentials could leave the region with no operator.
+    /// Active in every other region that answered, or the successor of a role's last credential.
+    /// Without these, revoking the predecessors of rotated credentials would lock their holders out.
     pub issued: BTreeMap<Hash, IssuedCredential>,
+    /// Whether another region has recorded its initial credentials, and the backup has not. That
+    /// ended every one that was left out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub enforces_listing: bool,
+    /// Whether the backup is from before protocol version 2, which that command needs.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub activates_version_2: bool,
+}
+
+/// The credentials of one other region.
+pub(crate) struct PeerCredentials {
+    pub list: Vec<api::Credential>,
+    pub is_listing_enforced: bool,
 }
 
 impl CredentialChanges {
     /// Compares `backup` with the list of credentials of each other region that answered.
     pub(crate) fn find_missing(
         operator: CredentialId,
-        backup: &Credentials,
-        peer_lists: &[&[api::Credential]],
+        administration: &Administration,
+        peer_lists: &[&PeerCredentials],
     ) -> Result<Self> {
         let mut changes = Self { operator: Hash(operator.0), ..Self::default() };
-        for credential in peer_lists.iter().copied().flatten() {
-            let id: CredentialId = credential.id.parse().map_err(|cause| anyhow!("{cause}"))?;
-            let is_active = |it: &api::Credential| it == credential && it.revoked_height.is_none();
-            if backup.revoked.contains_key(&id) {
-                continue;
-            }
-            if credential.revoked_height.is_some() {
-                changes.revoked.insert(Hash(id.0));
-            } else if !backup.issued.contains_key(&id)
-                && peer_lists.iter().all(|list| list.iter().any(is_active))
-            {
-                let record = convert_record(credential);
-                let record = record.with_context(|| format!("credential {id} is malformed"))?;
-                changes.issued.insert(Hash(id.0), record);
+        let backup = &administration.credentials;
+        changes.enforces_listing = !administration.is_listing_enforced()
+            && peer_lists.iter().any(|it| it.is_listing_enforced);
+        changes.activates_version_2 =
+            changes.enforces_listing && administration.protocol_version < ProtocolVersion::V2;
+        let peers = peer_lists.iter().map(|it| parse_list(&it.list)).collect::<Result<Vec<_>>>()?;
+        let revoked = peers.iter().flat_map(|peer| peer.revoked.keys());
+        changes.revoked =
+            revoked.filter(|id| !backup.revoked.contains_key(id)).map(|id| Hash(id.0)).collect();
+        let is_newly_revoked = |id: &CredentialId| changes.revoked.contains(&Hash(id.0));
+        let is_valid =
+            |id: &CredentialId| !backup.revoked.contains_key(id) && !is_newly_revoked(id);
+        let is_missing = |id: &CredentialId| is_valid(id) && !backup.issued.contains_key(id);
+
+        // The holder and the expiry are only information, and may differ between regions.
+        let mut issued = BTreeMap::new();
+        for (id, record) in peers.iter().flat_map(|peer| &peer.issued) {
+            let is_listed = |(peer, source): (&Credentials, &&PeerCredentials)| {
+                // A region that enforces no listing accepts an initial credential without a record.
+                (record.holder == INITIAL_HOLDER && !source.is_listing_enforced)
+                    || peer.issued.get(id).is_some_and(|it| it.principal == record.principal)
+            };
+            if is_missing(id) && peers.iter().zip(peer_lists).all(is_listed) {
+                issued.insert(Hash(id.0), record.clone());
             }
         }
+        // A rotation may have reached only some regions.
+        let kept = backup.issued.iter().filter(|(id, _)| is_valid(id)).map(|(_, record)| record);
+        let served_roles: Vec<_> = kept.chain(issued.values()).map(|it| it.principal).collect();
+        for (old_id, old) in backup.issued.iter().filter(|(id, _)| is_newly_revoked(id)) {
+            if served_roles.contains(&old.principal) {
+                continue;
+            }
+            let revoking_peers = peers.iter().filter(|peer| peer.revoked.contains_key(old_id));
+            for (id, record) in revoking_peers.flat_map(|peer| &peer.issued) {
+                if is_missing(id) && record.principal == old.principal {
+                    issued.insert(Hash(id.0), record.clone());
+                }
+            }
+        }
+        changes.issued = issued;
         Ok(changes)
     }
 
@@ -68,8 +106,29 @@ impl CredentialChanges {
             let operator = CredentialId(self.operator.0);
             Request::Administer(Box::new(AdminRequest { id, operator, action }))
         };
-        (0..).zip(issuances.chain(revocations)).map(build_request).collect()
+        let activation = (self.activates_version_2)
+            .then_some(AdminAction::ActivateProtocolVersion(ProtocolVersion::V2));
+        let enforcement =
+            self.enforces_listing.then(|| AdminAction::RecordInitialCredentials(Vec::new()));
+        let actions = issuances.chain(revocations).chain(activation).chain(enforcement);
+        (0..).zip(actions).map(build_request).collect()
     }
+}
+
+/// Returns the active credentials of `list` as `issued`, and the others as `revoked`.
+fn parse_list(list: &[api::Credential]) -> Result<Credentials> {
+    let mut credentials = Credentials::default();
+    for credential in list {
+        let id: CredentialId = credential.id.parse().map_err(|cause| anyhow!("{cause}"))?;
+        if let Some(height) = credential.revoked_height {
+            credentials.revoked.insert(id, height);
+        } else {
+            let record = convert_record(credential);
+            let record = record.with_context(|| format!("credential {id} is malformed"))?;
+            credentials.issued.insert(id, record);
+        }
+    }
+    Ok(credentials)
 }
 
 fn convert_record(credential: &api::Credential) -> Option<IssuedCredential> {

@@ -6,13 +6,18 @@
 //! A restored replica is *behind*, and catches up before it votes. A restored region has nobody to
 //! catch up from, and its first new head would contradict any later one that another region holds,
 //! which stops its channels for good. The comparison with the other regions therefore comes first:
-//! without a [`Clearance`], no directory that may vote is written.
+//! without a [`Clearance`], no directory that may vote is written. The other regions know nothing
+//! of the last blocks, so each host also compares the backup with the logs that it still has.
 
 mod archive;
 mod check;
 mod copy;
 mod credentials;
+mod host_check;
+mod overlay;
 mod restore;
+mod stopped;
+mod surviving_log;
 mod verify;
 
 pub use archive::{Archive, Manifest};

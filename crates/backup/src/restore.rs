@@ -1,32 +1,40 @@
 //! Writes a replica's data directory from a backup. The replica rebuilds its derived files itself.
 
 use std::fs;
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use jiff::Timestamp;
 use serde::Serialize;
-use zledger_config::{Access, create_directory};
-use zledger_replica::{RestoreScope, is_restore_entry, restore_directory};
-use zledger_storage::{Disk, FileSystemDisk, Log, LogOptions};
+use zledger_config::{Access, ServerConfig, create_directory};
+use zledger_replica::{RestoreScope, remove_host_record, restore_directory};
+use zledger_storage::{Disk, FileSystemDisk};
 use zledger_types::{Genesis, Signer};
 
-use crate::copy::find_later_end;
-use crate::{Archive, Clearance, Progress, Verification, verify_backup};
+use crate::host_check::{AcceptedLoss, check_host};
+use crate::overlay::OverlayDisk;
+use crate::surviving_log::MOVED_PREFIX;
+use crate::verify::execute_backup;
+use crate::{Archive, Clearance, Progress, Verification};
+
+/// Replaces [`MOVED_PREFIX`] once an operator has accepted the loss of a directory's blocks, so that
+/// no later backup or restore reads it.
+const DISCARDED_PREFIX: &str = "discarded-";
 
 /// Where and how to restore.
 #[derive(Clone, Copy, Debug)]
 pub struct RestoreOptions<'a> {
-    /// The replica's data directory.
-    pub data_directory: &'a Path,
+    /// The replica's configuration.
+    pub config: &'a ServerConfig,
     /// The replica's rejoin marker. A region's restore removes it, since it is ahead by design.
     pub watermark_path: &'a Path,
     /// Whether the rest of the region is restored too.
     pub scope: RestoreScope,
     /// Whether to rename a data directory that is not empty, instead of failing.
     pub moves_aside: bool,
+    /// Whether a region's restore may lose what this host has beyond the backup.
+    pub accepts_rollback: bool,
     /// Random bytes that key the replica's id index.
     pub index_secret: [u8; 16],
 }
@@ -39,6 +47,8 @@ pub struct RestoreReport {
     pub verification: Verification,
     /// The new path of the former data directory.
     pub previous_directory: Option<PathBuf>,
+    /// The new paths of the directories that have, or may have had, blocks that the region has lost.
+    pub discarded_directories: Vec<PathBuf>,
 }
 
 /// Verifies `archive`, and only then writes the data directory of `signer`'s replica.
@@ -49,72 +59,80 @@ pub fn restore_backup(
     options: RestoreOptions<'_>,
     report_progress: Progress<'_>,
 ) -> Result<RestoreReport> {
-    let RestoreOptions { data_directory, watermark_path, scope, moves_aside, index_secret } =
-        options;
-    let name = &archive.manifest.region;
+    let RestoreOptions { config, watermark_path, scope, moves_aside, index_secret, .. } = options;
+    let (name, data_directory) = (&archive.manifest.region, &config.data_directory);
     ensure!(
         archive.region == signer.region,
         "the backup is of {name}, which is not this replica's region"
     );
-    let mut disk = open_disk(data_directory)?;
-    let is_empty = disk.list()?.is_empty();
+    create_directory(data_directory, Access::OwnerOnly)
+        .context("cannot create the data directory")?;
+    let former_disk = OverlayDisk::lock_directory(data_directory)?;
+    let is_empty = former_disk.list()?.is_empty();
     ensure!(
         is_empty || moves_aside,
         "{data_directory:?} is not empty; pass --move-aside to rename it"
     );
-    let verification = verify_backup(archive, genesis, report_progress)?;
-    let mut restore_entry = None;
-    if scope == RestoreScope::Region {
-        let clearance = Clearance::load(archive, &verification)?;
-        if !clearance.accepts_rollback && !is_empty {
-            require_no_later_blocks(archive, &disk, data_directory)?;
-        }
+    // The execution of a long history can outlast a clearance.
+    let clearance =
+        (scope == RestoreScope::Region).then(|| Clearance::load(archive)).transpose()?;
+    let backup = execute_backup(archive, genesis, &[], report_progress)?;
+    let (mut restore_entry, mut loss) = (None, AcceptedLoss::default());
+    let mut commit_index = backup.verification.certified_height;
+    if let Some(clearance) = clearance {
+        clearance.require_match(&backup.verification)?;
+        loss = check_host(archive, genesis, &backup, &clearance, former_disk.clone(), options)?;
         restore_entry = Some(clearance.create_entry(archive)?);
+        // Every host gets this log. An uncommitted change would also need the former voters.
+        commit_index = commit_index.max(backup.configuration_height);
     }
-    let previous_directory = (!is_empty).then(|| move_aside(data_directory)).transpose()?;
-    if !is_empty {
-        disk = open_disk(data_directory)?;
+
+    let own_directory = fs::canonicalize(data_directory)?;
+    let (mut previous_directory, mut discarded_directories) = (None, Vec::new());
+    for directory in loss.directories.iter().filter(|it| **it != own_directory) {
+        discarded_directories.push(discard_moved_directory(directory)?);
+    }
+    if loss.directories.contains(&own_directory) {
+        previous_directory = Some(move_aside(data_directory, DISCARDED_PREFIX)?);
+        discarded_directories.extend(previous_directory.clone());
+    } else if !is_empty {
+        previous_directory = Some(move_aside(data_directory, MOVED_PREFIX)?);
+    }
+    drop(former_disk);
+    let disk = open_disk(data_directory)?;
+    if let Some(listing) = loss.listing {
+        listing.save(config)?;
     }
     if scope == RestoreScope::Region && watermark_path.try_exists()? {
         fs::remove_file(watermark_path)
             .with_context(|| format!("cannot remove {marker_path:?}"))?;
     }
+    if scope == RestoreScope::Region {
+        FileSystemDisk::open_shared(config.signing_key.with_file_name("."))
+            .and_then(|key_disk| remove_host_record(&key_disk, signer))
+            .context(
+                "cannot remove the commit index beside signing_key, which is ahead of the backup",
+            )?;
+    }
     let files = archive.read_files().map(|entries| entries.map_err(std::io::Error::other));
     let files = files.chain(restore_entry.map(|entry| Ok(vec![entry])));
-    restore_directory(&disk, signer, scope, files, verification.certified_height, index_secret)
+    restore_directory(&disk, signer, scope, files, commit_index, index_secret)
         .with_context(|| format!("cannot write {data_directory:?}; repeat with --move-aside"))?;
-    Ok(RestoreReport { verification, previous_directory })
+    Ok(RestoreReport {
+        verification: backup.verification,
+        previous_directory,
+        discarded_directories,
+    })
 }
 
-/// The other regions know nothing of the blocks after the last head that reached them, which in an
-/// outage can be hours of transfers. A surviving disk may have their only copy.
-fn require_no_later_blocks(
-    archive: &Archive,
-    disk: &Arc<dyn Disk>,
-    data_directory: &Path,
-) -> Result<()> {
-    let last = archive.read_last_entry()?.context("the backup is empty")?;
-    let log = Log::open(disk.clone(), LogOptions::default());
-    match log.and_then(|(_, log)| find_later_end(&log, &last)) {
-        Ok(None) => Ok(()),
-        // The directory was restored from this backup, and no leader has written to it since.
-        Ok(Some(end)) if is_restore_entry(&end, &last) => Ok(()),
-        Ok(Some(end)) => bail!(
-            "the log in {data_directory:?} ends at height {} of term {}, after the backup's height \
-             {} of term {}. Start no replica: extend the backup with `zledger backup create \
-             --from-disk`, check it, and restore every host again. To lose those blocks instead, \
-             run `zledger backup check --accept-rollback`",
-            end.index,
-            end.term,
-            last.index,
-            last.term
-        ),
-        // A backup cannot be extended from a corrupt or missing log.
-        Err(error) if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::NotFound) => {
-            Ok(())
-        }
-        Err(error) => Err(error).context(format!("cannot read the log in {data_directory:?}")),
-    }
+fn discard_moved_directory(directory: &Path) -> Result<PathBuf> {
+    let name = directory.file_name().unwrap_or_default().to_string_lossy();
+    let (stem, time) =
+        name.rsplit_once(MOVED_PREFIX).context("the directory was not moved aside")?;
+    let path = directory.with_file_name(format!("{stem}{DISCARDED_PREFIX}{time}"));
+    fs::rename(directory, &path)
+        .with_context(|| format!("cannot rename {directory:?} to {path:?}"))?;
+    Ok(path)
 }
 
 fn open_disk(directory: &Path) -> Result<Arc<dyn Disk>> {
@@ -125,9 +143,9 @@ fn open_disk(directory: &Path) -> Result<Arc<dyn Disk>> {
 /// Renames `directory` and creates an empty one, whose creation also makes the rename durable.
 ///
 /// A symbolic link stays, since renaming it would move the replica to the link's file system.
-fn move_aside(directory: &Path) -> Result<PathBuf> {
+fn move_aside(directory: &Path, prefix: &str) -> Result<PathBuf> {
     let directory = &fs::canonicalize(directory)?;
-    let suffix = Timestamp::now().strftime("before-%Y%m%dT%H%M%S%.3fZ").to_string();
+    let suffix = format!("{prefix}{}", Timestamp::now().strftime("%Y%m%dT%H%M%S%.3fZ"));
     let path = directory.with_added_extension(suffix);
     fs::rename(directory, &path)
         .with_context(|| format!("cannot rename {directory:?} to {path:?}"))?;
@@ -145,7 +163,7 @@ mod tests {
         let [link, target] = ["data", "volume"].map(|name| directory.path().join(name));
         open_disk(&target).unwrap().create("identity").unwrap();
         std::os::unix::fs::symlink(&target, &link).unwrap();
-        let previous_directory = move_aside(&link).unwrap();
+        let previous_directory = move_aside(&link, MOVED_PREFIX).unwrap();
         assert!(previous_directory.join("identity").exists());
         open_disk(&link).unwrap().create("restored").unwrap();
         assert_eq!(open_disk(&target).unwrap().list().unwrap(), ["restored"]);

@@ -3,17 +3,16 @@
 //! A head commits to every event before it, so one valid signature set covers the whole prefix. The
 //! heads come from the manifest and from the checkpoints in the blocks themselves.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::io;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use bytes::Bytes;
 use serde::Serialize;
+use zledger_consensus::Configuration;
 use zledger_replica::decode_block;
-use zledger_state::{Execution, Ledger, Outbox};
+use zledger_state::{Execution, Ledger, OpenHolds};
 use zledger_types::encoding::Format;
-use zledger_types::{CertifiedHead, Genesis, Hash, MAX_REGION_COUNT, Membership, RegionId, Stream};
+use zledger_types::{CertifiedHead, Genesis, Hash, MemberSet, Membership};
 
 use crate::archive::decode_head;
 use crate::{Archive, Progress};
@@ -47,7 +46,18 @@ pub(crate) struct ExecutedBackup {
     pub verification: Verification,
     /// The hash of the head at each of the selected heights that has one.
     pub head_hashes: BTreeMap<u64, Hash>,
+    /// The height of the last block that changed the voters or the learners, or 0.
+    pub configuration_height: u64,
     pub ledger: Ledger,
+}
+
+impl ExecutedBackup {
+    /// Returns the region's own member sets, with the one that is not endorsed yet.
+    pub fn list_member_sets(&self) -> Vec<MemberSet> {
+        let membership = self.ledger.get_view().membership;
+        let chain = membership.history.get_chain(membership.region);
+        chain.iter().map(|it| &it.set).chain(&membership.pending).cloned().collect()
+    }
 }
 
 /// Like [`verify_backup`], and keeps the heads at `heights`.
@@ -61,12 +71,15 @@ pub(crate) fn execute_backup(
     let final_head = manifest.head.as_deref().map(decode_head).transpose()?.map(Arc::new);
     let (mut ledger, mut outbox) = (Ledger::new(genesis.clone(), region), OpenHolds::default());
     let (mut matcher, mut selected) = (HeadMatcher::default(), BTreeMap::new());
-    let mut header_hash = genesis.id();
+    let (mut header_hash, mut configuration_height) = (genesis.id(), 0);
     for entries in archive.read_files() {
         for entry in entries? {
             let Execution { header_hash: hash, checkpoints, signing_point, .. } =
                 ledger.execute(&decode_block(&entry)?, &mut outbox)?;
             header_hash = hash;
+            if Configuration::from_entry(&entry).is_some() {
+                configuration_height = entry.index;
+            }
             if let Some(hash) = signing_point.map(|signing_point| signing_point.head.compute_hash())
             {
                 matcher.unmatched.insert(entry.index, hash);
@@ -96,7 +109,7 @@ pub(crate) fn execute_backup(
         certified_height: certified.head.height(),
         account_count: ledger.account_count(),
     };
-    Ok(ExecutedBackup { verification, head_hashes: selected, ledger })
+    Ok(ExecutedBackup { verification, head_hashes: selected, configuration_height, ledger })
 }
 
 #[derive(Default)]
@@ -128,41 +141,5 @@ impl HeadMatcher {
             }
         }
         Ok(())
-    }
-}
-
-/// The parcels that execution can still read: for each region, the index of the first, and the list.
-#[derive(Default)]
-pub(crate) struct OpenHolds([(u64, VecDeque<Bytes>); MAX_REGION_COUNT]);
-
-impl OpenHolds {
-    fn discard_resolved(&mut self, first_unresolved: &[u64]) {
-        for ((first_index, channel_batches), &index) in self.0.iter_mut().zip(first_unresolved) {
-            channel_batches.drain(..(index - *first_index) as usize);
-            *first_index = index;
-        }
-    }
-}
-
-impl Outbox for OpenHolds {
-    fn append_channel_batch(
-        &mut self,
-        peer: RegionId,
-        stream: Stream,
-        channel_batch: &[u8],
-        _: Hash,
-    ) -> io::Result<()> {
-        if stream == Stream::Holds {
-            self.0[peer.index()].1.push_back(Bytes::copy_from_slice(channel_batch));
-        }
-        Ok(())
-    }
-
-    fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
-        let (first_index, channel_batches) = &self.0[peer.index()];
-        let offset = index.checked_sub(*first_index).filter(|_| stream == Stream::Holds);
-        let channel_batch = offset.and_then(|offset| channel_batches.get(offset as usize)).cloned();
-        channel_batch
-            .ok_or_else(|| io::Error::other(format!("{stream:?} parcel {index} is not retained")))
     }
 }

@@ -68,6 +68,9 @@ impl Deployment {
         let mut options = ClusterOptions::new(directory, binary, topology);
         options.peer_proxies =
             scenario.steps.iter().any(|step| matches!(step.action, Action::Isolate(_)));
+        options.sync_delays = scenario.steps.iter().any(
+            |step| matches!(&step.action, Action::Throttle(it) if it.get_throttle().sync_delay_ms > 0),
+        );
         // A restart rehashes everything above the latest snapshot.
         let keeps_hashes = |step: &Step| matches!(&step.action, Action::Tamper(it) if !it.rehash);
         if scenario.steps.iter().any(keeps_hashes) {

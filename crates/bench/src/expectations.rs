@@ -66,6 +66,13 @@ fn check_region_limits(
     ] {
         check_maximum(subject, key, limit, actual, run);
     }
+    let count = report.leader_changes;
+    let limit = expect.max_leader_changes.map(|limit| limit as f64);
+    check_maximum(subject, "max_leader_changes", limit, Some(count as f64), run);
+    if let Some(limit) = expect.min_leader_changes.filter(|&limit| count < limit) {
+        run.failed_expectations
+            .push(format!("{subject}: {count} is below min_leader_changes = {limit}"));
+    }
     if expect.max_proof_p99_ms.is_some() && report.proof_count == 0 {
         run.failed_expectations
             .push(format!("{subject}: max_proof_p99_ms is set, but no proof was fetched"));
@@ -175,6 +182,7 @@ mod tests {
             max_held_age_seconds: 14.0,
             proof_p99_ms: Some(15.0),
             proof_count: 1,
+            leader_changes: 16,
             acknowledged_count,
             autonomous_entries_by_link: [(other.to_owned(), entries)].into(),
             ..RegionReport::default()
@@ -195,6 +203,8 @@ mod tests {
             list_failures("max_p99_ms = 6"),
             ["step 1 in fra: 10000.00 exceeds max_p99_ms = 6"]
         );
+        assert!(list_failures("min_leader_changes = 16").is_empty());
+        assert_eq!(list_failures("min_leader_changes = 17").len(), 2);
         assert_eq!(list_failures("max_seconds = 1"), ["step 1: 2.00 exceeds max_seconds = 1"]);
         assert_eq!(list_failures("alarm = [\"sg\"]"), ["step 1 in sg: no alarm names the region"]);
         assert_eq!(
@@ -211,6 +221,7 @@ mod tests {
             "max_commit_gap_ms",
             "max_held_age_seconds",
             "max_proof_p99_ms",
+            "max_leader_changes",
         ];
         for (metric, key) in (11..).zip(keys) {
             assert!(list_failures(&format!("{key} = {figure}")).is_empty(), "{key}");

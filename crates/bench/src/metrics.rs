@@ -144,6 +144,7 @@ impl RegionMeter<'_> {
         self.measure_proofs(&phase.get_interval(), &mut report);
         self.measure_throughput(&phase.get_interval(), &mut report);
         self.measure_links(phase, &mut report);
+        self.measure_leader_changes(phase, &mut report);
         self.measure_usage(phase, &mut report);
         let gap =
             find_longest_gap(&self.recording.history, phase.gap_origin..phase.last_sample.time);
@@ -245,6 +246,14 @@ impl RegionMeter<'_> {
         report.usage_transfer_count = completed_count;
         report.transfers_per_second =
             completed_count as f64 / to_seconds((interval.end - interval.start).max(1));
+    }
+
+    fn measure_leader_changes(&self, phase: &Phase, report: &mut RegionReport) {
+        let [first, last] = [&phase.first_sample, &phase.last_sample]
+            .map(|sample| sample.leaders.get(self.region).copied().unwrap_or_default());
+        report.leader_changes = last.change_count - first.change_count;
+        report.last_leader_change_seconds = (report.leader_changes > 0)
+            .then(|| to_seconds(last.changed_at.saturating_sub(phase.first_sample.time)));
     }
 
     fn measure_links(&self, phase: &Phase, report: &mut RegionReport) {
@@ -367,6 +376,7 @@ mod tests {
             recording.history.live_transfers.push(record);
         }
         let build_sample = |time| Sample {
+            leaders: Vec::new(),
             time,
             heights: vec![0; 2],
             links: vec![vec![LinkCounters::default(); 2]; 2],

@@ -53,12 +53,23 @@ pub struct ReplicaState {
     pub pacer_rate: Option<u64>,
 }
 
+/// The leaders that the replicas of one region have reported.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LeaderHistory {
+    /// The highest term with a leader.
+    pub term: u64,
+    pub change_count: u64,
+    pub changed_at: Timestamp,
+}
+
 /// The state of all regions at one time.
 #[derive(Clone, Debug, Default)]
 pub struct Sample {
     pub time: Timestamp,
     /// By region, the highest applied height.
     pub heights: Vec<u64>,
+    /// By region.
+    pub leaders: Vec<LeaderHistory>,
     /// By source, then destination.
     pub links: Vec<Vec<LinkCounters>>,
     /// By region, then replica. Absent if the last poll failed.
@@ -107,9 +118,10 @@ impl Monitor {
         let region_count = context.layout.get_region_count();
         let links = vec![vec![LinkCounters::default(); region_count]; region_count];
         let replicas = vec![vec![None; context.scenario.replica_count.into()]; region_count];
+        let leaders = vec![LeaderHistory::default(); region_count];
         let state = Arc::new(Mutex::new(State {
             statuses: vec![vec![None; context.scenario.replica_count.into()]; region_count],
-            latest: Sample { time: 0, heights: vec![0; region_count], links, replicas },
+            latest: Sample { time: 0, heights: vec![0; region_count], leaders, links, replicas },
             poll_failures: BTreeMap::new(),
             warnings: Vec::new(),
             samples: Vec::new(),
@@ -212,6 +224,11 @@ impl State {
         self.alarms.extend(
             status.alarms.iter().map(|alarm| (alarm.region.to_string(), alarm.kind.clone())),
         );
+        let history = &mut self.latest.leaders[region];
+        if status.leader.is_some() && status.term > history.term {
+            let (change_count, changed_at) = (history.change_count + 1, context.clock.read_time());
+            *history = LeaderHistory { term: status.term, change_count, changed_at };
+        }
         let is_leader = status.role == api::ReplicaRole::Leader;
         if status.height + u64::from(is_leader) <= self.latest.heights[region] {
             return;

@@ -214,6 +214,10 @@ pub struct RegionReport {
     pub error_count: u64,
     /// Transfers that both arrived and were acknowledged within the phase.
     pub acknowledged_count: u64,
+    /// The terms that got a leader.
+    pub leader_changes: u64,
+    /// The time from the start of the phase until the last of them was observed.
+    pub last_leader_change_seconds: Option<f64>,
     /// The highest value in `autonomous_entries_by_link`.
     pub autonomous_entries: u64,
     /// How often the link to each other region entered autonomous mode.

@@ -75,11 +75,9 @@ pub async fn run_scenario(scenario: Scenario, options: RunOptions) -> Result<Rep
     };
     // The keys of an existing cluster may have changed, before or during the run.
     let cluster = runner.audit.cluster.clone();
-    let update = cluster.update_member_sets().await;
+    zledger_audit::ChainCheck::start(&cluster, &Default::default()).await;
     let genesis = cluster.genesis().clone();
-    let record = runner
-        .build_record(result.and(update.map_err(|failure| anyhow::anyhow!("{failure:#}"))))
-        .await;
+    let record = runner.build_record(result).await;
     drop(deployment);
 
     let _stage = options.progress.start_stage("Checking what the clients recorded");

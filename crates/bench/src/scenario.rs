@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use self::load::{DestinationWeights, Load, Money, Rate};
 pub use self::step::{
     Action, AuditSelection, LinkSelection, Oscillation, ReplicaSelection, Step, StepExpectations,
-    Tamper, Target,
+    Tamper, Target, ThrottleSelection,
 };
 
 /// Largest `account_count`; account indexes are recorded in 29 bits.

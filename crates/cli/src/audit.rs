@@ -8,16 +8,16 @@ mod replay;
 mod watch;
 
 use std::fs::File;
-use std::io::{self, BufRead, BufReader, BufWriter, Write};
+use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 use tokio::runtime::Runtime;
-use zledger_audit::{Cluster, Failure, Finding};
+use zledger_audit::{AuditError, Cluster, Finding};
 use zledger_client::ClientConfig;
 use zledger_client::api::MemberSets;
 use zledger_config::{ClusterFile, load_trust_root, write_json};
@@ -27,6 +27,7 @@ use crate::escape::{EscapingWriter, Notation, escape_value};
 
 /// Several times the size of the reply to the largest batch.
 const MAX_DOCUMENT_BYTES: u64 = 64 << 20;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// The exit status after a finding. Any other failure has status 1, and a usage error status 2.
 const FINDING_EXIT_STATUS: i32 = 3;
 /// An auditor may be far from every region, and gains nothing from a quick failover.
@@ -118,22 +119,22 @@ struct TrustOptions {
     member_sets: Vec<PathBuf>,
 }
 
-impl TrustOptions {
-    /// Also adds the member sets in `found_paths`.
-    fn load_genesis(&self, found_paths: &[PathBuf]) -> Result<Genesis> {
-        load_genesis(&self.trust_root, &[&self.member_sets, found_paths].concat())
-    }
-}
-
 /// Reads `trust_root`, and adds the saved replies of `GET /v1/member-sets` in `member_set_paths`.
 pub fn load_genesis(trust_root: &Path, member_set_paths: &[PathBuf]) -> Result<Genesis> {
     let genesis = load_trust_root(trust_root)?;
-    for path in member_set_paths {
-        let document: MemberSets = zledger_config::read_json(path)?;
-        zledger_audit::add_member_sets(&genesis, &document.sets)
-            .with_context(|| format!("the member sets in {} are invalid", path.display()))?;
-    }
+    load_member_sets(member_set_paths, |sets| zledger_audit::add_member_sets(&genesis, sets))?;
     Ok(genesis)
+}
+
+fn load_member_sets(
+    paths: &[PathBuf],
+    add_sets: impl Fn(&[String]) -> Result<(), AuditError>,
+) -> Result<()> {
+    paths.iter().try_for_each(|path| {
+        let document: MemberSets = zledger_config::read_json(path)?;
+        add_sets(&document.sets)
+            .with_context(|| format!("the member sets in {} are invalid", path.display()))
+    })
 }
 
 /// Runs `zledger audit`.
@@ -156,18 +157,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
         std::process::exit(FINDING_EXIT_STATUS);
     }
     Ok(())
-}
-
-/// Returns the finding of `failure`, after printing it if `json` is set.
-fn report_failure(failure: Failure, json: bool, output: &mut impl Write) -> Result<Vec<Finding>> {
-    let findings = match failure {
-        Failure::Finding(finding) => vec![*finding],
-        Failure::Incomplete(error) => return Err(error),
-    };
-    if json {
-        writeln!(output, "{}", json!({"findings": findings}))?;
-    }
-    Ok(findings)
 }
 
 /// Writes the first evidence of `findings` to `path`, and each further one to `path.N`.
@@ -196,10 +185,25 @@ fn create_runtime() -> io::Result<Runtime> {
     tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()
 }
 
+/// Opens `path`, or standard input for `-`, after a UTF-8 byte order mark.
 fn open_input(path: &Path) -> Result<Box<dyn BufRead>> {
-    if path == Path::new("-") {
-        return Ok(Box::new(io::stdin().lock()));
+    let mut input: Box<dyn BufRead> = if path == Path::new("-") {
+        Box::new(io::stdin().lock())
+    } else {
+        let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
+        Box::new(BufReader::new(file))
+    };
+    let start = input.fill_buf().with_context(|| format!("cannot read {}", path.display()))?;
+    if start.starts_with(BYTE_ORDER_MARK) {
+        input.consume(BYTE_ORDER_MARK.len());
     }
-    let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
-    Ok(Box::new(BufReader::new(file)))
+    Ok(input)
+}
+
+/// Reads all of `input`, which is one document.
+fn read_document(input: impl Read) -> Result<Vec<u8>> {
+    let mut document = Vec::new();
+    let byte_count = input.take(MAX_DOCUMENT_BYTES + 1).read_to_end(&mut document)? as u64;
+    ensure!(byte_count <= MAX_DOCUMENT_BYTES, "the input exceeds {} MiB", MAX_DOCUMENT_BYTES >> 20);
+    Ok(document)
 }

@@ -96,13 +96,13 @@ impl Options {
         self.open_session(&format!("bank-{bank}"))
     }
 
-    /// Returns the client of the sending `bank`, by default the credential's, and `region`, by
+    /// Returns the session of the sending `bank`, by default the credential's, and `region`, by
     /// default that bank's home region.
-    async fn open_sender_route(
+    async fn open_sender_session(
         &self,
         bank: Option<u16>,
         region: Option<String>,
-    ) -> Result<(Client, String)> {
+    ) -> Result<(Session, String)> {
         let bank = bank.or_else(|| self.credential.as_ref()?.strip_prefix("bank-")?.parse().ok());
         let bank = bank.context("name the sending bank with --bank or --credential bank-NUMBER")?;
         let session = self.open_session(&format!("bank-{bank}"))?;
@@ -110,6 +110,16 @@ impl Options {
             Some(region) => region,
             None => session.find_home_region(bank).await?,
         };
+        Ok((session, region))
+    }
+
+    /// Like [`Self::open_sender_session`], for a caller that needs only the client.
+    async fn open_sender_route(
+        &self,
+        bank: Option<u16>,
+        region: Option<String>,
+    ) -> Result<(Client, String)> {
+        let (session, region) = self.open_sender_session(bank, region).await?;
         Ok((session.client, region))
     }
 }

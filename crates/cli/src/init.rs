@@ -5,9 +5,6 @@ use std::path::PathBuf;
 
 use zledger_config::{ClusterFile, initialize_deployment, layout};
 
-/// Up to this size, a region needs all of its replicas to resume after a power cut.
-const MAX_FRAGILE_REPLICA_COUNT: usize = 3;
-
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The TOML file that lists the regions, hosts and banks; see docs/deployment.md
@@ -33,13 +30,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     for (name, region) in &cluster_file.regions {
         let replica_count = region.replicas.len();
-        if replica_count <= MAX_FRAGILE_REPLICA_COUNT {
+        if replica_count == 1 {
             eprintln!(
-                "warning: with {replica_count} replica(s), region {name} tolerates no dead replica \
-                 after a power cut. It then stays down until that replica returns, or an operator \
-                 attests the disks of a majority. 5 replicas tolerate one, and 7 tolerate two."
+                "warning: region {name} has one replica, so a disk that fails or drops a synced \
+                 write loses acknowledged transfers. Use three or more in production."
             );
         }
+        eprintln!(
+            "warning: with {replica_count} replica(s), region {name} tolerates no dead replica \
+             after a power cut. It then stays down until that replica returns, or an operator \
+             attests the disks of a majority."
+        );
     }
     writeln!(
         output,

@@ -4,6 +4,15 @@
 //! own runtime, because the server, the load generator and the one-shot clients need different
 //! thread counts.
 
+/// Replaces the standard macro in every module. That one panics if standard error is a closed pipe
+/// or a full disk, and a lost diagnostic must not abort a command between two of its writes.
+macro_rules! eprintln {
+    ($($argument:tt)*) => {{
+        let line = format!($($argument)*) + "\n";
+        _ = std::io::Write::write_all(&mut std::io::stderr(), line.as_bytes());
+    }};
+}
+
 mod audit;
 mod bench;
 mod certificate;

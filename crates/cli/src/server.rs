@@ -1,14 +1,23 @@
 //! `zledger server`: runs, checks, formats or attests one replica.
 
-use std::io::{self, IsTerminal, Write};
-use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
-use std::process::Command;
+mod logger;
 
-use anyhow::Context;
-use tracing_subscriber::EnvFilter;
-use zledger_config::ServerConfig;
+use std::convert::Infallible;
+use std::ffi::{CString, OsString};
+use std::io;
+use std::os::unix::ffi::OsStringExt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use jiff::Timestamp;
+use zledger_config::{ServerConfig, read_certificate_expiry};
 use zledger_server::{DISK_FAILURE_EXIT_CODE, DiskFailure, DiskOrigin, Exit};
+
+use self::logger::{LogFormat, flush_log, install_logger, log_plain_line};
+
+/// A process aborts this long after a panic, even if it cannot write the message.
+const PANIC_REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,14 +42,6 @@ pub struct Arguments {
     log_format: LogFormat,
 }
 
-#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
-enum LogFormat {
-    /// For reading
-    Text,
-    /// One object per line
-    Json,
-}
-
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Purpose {
     /// The cluster is being created
@@ -59,6 +60,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     config.check_files(&arguments.config)?;
     if arguments.check {
+        check_authority_expiry(&config)?;
         zledger_server::check_disk_failure(&config)?;
         return zledger_server::load_identity(&config).map(drop);
     }
@@ -68,14 +70,18 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             zledger_server::format_directory(&config, DiskOrigin::Replaced)
         }
         None => {
-            install_logger(arguments.log_format);
-            let Err(error) = run_replica(&config) else { return Ok(()) };
+            install_logger(arguments.log_format)?;
+            let Err(error) = run_replica(&config) else {
+                flush_log();
+                return Ok(());
+            };
             match arguments.log_format {
-                LogFormat::Text => _ = writeln!(io::stderr(), "error: {error:#}"),
+                LogFormat::Text => log_plain_line(&format!("error: {error:#}")),
                 LogFormat::Json => {
                     tracing::error!(error = format!("{error:#}"), "the replica stopped")
                 }
             }
+            flush_log();
             let is_disk_failure = error.is::<DiskFailure>();
             std::process::exit(if is_disk_failure { DISK_FAILURE_EXIT_CODE.into() } else { 1 })
         }
@@ -85,39 +91,56 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 fn run_replica(config: &ServerConfig) -> anyhow::Result<()> {
     abort_on_panic();
     tracing::info!(config.region, config.replica, version = env!("CARGO_PKG_VERSION"), "starting");
+    // Replicas still accept each other, so refusing would turn a restart into an outage.
+    if let Err(error) = check_authority_expiry(config) {
+        tracing::error!("{error:#}");
+    }
     match zledger_server::run_replica(config)? {
         Exit::Signal => Ok(()),
-        Exit::Restart => Err(replace_process()).context("cannot restart the replica"),
+        Exit::Restart => match replace_process().context("cannot restart the replica")? {},
     }
 }
 
-fn install_logger(format: LogFormat) {
-    let logger = tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::try_from_env("ZLEDGER_LOG").unwrap_or("info".into()))
-        .with_writer(io::stderr)
-        // Reporting a failed write to the log would panic if that is on a full disk.
-        .log_internal_errors(false);
-    match format {
-        LogFormat::Text => logger.with_ansi(io::stderr().is_terminal()).init(),
-        LogFormat::Json => logger.json().flatten_event(true).init(),
-    }
+/// rustls ignores the expiry of a trust anchor, but OpenSSL and Go enforce it.
+fn check_authority_expiry(config: &ServerConfig) -> anyhow::Result<()> {
+    let expiry =
+        Timestamp::from_millisecond(read_certificate_expiry(&config.ca_certificate)? as i64);
+    let expiry = expiry.unwrap_or(Timestamp::MAX);
+    ensure!(
+        Timestamp::now() < expiry,
+        "the certificate authority {} expired at {expiry}, so clients refuse its certificates",
+        config.ca_certificate.display()
+    );
+    Ok(())
 }
 
 /// Runs the same command in place of this process, and returns only on failure. The call is on the
 /// main thread, which keeps the signal that a supervisor has requested for its own death.
-fn replace_process() -> io::Error {
-    let mut arguments = std::env::args_os();
+///
+/// `CommandExt::exec` would first restore the default action of SIGPIPE, which ends the process if
+/// another thread then writes to a closed connection.
+fn replace_process() -> io::Result<Infallible> {
+    flush_log();
+    let convert = |text: OsString| CString::new(text.into_vec());
+    let arguments: Vec<_> = std::env::args_os().map(convert).collect::<Result<_, _>>()?;
     // An upgrade may have removed the binary's path.
     let path = std::env::current_exe().ok().filter(|path| path.exists());
-    let mut command = Command::new(path.unwrap_or_else(|| "/proc/self/exe".into()));
-    command.arg0(arguments.next().unwrap_or_default()).args(arguments).exec()
+    let path = convert(path.unwrap_or_else(|| "/proc/self/exe".into()).into())?;
+    Ok(nix::unistd::execv(&path, &arguments)?)
 }
 
 /// A panic is a violated invariant, and must stop every thread in any build profile.
 fn abort_on_panic() {
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |information| {
-        report_panic(information);
+        let timer = std::thread::Builder::new().spawn(|| {
+            std::thread::sleep(PANIC_REPORT_TIMEOUT);
+            std::process::abort();
+        });
+        if timer.is_ok() {
+            flush_log();
+            report_panic(information);
+        }
         std::process::abort();
     }));
 }

@@ -12,6 +12,8 @@ use tempfile::NamedTempFile;
 
 use crate::ledger::{Ledger, SETTLEMENT_1, encode_base64, render_position, render_transfer};
 
+const MAX_DOCUMENT_BYTES: usize = 64 << 20;
+
 fn create_file(contents: impl ToString) -> NamedTempFile {
     let mut file = NamedTempFile::new().unwrap();
     file.write_all(contents.to_string().as_bytes()).unwrap();
@@ -45,7 +47,10 @@ fn verify_proof_prints_the_transfer_or_the_cause() {
     let text = run_audit("verify-proof", &document, &["--root", &root]).unwrap();
     assert!(text.contains("100.00 EUR") && text.contains("sg at height 1, index 0"), "{text}");
     let report = run_audit("verify-proof", &document, &["--root", &root, "--json"]).unwrap();
-    assert_eq!(serde_json::from_str::<Value>(&report).unwrap()["status"], "settled");
+    let report: Value = serde_json::from_str(&report).unwrap();
+    assert_eq!(report["status"], "settled");
+    assert_eq!(report["unchecked"], json!(["signatures"]));
+    assert!(text.contains("unchecked   signatures"), "{text}");
 
     let assert_error = |input: &Value, root: &str, expected: &str| {
         let error = run_audit("verify-proof", input, &["--root", root]).unwrap_err();
@@ -54,6 +59,14 @@ fn verify_proof_prints_the_transfer_or_the_cause() {
     assert_error(&document, &"0".repeat(64), "checkpoint 6 is not the last leaf");
     assert_error(&document, "xyz", "invalid value 'xyz' for '--root <HEX>': expected 64");
     assert_error(&json!({}), &root, "not a proof document");
+    for pointer in ["", "/steps/0", "/transfer"] {
+        let mut edited = document.clone();
+        edited.pointer_mut(pointer).unwrap()["status"] = "rejected".into();
+        assert_error(&edited, &root, "status`");
+    }
+    let padded = format!("{document}{}{{}}", " ".repeat(MAX_DOCUMENT_BYTES));
+    let error = run_audit("verify-proof", padded, &["--root", &root]).unwrap_err();
+    assert!(error.contains("exceeds 64 MiB"), "{error}");
     document["transfer"]["amount"] = "101.00".into();
     assert_error(&document, &root, "`transfer.amount` is \"101.00\"");
 }
@@ -78,4 +91,32 @@ fn verify_receipt_reads_json_lines() {
     let error = run_audit("verify-receipt", format!("{lines}{reply}"), &options).unwrap_err();
     assert!(error.contains("reply 3") && error.contains("`status` is \"rejected\""), "{error}");
     assert!(run_audit("verify-receipt", "\n", &options).unwrap_err().contains("no reply"));
+}
+
+#[test]
+fn verify_receipt_ignores_no_part_of_its_input() {
+    let (ledger, (region, height, _)) = (Ledger::new(1), SETTLEMENT_1);
+    let trust_root = create_file(json!(ledger.genesis));
+    let options = ["--trust-root", trust_root.path().to_str().unwrap()];
+    let reply = json!({
+        "id": render_transfer(1)["id"],
+        "status": "settled",
+        "position": render_position(SETTLEMENT_1),
+        "receipt": encode_base64(&ledger.create_receipt(region, height, 0..1)),
+    });
+    let add_member = |member: &str| reply.to_string().replacen('{', &format!("{{{member},"), 1);
+    for (input, expected) in [
+        (json!({"status": "rejected", "results": [reply]}).to_string(), "beside `results`"),
+        (json!({"results": [reply, {"error": {}, "amount": "9"}]}).to_string(), "an `error`"),
+        (add_member(r#""error":{}"#), "an `error`"),
+        (add_member(r#""value":"9""#), "`value` is unknown"),
+        (add_member(r#""status":"rejected""#), "duplicate field"),
+        (reply.to_string().replace(r#""height""#, r#""time":1,"height""#), "`position.time`"),
+        (format!("{reply}{}{{}}", "\n".repeat(MAX_DOCUMENT_BYTES)), "reply 2"),
+    ] {
+        let error = run_audit("verify-receipt", input, &options).unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
+    let text = run_audit("verify-receipt", format!("\u{feff}{reply}\r\n{reply}{reply}"), &options);
+    assert!(text.unwrap().contains("verified results: 3;"));
 }

@@ -90,6 +90,15 @@ fn generated_id_is_shown_before_the_reply_and_repeats_the_write() {
 }
 
 #[test]
+fn remote_read_of_an_absent_account_names_its_checkpoint() {
+    let cluster = Cluster::start();
+    cluster.lock_state("sg").checkpoint = 7;
+    assert_failure(&cluster, "account show fra:1:1 --region sg", "as of checkpoint 7");
+    let output = run_command(&cluster, "account show fra:1:1 --region sg --json");
+    assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["checkpoint"], 7);
+}
+
+#[test]
 fn min_checkpoint_is_kept_across_invocations() {
     let cluster = Cluster::start();
     cluster.insert_account("sg", "fra:1:1", 150);

@@ -1,13 +1,16 @@
 //! One method for each administration route.
 
 use bytes::Bytes;
-use http::{Method, uri::PathAndQuery};
+use http::Method;
 use serde::de::DeserializeOwned;
-use zledger_api::{AdminRequest, CertifiedHead, Credential, ListReply, Outcome, Settings, Uuid};
+use zledger_api::{
+    AdminRequest, CertifiedHead, Credential, LinkSettings, ListReply, Outcome, ProblemCode,
+    Settings, Uuid,
+};
 
 use crate::{
-    Client, Error, operations::build_json_write, receipts::Sent, region::PriorityClass,
-    replies::accept_reply, retry::Call,
+    Client, Error, client::parse_path, operations::build_json_write, receipts::Sent,
+    region::PriorityClass, replies::accept_reply, retry::Call,
 };
 
 /// The operator's commands. Each region records its own.
@@ -26,6 +29,18 @@ impl Client {
     pub async fn get_settings(&self, region: &str) -> Result<Settings, Error> {
         let settings = self.read_admin_route(region, "/v1/admin/settings").await?;
         accept_reply(settings, |it: &Settings| self.check_region(&it.region, region))
+    }
+
+    /// Reads the thresholds in the `set_link_settings` command `id`, if `region` has recorded it.
+    pub async fn find_link_command(
+        &self,
+        region: &str,
+        id: Uuid,
+    ) -> Result<Option<LinkSettings>, Error> {
+        match self.read_admin_route(region, &format!("/v1/admin/commands/{id}/link")).await {
+            Err(error) if error.has_code(ProblemCode::NotFound) => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     /// Lists the credentials that `region` has issued or revoked.
@@ -47,9 +62,9 @@ impl Client {
     async fn read_admin_route<Reply: DeserializeOwned>(
         &self,
         region: &str,
-        path: &'static str,
+        path: &str,
     ) -> Result<Reply, Error> {
-        let (path, body) = (PathAndQuery::from_static(path), Bytes::new());
+        let (path, body) = (parse_path(path.to_owned())?, Bytes::new());
         let call =
             Call { method: Method::GET, path, body, lane: PriorityClass::Single, is_write: false };
         self.send_call(region, call).await

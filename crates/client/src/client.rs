@@ -14,6 +14,7 @@ use bytes::Bytes;
 use http::Method;
 use serde::de::DeserializeOwned;
 use tokio_rustls::TlsConnector;
+use zledger_api::Problem;
 use zledger_config::load_trust_root;
 
 use crate::{
@@ -21,7 +22,7 @@ use crate::{
     checkpoint_file::CheckpointFile,
     receipts::Verifier,
     region::{PriorityClass, Region},
-    retry::Call,
+    retry::{Call, RetryPolicy},
 };
 
 /// A client for one credential. Clones are cheap, and share connections and `min_checkpoint`.
@@ -29,8 +30,7 @@ use crate::{
 pub struct Client {
     routes: Arc<Routes>,
     state: Arc<LedgerState>,
-    timeout: Duration,
-    retries_enabled: bool,
+    policy: RetryPolicy,
 }
 
 /// What the client knows about the ledger.
@@ -76,25 +76,39 @@ impl Client {
         Ok(Self {
             routes: Arc::new(Routes { tls, regions, pinned: None }),
             state: Arc::new(LedgerState::load(config)?),
-            timeout: config.timeout,
-            retries_enabled: true,
+            policy: RetryPolicy {
+                timeout: config.timeout,
+                retries_enabled: true,
+                restarts_timeout: |_| false,
+            },
         })
     }
 
     /// Returns a clone whose calls take at most `timeout`, retries included. One transmission of
     /// a batch or a page over a slow link is not counted.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { timeout, ..self.clone() }
+        Self { policy: RetryPolicy { timeout, ..self.policy }, ..self.clone() }
     }
 
     /// Returns how long a call may take, retries included.
     pub fn get_timeout(&self) -> Duration {
-        self.timeout
+        self.policy.timeout
+    }
+
+    /// Returns how long to wait for a region that may be down: 3 s, or 30% of a timeout above 10 s.
+    pub fn get_probe_timeout(&self) -> Duration {
+        (self.policy.timeout / 10).max(Duration::from_secs(1)) * 3
     }
 
     /// Returns a clone that retries until its timeout, or makes one attempt for each call.
     pub fn with_retries(&self, retries_enabled: bool) -> Self {
-        Self { retries_enabled, ..self.clone() }
+        Self { policy: RetryPolicy { retries_enabled, ..self.policy }, ..self.clone() }
+    }
+
+    /// Returns a clone that passes the problem of each 429 to `restarts_timeout`. If that returns
+    /// true, the call waits for `Retry-After` however long it is, and its timeout starts again.
+    pub fn with_timeout_restart(&self, restarts_timeout: fn(&Problem) -> bool) -> Self {
+        Self { policy: RetryPolicy { restarts_timeout, ..self.policy }, ..self.clone() }
     }
 
     /// Returns a client that sends every request to one replica, with retries disabled.
@@ -112,7 +126,7 @@ impl Client {
         let tls = self.routes.tls.clone();
         let pinned = Some(Region::new(&[url.to_owned()], &tls, None)?);
         let routes = Arc::new(Routes { tls, regions: BTreeMap::new(), pinned });
-        Ok(Self { routes, retries_enabled: false, ..self.clone() })
+        Ok(Self { routes, ..self.with_retries(false) })
     }
 
     /// Returns the highest checkpoint number that a remote read has returned, or 0.
@@ -174,7 +188,7 @@ impl Client {
     }
 
     pub(crate) async fn execute_call(&self, region: &str, call: &Call) -> Result<Bytes, Error> {
-        call.execute(self.get_region(region)?, self.timeout, self.retries_enabled).await
+        call.execute(self.get_region(region)?, self.policy).await
     }
 
     pub(crate) async fn send_call<Reply: DeserializeOwned>(
@@ -199,8 +213,8 @@ impl fmt::Debug for Client {
         formatter
             .debug_struct("Client")
             .field("regions", &self.routes.regions.keys())
-            .field("timeout", &self.timeout)
-            .field("retries_enabled", &self.retries_enabled)
+            .field("timeout", &self.policy.timeout)
+            .field("retries_enabled", &self.policy.retries_enabled)
             .finish_non_exhaustive()
     }
 }

@@ -4,17 +4,21 @@
 //! when to fail over, and a large batch needs no timeout of its own. On a slow link, a ping waits
 //! behind the batch, so a connection for such links has no pings and times each step of a reply.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use http::{Request, Response, Uri, uri::Authority};
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::body::Body;
+use hyper::body::{Body, Incoming};
 use hyper::client::conn::http2::{Builder, SendRequest};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
-use tokio::{net::TcpStream, sync::watch};
+use tokio::{
+    net::TcpStream,
+    sync::watch,
+    time::{Instant, timeout_at},
+};
 use tokio_rustls::TlsConnector;
 
 use crate::Error;
@@ -23,12 +27,15 @@ const MAX_REPLY_BYTES: usize = 64 << 20;
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
 const MAX_FRAME_BYTES: u32 = 256 << 10;
-/// On a slow link, the longest time for the replica's work, or for one frame of its reply.
+/// A frame is seen only once it is whole, so a slow link gets the smallest that HTTP/2 allows.
+const MAX_SLOW_FRAME_BYTES: u32 = 16 << 10;
+/// On a slow link, the longest time for the replica's work, or for one frame of any reply.
 const SLOW_STEP_TIMEOUT: Duration = Duration::from_secs(10);
-/// The lowest rate at which a slow link must carry a request: 256 kbit/s.
-const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 32_000.0;
-/// A handshake on a slow link waits behind the data of other connections.
-const SLOW_CONNECT_FACTOR: u32 = 4;
+/// The lowest rate at which a slow link must carry a request: half of 256 kbit/s, because buffers
+/// can still be delivering the transmission that the request repeats.
+const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 16_000.0;
+/// The limit of a handshake, in liveness timeouts. On a slow link it waits behind other data.
+const CONNECT_TIMEOUT_FACTOR: u32 = 16;
 
 type Sender = SendRequest<Full<Bytes>>;
 type ConnectResult = Result<Sender, Arc<io::Error>>;
@@ -70,18 +77,18 @@ impl Dialer {
 
     /// Returns a dialer whose connections tolerate a link that is slow.
     pub fn adapt_to_slow_link(&self) -> Self {
-        let liveness_timeout =
-            self.liveness_timeout.map(|it| it.saturating_mul(SLOW_CONNECT_FACTOR));
-        Self { liveness_timeout, is_for_slow_link: true, ..self.clone() }
+        Self { is_for_slow_link: true, ..self.clone() }
     }
 
     async fn connect_with_timeout(&self) -> io::Result<Sender> {
-        // TCP and TLS 1.3 take one round trip each.
-        let timeout = self.liveness_timeout.map_or(Duration::MAX, |timeout| 2 * timeout);
+        let timeout = self
+            .liveness_timeout
+            .map_or(Duration::MAX, |it| it.saturating_mul(CONNECT_TIMEOUT_FACTOR));
         tokio::time::timeout(timeout, self.connect()).await?
     }
 
     async fn connect(&self) -> io::Result<Sender> {
+        let start_time = Instant::now();
         let port = self.authority.port_u16().unwrap_or(443);
         let stream = TcpStream::connect((&*self.server_name.to_str(), port)).await?;
         stream.set_nodelay(true)?;
@@ -91,9 +98,16 @@ impl Dialer {
             .timer(TokioTimer::new())
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .max_frame_size(MAX_FRAME_BYTES);
+            .max_frame_size(if self.is_for_slow_link {
+                MAX_SLOW_FRAME_BYTES
+            } else {
+                MAX_FRAME_BYTES
+            });
         if let Some(timeout) = self.liveness_timeout.filter(|_| !self.is_for_slow_link) {
-            builder.keep_alive_interval(timeout / 4).keep_alive_timeout(timeout);
+            // The handshakes took at least one round trip, which a ping needs too.
+            builder
+                .keep_alive_interval(timeout / 4)
+                .keep_alive_timeout(timeout + 2 * start_time.elapsed());
         }
         let (sender, connection) =
             builder.handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
@@ -109,11 +123,13 @@ pub(crate) struct Connection {
     /// The latest connect attempt, which concurrent requests share. Its value is `None` while it
     /// is in progress.
     attempt: Mutex<Option<watch::Receiver<Option<ConnectResult>>>>,
+    /// When a frame of any reply last arrived over a slow link. Concurrent replies share the link.
+    last_frame_time: Mutex<Instant>,
 }
 
 impl Connection {
     pub fn new(dialer: Dialer) -> Self {
-        Self { dialer, attempt: Mutex::new(None) }
+        Self { dialer, attempt: Mutex::new(None), last_frame_time: Mutex::new(Instant::now()) }
     }
 
     /// Returns whether the connection is open, and starts opening it in the background if not.
@@ -121,30 +137,29 @@ impl Connection {
         matches!(*self.get_or_start_attempt().borrow(), Some(Ok(_)))
     }
 
-    pub async fn wait_until_open(&self) -> Result<(), TransportError> {
-        self.get_sender().await.map(drop).map_err(TransportError::NotSent)
-    }
-
-    /// Sends `request` and reads the whole reply.
+    /// Sends `request` through `sender`, and returns once the reply's headers have arrived.
     pub async fn send_request(
         &self,
+        mut sender: Sender,
         request: Request<Full<Bytes>>,
-        on_send: impl FnOnce(),
-    ) -> Result<Response<Bytes>, TransportError> {
-        let mut sender = self.get_sender().await.map_err(TransportError::NotSent)?;
-        on_send();
-        let upload_seconds =
-            request.body().size_hint().lower() as f64 / MIN_UPLOAD_BYTES_PER_SECOND;
-        let timeout = SLOW_STEP_TIMEOUT + Duration::from_secs_f64(upload_seconds);
-        let response = self.run_step(timeout, sender.try_send_request(request)).await?;
-        let response = response.map_err(|error| {
+    ) -> Result<Response<Incoming>, TransportError> {
+        let timeout =
+            SLOW_STEP_TIMEOUT + compute_slow_upload_duration(request.body().size_hint().lower());
+        self.run_step(timeout, sender.try_send_request(request)).await?.map_err(|error| {
             let cause = format_error_chain(error.error());
             match error.message() {
                 Some(_) => TransportError::NotSent(cause),
                 None => TransportError::NoReply(cause),
             }
-        })?;
-        let (parts, body) = response.into_parts();
+        })
+    }
+
+    /// Reads the body of a `response` from [`Self::send_request`].
+    pub async fn read_reply(
+        &self,
+        response: Result<Response<Incoming>, TransportError>,
+    ) -> Result<Response<Bytes>, TransportError> {
+        let (parts, body) = response?.into_parts();
         let (mut body, mut chunks) = (Limited::new(body, MAX_REPLY_BYTES), Vec::new());
         while let Some(frame) = self.run_step(SLOW_STEP_TIMEOUT, body.frame()).await? {
             let frame =
@@ -164,19 +179,31 @@ impl Connection {
         if !self.dialer.is_for_slow_link {
             return Ok(step.await);
         }
-        tokio::time::timeout(timeout, step).await.map_err(|_| {
-            *self.attempt.lock() = None;
-            TransportError::NoReply(format!("the replica was silent for {timeout:.0?}"))
-        })
+        let (mut step, mut deadline) = (pin!(step), Instant::now() + timeout);
+        loop {
+            if let Ok(output) = timeout_at(deadline, &mut step).await {
+                *self.last_frame_time.lock() = Instant::now();
+                return Ok(output);
+            }
+            deadline = *self.last_frame_time.lock() + SLOW_STEP_TIMEOUT;
+            if deadline <= Instant::now() {
+                *self.attempt.lock() = None;
+                return Err(TransportError::NoReply(format!(
+                    "the replica was silent for {timeout:.0?}"
+                )));
+            }
+        }
     }
 
-    async fn get_sender(&self) -> Result<Sender, String> {
+    /// Waits until the connection is open.
+    pub async fn get_sender(&self) -> Result<Sender, TransportError> {
         let mut attempt = self.get_or_start_attempt();
-        match attempt.wait_for(Option::is_some).await.as_deref() {
-            Ok(Some(Ok(sender))) => Ok(sender.clone()),
-            Ok(Some(Err(error))) => Err(format!("cannot connect: {error}")),
-            Ok(None) | Err(_) => Err("cannot connect: the runtime shut down".into()),
-        }
+        let cause = match attempt.wait_for(Option::is_some).await.as_deref() {
+            Ok(Some(Ok(sender))) => return Ok(sender.clone()),
+            Ok(Some(Err(error))) => error.to_string(),
+            Ok(None) | Err(_) => "the runtime shut down".into(),
+        };
+        Err(TransportError::NotSent(format!("cannot connect: {cause}")))
     }
 
     fn get_or_start_attempt(&self) -> watch::Receiver<Option<ConnectResult>> {
@@ -199,7 +226,37 @@ impl Connection {
     }
 }
 
+/// Returns the time that the slowest supported link needs for `byte_count` bytes.
+pub(crate) fn compute_slow_upload_duration(byte_count: u64) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 / MIN_UPLOAD_BYTES_PER_SECOND)
+}
+
 fn format_error_chain(error: &(dyn std::error::Error + 'static)) -> String {
     let causes = std::iter::successors(Some(error), |error| error.source());
     causes.map(ToString::to_string).collect::<Vec<_>>().join(": ")
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    #[allow(deprecated, reason = "the test makes no handshake, so any provider suits it")]
+    async fn slow_step_times_out_only_if_no_reply_advances() {
+        let tls =
+            rustls::ClientConfig::builder().with_root_certificates(rustls::RootCertStore::empty());
+        let tls = Arc::new(tls.with_no_client_auth()).into();
+        let dialer = Dialer::new("https://127.0.0.1", tls, None).unwrap();
+        let connection = Connection::new(dialer.adapt_to_slow_link());
+        let is_received = async |seconds| {
+            connection
+                .run_step(SLOW_STEP_TIMEOUT, sleep(Duration::from_secs(seconds)))
+                .await
+                .is_ok()
+        };
+        let results = futures_util::future::join_all([8, 16, 24, 35].map(&is_received)).await;
+        assert_eq!(results, [true, true, true, false]);
+    }
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use http::{Method, uri::PathAndQuery};
-use zledger_api::{Directory, MAX_SINGLE_BODY_BYTES, Outcome, OutcomeStatus, Transfer};
+use zledger_api::{Directory, MAX_SINGLE_BODY_BYTES, Outcome};
 use zledger_iso20022::{ReportSummary, parse_message};
 
 use crate::replies::{Check, check_field, create_unverified_write_error};
@@ -32,15 +32,12 @@ impl Client {
     }
 
     async fn check_status_report(&self, region: &str, report: &[u8], message: &[u8]) -> Check {
-        let mut summary =
+        let summary =
             ReportSummary::parse(report).map_err(|error| format!("not a pacs.002: {error}"))?;
         let Some(verifier) = self.get_verifier() else {
             let header = parse_message(message).map_err(|error| error.to_string())?.header;
             return check_field("MsgId", summary.group.original_id, header.id);
         };
-        if summary.receipts.is_empty() {
-            self.fetch_receipts(region, &mut summary).await.map_err(|error| error.to_string())?;
-        }
         let first_outcome = summary.transactions.iter().find_map(|it| it.outcome.as_ref());
         let mut events = None;
         if let Some(Outcome { position, .. }) = first_outcome {
@@ -50,23 +47,6 @@ impl Client {
         }
         let result = summary.check_message(message, |it| events.as_ref()?.find_transfer(it));
         result.map_err(|error| error.to_string())
-    }
-
-    /// Adds the outcomes and receipts that a replica of release 0.1 omits.
-    async fn fetch_receipts(&self, region: &str, summary: &mut ReportSummary) -> Result<(), Error> {
-        for item in
-            summary.transactions.iter_mut().filter(|it| it.reason.as_deref() != Some("AM05"))
-        {
-            let Some(id) = item.transfer_id else { continue };
-            let Transfer { status, reason, position, receipt, .. } =
-                self.get_transfer(region, id, None).await?;
-            // A hold can have ended since the report.
-            let (status, reason) =
-                if item.status == "PDNG" { (OutcomeStatus::Held, None) } else { (status, reason) };
-            item.outcome = Some(Outcome { id, status, reason, position, receipt: None });
-            summary.receipts.extend(receipt);
-        }
-        Ok(())
     }
 
     /// Reads the copy of the bank directory in `region`.

@@ -35,6 +35,7 @@ mod client;
 mod config;
 mod connection;
 mod error;
+mod failure;
 mod iso20022;
 mod members;
 mod operations;

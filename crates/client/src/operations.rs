@@ -309,6 +309,16 @@ impl Client {
         accept_reply(status, |it: &Status| self.check_region(&it.region, region))
     }
 
+    /// Like [`Self::get_status`], but not of a replica that is isolated, removed or catching up.
+    pub async fn get_current_status(&self, region: &str) -> Result<Status, Error> {
+        // A linearizable read makes the client prefer a replica that can answer one.
+        self.get_directory(region).await?;
+        let status = self.get_status(region).await?;
+        let cause = || format!("replica {} of {region} has just lost its leader", status.replica);
+        status.leader.ok_or_else(|| Error::Unavailable(cause()))?;
+        Ok(status)
+    }
+
     async fn read_reconciliation(
         &self,
         region: &str,

@@ -1,6 +1,10 @@
 //! Verifies that a reply's receipts are signed by the ledger, and prove its results and requests.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{Arc, MutexGuard, PoisonError},
+    time::Duration,
+};
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use serde::de::DeserializeOwned;
@@ -8,8 +12,8 @@ use tokio::{sync::Mutex, time::Instant};
 use zledger_api::{self as api, OutcomeStatus, Uuid};
 use zledger_iso20022::convert_payment;
 use zledger_types::{
-    AccountAction, AccountId, Amount, Currency, Event, Genesis, Outcome, Receipt, ReceiptError,
-    RegionId, Request, SupplyChange, encoding::Format,
+    AccountAction, AccountId, Amount, Currency, EndorsedMemberSet, Event, Genesis, MemberSetError,
+    Outcome, Receipt, ReceiptError, RegionId, Request, SupplyChange, encoding::Format,
 };
 
 use crate::{Client, replies::Check};
@@ -36,6 +40,9 @@ pub(crate) enum Sent<'a> {
 /// The trust root, and the member sets that the client has learned since.
 pub(crate) struct Verifier {
     genesis: Genesis,
+    /// By region index: `genesis` with the sets that the region itself has served. A restored region
+    /// can have lost sets, which the other regions serve for good.
+    keys: Vec<std::sync::Mutex<Arc<Genesis>>>,
     /// By region index: when its member sets were last asked for.
     refresh_times: Vec<Mutex<Option<Instant>>>,
 }
@@ -49,7 +56,9 @@ pub(crate) struct ProvenEvents<'a> {
 
 impl Verifier {
     pub fn new(genesis: Genesis) -> Self {
-        Self { refresh_times: genesis.region_ids().map(|_| Mutex::default()).collect(), genesis }
+        let keys = genesis.region_ids().map(|_| Arc::new(genesis.clone()).into()).collect();
+        let refresh_times = genesis.region_ids().map(|_| Mutex::default()).collect();
+        Self { genesis, keys, refresh_times }
     }
 
     /// Verifies receipts of the region `name`. `client` fetches its member sets when needed.
@@ -67,11 +76,14 @@ impl Verifier {
         if receipts.iter().any(|receipt| receipt.header.region != region) {
             return Err(format!("a receipt is not of region {name}"));
         }
+        if receipts.iter().flat_map(|it| &it.events).any(|it| it.is_foreign_to(region)) {
+            return Err(format!("a receipt of {name} is about an account of another region"));
+        }
         self.refresh_member_sets(client, region).await;
-        let mut result = self.verify_signatures(&receipts);
+        let mut result = self.verify_signatures(region, &receipts);
         if let Err(ReceiptError::Signature(_)) = result {
-            self.fetch_member_sets(&client.with_retries(true), name).await?;
-            result = self.verify_signatures(&receipts);
+            self.fetch_member_sets(&client.with_retries(true), region).await?;
+            result = self.verify_signatures(region, &receipts);
         }
         result.map_err(|error| format!("a receipt is invalid: {error}"))?;
         let events =
@@ -82,9 +94,14 @@ impl Verifier {
     }
 
     /// Verifies the signature of consecutive receipts of one block only once.
-    fn verify_signatures(&self, receipts: &[Receipt]) -> Result<(), ReceiptError> {
+    fn verify_signatures(
+        &self,
+        region: RegionId,
+        receipts: &[Receipt],
+    ) -> Result<(), ReceiptError> {
+        let keys = self.lock_keys(region).clone();
         for run in receipts.chunk_by(|a, b| (a.header, &a.signature) == (b.header, &b.signature)) {
-            run[0].verify(&self.genesis)?;
+            run[0].verify(&keys)?;
             run[1..].iter().try_for_each(Receipt::verify_events)?;
         }
         Ok(())
@@ -95,20 +112,48 @@ impl Verifier {
         if refresh_time.is_none_or(|time| time.elapsed() >= REFRESH_INTERVAL) {
             let client = client.with_timeout(client.get_timeout().min(REFRESH_TIMEOUT));
             // A region that has just lost its quorum must not make a recorded outcome unknown.
-            _ = self.fetch_member_sets(&client, self.genesis.get_region_name(region)).await;
+            _ = self.fetch_member_sets(&client, region).await;
             *refresh_time = Some(Instant::now());
         }
     }
 
-    async fn fetch_member_sets(&self, client: &Client, region: &str) -> Check {
-        let reply = client.get_member_sets(region).await;
+    async fn fetch_member_sets(&self, client: &Client, region: RegionId) -> Check {
+        let reply = client.get_member_sets(self.genesis.get_region_name(region)).await;
         let reply = reply.map_err(|error| format!("cannot read the member sets: {error}"))?;
-        for text in &reply.sets {
-            let result = self.genesis.add_member_set(&Arc::new(decode_base64(text)?));
-            result.map_err(|error| format!("a member set is invalid: {error}"))?;
-        }
-        Ok(())
+        let sets = reply.sets.iter().map(|text| decode_base64(text).map(Arc::new));
+        let mut sets: Vec<Arc<EndorsedMemberSet>> = sets.collect::<Result<_, _>>()?;
+        sets.retain(|it| it.set.region == region);
+        let add_sets =
+            |keys: &Genesis| sets.iter().try_for_each(|it| keys.add_member_set(it).map(drop));
+        let mut keys = self.lock_keys(region);
+        let result = match add_sets(&keys) {
+            // A current key gains no power by this, since it can sign any receipt itself.
+            Err(MemberSetError::Conflict([_, new])) if has_current_signer(&new, &keys) => {
+                let new_keys = self.genesis.clone();
+                add_sets(&new_keys).map(|()| *keys = Arc::new(new_keys))
+            }
+            Err(MemberSetError::Conflict([_, new])) => {
+                return Err(format!(
+                    "member set {} of {} differs from the known one, and only retired keys endorse \
+                     it; if the region was restored from a backup, restart the client",
+                    new.set.number, reply.region
+                ));
+            }
+            result => result,
+        };
+        result.map_err(|error| format!("a member set is invalid: {error}"))
     }
+
+    fn lock_keys(&self, region: RegionId) -> MutexGuard<'_, Arc<Genesis>> {
+        self.keys[region.index()].lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Returns whether a voter of the latest set that `keys` has is among the signers of `endorsed`.
+fn has_current_signer(endorsed: &EndorsedMemberSet, keys: &Genesis) -> bool {
+    let (history, digest) = (keys.get_member_history(), endorsed.set.compute_hash());
+    let latest = history.get_latest(endorsed.set.region);
+    endorsed.signatures.iter().any(|it| latest.verify_signature(keys.id(), digest, it).is_ok())
 }
 
 impl ProvenEvents<'_> {

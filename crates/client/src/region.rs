@@ -74,6 +74,12 @@ impl Region {
         self.liveness_timeout.is_some_and(|timeout| duration >= timeout)
     }
 
+    /// Returns the time after which a call also connects to the next replica. TCP and TLS 1.3 take
+    /// one round trip each.
+    pub fn get_connect_delay(&self) -> Duration {
+        self.liveness_timeout.map_or(Duration::MAX, |timeout| timeout.saturating_mul(2))
+    }
+
     /// Keeps batches on [`Lane::SlowBatch`] for as long as they take too long for pings.
     pub fn report_slow_batch(&self, duration: Duration) {
         self.is_link_slow.store(self.exceeds_liveness_timeout(duration), Relaxed);
@@ -87,6 +93,13 @@ impl Region {
     pub fn report_failure(&self, failed_index: usize) {
         let next_index = (failed_index + 1) % self.replicas.len();
         let _ = self.preferred_index.compare_exchange(failed_index, next_index, Relaxed, Relaxed);
+    }
+
+    /// Prefers the replica at `index`, which replied in place of the one at `skipped_index`.
+    pub fn report_reply(&self, index: usize, skipped_index: usize) {
+        if index != skipped_index {
+            let _ = self.preferred_index.compare_exchange(skipped_index, index, Relaxed, Relaxed);
+        }
     }
 
     /// Prefers the leader once a connection to it is open. Until then the current replica forwards

@@ -1,21 +1,38 @@
 //! One call: attempts of the same request against a region until a reply is final.
+//!
+//! A replica that is cut off from its peers answers pings, and takes seconds to refuse a request.
+//! So each replica gets an equal share of the call's timeout, after which the request is *hedged*:
+//! it also goes to the next replica, and the first final reply counts. A minority thus costs less
+//! than half of any timeout, and a request that is only slow still finishes.
+//!
+//! An attempt that the timeout interrupts has an unknown outcome. So a write that a whole majority
+//! has failed without effect starts none whose refusal would come too late.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use http::{Method, Request, Response, StatusCode, Uri, header, uri};
 use http_body_util::Full;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep_until},
+};
 use zledger_api::{LEADER_HEADER, Problem, ProblemCode};
 
 use crate::{
     Error,
-    connection::TransportError,
+    connection::{TransportError, compute_slow_upload_duration},
+    failure::{Failure, classify_response},
     region::{PriorityClass, Region},
 };
 
 const MIN_BACKOFF: Duration = Duration::from_millis(2);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// The most by which a refusal is expected to take longer than the previous one.
+const MAX_REFUSAL_MARGIN: Duration = Duration::from_secs(1);
+/// A longer timeout could overflow an `Instant`.
+const MAX_TIMEOUT: Duration = Duration::from_secs(u32::MAX as u64);
 
 /// A request, encoded once so that every attempt is identical.
 pub(crate) struct Call {
@@ -26,158 +43,94 @@ pub(crate) struct Call {
     pub is_write: bool,
 }
 
-/// Why an attempt did not succeed.
-enum Failure {
-    /// Every attempt would get this reply.
-    Refused(Box<Problem>),
-    /// The replica asked for a delay.
-    Throttled(Box<Problem>, Duration),
-    /// Another replica, or a later attempt, may succeed.
-    Transient { cause: String, may_have_applied: bool, has_reply: bool },
-}
-
-/// What a call has learned so far. It outlives an attempt that the timeout cancels.
-#[derive(Default)]
-struct Progress {
-    /// The index of the replica that the pending attempt addresses.
-    pending_index: Option<usize>,
-    /// Whether the pending attempt has been sent.
-    is_sent: bool,
-    /// Whether a finished attempt may have been applied.
-    may_have_applied: bool,
-    last_cause: Option<String>,
+/// When a call makes another attempt.
+#[derive(Clone, Copy)]
+pub(crate) struct RetryPolicy {
+    pub timeout: Duration,
+    pub retries_enabled: bool,
+    /// Returns whether the timeout starts again after the `Retry-After` of this problem.
+    pub restarts_timeout: fn(&Problem) -> bool,
 }
 
 impl Call {
     /// Returns the body of the first successful reply.
-    pub async fn execute(
-        &self,
-        region: &Region,
-        call_timeout: Duration,
-        retries_enabled: bool,
-    ) -> Result<Bytes, Error> {
-        let mut progress = Progress::default();
-        let attempts = self.run_attempts(region, call_timeout, retries_enabled, &mut progress);
-        let error = match attempts.await {
-            Ok(body) => return Ok(body),
-            Err(error) => error,
-        };
-        let is_uncertain = self.is_write && (progress.may_have_applied || progress.is_sent);
-        Err(match error {
-            Error::Unavailable(cause) if is_uncertain => Error::OutcomeUnknown(cause),
-            // These refusals depend on the time of the attempt, so an earlier one may have passed.
-            Error::Refused(problem)
-                if is_uncertain
-                    && matches!(
-                        problem.code,
-                        ProblemCode::Overloaded
-                            | ProblemCode::Forbidden
-                            | ProblemCode::ChannelStopped
-                    ) =>
-            {
-                Error::OutcomeUnknown(problem.to_string())
+    pub async fn execute(&self, region: &Region, policy: RetryPolicy) -> Result<Bytes, Error> {
+        let mut progress = Progress::new(self, region, policy);
+        self.run_attempts(&mut progress).await.ok_or_else(|| progress.into_error())
+    }
+
+    /// Returns `None` after a final failure, which `progress` describes.
+    async fn run_attempts(&self, progress: &mut Progress<'_>) -> Option<Bytes> {
+        let region = progress.region;
+        let get_connection = |it: Attempt| region.replicas[it.index].get_connection(it.lane);
+        let (mut connections, mut responses) = (FuturesUnordered::new(), FuturesUnordered::new());
+        let mut upload_end = None;
+        while !progress.has_failed() {
+            if let Some(attempt) = progress.start_attempt_if_due() {
+                let connection = get_connection(attempt);
+                connections.push(async move { (attempt, connection.get_sender().await) });
             }
-            error => error,
-        })
-    }
-
-    async fn run_attempts(
-        &self,
-        region: &Region,
-        call_timeout: Duration,
-        retries_enabled: bool,
-        progress: &mut Progress,
-    ) -> Result<Bytes, Error> {
-        let mut start_time = Instant::now();
-        let mut lane = region.select_connection_class(self.lane);
-        let mut is_timeout_extended = false;
-        while let Some(remaining) = call_timeout.checked_sub(start_time.elapsed()) {
-            let (index, attempt_time) = (region.get_preferred_index(), Instant::now());
-            progress.pending_index = Some(index);
-            // One transmission over a slow link has its own timeouts, and does not count.
-            let is_exempt = lane == PriorityClass::SlowBatch && !is_timeout_extended;
-            let on_send = || progress.is_sent = true;
-            let result = if is_exempt {
-                let connection = region.replicas[index].get_connection(lane);
-                match timeout(remaining, connection.wait_until_open()).await {
-                    Ok(Ok(())) => self.run_attempt(region, index, lane, on_send).await,
-                    Ok(Err(error)) => Err(error.into()),
-                    Err(_) => break,
+            tokio::select! {
+                biased;
+                Some((attempt, head)) = responses.next() => {
+                    let reply = tokio::select! {
+                        biased;
+                        reply = get_connection(attempt).read_reply(head) => reply,
+                        Some(()) = sleep_until_some(progress.get_deadline()) => return None,
+                    };
+                    if let Some(body) = progress.finish_attempt(attempt, reply) {
+                        return Some(body);
+                    }
                 }
-            } else {
-                match timeout(remaining, self.run_attempt(region, index, lane, on_send)).await {
-                    Ok(result) => result,
-                    Err(_) => break,
+                Some((attempt, sender)) = connections.next() => match sender {
+                    Ok(sender) => {
+                        // Connections that open at the same time must not all carry the request.
+                        connections.clear();
+                        progress.record_transmission(attempt);
+                        let connection = get_connection(attempt);
+                        let (request, end) = self.build_request(&connection.dialer.authority);
+                        // Only pings bound the time that a body spends in the socket's buffer.
+                        upload_end = (attempt.lane != PriorityClass::SlowBatch).then_some(end);
+                        responses.push(async move {
+                            (attempt, connection.send_request(sender, request).await)
+                        });
+                    }
+                    Err(error) => _ = progress.finish_attempt(attempt, Err(error)),
+                },
+                Some(_) = OptionFuture::from(upload_end.as_mut()) => {
+                    upload_end = None;
+                    progress.record_upload_end();
                 }
-            };
-            if is_exempt && progress.is_sent {
-                (start_time, is_timeout_extended) = (start_time + attempt_time.elapsed(), true);
+                Some(()) = sleep_until_some(progress.get_deadline()) => return None,
+                Some(()) = sleep_until_some(progress.get_next_attempt_time()) => {}
             }
-            (progress.pending_index, progress.is_sent) = (None, false);
-            let delay = match result {
-                Ok(body) => {
-                    if lane == PriorityClass::SlowBatch {
-                        region.report_slow_batch(attempt_time.elapsed());
-                    }
-                    return Ok(body);
-                }
-                Err(Failure::Refused(problem)) => return Err(Error::Refused(problem)),
-                Err(Failure::Throttled(problem, retry_after)) => {
-                    let delay = retry_after.mul_f64(rand::random_range(1.0..1.25));
-                    if !retries_enabled || start_time.elapsed() + delay >= call_timeout {
-                        return Err(Error::Refused(problem));
-                    }
-                    progress.last_cause = Some(problem.to_string());
-                    delay
-                }
-                Err(Failure::Transient { cause, may_have_applied, has_reply }) => {
-                    let has_timed_out =
-                        !has_reply && region.exceeds_liveness_timeout(attempt_time.elapsed());
-                    if has_timed_out && lane == PriorityClass::Batch {
-                        lane = PriorityClass::SlowBatch;
-                    }
-                    region.report_failure(index);
-                    progress.may_have_applied |= may_have_applied;
-                    let cause = format!("{}: {cause}", region.replicas[index].url);
-                    if !retries_enabled {
-                        return Err(Error::Unavailable(cause));
-                    }
-                    progress.last_cause = Some(cause);
-                    compute_backoff(start_time.elapsed())
-                }
-            };
-            sleep(delay.min(call_timeout.saturating_sub(start_time.elapsed()))).await;
         }
-        Err(progress.describe_timeout(region, call_timeout))
+        None
     }
 
-    async fn run_attempt(
+    /// Also returns a channel that closes once the body is written to the socket.
+    fn build_request(
         &self,
-        region: &Region,
-        index: usize,
-        lane: PriorityClass,
-        on_send: impl FnOnce(),
-    ) -> Result<Bytes, Failure> {
-        let connection = region.replicas[index].get_connection(lane);
-        let request = self.build_request(&connection.dialer.authority);
-        let response = connection.send_request(request, on_send).await?;
-        if !response.status().is_server_error()
-            && let Some(leader_url) = response.headers().get(LEADER_HEADER)
-        {
-            region.report_leader(leader_url.as_bytes(), lane);
+        authority: &uri::Authority,
+    ) -> (Request<Full<Bytes>>, oneshot::Receiver<()>) {
+        struct BodyBuffer {
+            bytes: Bytes,
+            _sender: oneshot::Sender<()>,
         }
-        match response.status() {
-            StatusCode::OK => Ok(response.into_body()),
-            _ => Err(classify_response(&response, self.is_write)),
-        }
-    }
 
-    fn build_request(&self, authority: &uri::Authority) -> Request<Full<Bytes>> {
+        impl AsRef<[u8]> for BodyBuffer {
+            fn as_ref(&self) -> &[u8] {
+                &self.bytes
+            }
+        }
+
+        let (_sender, receiver) = oneshot::channel();
+        let body = Bytes::from_owner(BodyBuffer { bytes: self.body.clone(), _sender });
         let mut parts = uri::Parts::default();
         parts.scheme = Some(uri::Scheme::HTTPS);
         parts.authority = Some(authority.clone());
         parts.path_and_query = Some(self.path.clone());
-        let mut request = Request::new(Full::new(self.body.clone()));
+        let mut request = Request::new(Full::new(body));
         *request.method_mut() = self.method.clone();
         *request.uri_mut() = Uri::from_parts(parts).expect("all three parts are present");
         if !self.body.is_empty() {
@@ -186,17 +139,298 @@ impl Call {
             let content_type = header::HeaderValue::from_static(content_type);
             request.headers_mut().insert(header::CONTENT_TYPE, content_type);
         }
-        request
+        (request, receiver)
     }
 }
 
-impl Progress {
-    fn describe_timeout(&self, region: &Region, call_timeout: Duration) -> Error {
-        let mut cause = format!("timed out after {call_timeout:?}");
-        if let Some(index) = self.pending_index {
+#[derive(Clone, Copy)]
+struct Attempt {
+    /// The index of the replica.
+    index: usize,
+    /// The region's preferred replica at `start_time`.
+    preferred_index: usize,
+    lane: PriorityClass,
+    start_time: Instant,
+}
+
+/// The state of one replica in one call.
+#[derive(Clone, Copy, PartialEq)]
+enum ReplicaState {
+    Untried,
+    Connecting,
+    /// The call's timeout is suspended while a transmission `is_exempt`.
+    Sent {
+        is_exempt: bool,
+    },
+    Failed,
+}
+
+impl ReplicaState {
+    fn is_sent(self) -> bool {
+        matches!(self, Self::Sent { .. })
+    }
+
+    fn is_pending(self) -> bool {
+        self == Self::Connecting || self.is_sent()
+    }
+}
+
+/// What a call has learned so far, and when it acts next.
+struct Progress<'a> {
+    call: &'a Call,
+    region: &'a Region,
+    policy: RetryPolicy,
+    /// The lane of the next attempt.
+    lane: PriorityClass,
+    states: Vec<ReplicaState>,
+    /// The replica of the latest attempt.
+    latest_index: usize,
+    /// The timeout counts from here.
+    start_time: Instant,
+    next_attempt_time: Instant,
+    /// The hedge delay that the latest transmission has left after its handshakes.
+    remaining_hedge_delay: Duration,
+    suspension_time: Option<Instant>,
+    exemption_count: usize,
+    /// Whether a finished attempt may have been applied.
+    may_have_applied: bool,
+    failure_count: usize,
+    /// How long the latest attempt took that a replica refused as unavailable.
+    refusal_duration: Option<Duration>,
+    last_cause: Option<String>,
+    /// Once it is set, no attempt starts.
+    final_error: Option<Error>,
+}
+
+impl<'a> Progress<'a> {
+    fn new(call: &'a Call, region: &'a Region, policy: RetryPolicy) -> Self {
+        let now = Instant::now();
+        Self {
+            call,
+            region,
+            policy: RetryPolicy { timeout: policy.timeout.min(MAX_TIMEOUT), ..policy },
+            lane: region.select_connection_class(call.lane),
+            states: vec![ReplicaState::Untried; region.replicas.len()],
+            latest_index: 0,
+            start_time: now,
+            next_attempt_time: now,
+            remaining_hedge_delay: Duration::ZERO,
+            suspension_time: None,
+            exemption_count: 0,
+            may_have_applied: false,
+            failure_count: 0,
+            refusal_duration: None,
+            last_cause: None,
+            final_error: None,
+        }
+    }
+
+    fn get_deadline(&self) -> Option<Instant> {
+        self.suspension_time.is_none().then(|| self.start_time + self.policy.timeout)
+    }
+
+    fn get_hedge_delay(&self) -> Duration {
+        self.policy.timeout / self.states.len() as u32
+    }
+
+    /// Any majority has a working replica, so a call needs no more attempts at a time.
+    fn get_majority_count(&self) -> usize {
+        self.states.len() / 2 + 1
+    }
+
+    fn get_next_attempt_time(&self) -> Option<Instant> {
+        let max_count = if self.policy.retries_enabled { self.get_majority_count() } else { 1 };
+        let pending_count = self.count_pending_attempts();
+        let is_too_late = (self.get_last_attempt_time())
+            .is_some_and(|time| time < self.next_attempt_time.max(Instant::now()));
+        (self.final_error.is_none() && pending_count < max_count && !is_too_late)
+            .then_some(self.next_attempt_time)
+    }
+
+    /// Returns the time after which another attempt would put a write's definite refusal at risk.
+    fn get_last_attempt_time(&self) -> Option<Instant> {
+        let is_refused = self.call.is_write
+            && !self.may_have_applied
+            && self.failure_count >= self.get_majority_count();
+        let duration = self.refusal_duration.filter(|_| is_refused)?;
+        let margin = (self.policy.timeout / 10).min(MAX_REFUSAL_MARGIN);
+        Some(self.start_time + self.policy.timeout.saturating_sub(duration + margin))
+            .filter(|_| self.suspension_time.is_none())
+    }
+
+    fn count_pending_attempts(&self) -> usize {
+        self.states.iter().filter(|state| state.is_pending()).count()
+    }
+
+    fn has_pending_transmission(&self) -> bool {
+        self.states.iter().any(|state| state.is_sent())
+    }
+
+    /// A refused write waits for its other attempts, which may take effect, and so does a
+    /// throttled read.
+    fn has_failed(&self) -> bool {
+        self.final_error.as_ref().is_some_and(|error| {
+            !self.has_pending_transmission()
+                || error.has_code(ProblemCode::IdConflict)
+                || !(self.call.is_write || error.has_code(ProblemCode::Overloaded))
+        })
+    }
+
+    fn start_attempt_if_due(&mut self) -> Option<Attempt> {
+        let now = Instant::now();
+        if now < self.get_next_attempt_time()? || self.get_deadline().is_some_and(|it| now >= it) {
+            return None;
+        }
+        if !self.states.contains(&ReplicaState::Untried) {
+            self.reset_states(ReplicaState::Failed);
+        }
+        let preferred_index = self.region.get_preferred_index();
+        let indexes = (preferred_index..self.states.len()).chain(0..preferred_index);
+        let mut indexes = indexes.filter(|&index| self.states[index] == ReplicaState::Untried);
+        let index = indexes.next()?;
+        if let pending_count @ 1.. = self.count_pending_attempts() {
+            // The handshakes of further hedges overlap this attempt's share of the timeout.
+            for index in indexes.take(self.get_majority_count() - pending_count - 1) {
+                self.region.replicas[index].get_connection(self.lane).ensure_open();
+            }
+        }
+        (self.states[index], self.latest_index) = (ReplicaState::Connecting, index);
+        self.next_attempt_time = now + self.get_hedge_delay().min(self.region.get_connect_delay());
+        Some(Attempt { index, preferred_index, lane: self.lane, start_time: now })
+    }
+
+    fn reset_states(&mut self, old_state: ReplicaState) {
+        let states = self.states.iter_mut().filter(|state| **state == old_state);
+        states.for_each(|state| *state = ReplicaState::Untried);
+    }
+
+    fn record_transmission(&mut self, Attempt { index, lane, start_time, .. }: Attempt) {
+        let (now, hedge_delay) = (Instant::now(), self.get_hedge_delay());
+        let upload_duration = compute_slow_upload_duration(self.call.body.len() as u64);
+        // A transmission over a slow link has its own timeouts. One does not count, and a large
+        // body gets as many as it needs to pass a minority.
+        let max_count = if upload_duration > hedge_delay { self.get_majority_count() } else { 1 };
+        let is_exempt = lane == PriorityClass::SlowBatch && self.exemption_count < max_count;
+        if is_exempt {
+            self.exemption_count += 1;
+            self.suspension_time.get_or_insert(now);
+        }
+        // A call needs the handshakes of its first transmission even without a fault.
+        let handshake_duration =
+            if self.has_pending_transmission() { now - start_time } else { Duration::ZERO };
+        self.remaining_hedge_delay = hedge_delay.saturating_sub(handshake_duration);
+        self.reset_states(ReplicaState::Connecting);
+        (self.states[index], self.latest_index) = (ReplicaState::Sent { is_exempt }, index);
+        // A second upload would take half of the link.
+        self.next_attempt_time = now + upload_duration + self.remaining_hedge_delay;
+    }
+
+    fn record_upload_end(&mut self) {
+        if self.states[self.latest_index].is_sent() {
+            self.next_attempt_time = Instant::now() + self.remaining_hedge_delay;
+        }
+    }
+
+    /// Returns the body of a successful `reply`.
+    fn finish_attempt(
+        &mut self,
+        attempt: Attempt,
+        reply: Result<Response<Bytes>, TransportError>,
+    ) -> Option<Bytes> {
+        self.states[attempt.index] = ReplicaState::Failed;
+        if !self.states.contains(&ReplicaState::Sent { is_exempt: true })
+            && let Some(time) = self.suspension_time.take()
+        {
+            self.start_time += time.elapsed();
+        }
+        if let Some(response) = reply.as_ref().ok().filter(|it| !it.status().is_server_error()) {
+            self.region.report_reply(attempt.index, attempt.preferred_index);
+            if let Some(leader_url) = response.headers().get(LEADER_HEADER) {
+                self.region.report_leader(leader_url.as_bytes(), attempt.lane);
+            }
+        }
+        let failure = match reply {
+            Ok(response) if response.status() == StatusCode::OK => {
+                if attempt.lane == PriorityClass::SlowBatch {
+                    self.region.report_slow_batch(attempt.start_time.elapsed());
+                }
+                return Some(response.into_body());
+            }
+            Ok(response) => classify_response(&response, self.call.is_write),
+            Err(error) => error.into(),
+        };
+        if let Err(error) = self.schedule_retry(attempt, failure) {
+            self.final_error = Some(error);
+        }
+        None
+    }
+
+    /// Returns the final error if no retry follows `failure`.
+    fn schedule_retry(&mut self, attempt: Attempt, failure: Failure) -> Result<(), Error> {
+        let (now, RetryPolicy { timeout, retries_enabled, restarts_timeout }) =
+            (Instant::now(), self.policy);
+        match failure {
+            Failure::Refused(problem) => return Err(Error::Refused(problem)),
+            Failure::Throttled(problem, retry_after) => {
+                self.next_attempt_time = now + retry_after.mul_f64(rand::random_range(1.0..1.25));
+                if restarts_timeout(&problem) {
+                    self.next_attempt_time = now + retry_after;
+                    self.start_time = self.next_attempt_time;
+                }
+                if !retries_enabled || self.next_attempt_time >= self.start_time + timeout {
+                    return Err(Error::Refused(problem));
+                }
+                self.states[attempt.index] = ReplicaState::Untried;
+                self.last_cause = Some(problem.to_string());
+            }
+            Failure::Transient { cause, may_have_applied, has_reply } => {
+                let has_timed_out =
+                    !has_reply && self.region.exceeds_liveness_timeout(now - attempt.start_time);
+                if has_timed_out && self.lane == PriorityClass::Batch {
+                    self.lane = PriorityClass::SlowBatch;
+                }
+                self.region.report_failure(attempt.index);
+                self.may_have_applied |= may_have_applied;
+                self.failure_count += 1;
+                if has_reply {
+                    self.refusal_duration = Some(now - attempt.start_time);
+                }
+                let cause = format!("{}: {cause}", self.region.replicas[attempt.index].url);
+                if !retries_enabled {
+                    return Err(Error::Unavailable(cause));
+                }
+                self.last_cause = Some(cause);
+                if attempt.index == self.latest_index {
+                    self.next_attempt_time = now + compute_backoff(now - self.start_time);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn into_error(mut self) -> Error {
+        let error = self.final_error.take().unwrap_or_else(|| self.describe_timeout());
+        let may_have_applied = self.may_have_applied || self.has_pending_transmission();
+        // A refusal describes only its own attempt. Only a conflict shows that none can apply.
+        if !self.call.is_write || !may_have_applied || error.has_code(ProblemCode::IdConflict) {
+            return error;
+        }
+        Error::OutcomeUnknown(match error {
+            Error::Unavailable(cause) => cause,
+            error => error.to_string(),
+        })
+    }
+
+    fn describe_timeout(&self) -> Error {
+        let mut cause = format!("timed out after {:?}", self.policy.timeout);
+        let mut pending_urls = Vec::new();
+        for index in (0..self.states.len()).filter(|&index| self.states[index].is_pending()) {
             // Otherwise calls with a timeout below the liveness timeout would never fail over.
-            region.report_failure(index);
-            cause += &format!(" waiting for {}", region.replicas[index].url);
+            self.region.report_failure(index);
+            pending_urls.push(self.region.replicas[index].url.as_str());
+        }
+        if !pending_urls.is_empty() {
+            cause += &format!(" waiting for {}", pending_urls.join(", "));
         }
         if let Some(last_cause) = &self.last_cause {
             cause += &format!("; last failure: {last_cause}");
@@ -205,42 +439,9 @@ impl Progress {
     }
 }
 
-impl From<TransportError> for Failure {
-    fn from(error: TransportError) -> Self {
-        let (cause, may_have_applied) = match error {
-            TransportError::NotSent(cause) => (cause, false),
-            TransportError::NoReply(cause) => (cause, true),
-        };
-        Self::Transient { cause, may_have_applied, has_reply: false }
-    }
-}
-
-fn classify_response(response: &Response<Bytes>, is_write: bool) -> Failure {
-    let status = response.status();
-    let Ok(problem) = serde_json::from_slice::<Box<Problem>>(response.body()) else {
-        let cause = format!("HTTP {status} without a problem document");
-        return Failure::Transient { cause, may_have_applied: true, has_reply: true };
-    };
-    if status == StatusCode::TOO_MANY_REQUESTS {
-        let seconds = response.headers().get(header::RETRY_AFTER);
-        let seconds = seconds.and_then(|value| value.to_str().ok()?.parse::<u32>().ok());
-        return Failure::Throttled(problem, Duration::from_secs(seconds.unwrap_or(1).into()));
-    }
-    match problem.code {
-        ProblemCode::Unavailable | ProblemCode::RequestTimeout => Failure::Transient {
-            cause: problem.to_string(),
-            may_have_applied: false,
-            has_reply: true,
-        },
-        ProblemCode::ChannelStopped => Failure::Refused(problem),
-        _ if status.is_client_error() => Failure::Refused(problem),
-        _ if status == StatusCode::INTERNAL_SERVER_ERROR && !is_write => Failure::Refused(problem),
-        _ => Failure::Transient {
-            cause: problem.to_string(),
-            may_have_applied: true,
-            has_reply: true,
-        },
-    }
+/// Without a `time`, it yields `None` at once, which disables its branch of a `select!`.
+fn sleep_until_some(time: Option<Instant>) -> impl Future<Output = Option<()>> {
+    OptionFuture::from(time.map(sleep_until))
 }
 
 /// Backs off in proportion to the time spent, so that retries lengthen an outage by at most an

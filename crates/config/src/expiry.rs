@@ -1,6 +1,7 @@
-//! The end of a certificate's validity, for monitoring.
+//! The end of a certificate's validity.
 
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use x509_parser::pem::Pem;
 
@@ -19,4 +20,13 @@ pub fn read_certificate_expiry(path: &Path) -> Result<u64, ConfigError> {
         }
     }
     expiries.into_iter().min().ok_or("file contains no PEM certificate").with_path(path)
+}
+
+/// Returns the time until TLS refuses the DER-encoded `certificate`, or zero if it is malformed.
+pub fn compute_remaining_validity(certificate: &[u8]) -> Duration {
+    let parsed = x509_parser::parse_x509_certificate(certificate);
+    // The validity includes the second of `not_after`.
+    let end_seconds = parsed.map_or(0, |(_, it)| it.validity().not_after.timestamp() + 1);
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    Duration::from_secs(end_seconds.try_into().unwrap_or(0)).saturating_sub(now)
 }

@@ -1,5 +1,6 @@
 //! Bounded reads and atomic, durable writes of small files.
 
+use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
@@ -31,6 +32,7 @@ pub fn write_file(path: &Path, contents: &[u8], access: Access) -> Result<(), Co
     create_directory(&directory, Access::Public)?;
     let replace_file = || -> io::Result<()> {
         let mut file = tempfile::Builder::new()
+            .prefix(&format_temporary_prefix(path))
             .permissions(Permissions::from_mode(mode))
             .tempfile_in(&directory)?;
         file.write_all(contents)?;
@@ -39,6 +41,33 @@ pub fn write_file(path: &Path, contents: &[u8], access: Access) -> Result<(), Co
         File::open(&directory)?.sync_all()
     };
     replace_file().with_path(path)
+}
+
+/// Removes the files that killed calls of [`write_file`] left for `path`. No other process may be
+/// writing it.
+pub(crate) fn remove_temporary_files(path: &Path) -> Result<(), ConfigError> {
+    let (directory, prefix) = (get_parent_directory(path)?, format_temporary_prefix(path));
+    for entry in std::fs::read_dir(&directory).into_iter().flatten() {
+        let entry = entry.with_path(&directory)?;
+        if entry.file_name().to_string_lossy().starts_with(&prefix) {
+            std::fs::remove_file(entry.path()).with_path(&entry.path())?;
+        }
+    }
+    Ok(())
+}
+
+/// The name is cut, so that the result fits into the 255 bytes of a file name.
+fn format_temporary_prefix(path: &Path) -> String {
+    format!(".{:.60}.tmp-", path.file_name().unwrap_or_default().to_string_lossy())
+}
+
+/// Returns whether a killed [`write_file`] leaves such a name. Up to release 0.2.0, its prefix was `.tmp`.
+pub fn is_temporary_name(name: &OsStr) -> bool {
+    name.as_encoded_bytes().split_last_chunk::<6>().is_some_and(|(prefix, random)| {
+        let has_prefix =
+            prefix == b".tmp" || (prefix.starts_with(b".") && prefix.ends_with(b".tmp-"));
+        has_prefix && random.iter().all(u8::is_ascii_alphanumeric)
+    })
 }
 
 /// Opens `path` with `options`, and makes it private before anything is written, also if it existed.
@@ -134,4 +163,17 @@ pub(crate) fn resolve_paths<'a>(
         *path = directory.join(&*path);
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn name_of_a_temporary_file_is_recognized() {
+        let prefix = format_temporary_prefix(Path::new("backup.json"));
+        let file = tempfile::NamedTempFile::with_prefix(prefix).unwrap();
+        assert!(is_temporary_name(file.path().file_name().unwrap()));
+        assert!(!is_temporary_name("notes.tmp-a1B2c3".as_ref()));
+    }
 }

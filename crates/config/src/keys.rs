@@ -5,7 +5,7 @@ use std::path::Path;
 use zledger_types::{Genesis, SigningKey};
 
 use crate::error::{ConfigError, PathContext};
-use crate::files::{Access, read_json, read_private_file, write_file};
+use crate::files::{Access, read_json, read_private_file, remove_temporary_files, write_file};
 
 /// Returns a new key from a cryptographically secure generator.
 pub fn generate_signing_key() -> SigningKey {
@@ -22,7 +22,9 @@ pub fn save_signing_key(path: &Path, key: &SigningKey) -> Result<(), ConfigError
 /// If `path` is a symbolic link, its target is replaced, so that no retired key remains there.
 pub fn save_signing_keys(path: &Path, keys: &[SigningKey]) -> Result<(), ConfigError> {
     let seeds: Vec<_> = keys.iter().flat_map(SigningKey::to_bytes).collect();
-    write_file(path.canonicalize().as_deref().unwrap_or(path), &seeds, Access::OwnerOnly)
+    let target = path.canonicalize().unwrap_or_else(|_| path.to_owned());
+    remove_temporary_files(&target)?;
+    write_file(&target, &seeds, Access::OwnerOnly)
 }
 
 /// Reads the oldest key of a file that [`save_signing_keys`] wrote.

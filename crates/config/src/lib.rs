@@ -24,10 +24,10 @@ pub use authority::{CertificateAuthority, MAX_VALIDITY_DAYS, Subject};
 pub use cluster_file::{ClusterFile, Credential, RegionEntry, ReplicaEntry};
 pub use deployment::initialize_deployment;
 pub use error::ConfigError;
-pub use expiry::read_certificate_expiry;
+pub use expiry::{compute_remaining_validity, read_certificate_expiry};
 pub use files::{
-    Access, create_directory, create_private_file, open_private_file, read_json, write_file,
-    write_json,
+    Access, create_directory, create_private_file, is_temporary_name, open_private_file, read_json,
+    write_file, write_json,
 };
 pub use identity::{
     get_credential_name, get_replica_server_name, identify_client, identify_replica,

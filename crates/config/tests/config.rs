@@ -256,6 +256,19 @@ fn saving_keys_through_a_symbolic_link_erases_the_retired_key() {
 }
 
 #[test]
+fn saving_keys_erases_the_temporary_file_of_an_interrupted_save() {
+    let directory = tempfile::tempdir().unwrap();
+    let [path, leftover, unrelated] =
+        ["signing.key", ".signing.key.tmp-a1B2c3", ".other.key.tmp-a1B2c3"]
+            .map(|name| directory.path().join(name));
+    for path in [&leftover, &unrelated] {
+        fs::write(path, generate_signing_key().to_bytes()).unwrap();
+    }
+    save_signing_key(&path, &generate_signing_key()).unwrap();
+    assert!(!leftover.exists() && unrelated.exists());
+}
+
+#[test]
 fn create_directory_applies_the_access_to_missing_parents() {
     let directory = tempfile::tempdir().unwrap();
     let (parent, child) = (directory.path().join("a"), directory.path().join("a/b"));

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use crate::{HardState, Watermark};
+use crate::{HardState, MemberMask, Watermark};
 
 /// The largest number of voters.
 pub const MAX_MEMBER_COUNT: u8 = 9;
@@ -40,10 +40,19 @@ pub struct RejoinConfig {
     pub watermark: Option<Watermark>,
     /// Number of simultaneous undetected rollbacks to survive. All members must use one value.
     pub tolerated_rollbacks: u8,
-    /// How long an election without a proven quorum waits for the voters outside its quorum.
-    pub voter_wait_ticks: u32,
+    /// The last voters that the caller recorded outside the data directory.
+    pub recorded_voters: Option<RecordedVoters>,
     /// Why the data directory was formatted.
     pub disk: DiskOrigin,
+}
+
+/// The voters of a committed configuration.
+#[derive(Clone, Copy, Debug)]
+pub struct RecordedVoters {
+    /// At most the index of its entry, and above that of the preceding configuration.
+    pub min_index: u64,
+    /// Its voters.
+    pub voters: MemberMask,
 }
 
 /// What is known about a data directory, apart from the marker.

@@ -5,11 +5,13 @@
 
 mod election;
 mod follower;
+mod fork;
 mod leader;
 mod membership;
 mod peer_liveness;
 mod persistence;
 mod read;
+mod restore_conflict;
 mod translation;
 mod voter_wait;
 
@@ -20,6 +22,7 @@ use raft::{Raft, RaftState, StateRole, eraftpb};
 
 use self::election::Election;
 use self::follower::FollowerState;
+use self::fork::ReportedCommits;
 use self::leader::Leadership;
 use self::peer_liveness::PeerLiveness;
 use self::read::Reader;
@@ -57,7 +60,9 @@ pub struct Consensus<L: LogSource> {
     leadership: Option<Leadership>,
     reader: Reader,
     peer_liveness: PeerLiveness,
-    /// The initial members that have not announced term 0 to this incarnation.
+    /// The members to which the transport has a connection.
+    connected_members: MemberMask,
+    /// The initial and recorded voters that have not announced term 0 to this incarnation.
     unannounced_members: MemberMask,
     /// The durable index as of the last output, which the stored marker covers.
     marked_index: u64,
@@ -83,6 +88,8 @@ impl<L: LogSource> Consensus<L> {
         recovered.validate()?;
         let configurations = ConfigurationLog::load(config.member_count, &recovered, &log)?;
         let commit_index = recovered.hard_state.commit_index.max(recovered.applied_index);
+        let recorded = config.rejoin.and_then(|it| it.recorded_voters);
+        let recorded_voters = recorded.map(|it| it.voters).unwrap_or_default();
         let mut consensus = Self {
             active_configuration: configurations.get_active_configuration(commit_index),
             configurations,
@@ -97,7 +104,8 @@ impl<L: LogSource> Consensus<L> {
             leadership: None,
             reader: Reader::default(),
             peer_liveness: PeerLiveness::default(),
-            unannounced_members: (0..config.member_count).collect(),
+            connected_members: MemberMask::default(),
+            unannounced_members: (0..config.member_count).chain(recorded_voters.iter()).collect(),
             marked_index: 0,
             delivered_index: recovered.applied_index,
             tick_count: 0,
@@ -116,11 +124,16 @@ impl<L: LogSource> Consensus<L> {
     pub fn tick(&mut self) {
         self.tick_count += 1;
         self.raft.mut_store().set_catch_up_budget(self.catch_up_bytes_per_tick);
+        // A leader may replace the end of a backup, which its member has reported as committed.
+        if self.get_leader().is_some() {
+            self.election.reported_commits = ReportedCommits::default();
+        }
         if self.leadership.is_some() {
             self.tick_leader();
         } else {
             self.tick_election();
         }
+        self.expire_attestation();
         self.announce_presence();
     }
 
@@ -151,8 +164,14 @@ impl<L: LogSource> Consensus<L> {
             }
             Body::HeartbeatReply { round } => self.handle_heartbeat_reply(sender, round),
             Body::VoteRequest { kind, last, counts_data_lost } => {
+                self.report_log_end(from, last.term);
+                self.report_commit(sender, last);
                 if counts_data_lost || self.rejoin.get_recovery_state() != RecoveryState::DataLost {
                     self.handle_vote_request(sender, kind, last);
+                }
+                // The candidate may not be in this member's configuration, and would wait for it.
+                if self.rejoin.get_recovery_state() == RecoveryState::DataLost {
+                    self.send(from, Body::Announcement);
                 }
                 self.report_configuration(from);
             }
@@ -166,8 +185,17 @@ impl<L: LogSource> Consensus<L> {
             Body::ReadReply { reader_incarnation, read_id, index } => {
                 self.handle_read_reply(reader_incarnation, read_id, index);
             }
-            Body::Announcement => self.handle_announcement(from, term),
-            Body::CommittedConfiguration(position) => self.handle_committed_configuration(position),
+            Body::Announcement => {
+                self.handle_announcement(from, term);
+                self.report_log_end(from, term);
+            }
+            Body::Attested => self.handle_attestation_notice(term),
+            Body::UncountedAttestation => self.handle_uncounted_attestation(sender),
+            Body::LogEnd(end) => self.handle_log_end(sender, end, term),
+            Body::Committed(position) => {
+                self.record_reported_commit(sender, position);
+                self.handle_committed_configuration(position);
+            }
         }
     }
 
@@ -190,15 +218,19 @@ impl<L: LogSource> Consensus<L> {
     }
 
     /// Records an operator's statement that this member's disk holds all that it ever acknowledged.
-    /// The member is proven at once. A false statement can lose committed entries.
+    /// The member is proven at once, but a restart undoes that until it has seen a leader commit. A
+    /// leader that it has not voted for since then counts it only after its rejoin, and steps down if
+    /// that cannot commit. A false statement can lose committed entries.
     pub fn attest_disk(&mut self) {
-        self.rejoin.mark_recovered();
+        self.rejoin.mark_attested();
+        self.handle_attestation_notice(self.raft.term);
     }
 
     /// Limits the bytes read from the [`LogSource`] per tick, for all lagging followers together.
-    /// The last read of a tick may exceed the limit by one message. The default is 1 MiB.
+    /// The last read of a tick may exceed the limit by one message. The default is 1 MiB, and 0
+    /// pauses these reads.
     pub fn set_catch_up_bytes_per_tick(&mut self, byte_count: u64) {
-        self.catch_up_bytes_per_tick = byte_count.max(1);
+        self.catch_up_bytes_per_tick = byte_count;
     }
 
     /// Returns the effects of all inputs so far. An error from the [`LogSource`] is permanent.
@@ -256,8 +288,13 @@ impl<L: LogSource> Consensus<L> {
         self.rejoin.get_recovery_state()
     }
 
+    /// Returns whether this member is proven, and not only by an attestation that a restart undoes.
+    pub fn has_lasting_proof(&self) -> bool {
+        self.rejoin.has_lasting_proof()
+    }
+
     /// Returns an index at which this member and a leader have committed different entries, which
-    /// takes more rollbacks than the group tolerates. The member neither replaces nor acknowledges
+    /// takes a restore, or more rollbacks than the group tolerates. The member neither replaces nor acknowledges
     /// such an entry. The caller must stop it, and keep its log.
     pub fn get_conflict_index(&self) -> Option<u64> {
         self.conflict_index
@@ -292,6 +329,13 @@ impl<L: LogSource> Consensus<L> {
         self.send_queue.push(Outgoing { recipient, term: self.raft.term, body });
     }
 
+    /// Queues a message in the term of a grant to `candidate`, so that it is dropped only with that.
+    /// This member's own term may be 0, which no message has, or rise before the output.
+    fn send_before_grant(&mut self, candidate: Sender, body: Body) {
+        let term = candidate.term.max(self.raft.term);
+        self.send_queue.push(Outgoing { recipient: candidate.member, term, body });
+    }
+
     fn take_messages(&mut self) -> Vec<(u8, Message)> {
         let writes = &self.writes;
         self.send_queue.release(
@@ -299,17 +343,33 @@ impl<L: LogSource> Consensus<L> {
             writes.get_issued_number(),
             writes.get_durable_number(),
         );
-        let (incarnation, recovery_state) =
-            (self.rejoin.get_incarnation(), self.rejoin.get_recovery_state());
-        let current_term = self.raft.term;
-        // A message of an earlier term must not carry the trust gained in a later one.
-        let messages = self.send_queue.take_ready().into_iter();
+        let incarnation = self.rejoin.get_incarnation();
+        let mut messages = Vec::new();
+        for Outgoing { recipient, term, body } in self.send_queue.take_ready() {
+            // A message of an earlier term must not carry the trust gained in a later one.
+            if term < self.raft.term {
+                continue;
+            }
+            let recovery_state = match body {
+                Body::AppendAccepted { .. }
+                | Body::AppendRejected { .. }
+                | Body::HeartbeatReply { .. }
+                | Body::UncountedAttestation => self.rejoin.get_trust_for_leader(term, recipient),
+                _ => self.rejoin.get_recovery_state(),
+            };
+            // The notice is added with the trust, because an attestation can follow the request.
+            if let Body::VoteReply { is_pre_vote, is_granted: true, .. } = body
+                && self.election.is_attested
+            {
+                let body = Body::Attested;
+                messages.push((recipient, Message { term, incarnation, recovery_state, body }));
+                if !is_pre_vote {
+                    self.rejoin.record_vote(term, recipient);
+                }
+            }
+            messages.push((recipient, Message { term, incarnation, recovery_state, body }));
+        }
         messages
-            .filter(|message| message.term >= current_term)
-            .map(|Outgoing { recipient, term, body }| {
-                (recipient, Message { term, incarnation, recovery_state, body })
-            })
-            .collect()
     }
 }
 

@@ -26,12 +26,15 @@ mod message;
 mod output;
 mod quorum;
 mod rejoin;
+mod restore;
 mod resumption;
 mod send_queue;
 mod store;
 mod writes;
 
-pub use config::{Config, DiskOrigin, Error, MAX_MEMBER_COUNT, Recovered, RejoinConfig};
+pub use config::{
+    Config, DiskOrigin, Error, MAX_MEMBER_COUNT, RecordedVoters, Recovered, RejoinConfig,
+};
 pub use configuration::{Configuration, MemberMask};
 pub use driver::Consensus;
 pub use log::{Entry, HardState, LogSource};
@@ -39,4 +42,5 @@ pub use message::{Message, Promise, Urgency};
 pub use output::{Output, ReadGrant, Status, WriteBatch};
 pub use quorum::{QuorumRule, RecoveryState, Tally};
 pub use rejoin::{RejoinWait, Watermark};
+pub use restore::{TERMS_PER_RESTORE, is_restored_between};
 pub use resumption::Resumption;

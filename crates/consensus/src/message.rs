@@ -71,8 +71,15 @@ pub(crate) enum Body {
     },
     /// Reports the trust of a member that knows no leader, for the status of the others.
     Announcement,
-    /// The configuration entry at this position is committed.
-    CommittedConfiguration(Position),
+    /// The entry at this position is committed. Release 0.2 ignores all but a configuration entry.
+    Committed(Position),
+    /// The end of the sender's log, without a restore's entry that ends it. It answers a vote
+    /// request or an announcement in a group that was restored, also if the sender cannot vote.
+    LogEnd(Position),
+    /// Precedes a granted vote or pre-vote if the sender may be proven only by an attestation.
+    Attested,
+    /// Follows a heartbeat reply if the sender has an attestation that this leader may not count.
+    UncountedAttestation,
 }
 
 /// Identifies an entry. The default is the position before the first entry.
@@ -126,6 +133,15 @@ impl Promise {
 }
 
 impl Message {
+    /// Returns the reply of a member that cannot vote, because its log is under repair. It tells a
+    /// candidate not to wait, unless that one lacks entries up to the member's `commit_index`.
+    pub fn create_abstention(&self, incarnation: u64, commit_index: u64) -> Option<Self> {
+        let Body::VoteRequest { last, .. } = self.body else { return None };
+        let (term, recovery_state, body) =
+            (self.term.max(1), RecoveryState::DataLost, Body::Announcement);
+        (last.index >= commit_index).then_some(Self { term, incarnation, recovery_state, body })
+    }
+
     /// Tells a caller that batches messages which ones it can delay.
     pub fn get_urgency(&self) -> Urgency {
         match self.body {
@@ -134,6 +150,16 @@ impl Message {
             Body::Heartbeat { .. } | Body::HeartbeatReply { .. } => Urgency::Read,
             _ => Urgency::Always,
         }
+    }
+
+    /// Returns whether the message reports the end of a log, which releases 0.1 and 0.2 cannot decode.
+    pub fn is_log_end(&self) -> bool {
+        matches!(self.body, Body::LogEnd(_))
+    }
+
+    /// Returns whether the message reports an attestation, which releases 0.1 and 0.2 cannot decode.
+    pub fn is_attestation_notice(&self) -> bool {
+        matches!(self.body, Body::Attested | Body::UncountedAttestation)
     }
 
     /// Returns the entries that the message carries, for the caller's accounting.
@@ -171,6 +197,7 @@ impl Message {
     pub(crate) fn is_well_formed(&self) -> bool {
         let is_body_valid = match &self.body {
             Body::Announcement => return true,
+            Body::LogEnd(end) => return end.is_valid(self.term) && self.term < MAX_COUNTER,
             Body::Append { previous, entries, .. } => {
                 previous.is_valid(self.term) && are_consecutive(*previous, entries, self.term)
             }

@@ -28,6 +28,16 @@ pub struct Tally {
     pub data_lost_count: u8,
 }
 
+impl std::fmt::Display for Tally {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { recovered_count, unverified_count, data_lost_count } = self;
+        write!(
+            formatter,
+            "{proven_count} proven, {unverified_count} unverified, {behind_count} behind"
+        )
+    }
+}
+
 impl FromIterator<RecoveryState> for Tally {
     fn from_iter<I: IntoIterator<Item = RecoveryState>>(members: I) -> Self {
         let mut tally = Self::default();

@@ -40,33 +40,60 @@ pub struct Watermark {
 }
 
 impl Watermark {
-    /// Returns whether the disk holds the vote and the entries that the marker records.
-    fn is_covered(&self, recovered: &Recovered, log: &impl LogSource) -> io::Result<bool> {
-        let HardState { term, vote, .. } = recovered.hard_state;
+    /// Returns whether a disk holds the vote and the entries that the marker records. `find_term`
+    /// returns the term of its entry at an index above 0, if it has one.
+    pub fn is_covered_by(
+        &self,
+        hard_state: HardState,
+        find_term: impl FnOnce(u64) -> io::Result<Option<u64>>,
+    ) -> io::Result<bool> {
+        let HardState { term, vote, .. } = hard_state;
         let has_vote =
             term > self.term || (term == self.term && (self.vote.is_none() || vote == self.vote));
         let Position { index, term } = self.last;
-        Ok(has_vote
-            && index <= recovered.last_index
-            && (index == 0 || log.get_term(index)? == term))
+        Ok(has_vote && (index == 0 || find_term(index)? == Some(term)))
     }
 }
 
 /// What an unproven member waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RejoinWait {
-    /// There is no leader, and the reachable members are not a quorum.
+    /// There is no leader, and too many voters are behind for a quorum.
     Members {
         /// This member and those that it heard from recently.
         reachable: Tally,
-        /// How many more members must start, or be attested.
+        /// How many more members must be attested.
         missing_count: u8,
     },
-    /// The reachable members are a quorum but not a proven one, and wait a limited time for these
-    /// voters.
-    Voters(MemberMask),
+    /// There is no proven quorum, so an election needs every voter.
+    Voters {
+        /// This member and those that it heard from recently.
+        reachable: Tally,
+        /// The voters that this member has not heard from recently.
+        unreachable: MemberMask,
+        /// How many more proven members would make them unnecessary.
+        attestation_count: u8,
+    },
+    /// This member's log is restored, so an election without a proven quorum needs every learner too.
+    Learners {
+        /// The learners that have not reported the end of their logs.
+        learners: MemberMask,
+        /// The voters that this member has not heard from recently.
+        voters: MemberMask,
+        /// How many more proven members would make them all unnecessary.
+        attestation_count: u8,
+    },
     /// The reachable members are a quorum, and have yet to elect a leader.
     Election,
+    /// The member's log ends before the recorded member set at this index, which a leader must have.
+    RecordedSet(u64),
+    /// A restored log lacks the entries that an unrestored one has from this index on. One of the
+    /// two is this member's.
+    Restore(u64),
+    /// This member's log is restored, and these running members have not reported the end of theirs.
+    LogEnds(MemberMask),
+    /// These running members have committed entries that contradict this member's log.
+    Fork(MemberMask),
     /// The member is copying the log, up to the entry that admits it.
     CatchUp {
         /// The last index that is durable on this member.
@@ -86,16 +113,53 @@ impl fmt::Display for RejoinWait {
         match *self {
             Self::Members { reachable, missing_count } => write!(
                 formatter,
-                "waiting for {missing_count} more member(s) to start or be attested; reachable: \
-                 {} recovered, {} unverified, {} behind",
-                reachable.recovered_count, reachable.unverified_count, reachable.data_lost_count
+                "waiting for {missing_count} more member(s) to be attested; reachable: {reachable}"
             ),
-            Self::Voters(voters) => write!(
+            Self::Voters { reachable, unreachable, attestation_count } => write!(
                 formatter,
-                "no proven quorum; waiting a limited time for voters {:?}, which may have newer logs",
-                Vec::from_iter(voters.iter())
+                "no recovered quorum; waiting for voters {:?}, which may have newer logs, to start, or \
+                 for {attestation_count} more current disk(s) to be attested (docs/storage.md, \
+                 Resuming after a power cut); reachable: {reachable}",
+                Vec::from_iter(unreachable.iter())
+            ),
+            Self::Learners { learners, voters, attestation_count } => {
+                write!(formatter, "waiting for learners {:?}", Vec::from_iter(learners.iter()))?;
+                if voters.count_members() > 0 {
+                    write!(formatter, " and voters {:?}", Vec::from_iter(voters.iter()))?;
+                }
+                write!(
+                    formatter,
+                    ", which may have blocks that the restored log lacks, to start; to give up those \
+                     blocks instead, attest {attestation_count} more restored voter(s) \
+                     (docs/backup.md, Restoring a region)"
+                )
+            }
+            Self::RecordedSet(index) => write!(
+                formatter,
+                "waiting for a candidate with the member set of height {index}, which this host has \
+                 recorded; if every disk is older, see docs/backup.md, Restoring a region"
             ),
             Self::Election => write!(formatter, "waiting for an election"),
+            Self::Restore(index) => write!(
+                formatter,
+                "only some members were restored from a backup, and it lacks another's entries from \
+                 index {index} on; stop them all, and repeat the restore with every disk"
+            ),
+            Self::LogEnds(members) => write!(
+                formatter,
+                "waiting for the running replicas {:?} to report the end of their logs, which the \
+                 restored one may lack; if one is under repair, quarantined or refused, stop them \
+                 all, and repeat the restore with every disk; if one is down, stop any proxy at \
+                 its peer_address (docs/backup.md, Restoring a region)",
+                Vec::from_iter(members.iter())
+            ),
+            Self::Fork(members) => write!(
+                formatter,
+                "replicas {:?} have committed other blocks than this one, so a restore or an \
+                 attestation gave up one side; stop the replicas of that side, and attest a majority \
+                 of the others (docs/backup.md, Restoring a region)",
+                Vec::from_iter(members.iter())
+            ),
             Self::CatchUp { durable_index, leader_commit_index } => write!(
                 formatter,
                 "catching up: at index {durable_index}, leader committed {leader_commit_index}"
@@ -119,14 +183,25 @@ fn encode_record(member: u8, incarnation: u64) -> [u8; 9] {
     record
 }
 
+/// An attestation that neither a leader's commit nor a rejoin entry has confirmed yet.
+#[derive(Default)]
+struct Attestation {
+    /// The term and the candidate of the last vote that this member sent as attested.
+    vote: Option<(u64, u8)>,
+}
+
 /// The identity and trust of this incarnation.
 pub(crate) struct Rejoin {
     member: u8,
     incarnation: u64,
-    recovery_state: RecoveryState,
+    /// The trust without `attestation`. A restart returns to it.
+    lasting_trust: RecoveryState,
+    attestation: Option<Attestation>,
     /// Index of the first entry in the log that admits this incarnation.
     entry_index: Option<u64>,
     is_enabled: bool,
+    /// Whether the disk is [`DiskOrigin::Reformatted`], and the group is not yet known to be new.
+    may_be_new_group: bool,
     emitted_watermark: Option<Watermark>,
 }
 
@@ -139,9 +214,11 @@ impl Rejoin {
         Ok(Self {
             member: config.member,
             incarnation,
-            recovery_state,
+            lasting_trust: recovery_state,
+            attestation: None,
             entry_index: None,
             is_enabled: config.rejoin.is_some(),
+            may_be_new_group: config.rejoin.is_some_and(|it| it.disk == DiskOrigin::Reformatted),
             emitted_watermark: None,
         })
     }
@@ -151,15 +228,41 @@ impl Rejoin {
     }
 
     pub fn get_recovery_state(&self) -> RecoveryState {
-        self.recovery_state
+        if self.attestation.is_some() { RecoveryState::Recovered } else { self.lasting_trust }
+    }
+
+    pub fn get_lasting_trust(&self) -> RecoveryState {
+        self.lasting_trust
+    }
+
+    /// Returns the trust with which `leader` may count this member in `term`. An attestation counts
+    /// only for a leader whose election it took part in. Any other may have been deposed with a vote
+    /// that the disk has forgotten.
+    pub fn get_trust_for_leader(&self, term: u64, leader: u8) -> RecoveryState {
+        let has_voted = self.attestation.as_ref().is_some_and(|it| it.vote == Some((term, leader)));
+        if has_voted || leader == self.member {
+            self.get_recovery_state()
+        } else {
+            self.lasting_trust
+        }
+    }
+
+    pub fn record_vote(&mut self, term: u64, candidate: u8) {
+        if let Some(attestation) = &mut self.attestation {
+            attestation.vote = Some((term, candidate));
+        }
     }
 
     pub fn get_identity(&self) -> (u64, RecoveryState) {
-        (self.incarnation, self.recovery_state)
+        (self.incarnation, self.get_recovery_state())
     }
 
     pub fn is_recovered(&self) -> bool {
-        self.recovery_state == RecoveryState::Recovered
+        self.get_recovery_state() == RecoveryState::Recovered
+    }
+
+    pub fn has_lasting_proof(&self) -> bool {
+        self.lasting_trust == RecoveryState::Recovered
     }
 
     pub fn get_entry_index(&self) -> Option<u64> {
@@ -167,13 +270,35 @@ impl Rejoin {
     }
 
     pub fn mark_recovered(&mut self) {
-        self.recovery_state = RecoveryState::Recovered;
+        self.lasting_trust = RecoveryState::Recovered;
+        self.attestation = None;
         self.entry_index = None;
+    }
+
+    /// Takes a reformatted disk to be one of a new group. That is no proof, so the first election
+    /// still waits for every voter, and is marked like one after a power cut.
+    pub fn mark_group_new(&mut self) {
+        if std::mem::take(&mut self.may_be_new_group)
+            && self.lasting_trust == RecoveryState::DataLost
+        {
+            self.lasting_trust = RecoveryState::Unverified;
+        }
+    }
+
+    pub fn mark_attested(&mut self) {
+        self.attestation.get_or_insert_default();
+    }
+
+    /// Takes an unverified disk to be behind, since another has entries that it lacks.
+    pub fn mark_behind(&mut self) {
+        if self.get_recovery_state() == RecoveryState::Unverified {
+            self.lasting_trust = RecoveryState::DataLost;
+        }
     }
 
     /// Looks for this incarnation's rejoin entry in `entries`, which replace a suffix of the log.
     pub fn scan_entries(&mut self, entries: &[Entry]) {
-        let Some(first) = entries.first().filter(|_| !self.is_recovered()) else { return };
+        let Some(first) = entries.first().filter(|_| !self.has_lasting_proof()) else { return };
         let record = encode_record(self.member, self.incarnation);
         let is_admission = |entry: &&Entry| match entry.context.split_first() {
             Some((&REJOIN_ENTRY_VERSION, records)) => records.as_chunks().0.contains(&record),
@@ -191,13 +316,12 @@ impl Rejoin {
     /// Returns the marker of the given durable state, if it differs from the previous one.
     pub fn update_watermark(&mut self, hard_state: HardState, last: Position) -> Option<Watermark> {
         let HardState { term, vote, .. } = hard_state;
-        let watermark = Watermark {
-            version: WATERMARK_VERSION,
-            recovery_state: self.recovery_state,
-            term,
-            vote,
-            last,
-        };
+        // The origin says as much, and this marker would outlast it in a new group.
+        if self.may_be_new_group && term == 0 {
+            return None;
+        }
+        let recovery_state = self.lasting_trust;
+        let watermark = Watermark { version: WATERMARK_VERSION, recovery_state, term, vote, last };
         (self.is_enabled && self.emitted_watermark.replace(watermark) != Some(watermark))
             .then_some(watermark)
     }
@@ -216,9 +340,13 @@ fn assess_disk(
     if is_behind {
         return Ok(RecoveryState::DataLost);
     }
+    let find_term =
+        |index| (index <= recovered.last_index).then(|| log.get_term(index)).transpose();
     Ok(match config.watermark.filter(|watermark| watermark.version == WATERMARK_VERSION) {
         None => RecoveryState::Unverified,
-        Some(watermark) if watermark.is_covered(recovered, log)? => watermark.recovery_state,
+        Some(watermark) if watermark.is_covered_by(recovered.hard_state, find_term)? => {
+            watermark.recovery_state
+        }
         Some(_) => RecoveryState::DataLost,
     })
 }

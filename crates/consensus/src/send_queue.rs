@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::mem;
 
 use crate::Entry;
-use crate::message::{Body, VoteKind};
+use crate::message::Body;
 use crate::store::measure_entry;
 
 pub(crate) struct Outgoing {
@@ -122,13 +122,11 @@ fn can_concatenate(first: &[Entry], second: &[Entry], max_bytes: u64) -> bool {
         || first.iter().chain(second).map(measure_entry).sum::<u64>() <= max_bytes
 }
 
-/// Returns whether the message is a promise that must survive a crash. Heartbeat replies, pre-votes
-/// and rejections promise nothing. A leader's term was durable before it requested votes.
+/// Returns whether the message is a promise that must survive a crash. Heartbeat replies, pre-votes,
+/// vote requests and rejections promise nothing. A leader's term was durable before it led.
 fn requires_durability(body: &Body) -> bool {
     matches!(
         body,
-        Body::AppendAccepted { .. }
-            | Body::VoteRequest { kind: VoteKind::Vote | VoteKind::Transfer, .. }
-            | Body::VoteReply { is_pre_vote: false, is_granted: true, .. }
+        Body::AppendAccepted { .. } | Body::VoteReply { is_pre_vote: false, is_granted: true, .. }
     )
 }

@@ -12,9 +12,9 @@ use zledger_consensus::{QuorumRule, RecoveryState};
 /// The rule, or a weakening of it that the checker must refute.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Variant {
-    /// The wait for all voters may expire at any time.
+    /// The quorum rule alone, as if the wait for all voters could expire.
     Complete,
-    /// That wait never expires.
+    /// That wait never expires, as in the driver.
     AllVoters,
     /// As `AllVoters`, but a leader counts an unverified incarnation that it has not waited for.
     AllVotersOnlyInElections,

@@ -33,7 +33,9 @@ function createConservation({ now, overview, checkpoints: [checkpoint], checkpoi
     return [createElement("p", "muted", "Not checked: a bank's credential gets no totals.")];
   }
   // A checkpoint repeats the last head of a region that is cut off, so each head has its own age.
-  const heads = Object.keys(overview.regions).map((name) => {
+  // The totals also include a region that the cluster file lacks.
+  const names = new Set([...Object.keys(overview.regions), ...Object.keys(checkpoint.heads)]);
+  const heads = [...names].map((name) => {
     const time = checkpoint.heads[name]?.time;
     return { name, age: time === undefined ? null : new Age(now, time) };
   });

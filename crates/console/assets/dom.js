@@ -17,10 +17,23 @@ export function getElement(id) {
  * @param {Content[]} children
  */
 export function updateElement(id, ...children) {
-  const element = getElement(id);
-  const replacement = /** @type {HTMLElement} */ (element.cloneNode());
-  replacement.append(...children);
-  if (!replacement.isEqualNode(element)) element.replaceChildren(...replacement.childNodes);
+  updateChildren(getElement(id), createElement("div", "", ...children));
+}
+
+/**
+ * Keeps each child whose tag and attributes are unchanged, with its scroll position and focus.
+ * @param {Node} parent
+ * @param {Node} replacement
+ */
+function updateChildren(parent, replacement) {
+  const nodes = [...replacement.childNodes];
+  for (const surplus of [...parent.childNodes].slice(nodes.length)) surplus.remove();
+  for (const [index, node] of nodes.entries()) {
+    const current = parent.childNodes[index];
+    if (!current) parent.appendChild(node);
+    else if (current.cloneNode().isEqualNode(node.cloneNode())) updateChildren(current, node);
+    else current.replaceWith(node);
+  }
 }
 
 /**
@@ -54,7 +67,7 @@ export function createNotice(tone, title, ...children) {
 }
 
 /**
- * @param {string[]} textColumns The headers of the first columns.
+ * @param {Content[]} textColumns The headers of the first columns.
  * @param {string[]} numberColumns The headers of the others, which are aligned to the right.
  * @param {Content[][]} rows
  */

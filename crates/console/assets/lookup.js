@@ -26,16 +26,28 @@ export function createLookupResult(result) {
   const isAbsent = matches.length === 0 && searched_regions.length > 0;
   return [
     ...(isAbsent ? [createNotice("neutral", "Not found", describeAbsence(result))] : []),
+    ...(matches.length > 1 ? [createSharedIdNotice(result)] : []),
     ...errors.map((error) => createNotice("warning", "Not searched", error)),
     ...matches.map(({ transfer, proof }) =>
       createElement(
         "div",
-        "columns",
+        "columns match",
         createTransferFields(transfer),
         createElement("div", "", ...createVerdict(transfer, proof)),
       ),
     ),
   ];
+}
+
+/** @param {LookupResult} result */
+function createSharedIdNotice({ matches }) {
+  const accounts = matches.map(({ transfer }) => transfer.debit_account).join(", ");
+  return createNotice(
+    "warning",
+    `${matches.length} transfers share this id`,
+    "An id is unique only within one bank and source region, so each is a separate transfer.",
+    ` Their debit accounts are ${accounts}.`,
+  );
 }
 
 /** @param {LookupResult} result */
@@ -81,9 +93,18 @@ function createVerdict(transfer, proof) {
  * @param {Verified} proof
  */
 function createVerifiedProof(transfer, { proven, root_sources, document }) {
+  const isCovered = proven.status === transfer.status || proven.status !== "held";
+  const reporter = transfer.position.region;
   const sentences = [
     `The transfer is ${proven.status} at checkpoint ${proven.checkpoint}.`,
-    `Its root was read from ${root_sources.join(", ")}.`,
+    ...(proven.status === transfer.status
+      ? []
+      : [
+          isCovered
+            ? `It was still held when ${reporter} was read.`
+            : `${reporter} now reports it as ${transfer.status}, which this proof does not cover.`,
+        ]),
+    `The checkpoint's root was read from ${root_sources.join(", ")}.`,
     ...proven.unavailable_regions.map((name) => `The decision in ${name} could not be fetched.`),
   ];
   const rows = proven.steps.map((step) => [
@@ -97,7 +118,9 @@ function createVerifiedProof(transfer, { proven, root_sources, document }) {
     href: `data:application/json,${encodeURIComponent(JSON.stringify(document))}`,
   });
   return [
-    createNotice("good", "Proof verified", sentences.join(" ")),
+    isCovered
+      ? createNotice("good", "Proof verified", sentences.join(" "))
+      : createNotice("neutral", "Only the hold is proven", sentences.join(" ")),
     createTable(["Step", "Region"], ["Height", "Index"], rows),
     createElement("p", "", "Root ", createElement("code", "", proven.root)),
     createElement("p", "", download),

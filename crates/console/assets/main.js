@@ -126,6 +126,8 @@ async function submitLookup(event) {
     updateElement("lookup-result", createNotice("critical", "Lookup failed", describeError(error)));
   } finally {
     button.disabled = false;
+    // The form is at the end of the page, so the result begins below the viewport.
+    getElement("lookup-result").scrollIntoView({ block: "nearest" });
   }
 }
 

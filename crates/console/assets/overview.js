@@ -143,7 +143,7 @@ function createReplicaCells(replica, regionHeight, now) {
 /** @param {State} state */
 function createLinks({ now, overview: { links, unknown_links } }) {
   const unknownRows = unknown_links.map(({ source, destination }) => [
-    `${source} → ${destination}`,
+    createLinkName(`${source} → ${destination}`, [MISSING]),
     createBadge("neutral", "unknown"),
     MISSING,
     ...LINK_FIGURES.map(() => MISSING),
@@ -154,8 +154,18 @@ function createLinks({ now, overview: { links, unknown_links } }) {
     const text = `No transfer passes from ${source} to ${destination}: ${blocked_reason}.`;
     return blocked_reason ? [createElement("p", "tone critical", text)] : [];
   });
-  const table = createTable(["Direction", "Mode", "Datagrams"], [...LINK_FIGURES, "Read"], rows);
+  const textColumns = [createLinkName("Direction", ["Backlog"]), "Mode", "Datagrams"];
+  const table = createTable(textColumns, [...LINK_FIGURES, "Read"], rows);
   return [createElement("div", "scroll", table), ...reasons];
+}
+
+/**
+ * Where the table scrolls, its first column stays in view, and shows `backlog` too.
+ * @param {string} name
+ * @param {(Node | string)[]} backlog
+ */
+function createLinkName(name, backlog) {
+  return createElement("span", "link-name", name, createElement("span", "backlog", ...backlog));
 }
 
 /**
@@ -165,22 +175,23 @@ function createLinks({ now, overview: { links, unknown_links } }) {
 function createLinkRow(link, now) {
   const age = new Age(now, link.observed_at ?? now, link.is_stale);
   const remainingSeconds = link.drain?.remaining_seconds ?? null;
+  const backlog = formatCount(link.buffered_count);
   const mode = age.isStale
     ? createBadge("neutral", "unknown")
     : createBadge(MODE_TONES[link.mode], link.mode);
   return [
-    `${link.source} → ${link.destination}`,
+    createLinkName(`${link.source} → ${link.destination}`, age.markFigures([backlog])),
     link.blocked_reason ? createBadge("critical", "blocked") : mode,
     ...age.markFigures([
       createElement("span", `tone ${PATH_TONES[link.path]}`, link.path),
       formatDuration(link.rtt_ms),
-      formatCount(link.buffered_count),
+      backlog,
       formatBufferedAmounts(link),
       formatDuration(link.oldest_held_age_ms),
       link.drain ? `${formatCount(link.drain.transfers_per_second)}/s` : MISSING,
       formatDuration(remainingSeconds && remainingSeconds * 1000),
     ]),
-    age.createLabel(),
+    link.observed_at ? age.createLabel() : createBadge("warning", "stale: age unknown"),
   ];
 }
 

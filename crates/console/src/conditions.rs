@@ -10,6 +10,7 @@ mod hosts;
 mod integrity;
 mod limits;
 mod links;
+mod performance;
 mod replicas;
 
 use std::collections::BTreeSet;
@@ -25,6 +26,7 @@ use crate::{LinkSummary, Overview, RegionSummary};
 pub fn iter_conditions() -> impl Iterator<Item = &'static Condition> {
     [
         replicas::CONDITIONS,
+        performance::CONDITIONS,
         links::CONDITIONS,
         hosts::CONDITIONS,
         limits::CONDITIONS,

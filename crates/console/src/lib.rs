@@ -12,6 +12,7 @@ mod lookup;
 mod monitor;
 mod observer;
 mod overview;
+mod query;
 mod sampler;
 mod server;
 

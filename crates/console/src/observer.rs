@@ -30,11 +30,23 @@ pub struct Observer {
 impl Observer {
     /// Records the poll that started at `time`, which is `instant` on the monotonic clock.
     pub fn record_poll(&mut self, time: Timestamp, instant: Instant, replies: Replies) -> Overview {
+        self.record_replies(time, instant, replies, |_, _| time)
+    }
+
+    /// Like [`Self::record_poll`], for replies that earlier polls may have requested.
+    /// `get_request_time` takes a region and the position of a URL.
+    pub(crate) fn record_replies(
+        &mut self,
+        time: Timestamp,
+        instant: Instant,
+        replies: Replies,
+        get_request_time: impl Fn(&str, usize) -> Timestamp,
+    ) -> Overview {
         let mut regions = BTreeMap::<_, Vec<_>>::new();
         for (name, replies) in replies {
             let reports = replies.into_iter().enumerate().map(|(position, (url, reply))| {
                 let history = self.replicas.entry((name.clone(), position)).or_default();
-                history.record_reply(time, instant, url, reply)
+                history.record_reply(get_request_time(&name, position), instant, url, reply)
             });
             regions.insert(name.clone(), reports.collect());
         }
@@ -62,11 +74,9 @@ impl ReplicaHistory {
         url: String,
         reply: Result<Status, String>,
     ) -> ReplicaReport {
-        let (error, mut status) = (reply.as_ref().err().cloned(), reply.ok());
+        let (error, status) = (reply.as_ref().err().cloned(), reply.ok());
         let mut disk_remaining_seconds = None;
-        if let Some(status) = &mut status {
-            // A replica of version 0.1.0 does not mark them itself.
-            status.mark_blocked_links();
+        if let Some(status) = &status {
             disk_remaining_seconds = self.measure_disk(instant, status);
             self.last_sample = Some(Sample { time, status: status.clone() });
         }

@@ -63,6 +63,13 @@ impl Overview {
         overview
     }
 
+    /// Returns the number of transfers that `region` holds for all others, unless it is stale.
+    pub fn sum_current_backlog(&self, region: &str) -> Option<u64> {
+        let links = self.links.iter().filter(|link| link.source == region);
+        let total = links.map(|it| (!it.is_stale).then_some(it.link.buffered_count)).sum();
+        self.summaries.get(region).filter(|it| it.observed_at == Some(self.time)).and(total)
+    }
+
     /// Iterates over the statuses of all replicas that answered.
     pub fn iter_statuses(&self) -> impl Iterator<Item = &Status> {
         self.regions.values().flatten().filter_map(|replica| replica.status.as_ref())
@@ -85,9 +92,12 @@ impl Overview {
 }
 
 fn describe_gap(region: &str, summary: Option<&RegionSummary>) -> Option<String> {
-    let Some(RegionSummary { unlisted_members, .. }) = summary else {
+    let Some(RegionSummary { unlisted_members, refusal, .. }) = summary else {
         return Some(format!("The cluster file has no URL of region {region}."));
     };
+    if let Some(cause) = refusal {
+        return Some(format!("Replicas of {region} refuse this credential: {cause}."));
+    }
     (!unlisted_members.is_empty()).then(|| {
         format!("No URL in the cluster file led to replicas {unlisted_members:?} of {region}.")
     })

@@ -1,20 +1,30 @@
 //! Polls the cluster once a second, however many pages are open.
+//!
+//! Each request runs by itself, so that a silent replica or region delays no other's figures.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use jiff::Timestamp;
 use parking_lot::Mutex;
-use tokio::time::MissedTickBehavior;
-use zledger_client::api::{Checkpoint, ProblemCode};
+use tokio::time::{Instant, MissedTickBehavior};
+use zledger_client::api::{Checkpoint, ProblemCode, Status};
 use zledger_client::{Client, Method};
 
 use crate::conditions::TAMPER_ALARM;
 use crate::history::{History, Point};
 use crate::latency::Histogram;
-use crate::{Monitor, Notice, Overview};
+use crate::monitor::query_replica;
+use crate::query::Query;
+use crate::{Monitor, Notice, Overview, ReplicaReport};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A later reply counts for the next poll.
+const MAX_REPLY_WAIT: Duration = Duration::from_millis(500);
+/// A silent replica's last status stands until its request times out, and the page calls no figure
+/// current that is 10 s old.
+const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_CHECKPOINT_COUNT: usize = 6;
 
 /// What the page shows.
@@ -37,11 +47,7 @@ impl Observations {
         }
     }
 
-    fn record_checkpoint(
-        &mut self,
-        region: &str,
-        reply: Result<Checkpoint, zledger_client::Error>,
-    ) {
+    fn record_checkpoint(&mut self, region: &str, reply: CheckpointReply) {
         let fault = match reply {
             Ok(new) => {
                 let known = self.checkpoints.entry(new.number).or_insert_with(|| new.clone());
@@ -65,72 +71,130 @@ impl Observations {
 
 /// Updates `observations` until the future is dropped. `client` fails over within each region.
 pub(crate) async fn run_sampler(
-    mut monitor: Monitor,
+    Monitor { replicas, mut observer }: Monitor,
     client: Client,
     observations: &Mutex<Observations>,
 ) {
-    let replicas = monitor.replicas.clone();
-    let mut meters: Vec<_> =
-        replicas.iter().map(|(name, it)| LatencyMeter::new(name, it)).collect();
-    let client = client.with_timeout(SAMPLE_INTERVAL);
+    let first_overview = observations.lock().overview.clone();
+    let create_sampler = |(name, clients): (String, Vec<(String, Client)>)| {
+        let replicas = clients.into_iter().zip(&first_overview.regions[&name]);
+        let replicas = replicas
+            .map(|((_, client), report)| ReplicaSampler::new(&client, report, first_overview.time));
+        let (replicas, client) = (replicas.collect(), client.with_timeout(SAMPLE_INTERVAL));
+        RegionSampler { name, client, replicas, checkpoint_query: Query::default() }
+    };
+    let mut regions: Vec<_> = replicas.into_iter().map(create_sampler).collect();
     let mut timer = tokio::time::interval(SAMPLE_INTERVAL);
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         timer.tick().await;
-        let (overview, latencies, checkpoints) = tokio::join!(
-            monitor.poll_overview(),
-            join_all(meters.iter_mut().map(LatencyMeter::measure_p99_ms)),
-            join_all(replicas.keys().map(|region| client.get_checkpoint(region, None))),
-        );
+        let (time, instant) = (Timestamp::now(), Instant::now());
+        let polls = regions.iter_mut().map(|region| region.poll_region(instant + MAX_REPLY_WAIT));
+        let samples = join_all(polls).await;
+        let replies = regions.iter().map(|region| (region.name.clone(), region.list_replies()));
+        let get_request_time = |name: &str, position: usize| {
+            let region = regions.iter().find(|region| region.name == name);
+            region.map_or(time, |region| region.replicas[position].request_time)
+        };
+        let overview =
+            observer.record_replies(time, instant.into_std(), replies.collect(), get_request_time);
         let mut observations = observations.lock();
-        for ((region, local_p99_ms), checkpoint) in replicas.keys().zip(latencies).zip(checkpoints)
+        for (RegionSampler { name, .. }, (local_p99_ms, checkpoint)) in regions.iter().zip(samples)
         {
-            let links = overview.links.iter().filter(|link| link.source == *region);
-            let has_response = overview.summaries[region].observed_at == Some(overview.time);
-            let buffered_count = has_response.then(|| links.map(|it| it.link.buffered_count).sum());
-            let time_ms = overview.time.as_millisecond();
-            observations
-                .history
-                .push_point(region, Point { time_ms, buffered_count, local_p99_ms });
-            observations.record_checkpoint(region, checkpoint);
+            let (time_ms, buffered_count) =
+                (time.as_millisecond(), overview.sum_current_backlog(name));
+            observations.history.push_point(name, Point { time_ms, buffered_count, local_p99_ms });
+            if let Some(reply) = checkpoint {
+                observations.record_checkpoint(name, reply);
+            }
         }
         observations.overview = overview;
     }
 }
 
-/// Measures one region's latency from each poll to the next.
-struct LatencyMeter<'a> {
-    region: &'a str,
-    replicas: &'a [(String, Client)],
-    /// Empty for a replica that did not answer the previous poll.
-    previous: Vec<Histogram>,
+type CheckpointReply = Result<Checkpoint, zledger_client::Error>;
+
+struct RegionSampler {
+    name: String,
+    client: Client,
+    replicas: Vec<ReplicaSampler>,
+    checkpoint_query: Query<CheckpointReply>,
 }
 
-impl<'a> LatencyMeter<'a> {
-    fn new(region: &'a str, replicas: &'a [(String, Client)]) -> Self {
-        Self { region, replicas, previous: Vec::new() }
-    }
-
-    async fn measure_p99_ms(&mut self) -> Option<f64> {
-        let queries = self.replicas.iter().map(|(_, client)| read_histogram(self.region, client));
-        let (histograms, mut increase) = (join_all(queries).await, Histogram::default());
-        for (old, new) in self.previous.iter().zip(&histograms) {
-            increase.add_increase(old, new);
+impl RegionSampler {
+    /// Returns the local p99 in milliseconds since the previous poll, and the latest checkpoint.
+    async fn poll_region(&mut self, deadline: Instant) -> (Option<f64>, Option<CheckpointReply>) {
+        let (name, client) = (self.name.clone(), self.client.clone());
+        let request = async move { client.get_checkpoint(&name, None).await };
+        let (histograms, checkpoint) = tokio::join!(
+            join_all(self.replicas.iter_mut().map(|it| it.poll_replica(&self.name, deadline))),
+            self.checkpoint_query.poll_reply(request, deadline),
+        );
+        let mut increase = Histogram::default();
+        for (replica, histogram) in self.replicas.iter_mut().zip(histograms) {
+            if let Some(histogram) = histogram {
+                increase.add_increase(&replica.histogram, &histogram);
+                replica.histogram = histogram;
+            }
         }
-        self.previous = histograms;
-        increase.estimate_p99_ms()
+        (increase.estimate_p99_ms(), checkpoint)
+    }
+
+    fn list_replies(&self) -> Vec<(String, Result<Status, String>)> {
+        self.replicas.iter().map(|it| (it.url.clone(), it.status.clone())).collect()
     }
 }
 
-async fn read_histogram(region: &str, client: &Client) -> Histogram {
-    let text = client.send_raw_request(region, Method::GET, "/metrics", "").await;
+struct ReplicaSampler {
+    url: String,
+    client: Client,
+    /// The result of the last request that has ended.
+    status: Result<Status, String>,
+    /// When that request was sent.
+    request_time: Timestamp,
+    /// The result of the last request for the metrics. It is empty after a failure.
+    histogram: Histogram,
+    status_query: Query<(Timestamp, Result<Status, String>)>,
+    metrics_query: Query<Histogram>,
+}
+
+impl ReplicaSampler {
+    fn new(client: &Client, report: &ReplicaReport, request_time: Timestamp) -> Self {
+        let timeout = client.get_probe_timeout().min(client.get_timeout());
+        Self {
+            url: report.url.clone(),
+            client: client.with_timeout(timeout.min(MAX_REQUEST_TIMEOUT)),
+            status: report.status.clone().ok_or_else(|| report.error.clone().unwrap_or_default()),
+            request_time,
+            histogram: Histogram::default(),
+            status_query: Query::default(),
+            metrics_query: Query::default(),
+        }
+    }
+
+    /// Updates `status`, and returns a new histogram if one has arrived.
+    async fn poll_replica(&mut self, region: &str, deadline: Instant) -> Option<Histogram> {
+        let (name, client) = (region.to_owned(), self.client.clone());
+        let metrics_request = read_histogram(name.clone(), client.clone());
+        let status_request = async move { (Timestamp::now(), query_replica(&name, client).await) };
+        let (status, histogram) = tokio::join!(
+            self.status_query.poll_reply(status_request, deadline),
+            self.metrics_query.poll_reply(metrics_request, deadline),
+        );
+        if let Some(reply) = status {
+            (self.request_time, self.status) = reply;
+        }
+        histogram
+    }
+}
+
+async fn read_histogram(region: String, client: Client) -> Histogram {
+    let text = client.send_raw_request(&region, Method::GET, "/metrics", "").await;
     Histogram::parse_metrics(&String::from_utf8_lossy(&text.unwrap_or_default()))
 }
 
 #[cfg(test)]
 mod tests {
-    use jiff::Timestamp;
-
     use super::*;
 
     #[test]

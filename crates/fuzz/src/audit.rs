@@ -89,7 +89,7 @@ pub fn verify_evidence((selector, part, edits): (u8, Part, Edits)) {
             let document = EvidenceDocument::new(&Evidence::decode(&bytes).unwrap(), genesis);
             let document = serde_json::to_value(document.unwrap()).unwrap();
             edit_document::<EvidenceDocument>(&document, part, &edits)
-                .and_then(|document| document.verify(genesis).ok())
+                .and_then(|document| Some(document.verify(genesis).ok()?.verdict))
         }
     };
     assert!(verdict.is_none_or(|verdict| vector["region"] == verdict.region));
@@ -146,7 +146,8 @@ fn encode_files(genesis: &Genesis, histories: &[RegionHistory]) -> Vec<(String, 
         });
         files.push((format!("{}.blocks", region.name), bytes));
     }
-    let manifest = Manifest { version: 1, ledger: genesis.id(), regions, member_sets: Vec::new() };
+    let (member_sets, omissions) = Default::default();
+    let manifest = Manifest { version: 1, ledger: genesis.id(), regions, member_sets, omissions };
     files.insert(0, ("manifest.json".into(), serde_json::to_vec(&manifest).unwrap()));
     files
 }
@@ -160,6 +161,7 @@ fn replay_files(genesis: &Genesis, files: Vec<(String, Vec<u8>)>) -> Option<Repl
         work_directory: directory.path().to_owned(),
         hash_thread_count: NonZeroUsize::MIN,
         save_interval: Duration::MAX,
+        state_key: [0; 16],
     };
     replay_export(directory.path(), genesis, &options, |_, _| ControlFlow::Continue(())).ok()
 }

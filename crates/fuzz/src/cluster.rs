@@ -16,8 +16,8 @@ use bytes::Bytes;
 use hyper::service::Service as _;
 use hyper_util::service::TowerToHyperService;
 use zledger_replica::{
-    Actor, DiskOrigin, Effect, GatewayInput, PeerMessage, Ports, Replica, ReplicaConfig, Settings,
-    WanCommand, WanInput, format_directory,
+    Actor, DiskOrigin, Effect, GatewayInput, KeyDirectory, PeerMessage, Ports, Replica,
+    ReplicaConfig, Settings, WanCommand, WanInput, format_directory,
 };
 use zledger_server::{HostMonitor, ServiceBackend};
 use zledger_storage::{Disk, MemoryDisk};
@@ -98,7 +98,17 @@ pub fn configure_replica(
     settings.min_available_bytes = 0;
     (settings.index.memtable_entries, settings.link.hold_down_ms) = (64, 100);
     let (genesis, signer, incarnation) = (genesis.clone(), signer.clone(), signer.replica.into());
-    ReplicaConfig { genesis, signer, settings, disk, marker: None, incarnation }
+    let key_directory = KeyDirectory::new(MemoryDisk::new());
+    ReplicaConfig {
+        genesis,
+        signer,
+        settings,
+        disk,
+        key_directory,
+        marker: None,
+        recorded_set: None,
+        incarnation,
+    }
 }
 
 impl Cluster {

@@ -1,8 +1,8 @@
 //! The target for ISO 20022 messages.
 
 use zledger_iso20022::{
-    Body, PaymentStatus, ReportContext, ReportSummary, Router, RoutingContext, StatusReport,
-    TransactionReport, parse_message,
+    Body, PaymentStatus, QueryContext, ReportContext, ReportSummary, Router, RoutingContext,
+    StatusReport, TransactionReport, parse_message,
 };
 use zledger_types::{BankId, Directory, MAX_REFERENCE_BYTES, ProtocolVersion, RegionId, Status};
 
@@ -33,8 +33,7 @@ const MESSAGES: [&str; 3] = [
 pub fn translate_message((selector, edits): (u8, Edits)) {
     let bytes = edits.apply(select_item(&MESSAGES, selector).as_bytes());
     let Ok(message) = parse_message(&bytes).map_err(|error| error.to_string()) else { return };
-    let version = if selector < 128 { ProtocolVersion::V1 } else { ProtocolVersion::V2 };
-    let transactions = message.body.map(|body| answer_body(body, version));
+    let transactions = message.body.map(answer_body);
     let report = StatusReport { original: message.header, transactions, receipts: Vec::new() };
     let ((id, time), genesis) = (Default::default(), &FIXTURE.genesis);
     let summary = ReportSummary::parse(&report.encode(ReportContext {
@@ -42,29 +41,31 @@ pub fn translate_message((selector, edits): (u8, Edits)) {
         time,
         genesis,
         region: RegionId(0),
+        version: ProtocolVersion::LATEST,
     }));
     assert_eq!(summary.unwrap().transactions.len(), report.transactions.map_or(0, |it| it.len()));
 }
 
-fn answer_body(body: Body, version: ProtocolVersion) -> Vec<TransactionReport> {
+fn answer_body(body: Body) -> Vec<TransactionReport> {
     let (genesis, sender) = (&FIXTURE.genesis, BankId(1));
+    let (directory, time_ms) = (&Directory::new(genesis), 1_800_000_000_000);
     let payments = match body {
         Body::Payments(payments) => payments,
         Body::StatusQueries(queries) => {
             return queries
                 .into_iter()
-                .map(|query| query.create_report(&[], sender, genesis))
+                .map(|query| {
+                    query.create_report(&[], QueryContext { genesis, directory, bank: sender })
+                })
                 .collect();
         }
     };
-    let (directory, time_ms) = (&Directory::new(genesis), 1_800_000_000_000);
-    let router =
-        Router::new(RoutingContext { genesis, directory, version, time_ms }, sender).unwrap();
+    let router = Router::new(RoutingContext { genesis, directory, time_ms }, sender).unwrap();
     let reports = payments.into_iter().map(|payment| {
         let status = payment.instruction.map_or_else(PaymentStatus::Rejected, |instruction| {
             let transfer = router.route_payment(&instruction).create_transfer(&instruction, true);
             let reference = transfer.get_reference_text().unwrap();
-            assert_eq!(transfer.get_version(), version);
+            assert_eq!(transfer.get_version(), ProtocolVersion::V3);
             assert!(
                 reference.len() <= MAX_REFERENCE_BYTES && !reference.contains(char::is_control)
             );

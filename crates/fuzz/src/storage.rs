@@ -88,9 +88,9 @@ pub fn read_derived_files(edits: DiskEdits) {
     type Files = (RecordFile, ArrayFile<8>, TreeFile);
     fn open_files(disk: Arc<dyn Disk>, length: u64) -> io::Result<Files> {
         Ok((
-            RecordFile::open(disk.clone(), "records", length)?,
-            ArrayFile::open(disk.clone(), "array", length)?,
-            TreeFile::open(disk, "tree", length)?,
+            RecordFile::open(disk.clone(), "records", length, 1)?,
+            ArrayFile::open(disk.clone(), "array", length, 1)?,
+            TreeFile::open(disk, "tree", length, 1)?,
         ))
     }
     fn append_items((records, array, tree): &Files) -> io::Result<()> {
@@ -127,7 +127,7 @@ pub fn read_index(edits: DiskEdits) {
         index.insert(height, &pairs);
         index.request_flush(height);
         let maintainer = index.get_maintainer();
-        while maintainer.run_step()? {}
+        while maintainer.run_step(|height| Ok(Some(height)))? {}
         Ok(())
     }
     static DISK: LazyLock<MemoryDisk> = LazyLock::new(|| {
@@ -166,11 +166,10 @@ pub fn open_data_directory((edits, marker): (DiskEdits, Option<Vec<u8>>)) {
 
 pub fn read_mirror_files(edits: DiskEdits) {
     let genesis = FIXTURE.genesis.clone();
-    let config = MirrorConfig { genesis, region: RegionId(0), replica: 0, mirror_replica_count: 1 };
-    let Ok((mut mirror, reader)) = Mirror::open(config, edits.apply(&FIXTURE.disk, "mirror-"))
-    else {
-        return;
-    };
+    // The fixture was formatted with this secret.
+    let directory_id = zledger_merkle::hash_leaf(&[0; 16]);
+    let config = MirrorConfig { genesis, region: RegionId(0), replica: 0, directory_id };
+    let (mut mirror, reader) = Mirror::open(config, edits.apply(&FIXTURE.disk, "mirror-"));
     for (number, checkpoint) in [(1, 1), (2, 2), (300, 3), (404, 4)] {
         _ = reader.read(AccountId::new(RegionId(1), BankId(2), number).unwrap(), checkpoint);
         _ = mirror.poll_output(QueuePorts::default().now());

@@ -10,6 +10,7 @@ use zledger_merkle::hash_leaf;
 use zledger_types::encoding::Format;
 use zledger_types::{Cut, Genesis, LinkSettings, Now, PriorityClass, RegionId, RegionView, Signer};
 
+use crate::closure::ChannelClosure;
 use crate::global::GlobalMember;
 use crate::heads::{HeadAcceptance, HeadReceiver};
 use crate::members::MemberExchange;
@@ -44,6 +45,8 @@ pub struct GatewayConfig {
 pub struct Gateway<S: GatewayStore> {
     genesis: Arc<Genesis>,
     region: RegionId,
+    /// See [`GatewayConfig::restore_height`].
+    restore_height: u64,
     store: S,
     view: Arc<RegionView>,
     /// This region's newest certified head, and the foreign heads that it depends on.
@@ -53,6 +56,7 @@ pub struct Gateway<S: GatewayStore> {
     acceptance: HeadAcceptance,
     members: MemberExchange,
     rollback: RollbackDetector,
+    closure: ChannelClosure,
     router: Router,
     global: GlobalMember<S>,
     outputs: Outputs,
@@ -76,6 +80,7 @@ impl<S: GatewayStore> Gateway<S> {
             .map(|id| (id, Peer::new((region, id), incarnation, settings, &view, now)));
         Ok(Self {
             region,
+            restore_height,
             cut: Cut::new(genesis.regions().len()),
             peers: peers.collect(),
             heads: HeadReceiver::new(&genesis, region, &view, incarnation as Epoch),
@@ -89,6 +94,7 @@ impl<S: GatewayStore> Gateway<S> {
             members: MemberExchange::new(genesis.clone(), region),
             acceptance: HeadAcceptance::default(),
             rollback: RollbackDetector::default(),
+            closure: ChannelClosure::new(genesis.clone(), restore_height),
             router: Router::new(genesis.clone(), signer),
             genesis,
             outputs: Outputs::default(),
@@ -161,8 +167,8 @@ impl<S: GatewayStore> Gateway<S> {
     }
 
     /// Processes a message from the direct session with `from`. A malformed message is dropped,
-    /// and so is every message of a stopped region, other than an alarm, an admission and the
-    /// member sets that verify those.
+    /// and so is every message of a stopped region, other than an alarm, an admission, the
+    /// closure of its channels and the member sets that verify those.
     pub fn handle_message(&mut self, now: Now, from: RegionId, payload: Bytes) {
         let now = self.advance_clock(now);
         let Some(peer) = self.peers.get_mut(&from) else { return };
@@ -175,6 +181,8 @@ impl<S: GatewayStore> Gateway<S> {
             Ok(Message::MemberSet(endorsed)) => {
                 self.members.handle_set(&endorsed, &mut self.heads, &mut self.outputs);
             }
+            Ok(Message::ClosureQuery(query)) => self.closure.handle_query(from, query),
+            Ok(Message::ClosureAnswer(response)) => self.closure.handle_response(from, response),
             _ if self.heads.alarms.is_stopped(from) => {}
             Ok(Message::Status(_) | Message::Range(_)) if peer.has_retired_session() => {}
             Ok(Message::Status(_) | Message::Head(_) | Message::KnownHead(_))
@@ -189,6 +197,9 @@ impl<S: GatewayStore> Gateway<S> {
                 if let Some(certified) = self.heads.handle_update(&self.view, from, update) {
                     peer.handle_verified_head(&certified);
                 }
+            }
+            Ok(Message::KnownHead(certified)) if certified.head.region != self.region => {
+                self.heads.handle_disputed_head(&self.view, from, &certified);
             }
             Ok(Message::KnownHead(certified)) => {
                 if self.heads.verify_own_head(&certified) {
@@ -226,7 +237,8 @@ impl<S: GatewayStore> Gateway<S> {
         let now = self.advance_clock(now);
         self.router.expire_neighbors(now);
         if !self.heads.alarms.is_stopped(self.region) {
-            self.global.tick(now);
+            let delays: Vec<_> = self.peers.values().filter_map(|it| it.get_delay(now)).collect();
+            self.global.tick(now, &delays);
         }
     }
 
@@ -247,7 +259,8 @@ impl<S: GatewayStore> Gateway<S> {
             let is_verified = heads.is_session_verified(id);
             router.set_verified(id, is_verified);
             if peer.has_session()
-                && let Some(certified) = heads.poll_known_head(now, id)
+                && let Some(certified) =
+                    heads.poll_known_head(now, id).or_else(|| heads.take_disputed_head(id))
             {
                 outputs.send(id, PriorityClass::Control, &Message::KnownHead(certified));
             }
@@ -261,8 +274,15 @@ impl<S: GatewayStore> Gateway<S> {
             global.poll_output(now, cut, heads, router, outputs)?;
         }
         heads.poll_checkpoint_forks(now, view.global.get_checkpoint_number(), store)?;
+        let checkpointed_height = view.get_checkpointed_head().map_or(0, |head| head.height());
+        let may_have_lost_history =
+            self.rollback.has_lost_history() || checkpointed_height < self.restore_height;
+        heads.poll_overstatements(now, |peer| {
+            !may_have_lost_history && self.acceptance.is_accepted_by(peer)
+        });
         heads.poll_records(now, outputs);
         heads.alarms.poll_output(now, &router.signer, outputs);
+        self.closure.poll_output(now, view, cut, store, &router.signer, outputs)?;
         Ok(outputs.take_all())
     }
 

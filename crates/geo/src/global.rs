@@ -11,8 +11,11 @@
 //! The global leader proposes its own newest head with the foreign heads recorded at that seal.
 //! Heads already travel with their dependencies, so no region needs to report to it.
 
+mod catch_up;
 mod divergence;
 mod log;
+mod stale_head;
+mod tick;
 mod time;
 mod unanimity;
 
@@ -27,19 +30,21 @@ use zledger_types::{
     RegionId, RegionView,
 };
 
+use self::catch_up::CatchUpPacer;
 use self::divergence::Relation;
 use self::log::{GlobalLog, decode_entry};
+use self::stale_head::StaleHeadDetector;
+use self::tick::compute_tick_ms;
 use self::time::compute_checkpoint_time;
 use self::unanimity::UnanimityGate;
 use crate::GatewayStore;
 use crate::heads::HeadReceiver;
 use crate::message::{Content, LogSummary};
 use crate::output::Outputs;
+use crate::peer::LinkDelay;
 use crate::routing::Router;
 
-const TICK_MS: u64 = 100;
 const HEARTBEAT_TICKS: u32 = 5;
-/// Exceeds the round trip over two links of 700 ms each.
 const ELECTION_TICKS: u32 = 20;
 const CHECKPOINT_INTERVAL_MS: u64 = 1000;
 /// A leader that cannot commit stops proposing at this many entries.
@@ -47,7 +52,8 @@ const MAX_UNCOMMITTED_COUNT: u64 = 4;
 /// About 25 entries of three regions, whose certificates take about 15 ms to verify.
 const MAX_MESSAGE_BYTES: u64 = 64 << 10;
 const MAX_INFLIGHT_MESSAGES: usize = 8;
-const CACHE_BYTES: u64 = 1 << 20;
+/// Cached entries bypass the [`CatchUpPacer`].
+const CACHE_BYTES: u64 = MAX_MESSAGE_BYTES;
 /// Bounds the messages that wait for verification. Raft repeats those that are dropped.
 const MAX_INBOX_LENGTH: usize = 128;
 /// A poll takes no further message once it has verified this many entries.
@@ -87,8 +93,10 @@ pub(crate) struct GlobalMember<S: GatewayStore> {
     inbox: VecDeque<(RegionId, LogSummary, Message, bool)>,
     /// Whether each region was reachable at the last poll.
     reachability: Vec<bool>,
+    catch_up: CatchUpPacer,
     next_tick_ms: u64,
     next_proposal_ms: u64,
+    stale_head: StaleHeadDetector,
 }
 
 impl<S: GatewayStore> GlobalMember<S> {
@@ -137,8 +145,10 @@ impl<S: GatewayStore> GlobalMember<S> {
             unanimity: UnanimityGate::default(),
             inbox: VecDeque::new(),
             reachability,
+            catch_up: CatchUpPacer::default(),
             next_tick_ms: 0,
             next_proposal_ms: 0,
+            stale_head: StaleHeadDetector::default(),
         })
     }
 
@@ -162,9 +172,13 @@ impl<S: GatewayStore> GlobalMember<S> {
         }
     }
 
-    pub fn tick(&mut self, now: Now) {
+    pub fn tick(&mut self, now: Now, delays: &[LinkDelay]) {
         if now.monotonic_ms() >= self.next_tick_ms && self.pending_base.is_none() {
-            self.next_tick_ms = now.monotonic_ms() + TICK_MS;
+            let tick_ms = compute_tick_ms(delays, self.reachability.len());
+            self.next_tick_ms = now.monotonic_ms() + tick_ms;
+            let queue_delay_ms = delays.iter().map(LinkDelay::exclude_loss_ms).max().unwrap_or(0);
+            let budget = self.catch_up.poll_budget(tick_ms, queue_delay_ms);
+            self.consensus.set_catch_up_bytes_per_tick(budget);
             self.consensus.tick();
         }
     }
@@ -186,6 +200,7 @@ impl<S: GatewayStore> GlobalMember<S> {
         if let Some(base) = self.pending_base {
             return self.fill_log(base, outputs);
         }
+        self.hand_over_if_stale(now, cut, heads);
         self.propose_checkpoint(now, cut);
         self.flush_consensus(router, outputs)?;
         if self.update_reachability(router) {
@@ -338,6 +353,21 @@ impl<S: GatewayStore> GlobalMember<S> {
         }
     }
 
+    fn hand_over_if_stale(&mut self, now: Now, cut: &Cut, heads: &HeadReceiver) {
+        if !self.consensus.get_status().is_leader {
+            self.stale_head = StaleHeadDetector::default();
+            return;
+        }
+        let regions = (0..self.reachability.len() as u8).map(RegionId);
+        let heights: Vec<_> =
+            regions.map(|it| cut.get_height(it).max(heads.get_highest_height(it))).collect();
+        for successor in
+            self.stale_head.list_successors(self.region.0, &heights, now.monotonic_ms())
+        {
+            self.consensus.transfer_leadership_to([successor].into_iter().collect());
+        }
+    }
+
     fn propose_checkpoint(&mut self, now: Now, cut: &Cut) {
         let status = self.consensus.get_status();
         let is_due = status.is_leader
@@ -397,19 +427,20 @@ impl<S: GatewayStore> GlobalMember<S> {
         let output = self.consensus.poll_output()?;
         let has_output = !output.is_empty();
         for (member, message) in output.messages {
-            let status = self.consensus.get_status();
-            let summary = LogSummary::new(&self.log.get_view().global, &status);
-            let mut send =
-                |content| router.send(RegionId(member), PriorityClass::Control, content, outputs);
-            if !self.is_abstaining || message.get_promise().is_none() {
-                send(Content::Consensus(summary, message));
+            // Its reply would be dropped, and a rolled-back region would write before its alarm.
+            if !router.has_verified_path(RegionId(member)) {
                 continue;
             }
-            // A leader at version 1 gets only this one, which lets it send the committed entries.
-            if let Some(message) = message.clone().remove_promise(status.commit_index) {
-                send(Content::Consensus(summary.clone(), message));
-            }
-            send(Content::ProvisionalPromise(summary, message));
+            let status = self.consensus.get_status();
+            let committed =
+                message.get_entries().iter().filter(|it| it.index <= status.commit_index);
+            committed.for_each(|entry| self.catch_up.record_sent(entry.payload.len()));
+            let summary = LogSummary::new(&self.log.get_view().global, &status);
+            let content = match self.is_abstaining && message.get_promise().is_some() {
+                true => Content::ProvisionalPromise(summary, message),
+                false => Content::Consensus(summary, message),
+            };
+            router.send(RegionId(member), PriorityClass::Control, content, outputs);
         }
         if let Some(batch) = output.write {
             outputs.propose_control(convert_write(&batch));

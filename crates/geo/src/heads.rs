@@ -21,6 +21,7 @@ mod certificates;
 mod chain;
 mod receiver;
 mod sender;
+mod window;
 
 pub(crate) use acceptance::HeadAcceptance;
 pub(crate) use receiver::HeadReceiver;

@@ -15,6 +15,7 @@
 //! | `rollback` | Detects that this region has lost history |
 //! | `stream` | Moves ranges of holds and outcomes under a window |
 //! | `amounts` | Compares parcels and heads with the channel totals |
+//! | `closure` | Ends the holds of a channel that an alarm has stopped |
 //! | `link` | Decides when holds wait in the outbox |
 //! | `routing` | Relays messages around dead links |
 //! | `global` | Orders checkpoints by consensus among regions |
@@ -24,6 +25,7 @@
 
 mod amounts;
 mod arrivals;
+mod closure;
 mod flush;
 mod gateway;
 mod global;

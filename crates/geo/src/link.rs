@@ -18,6 +18,8 @@ use zledger_types::{LinkMode, LinkSettings, LinkState, Now, PeerView};
 const HOLD_DOWN_SAMPLE_COUNT: usize = 5;
 /// Bounds memory if probes are far more frequent than the window assumes.
 const MAX_SAMPLE_COUNT: usize = 1024;
+/// The interval at which the transport sends probes.
+const PROBE_INTERVAL_MS: u64 = 100;
 
 /// One end of a link.
 pub(crate) struct LinkMonitor {
@@ -65,6 +67,15 @@ impl LinkMonitor {
     /// Returns the median round trip, unless the link is silent.
     pub fn get_rtt_ms(&self) -> Option<u64> {
         (!self.samples.is_empty()).then_some(self.median_rtt_ms)
+    }
+
+    /// Returns the percentage of probes without a reply, between the first and the last sample.
+    pub fn compute_loss_percent(&self) -> u64 {
+        let get_send_time_ms = |sample: &Sample| sample.time_ms.saturating_sub(sample.rtt_ms);
+        let [first_ms, last_ms] =
+            [self.samples.front(), self.samples.back()].map(|it| it.map_or(0, get_send_time_ms));
+        let sent_count = last_ms.saturating_sub(first_ms) / PROBE_INTERVAL_MS + 1;
+        100 * sent_count.saturating_sub(self.samples.len() as u64) / sent_count
     }
 
     /// Includes the changes that are proposed and not yet committed.

@@ -10,6 +10,7 @@ use zledger_types::{
     ProtocolVersion, RegionId, ReplicaSignature, Stream, Tree,
 };
 
+use crate::closure::{ClosureAnswer, ClosureQuery};
 use crate::members::MemberCursor;
 use crate::rollback::RollbackAdmission;
 
@@ -46,10 +47,15 @@ pub(crate) enum Message {
     MemberCursors(Vec<MemberCursor>),
     /// A member set of any region.
     MemberSet(Arc<EndorsedMemberSet>),
-    /// The highest head of the recipient that the sender knows.
+    /// The highest head of the recipient that the sender knows, or a third region's head whose
+    /// channel totals contradict the recipient's.
     KnownHead(Arc<CertifiedHead>),
     /// The admission of any region.
     RollbackAdmission(RollbackAdmission),
+    /// A question about a stopped channel.
+    ClosureQuery(ClosureQuery),
+    /// The answer to it.
+    ClosureAnswer(Box<ClosureAnswer>),
 }
 
 impl Format for Message {
@@ -68,6 +74,8 @@ impl Format for Message {
             | Self::MemberCursors(_)
             | Self::MemberSet(_) => ProtocolVersion::V1,
             Self::KnownHead(_) | Self::RollbackAdmission(_) => ProtocolVersion::V2,
+            Self::ClosureQuery(_) => ProtocolVersion::V3,
+            Self::ClosureAnswer(response) => response.get_version(),
         }
     }
 }
@@ -254,4 +262,19 @@ pub(crate) struct SignedEnvelope {
     pub member_set: u32,
     /// The number of regions that may still forward it.
     pub hop_limit: u8,
+}
+
+#[cfg(test)]
+mod tests {
+    use zledger_types::encoding::FormatSamples;
+
+    use super::*;
+
+    #[test]
+    fn released_variants_are_unchanged() {
+        FormatSamples::default()
+            .add_shared::<Message>()
+            .add_shared::<Envelope>()
+            .assert_compatible("geo.txt");
+    }
 }

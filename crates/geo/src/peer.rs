@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use zledger_types::{
     CertifiedHead, Control, Cut, LinkSettings, Now, PriorityClass, RegionId, RegionView, Stream,
+    get_unix_ms,
 };
 
 use crate::GatewayStore;
@@ -30,6 +31,28 @@ const MIN_STATUS_INTERVAL_MS: u64 = 20;
 const LAGGING_STATUS_INTERVAL_MS: u64 = 60;
 /// A link lags by two round trips, which allow for one retransmission, and this.
 const LAG_MARGIN_MS: u64 = 250;
+/// Each such loss of probes delays a head that follows large messages by up to one round trip.
+const LOSS_PERCENT_PER_ROUND_TRIP: u64 = 6;
+/// An overloaded link loses probes too, so a longer delay counts as a queue at any loss.
+const MAX_RETRANSMISSION_MS: u64 = 1500;
+
+/// How long an answer on [`Lane::Control`] takes.
+pub(crate) struct LinkDelay {
+    /// The round trip of probes.
+    pub rtt_ms: u64,
+    /// How much longer the acknowledgement of a head takes.
+    pub queue_ms: u64,
+    /// The percentage of recent probes that got no reply.
+    pub loss_percent: u64,
+}
+
+impl LinkDelay {
+    /// Returns the part of `queue_ms` that retransmissions do not explain.
+    pub fn exclude_loss_ms(&self) -> u64 {
+        let retransmission_ms = self.rtt_ms * self.loss_percent / LOSS_PERCENT_PER_ROUND_TRIP;
+        self.queue_ms.saturating_sub(retransmission_ms.min(MAX_RETRANSMISSION_MS))
+    }
+}
 
 pub(crate) struct Peer {
     region: RegionId,
@@ -89,7 +112,9 @@ impl Peer {
             arrivals: ArrivalCounter::default(),
             holds: create_receiver(Stream::Holds),
             outcomes: create_receiver(Stream::Outcomes),
-            throttle: DrainThrottle::default(),
+            throttle: DrainThrottle::new(
+                view.administration.get_drain_idle_ms(id, view.peers[id.index()].decided_count),
+            ),
             flush_extent: FlushExtent::default(),
             session: None,
         }
@@ -113,6 +138,15 @@ impl Peer {
 
     pub fn has_retired_session(&self) -> bool {
         self.session.as_ref().is_some_and(|session| session.is_retired)
+    }
+
+    /// Returns `None` unless the link works.
+    pub fn get_delay(&self, now: Now) -> Option<LinkDelay> {
+        let senders = self.session.as_ref()?.senders.as_ref();
+        let latency_ms = senders.map_or(0, |it| it.heads.window.get_latency_ms(now.monotonic_ms()));
+        let rtt_ms = self.link.get_rtt_ms()?;
+        let loss_percent = self.link.compute_loss_percent();
+        Some(LinkDelay { rtt_ms, queue_ms: latency_ms.saturating_sub(rtt_ms), loss_percent })
     }
 
     pub fn close_session(&mut self) {
@@ -177,7 +211,10 @@ impl Peer {
         if let Some(settings) = view.administration.link {
             self.link.set_settings(settings);
         }
-        let drain_limit = view.administration.get_drain_limit(self.id, now.unix_ms);
+        let own_head = cut.get_head(self.region);
+        // Before protocol version 4, clocks that step back must not revive a limit.
+        let time_ms = own_head.map_or(0, |head| get_unix_ms(head.time_ms)).max(now.unix_ms);
+        let drain_limit = view.administration.get_drain_limit(self.id, time_ms);
         let (region_view, view) = (view, &view.peers[self.id.index()]);
         if let Some(state) = self.link.poll_state(now, view) {
             tracing::info!(peer = %self.id, ?state, "link state changed");
@@ -185,7 +222,6 @@ impl Peer {
         }
         self.flush_extent.handle_state(self.link.state(), region_view, self.id);
         // The state machine ignores an outcome of a hold whose parcel is open.
-        let own_head = cut.get_head(self.region);
         let sealed_count = own_head.map_or(0, |head| head.channels[self.id.index()].sent_count);
         let closed_count = sealed_count.min(region_view.channels[self.id.index()].closed_count);
         self.outcomes.poll_deliveries(now, view, closed_count, store, heads, outputs)?;
@@ -209,14 +245,15 @@ impl Peer {
         let summary = cut.get_head(self.region).map(|head| &head.channels[self.id.index()]);
         let outgoing = summary.map_or((0, 0), |it| (it.sent_count, it.resolved_count));
         let progress = [outgoing, self.holds.get_progress(), senders.heads.get_progress()];
-        let max_lag_ms = 2 * self.link.get_rtt_ms().unwrap_or(0) + LAG_MARGIN_MS;
+        let rtt_ms = self.link.get_rtt_ms().unwrap_or(0);
+        let max_lag_ms = 2 * rtt_ms + LAG_MARGIN_MS;
         *is_lagging = false;
         for (detector, counts) in lag_detectors.iter_mut().zip(progress) {
             *is_lagging |= detector.poll_is_lagging(now.monotonic_ms(), counts, max_lag_ms);
         }
         let can_send_holds =
             self.link.state().get_send_limit().is_none() && !senders.holds.is_backlogged();
-        let load = LinkLoad { can_send_holds, is_lagging: *is_lagging };
+        let load = LinkLoad { can_send_holds, is_lagging: *is_lagging, rtt_ms };
         senders.heads.poll_messages(now, cut, load, store, outputs)
     }
 

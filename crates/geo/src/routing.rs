@@ -68,6 +68,11 @@ impl Router {
         self.find_route(region).is_some()
     }
 
+    /// Returns whether [`Self::send`] would use a verified session.
+    pub fn has_verified_path(&self, region: RegionId) -> bool {
+        self.is_verified[region.index()] || self.is_reachable(region)
+    }
+
     pub fn create_advertisement(&self, recipient: RegionId) -> Advertisement {
         let get_distance = |region| {
             let route = self.find_route(region).filter(|route| route.next_hop != recipient);

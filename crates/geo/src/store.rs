@@ -4,7 +4,9 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use zledger_types::{Checkpoint, Hash, PrefixProof, RegionId, Stream, Tree};
+use zledger_types::{
+    Checkpoint, EventRangeProof, Hash, PrefixProof, RegionId, RequestKey, Stream, Tree,
+};
 
 /// This region's derived files. They cover every view and head that the gateway has received, and
 /// the gateway asks for nothing beyond those.
@@ -29,4 +31,17 @@ pub trait GatewayStore: Clone {
 
     /// Returns checkpoint `number`, counted from 1.
     fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint>;
+
+    /// Proves the decision on the transfer `key` of `source`, against the header tree of `height`.
+    /// The proof continues with the adjacent decisions while they are on `next_keys` of that source,
+    /// up to the size of a parcel, so a removed replica learns of no transfer that it cannot name.
+    /// Returns `None` only if no block up to `height` has a decision on `key`. A store that cannot
+    /// tell yet must give [`io::ErrorKind::WouldBlock`], which is not fatal.
+    fn prove_decisions(
+        &self,
+        source: RegionId,
+        key: RequestKey,
+        next_keys: &[RequestKey],
+        height: u64,
+    ) -> io::Result<Option<EventRangeProof>>;
 }

@@ -10,13 +10,18 @@ const BURST_US: u64 = 250_000;
 const MICROS_PER_SECOND: u128 = 1_000_000;
 
 /// A token bucket whose balance is a sequence number.
-#[derive(Default)]
 pub(crate) struct DrainThrottle {
     /// The allowed sequence number in millionths, and the time of its last update.
     allowance: Option<(u128, u64)>,
+    /// The time before this term for which the first poll adds allowance.
+    initial_idle_ms: u64,
 }
 
 impl DrainThrottle {
+    pub fn new(initial_idle_ms: u64) -> Self {
+        Self { allowance: None, initial_idle_ms }
+    }
+
     /// Returns the sequence number up to which holds may be proposed.
     pub fn poll_max_sequence(
         &mut self,
@@ -24,6 +29,7 @@ impl DrainThrottle {
         limit: Option<DrainLimit>,
         decided_count: u64,
     ) -> u64 {
+        let idle_us = u128::from(std::mem::take(&mut self.initial_idle_ms)) * 1000;
         let Some(rate) = limit.map(|limit| u128::from(limit.transfers_per_second)) else {
             self.allowance = None;
             return u64::MAX;
@@ -31,7 +37,7 @@ impl DrainThrottle {
         let decided = u128::from(decided_count) * MICROS_PER_SECOND;
         let (allowance, updated_at_us) =
             (self.allowance.filter(|_| rate > 0)).unwrap_or((decided, now.monotonic_us));
-        let refill = rate * u128::from(now.monotonic_us - updated_at_us);
+        let refill = rate * (idle_us + u128::from(now.monotonic_us - updated_at_us));
         // A parcel is indivisible, so the bucket holds a full one at any rate.
         let capacity =
             MAX_CHANNEL_BATCH_SIZE as u128 * MICROS_PER_SECOND + rate * u128::from(BURST_US);
@@ -48,13 +54,23 @@ mod tests {
     /// Returns how many holds of an endless backlog are delivered in 100 s.
     fn count_deliveries(transfers_per_second: u32) -> u64 {
         let limit = Some(DrainLimit { transfers_per_second, expires_at_ms: u64::MAX });
-        let (mut throttle, mut decided_count) = (DrainThrottle::default(), 0);
+        let (mut throttle, mut decided_count) = (DrainThrottle::new(0), 0);
         for monotonic_us in (0..=100_000_000).step_by(10_000) {
             let now = Now { monotonic_us, unix_ms: 0 };
             let max_sequence = throttle.poll_max_sequence(now, limit, decided_count);
             decided_count = max_sequence - max_sequence % MAX_CHANNEL_BATCH_SIZE as u64;
         }
         decided_count
+    }
+
+    #[test]
+    fn idle_time_before_the_term_counts_once_and_up_to_the_capacity() {
+        let limit = Some(DrainLimit { transfers_per_second: 4, expires_at_ms: u64::MAX });
+        for (idle_ms, expected) in [(0, 1000), (10_000, 1040), (u64::MAX, 1257)] {
+            let (mut throttle, now) =
+                (DrainThrottle::new(idle_ms), Now { monotonic_us: 0, unix_ms: 0 });
+            assert_eq!([0; 2].map(|_| throttle.poll_max_sequence(now, limit, 1000)), [expected; 2]);
+        }
     }
 
     #[test]

@@ -15,6 +15,7 @@ pub(crate) enum Operation {
     ChangeSupply,
     ReadTransfer,
     ReadActivity,
+    ReadHeads,
     ExportBlocks,
     Administer,
     AddBank,
@@ -55,6 +56,10 @@ pub(crate) fn check_role(principal: Principal, operation: Operation) -> Result<(
         Operation::ChangeSupply => {
             (principal == Treasury, "only the treasury may issue or redeem money")
         }
+        Operation::ReadHeads => (
+            !is_bank,
+            "a bank may not read a signed head, whose sums include other banks' transfers",
+        ),
         Operation::ExportBlocks => (principal == Auditor, "only the auditor may export blocks"),
         Operation::ReadActivity => (
             principal != Treasury,

@@ -4,11 +4,56 @@
 //! shared packet buffers. One greedy client gets half of the capacity, and `n` of them converge to
 //! `1 / (n + 1)` each, which leaves one more share free without a per-client setting. A client that
 //! holds nothing is always admitted, so the total is at most the capacity plus one request per
-//! client.
+//! client. Such a request takes at most half of what is free from the others, whatever its cost.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::{BTreeMap, btree_map::Entry};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
+use zledger_types::{CredentialId, Principal};
+
+/// Inactive credentials together get this fraction of the roles' capacity.
+const INACTIVE_CAPACITY_DIVISOR: usize = 16;
+
+/// The holder of a share.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Share {
+    /// All active credentials of one role.
+    Role(Principal),
+    /// One revoked or unrecorded credential, or all certificates without a role.
+    Inactive(Option<CredentialId>),
+}
+
+/// A pool for the roles, and a small one beside it for inactive credentials. Those may connect, to
+/// learn the cause or to record an operator, but take nothing from any role.
+pub(crate) struct PartitionedPool {
+    roles: Arc<FairPool<Share>>,
+    inactive: Arc<FairPool<Share>>,
+}
+
+impl PartitionedPool {
+    pub fn new(capacity: usize) -> Self {
+        let inactive = FairPool::new(capacity / INACTIVE_CAPACITY_DIVISOR);
+        Self { roles: FairPool::new(capacity), inactive }
+    }
+
+    pub fn try_acquire(&self, share: Share, cost: usize) -> Option<Permit<Share>> {
+        match share {
+            Share::Role(_) => self.roles.try_acquire(share, cost),
+            Share::Inactive(_) => self.inactive.try_acquire(share, cost),
+        }
+    }
+
+    /// Takes one unit as if the roles had `capacity`, which not even an idle client may exceed.
+    pub fn try_acquire_within(&self, share: Share, capacity: usize) -> Option<Permit<Share>> {
+        let (pool, capacity) = match share {
+            Share::Role(_) => (&self.roles, capacity),
+            Share::Inactive(_) => (&self.inactive, capacity / INACTIVE_CAPACITY_DIVISOR),
+        };
+        let mut permit = pool.create_empty_permit(share);
+        (permit.try_grow_within(1, capacity) && permit.charge == 1).then_some(permit)
+    }
+}
 
 /// A pool of units shared among clients identified by `Key`.
 pub(crate) struct FairPool<Key> {
@@ -19,7 +64,9 @@ pub(crate) struct FairPool<Key> {
 }
 
 struct Usage<Key> {
+    /// The sum of the permits' charges.
     total: usize,
+    /// The sum of each client's costs.
     by_client: BTreeMap<Key, usize>,
 }
 
@@ -28,6 +75,8 @@ pub(crate) struct Permit<Key: Copy + Ord> {
     pool: Arc<FairPool<Key>>,
     client: Key,
     cost: usize,
+    /// The part of `cost` that other clients cannot use.
+    charge: usize,
 }
 
 impl<Key: Copy + Ord> FairPool<Key> {
@@ -46,22 +95,46 @@ impl<Key: Copy + Ord> FairPool<Key> {
 
     /// Returns `None` if `client` would hold more than is free, or than `max_share`.
     pub fn try_acquire(self: &Arc<Self>, client: Key, cost: usize) -> Option<Permit<Key>> {
-        let Usage { total, by_client } = &mut *self.usage.lock();
-        let held = by_client.entry(client).or_default();
-        if *held > 0 && *held + cost > self.capacity.saturating_sub(*total).min(self.max_share) {
-            return None;
+        let mut permit = self.create_empty_permit(client);
+        permit.try_grow(cost).then_some(permit)
+    }
+
+    fn create_empty_permit(self: &Arc<Self>, client: Key) -> Permit<Key> {
+        Permit { pool: self.clone(), client, cost: 0, charge: 0 }
+    }
+}
+
+impl<Key: Copy + Ord> Permit<Key> {
+    /// Raises this permit's cost to at least `cost`, or returns false if that exceeds the share.
+    pub fn try_grow(&mut self, cost: usize) -> bool {
+        cost <= self.cost || self.try_grow_within(cost, self.pool.capacity)
+    }
+
+    fn try_grow_within(&mut self, cost: usize, capacity: usize) -> bool {
+        let Usage { total, by_client } = &mut *self.pool.usage.lock();
+        let held = by_client.entry(self.client).or_default();
+        let (other_held, other_total) = (*held - self.cost, *total - self.charge);
+        let free = capacity.saturating_sub(other_total);
+        if other_held > 0 && other_held + cost > free.saturating_sub(cost).min(self.pool.max_share)
+        {
+            return false;
         }
-        *held += cost;
-        *total += cost;
-        Some(Permit { pool: self.clone(), client, cost })
+        (self.cost, self.charge) = (cost, cost.min(free.div_ceil(2)));
+        (*held, *total) = (other_held + self.cost, other_total + self.charge);
+        true
     }
 }
 
 impl<Key: Copy + Ord> Drop for Permit<Key> {
     fn drop(&mut self) {
         let Usage { total, by_client } = &mut *self.pool.usage.lock();
-        *total -= self.cost;
-        by_client.entry(self.client).and_modify(|held| *held -= self.cost);
+        *total -= self.charge;
+        if let Entry::Occupied(mut held) = by_client.entry(self.client) {
+            *held.get_mut() -= self.cost;
+            if *held.get() == 0 {
+                held.remove();
+            }
+        }
     }
 }
 
@@ -97,7 +170,26 @@ mod tests {
     #[test]
     fn idle_client_is_admitted_to_a_full_pool() {
         let pool = FairPool::new(10);
-        let _permit = pool.try_acquire(0, 10).unwrap();
+        let _permits = [2, 3, 4, 5].map(|client| pool.try_acquire(client, 10).unwrap());
         assert_eq!(acquire_all(&pool, 1).len(), 1);
+    }
+
+    #[test]
+    fn request_of_any_cost_leaves_half() {
+        let pool = FairPool::new(1000);
+        let mut permit = pool.try_acquire(0, 1).unwrap();
+        assert!(pool.try_acquire(0, 500).is_none());
+        assert!(permit.try_grow(1000) && pool.try_acquire(0, 1).is_none());
+        assert_eq!(acquire_all(&pool, 1).len(), 250);
+    }
+
+    #[test]
+    fn inactive_credentials_take_no_connection_from_a_role_and_have_a_hard_limit() {
+        let pool = PartitionedPool::new(1600);
+        let fill_share =
+            |share| Vec::from_iter(std::iter::from_fn(|| pool.try_acquire_within(share, 160)));
+        let ids = (0..20).map(|index| CredentialId([index; 32]));
+        let permits: Vec<_> = ids.flat_map(|id| fill_share(Share::Inactive(Some(id)))).collect();
+        assert_eq!((permits.len(), fill_share(Share::Role(Principal::Operator)).len()), (10, 80));
     }
 }

@@ -3,11 +3,12 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use zledger_types::{
-    Account, AccountId, Acknowledgement, Administration, AuditTree, BankId, BankReport,
-    CertifiedHead, CredentialId, Cut, Enrollment, FeedPage, Hash, HeaderProof, HostStatus,
-    Membership, Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode,
-    RegionId, RegionSettings, RemoteAccount, ReplicaStatus, Request, ServiceError, SignedTreeHead,
-    StatementCursor, StatementPage, StatementQuery, TransferId, TransferRecord,
+    Account, AccountId, Acknowledgement, AdminAction, Administration, AuditTree, BankId,
+    BankReport, CertifiedHead, CredentialId, Cut, Enrollment, FeedPage, Hash, HeaderProof,
+    HostStatus, Membership, PaymentLookup, PaymentRecords, Position, Precondition, PrefixProof,
+    PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode, RegionId, RegionSettings,
+    RemoteAccount, ReplicaStatus, Request, ServiceError, SignedTreeHead, StatementCursor,
+    StatementPage, StatementQuery, TransferId, TransferRecord,
 };
 
 /// The future of a [`Backend`] operation. It ends within a few seconds, and may be dropped.
@@ -30,6 +31,16 @@ pub trait Backend: Send + Sync + 'static {
         self.get_status().clock.unix_ms
     }
 
+    /// Returns the time of a majority's clocks, confirmed or not, by which credentials expire.
+    fn get_wall_clock_ms(&self) -> u64 {
+        self.get_unix_ms()
+    }
+
+    /// Waits until the estimate of the time accounts for any pause of this machine before this call.
+    fn check_clock(&self) -> impl Reply<()> {
+        async { Ok(()) }
+    }
+
     /// Returns the index of the region's leader. It is cheap enough to call for every request.
     fn get_leader(&self) -> Option<u8>;
 
@@ -46,6 +57,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Reads the region's settings, linearizably.
     fn read_settings(&self) -> impl Reply<RegionSettings>;
 
+    /// Reads, linearizably, the action of the command that is recorded with `id`.
+    fn read_command(&self, id: TransferId) -> impl Reply<Option<AdminAction>>;
+
     /// Records `requests`, whose total weight is at most `MAX_BATCH_SIZE`, in order, and before
     /// any revocation of `credential`.
     fn submit(
@@ -54,6 +68,27 @@ pub trait Backend: Send + Sync + 'static {
         requests: Vec<Request>,
         mode: ReceiptMode,
     ) -> impl Reply<Acknowledgement>;
+
+    /// Like [`Self::submit`] with shared receipts, but records a new request only while
+    /// `precondition` holds.
+    fn submit_conditionally(
+        &self,
+        credential: CredentialId,
+        requests: Vec<Request>,
+        precondition: Precondition,
+    ) -> impl Reply<Acknowledgement>;
+
+    /// Reads payments of the sender `bank` as far as this replica has executed, which includes
+    /// whatever an earlier linearizable read has seen.
+    fn find_payments(&self, bank: BankId, lookup: PaymentLookup) -> impl Reply<PaymentRecords>;
+
+    /// Returns those of `ids` under which another region confirms that `bank` has sent a transfer.
+    /// It fails if a region does not answer, unless its link is autonomous or stopped.
+    fn find_remotely_used_ids(
+        &self,
+        bank: BankId,
+        ids: Vec<TransferId>,
+    ) -> impl Reply<Vec<TransferId>>;
 
     /// Reads accounts of this region, linearizably and all at one height.
     fn read_accounts(&self, ids: Vec<AccountId>) -> impl Reply<Vec<Option<Account>>>;

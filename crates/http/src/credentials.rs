@@ -28,6 +28,9 @@ const OPEN_ROUTES: [&str; 3] = ["/healthz", "/readyz", "/openapi.json"];
 const MONITORING_ROUTES: [&str; 2] = ["/v1/status", "/metrics"];
 /// Its handler lets an unrecorded operator record itself, and nothing else.
 const COMMAND_ROUTE: &str = "/v1/admin/commands";
+/// A replica gets no chain in which to find the operator's credential until its key is listed. It
+/// only states its public key there, which takes effect through a recorded operator's command.
+const ENROLLMENT_ROUTE: &str = "/v1/admin/enrollments";
 const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How one request is checked.
@@ -55,9 +58,10 @@ impl<B: Backend> CredentialCheck<B> {
             || administration.admits_unlisted_operator()
             || self.backend.is_recovery_operator(self.identity.credential);
         is_admitted.then_some(()).ok_or_else(|| {
-            let cause = "cannot record itself, because the region has an operator; if that one's \
-                         key is lost or expired, install this certificate as \
-                         recovery-operator.pem on the region's hosts";
+            let cause = "cannot record itself, because the region has an operator, who must run \
+                         `zledger admin credential issue` for it; if that one's key is lost or \
+                         expired, install this certificate as recovery-operator.pem on the \
+                         region's hosts";
             self.create_refusal(ProblemCode::Forbidden, cause)
         })
     }
@@ -81,7 +85,7 @@ impl<B: Backend> CredentialCheck<B> {
 
     /// The handshake has only checked the certificate against this machine's clock.
     pub fn has_expired(&self) -> bool {
-        self.backend.get_unix_ms() > self.identity.expires_at_ms
+        self.backend.get_wall_clock_ms() > self.identity.expires_at_ms
     }
 
     /// Returns once the certificate has expired or lost its validity, so that its connection can be closed.
@@ -94,23 +98,30 @@ impl<B: Backend> CredentialCheck<B> {
     }
 
     pub fn select_rule(&self, route: &str, method: &Method) -> RouteRule {
-        let is_own_command =
-            route == COMMAND_ROUTE && self.identity.principal == Principal::Operator;
-        let may_be_unrecorded = is_own_command
+        let is_open_to_operators =
+            route == COMMAND_ROUTE || (route == ENROLLMENT_ROUTE && self.may_be_unlisted());
+        let may_be_unrecorded = (is_open_to_operators
+            && self.identity.principal == Principal::Operator)
             || OPEN_ROUTES.contains(&route)
             || (MONITORING_ROUTES.contains(&route) && !self.can_refuse_monitoring());
         RouteRule { may_be_unrecorded, may_write: method != Method::GET }
     }
 
+    /// Fails unless the credential may use a route that has `rule`.
+    pub async fn require_access(&self, rule: RouteRule) -> Result<()> {
+        if rule.may_be_unrecorded && !self.is_revoked() {
+            return Ok(());
+        }
+        self.require_active().await
+    }
+
     /// Runs `handler` for as long as the credential is valid.
     pub async fn run_handler(
         self,
-        RouteRule { may_be_unrecorded, may_write }: RouteRule,
+        rule @ RouteRule { may_be_unrecorded, may_write }: RouteRule,
         handler: impl Future<Output = Response>,
     ) -> Response {
-        if (!may_be_unrecorded || self.is_revoked())
-            && let Err(error) = self.require_active().await
-        {
+        if let Err(error) = self.require_access(rule).await {
             return error.into_response();
         }
         let (mut handler, was_active) = (pin!(handler), !may_be_unrecorded || self.is_active());
@@ -118,7 +129,8 @@ impl<B: Backend> CredentialCheck<B> {
             true => Poll::Ready(None),
             false => handler.as_mut().poll(context).map(Some),
         });
-        match response.await {
+        // The handler's last ReadIndex can have ended within its last poll.
+        match response.await.filter(|_| !self.has_become_invalid(was_active)) {
             Some(response) if response.body().size_hint().exact().is_some() => response,
             Some(response) => response.map(|body| Body::new(RevocableBody { body, check: self })),
             None => {
@@ -140,6 +152,13 @@ impl<B: Backend> CredentialCheck<B> {
     /// An initial credential also becomes invalid when the enforcement starts without it.
     fn has_become_invalid(&self, was_active: bool) -> bool {
         if was_active { !self.is_active() } else { self.is_revoked() }
+    }
+
+    /// Returns whether the replica awaits its addition, or has no leader, as when its peers refuse it.
+    fn may_be_unlisted(&self) -> bool {
+        let (membership, status) = (self.backend.get_membership(), self.backend.get_status());
+        let next_index = membership.history.get_next_index(membership.region);
+        u16::from(status.replica) >= next_index || status.leader.is_none()
     }
 
     fn can_refuse_monitoring(&self) -> bool {

@@ -52,7 +52,9 @@ impl From<Problem> for Error {
 impl From<ServiceError> for Error {
     fn from(error: ServiceError) -> Self {
         let code = match error {
-            ServiceError::Unavailable(_) => ProblemCode::Unavailable,
+            ServiceError::Unavailable(_) | ServiceError::PreconditionFailed(_) => {
+                ProblemCode::Unavailable
+            }
             ServiceError::UnknownOutcome(_) => ProblemCode::OutcomeUnknown,
             ServiceError::Overloaded(_) => ProblemCode::Overloaded,
             ServiceError::Limited(LimitRefusal { limit, detail, retry_after_seconds }) => {

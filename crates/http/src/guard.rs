@@ -10,26 +10,43 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use http_body_util::{BodyExt, LengthLimitError, Limited};
-use tokio::time::{Instant, timeout};
+use http_body_util::BodyExt;
+use tokio::time::{Instant, timeout, timeout_at};
 use zledger_api::{LEADER_HEADER, ProblemCode};
 use zledger_types::{ClientIdentity, Principal};
 
 use crate::{
     Backend,
-    admission::Permit,
+    admission::{Permit, Share},
     cancellation::{run_inline, run_spawned},
-    credentials::CredentialCheck,
+    connections::get_share,
+    credentials::{CredentialCheck, RouteRule},
     error::{Error, Result},
     fair_queue::run_as_caller,
-    pools::{Pools, get_max_body_bytes, takes_list},
+    pools::{Pools, RouteClass, get_max_body_bytes, takes_list},
     service::Service,
+    write_timeout::attach_owner,
 };
 
+/// How far a body may fall behind [`MIN_BODY_BYTES_PER_SECOND`].
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+/// Half of the slowest supported link, which a retry can share with its abandoned attempt.
+const MIN_BODY_BYTES_PER_SECOND: u32 = 16_000;
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 /// A larger body can list enough ids for its handler to block a thread.
 const MAX_INLINE_BODY_BYTES: usize = 1024;
+/// A smaller reply to a read is covered by the permit of its request.
+const MIN_RESERVED_REPLY_BYTES: u64 = 4 << 10;
+
+/// A request that may run, with its whole body.
+struct Admission<B> {
+    check: CredentialCheck<B>,
+    rule: RouteRule,
+    share: Share,
+    /// `None` for an unrecorded credential, which only the limit on open requests bounds.
+    permit: Option<Permit<Principal>>,
+    body: Bytes,
+}
 
 pub(crate) async fn guard_request<B: Backend>(
     State(service): State<Arc<Service<B>>>,
@@ -40,13 +57,12 @@ pub(crate) async fn guard_request<B: Backend>(
     let route = request.extensions().get::<MatchedPath>().cloned();
     let route = route.as_ref().map_or("unknown", MatchedPath::as_str);
     let (parts, mut body) = request.into_parts();
-    let mut response = match admit_request(&service.pools, route, &parts, &mut body).await {
-        Ok((identity, permit, bytes)) => {
-            let check = CredentialCheck { backend: service.backend.clone(), identity };
-            let rule = check.select_rule(route, &parts.method);
-            let body_bytes = bytes.len();
+    let class = RouteClass::new(&parts.method, route);
+    let mut response = match admit_request(&service, route, class, &parts, &mut body).await {
+        Ok(Admission { check, rule, share, permit, body }) => {
+            let (identity, body_bytes) = (check.identity, body.len());
             let is_large = body_bytes > MAX_INLINE_BODY_BYTES;
-            let mut request = Request::from_parts(parts, bytes.into());
+            let mut request = Request::from_parts(parts, body.into());
             request.extensions_mut().insert(identity.principal);
             let handler =
                 run_as_caller(identity.principal, check.run_handler(rule, next.run(request)));
@@ -64,10 +80,12 @@ pub(crate) async fn guard_request<B: Backend>(
                 };
                 attach_permit(response, permit).await
             };
-            if is_large { run_spawned(handler).await } else { run_inline(handler).await }
+            let response =
+                if is_large { run_spawned(handler).await } else { run_inline(handler).await };
+            reserve_read_reply(&service.pools, class, share, response).await
         }
         Err(error) => {
-            discard_body(&parts, body);
+            discard_body(parts, body);
             error.into_response()
         }
     };
@@ -78,72 +96,114 @@ pub(crate) async fn guard_request<B: Backend>(
     response
 }
 
-/// Reserves capacity for the request, and only then reads its body.
-async fn admit_request(
-    pools: &Pools,
+/// Checks the credential, reserves capacity for the request, and only then reads its body.
+async fn admit_request<B: Backend>(
+    service: &Service<B>,
     route: &str,
+    class: RouteClass,
     parts: &Parts,
     body: &mut Body,
-) -> Result<(ClientIdentity, Permit<Principal>, Bytes)> {
+) -> Result<Admission<B>> {
     let &identity = parts.extensions.get::<ClientIdentity>().ok_or_else(|| {
         let detail = "the client certificate names no bank, treasury, operator or auditor";
         Error::new(ProblemCode::Forbidden, detail)
     })?;
+    let check = CredentialCheck { backend: service.backend.clone(), identity };
+    let rule = check.select_rule(route, &parts.method);
+    check.require_access(rule).await?;
     let limit = get_max_body_bytes(route);
-    let length = body.size_hint().exact().unwrap_or(limit as u64);
+    let length = body.size_hint().lower();
     if length > limit as u64 {
         let detail = format!("the body exceeds this route's limit of {limit} bytes");
         return Err(Error::for_field(ProblemCode::TooLarge, "Content-Length", length, detail));
     }
-    let permit = pools.try_acquire(identity.principal, &parts.method, route, length as usize);
-    let permit = permit.ok_or_else(|| {
-        Error::new(ProblemCode::Overloaded, "this credential has too many requests in flight")
-    })?;
-    Ok((identity, permit, read_body(body, limit).await?))
+    let target_bytes = parts.uri.path_and_query().map_or(0, |target| target.as_str().len());
+    let share = get_share(Some(&check));
+    let mut permit = None;
+    if let Share::Role(principal) = share {
+        let request_bytes = target_bytes.max(length as usize);
+        let acquired = service.pools.try_acquire(principal, class, request_bytes);
+        permit = Some(acquired.ok_or_else(describe_full_share)?);
+    }
+    // A body without `Content-Length` is charged as it arrives.
+    let check_length = |length: usize| {
+        if length > limit {
+            let detail = format!("the body exceeds this route's limit of {limit} bytes");
+            return Err(Error::new(ProblemCode::TooLarge, detail));
+        }
+        let fits = permit.as_mut().is_none_or(|permit| permit.try_grow(class.compute_cost(length)));
+        fits.then_some(()).ok_or_else(describe_full_share)
+    };
+    let body = read_body(body, check_length).await?;
+    Ok(Admission { check, rule, share, permit, body })
 }
 
-async fn read_body(body: &mut Body, limit: usize) -> Result<Bytes> {
-    match timeout(BODY_TIMEOUT, Limited::new(body, limit).collect()).await {
-        Ok(Ok(body)) => Ok(body.to_bytes()),
-        Ok(Err(error)) if error.is::<LengthLimitError>() => {
-            let detail = format!("the body exceeds this route's limit of {limit} bytes");
-            Err(Error::new(ProblemCode::TooLarge, detail))
-        }
-        Ok(Err(error)) => {
-            Err(Error::new(ProblemCode::InvalidRequest, format!("cannot read the body: {error}")))
-        }
-        Err(_) => {
-            let detail = format!("the body did not arrive within {BODY_TIMEOUT:?}");
-            Err(Error::new(ProblemCode::RequestTimeout, detail))
+fn describe_full_share() -> Error {
+    Error::new(ProblemCode::Overloaded, "this credential has too many requests in flight")
+}
+
+/// Copies each chunk, because one of a single byte would retain a whole read buffer.
+async fn read_body(
+    body: &mut Body,
+    mut check_length: impl FnMut(usize) -> Result<()>,
+) -> Result<Bytes> {
+    let mut bytes = Vec::with_capacity(body.size_hint().lower() as usize);
+    let describe_timeout = |_| {
+        let detail = format!(
+            "the body fell {BODY_TIMEOUT:?} behind {MIN_BODY_BYTES_PER_SECOND} bytes per second"
+        );
+        Error::new(ProblemCode::RequestTimeout, detail)
+    };
+    let mut deadline = Instant::now() + BODY_TIMEOUT;
+    while let Some(frame) = timeout_at(deadline, body.frame()).await.map_err(describe_timeout)? {
+        let frame = frame.map_err(|error| {
+            Error::new(ProblemCode::InvalidRequest, format!("cannot read the body: {error}"))
+        })?;
+        if let Some(chunk) = frame.data_ref() {
+            check_length(bytes.len() + chunk.len())?;
+            bytes.extend_from_slice(chunk);
+            deadline += Duration::from_secs(chunk.len() as u64) / MIN_BODY_BYTES_PER_SECOND;
+            deadline = deadline.min(Instant::now() + BODY_TIMEOUT);
         }
     }
+    Ok(bytes.into())
 }
 
 /// Reads the rest of a refused body in the background. Otherwise the connection or stream is
 /// reset, and a client that is still writing sees that in place of the problem document.
-fn discard_body(parts: &Parts, mut body: Body) {
+fn discard_body(Parts { headers, extensions, .. }: Parts, mut body: Body) {
     // With `Expect: 100-continue`, reading would ask the client to send the body.
-    if !body.is_end_stream() && !parts.headers.contains_key(header::EXPECT) {
+    if !body.is_end_stream() && !headers.contains_key(header::EXPECT) {
         tokio::spawn(timeout(DISCARD_TIMEOUT, async move {
+            // They keep the request counted as open.
+            let _extensions = extensions;
             while let Some(Ok(_)) = body.frame().await {}
         }));
     }
 }
 
+/// Counts a large reply to a read by its size. A read has no effect, so it can still be refused.
+async fn reserve_read_reply(
+    pools: &Pools,
+    class: RouteClass,
+    share: Share,
+    response: Response,
+) -> Response {
+    let length = response.body().size_hint().lower();
+    if length < MIN_RESERVED_REPLY_BYTES
+        || !matches!(class, RouteClass::Read | RouteClass::LargeRead)
+    {
+        return response;
+    }
+    match pools.reserve_reply(share, length as usize) {
+        Ok(permit) => attach_permit(response, permit).await,
+        Err(error) => error.into_response(),
+    }
+}
+
 /// Keeps `permit` until the reply is written, so that replies which a client does not read count
 /// against its share.
-pub(crate) async fn attach_permit(response: Response, permit: Permit<Principal>) -> Response {
-    struct ReplyBuffer {
-        bytes: Bytes,
-        _permit: Permit<Principal>,
-    }
-
-    impl AsRef<[u8]> for ReplyBuffer {
-        fn as_ref(&self) -> &[u8] {
-            &self.bytes
-        }
-    }
-
+pub(crate) async fn attach_permit(response: Response, permit: impl Send + 'static) -> Response {
     let (parts, body) = response.into_parts();
     if body.size_hint().exact().is_none() {
         let body = body.map_frame(move |frame| {
@@ -153,5 +213,37 @@ pub(crate) async fn attach_permit(response: Response, permit: Permit<Principal>)
         return Response::from_parts(parts, Body::new(body));
     }
     let bytes = body.collect().await.expect("a body of known size is in memory").to_bytes();
-    Response::from_parts(parts, Bytes::from_owner(ReplyBuffer { bytes, _permit: permit }).into())
+    Response::from_parts(parts, attach_owner(bytes, permit).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn body_times_out_only_below_the_minimum_rate() {
+        for (chunk_bytes, interval_seconds, is_read) in
+            [(16_000, 1, true), (8000, 1, false), (2 << 20, 31, false)]
+        {
+            let chunks = futures_util::stream::unfold(0, move |index| async move {
+                tokio::time::sleep(Duration::from_secs(interval_seconds * index.min(1))).await;
+                (index < 100).then(|| (Ok::<_, Infallible>(vec![0_u8; chunk_bytes]), index + 1))
+            });
+            let result = read_body(&mut Body::from_stream(chunks), |_| Ok(())).await;
+            assert_eq!(result.is_ok(), is_read, "{chunk_bytes} bytes every {interval_seconds} s");
+        }
+    }
+
+    #[tokio::test]
+    async fn body_retains_none_of_its_chunks() {
+        let read_buffer = Arc::new(());
+        let chunks = (0..100).map(move |index| {
+            assert_eq!(Arc::strong_count(&read_buffer), 1, "a chunk before {index} is retained");
+            Ok::<_, Infallible>(attach_owner([index], read_buffer.clone()))
+        });
+        let mut body = Body::from_stream(futures_util::stream::iter(chunks));
+        assert_eq!(read_body(&mut body, |_| Ok(())).await.unwrap(), Vec::from_iter(0..100));
+    }
 }

@@ -16,6 +16,8 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::{LazyConfigAcceptor, server::TlsStream};
 
+use crate::descriptors::scale_to_descriptor_limit;
+
 /// A handshake that has begun gets this long, so that a burst of real clients queues in the
 /// listener's backlog instead of evicting itself.
 const MIN_STARTED_AGE: Duration = Duration::from_secs(1);
@@ -59,7 +61,8 @@ struct SlotGuard {
 }
 
 impl HandshakeListener {
-    /// Keeps at most `capacity` connections pending, each for at most `handshake_timeout`.
+    /// Keeps at most `capacity` connections pending, each for at most `handshake_timeout`. It keeps
+    /// fewer under a low limit on file descriptors.
     pub fn new(listener: TcpListener, capacity: usize, handshake_timeout: Duration) -> Self {
         Self { listener, capacity, handshake_timeout, next_id: 0, pool: Arc::default() }
     }
@@ -81,7 +84,7 @@ impl HandshakeListener {
 
     fn try_free_slot(&self) -> bool {
         let mut pool = self.pool.lock();
-        pool.len() < self.capacity
+        pool.len() < scale_to_descriptor_limit(self.capacity)
             || select_eviction(&pool, Instant::now()).is_some_and(|id| pool.remove(&id).is_some())
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! A request passes through these modules in order:
 //!
-//! 1. `listener` terminates TLS and identifies the client certificate.
+//! 1. `listener` terminates TLS and identifies the client certificate. `connections` bounds what is
+//!    open.
 //! 2. `guard` bounds the body size and, through `pools`, the work in flight. `credentials`
 //!    refuses a certificate that is revoked or unrecorded.
 //! 3. A handler in `routes` checks the role (`access`), decodes the input (`decode`) and converts
@@ -17,9 +18,11 @@ mod activity;
 mod admission;
 mod backend;
 mod cancellation;
+mod connections;
 mod cpu_budget;
 mod credentials;
 mod decode;
+mod descriptors;
 mod error;
 mod fair_queue;
 mod guard;

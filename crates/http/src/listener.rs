@@ -3,6 +3,7 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use axum::Router;
+use axum::http::{HeaderMap, HeaderValue, Request, header};
 use futures_util::{TryFutureExt, future::OptionFuture};
 use hyper::service::{Service as _, service_fn};
 use hyper_util::{
@@ -11,20 +12,28 @@ use hyper_util::{
     service::TowerToHyperService,
 };
 use rustls::pki_types::CertificateDer;
-use tokio::{net::TcpListener, sync::watch, task::JoinSet, time::sleep};
-use zledger_types::{ClientIdentity, Genesis, Principal};
+use tokio::{
+    net::TcpListener,
+    sync::{mpsc, watch},
+    task::JoinSet,
+    time::sleep,
+};
+use zledger_types::{ClientIdentity, Genesis};
 
 use crate::{
     Backend,
-    admission::FairPool,
+    admission::Share,
+    connections::{ConnectionLimits, MAX_CONNECTION_STREAMS, get_share},
     credentials::CredentialCheck,
     handshakes::{HandshakeListener, PendingConnection},
-    pools, routes,
+    routes,
     service::Service,
-    write_timeout::{StreamExecutor, TimedBody, run_with_write_timeout},
+    write_timeout::{BufferedReplies, StreamExecutor, run_with_write_timeout},
 };
 
-const MAX_CONNECTIONS: usize = 8192;
+/// Bounds a request's headers, and what any connection buffers of an incomplete request or frame.
+const MAX_READ_BUFFER_BYTES: usize = 32 << 10;
+const SUPERVISION_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PENDING_HANDSHAKES: usize = 2048;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -66,7 +75,7 @@ pub async fn serve_until(
         router: create_router(backend.clone(), genesis, api_urls),
         backend,
         is_stopping: watch::Sender::new(false),
-        connections: FairPool::new(MAX_CONNECTIONS),
+        limits: ConnectionLimits::new(),
     });
     let mut tasks = JoinSet::new();
     tokio::select! {
@@ -119,7 +128,7 @@ struct Acceptor<B> {
     identify: Identify,
     http: Builder<StreamExecutor>,
     router: Router,
-    connections: Arc<FairPool<Option<Principal>>>,
+    limits: ConnectionLimits,
 }
 
 impl<B: Backend> Acceptor<B> {
@@ -128,28 +137,55 @@ impl<B: Backend> Acceptor<B> {
         let stream = pending.complete_handshake(self.tls.clone()).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let identity = certificate.and_then(|certificate| (self.identify)(certificate));
-        let check =
-            identity.map(|identity| CredentialCheck { backend: self.backend.clone(), identity });
+        let create_check =
+            || identity.map(|identity| CredentialCheck { backend: self.backend.clone(), identity });
+        let check = create_check();
         if check.as_ref().is_some_and(CredentialCheck::has_expired) {
             return Err("the credential has expired by the region's time".into());
         }
-        // An invalid credential may connect to learn the cause, but not from its role's share.
-        let share = check.as_ref().filter(|it| it.is_active()).map(|it| it.identity.principal);
-        let check = check.filter(|check| !check.is_revoked());
-        let permit = self.connections.try_acquire(share, 1);
-        let _permit = permit.ok_or("the credential has too many open connections")?;
-        let router = TowerToHyperService::new(self.router.clone());
+        let mut share = get_share(check.as_ref());
+        let mut _permit = self.limits.admit_connection(share)?;
+        let (router, replies) =
+            (TowerToHyperService::new(self.router.clone()), BufferedReplies::default());
+        let (refusal_sender, mut refusals) = mpsc::channel(1);
         let service = service_fn(|mut request| {
-            if let Some(identity) = identity {
-                request.extensions_mut().insert(identity);
-            }
-            router.call(request).map_ok(|response| response.map(TimedBody::new))
+            // An error of the service would reset only its stream.
+            let reply = (self.limits.admit_request(get_share(check.as_ref())).map(Arc::new))
+                .inspect_err(|&cause| _ = refusal_sender.try_send(cause))
+                .map(|permit| {
+                    detach_from_read_buffer(&mut request);
+                    request.extensions_mut().insert(permit.clone());
+                    if let Some(identity) = identity {
+                        request.extensions_mut().insert(identity);
+                    }
+                    let replies = replies.clone();
+                    router.call(request).map_ok(move |reply| replies.time_reply(reply, permit))
+                });
+            let reply = reply.map_err(std::io::Error::other);
+            async { reply?.await.map_err(std::io::Error::other) }
         });
+        let supervise_connection = async {
+            while !replies.check_timeout() {
+                // A replica that was behind at the handshake has learned of the credential.
+                if let role @ Share::Role(_) = get_share(check.as_ref())
+                    && role != share
+                {
+                    (share, _permit) = (role, self.limits.admit_connection(role)?);
+                }
+                sleep(SUPERVISION_INTERVAL).await;
+            }
+            Err("the client stopped reading a reply".into())
+        };
+        // A revoked credential may connect to learn the cause.
+        let invalidation =
+            create_check().filter(|it| !it.is_revoked()).map(CredentialCheck::wait_until_invalid);
         let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
         let mut is_stopping = self.is_stopping.subscribe();
         tokio::select! {
             result = &mut connection => return result,
-            Some(()) = OptionFuture::from(check.map(CredentialCheck::wait_until_invalid)) => {
+            result = supervise_connection => return result,
+            Some(cause) = refusals.recv() => return Err(cause.into()),
+            Some(()) = OptionFuture::from(invalidation) => {
                 return Err("the credential expired or was revoked".into());
             }
             _ = is_stopping.wait_for(|is_stopping| *is_stopping) => {}
@@ -159,19 +195,34 @@ impl<B: Backend> Acceptor<B> {
     }
 }
 
+/// Copies the target, and drops all headers but `Expect`, the only one that a route uses. Both can
+/// retain a whole read buffer, and one byte of HPACK can stand for a header.
+fn detach_from_read_buffer<Body>(request: &mut Request<Body>) {
+    let expectation = request.headers().contains_key(header::EXPECT);
+    let expectation =
+        expectation.then_some((header::EXPECT, HeaderValue::from_static("100-continue")));
+    *request.headers_mut() = HeaderMap::from_iter(expectation);
+    if let Some(Ok(target)) = request.uri().path_and_query().map(|it| it.as_str().parse()) {
+        *request.uri_mut() = target;
+    }
+}
+
 fn configure_http() -> Builder<StreamExecutor> {
     let mut builder = Builder::new(StreamExecutor);
-    builder.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .max_buf_size(MAX_READ_BUFFER_BYTES);
     builder
         .http2()
         .timer(TokioTimer::new())
         .keep_alive_interval(IDLE_TIMEOUT)
-        // Above one credential's share, so that overload gets 429 and does not queue in the client.
-        .max_concurrent_streams(pools::SINGLE_CAPACITY_REQUESTS as u32)
+        .max_concurrent_streams(MAX_CONNECTION_STREAMS as u32)
         // A client that times out cancels all its requests at once.
-        .max_pending_accept_reset_streams(pools::SINGLE_CAPACITY_REQUESTS)
+        .max_pending_accept_reset_streams(MAX_CONNECTION_STREAMS)
         .initial_stream_window_size(2 << 20)
         .initial_connection_window_size(8 << 20)
-        .max_frame_size(256 << 10);
+        .max_frame_size(MAX_READ_BUFFER_BYTES as u32);
     builder
 }

@@ -26,7 +26,7 @@ type Definition<Source> = (&'static str, &'static str, fn(&Source) -> Option<f64
 
 #[rustfmt::skip]
 const REPLICA_METRICS: &[Definition<Status>] = &[
-    ("ready", "1 if the replica is caught up and knows a leader", |it| Some(it.ready.into())),
+    ("ready", "1 if the replica is caught up, knows a leader and can sync its log", |it| Some(it.ready.into())),
     ("leader", "1 if the replica leads", |it| Some((it.role == ReplicaRole::Leader).into())),
     ("listing_enforced", "1 if only listed credentials and replicas work", |it| Some(it.is_listing_enforced.into())),
     ("quorum_size", "Replicas that the region needs to commit", |it| Some(it.quorum_size.into())),
@@ -44,8 +44,16 @@ const REPLICA_METRICS: &[Definition<Status>] = &[
     ("clock_skew_seconds", "Own clock minus the voters' median", |it| Some(it.clock.as_ref()?.skew_ms? as f64 / 1000.0)),
     ("clock_region_skew_seconds", "The voters' median minus the other regions' time", |it| Some(it.clock.as_ref()?.region_skew_ms? as f64 / 1000.0)),
     ("clock_paused", "1 if no majority of the voters' clocks agrees", |it| Some((it.clock.as_ref()?.source == TimeSource::None).into())),
+    ("clock_unconfirmed", "1 if the voters' clocks agree on a time that is not confirmed", |it| Some(it.clock.as_ref()?.is_unconfirmed.into())),
     ("clock_ledger_lead_seconds", "Ledger time minus the region's time, or 0", |it| Some(convert_ms(it.clock.as_ref()?.ledger_lead_ms))),
     ("clock_checkpoint_lead_seconds", "Checkpoint time minus the region's time, or 0", |it| Some(convert_ms(it.clock.as_ref()?.checkpoint_lead_ms))),
+    ("log_sync_time_seconds", "Median of the last five syncs, or the age of a stalled one", |it| Some(it.log_syncs?.time_us as f64 / 1e6)),
+    ("log_syncs_total", "Completed syncs of the log", |it| Some(it.log_syncs?.count as f64)),
+    ("log_sync_seconds_total", "Their duration, with that of their writes", |it| Some(it.log_syncs?.total_us as f64 / 1e6)),
+    ("writes_total", "Writes of the replica's own clients", |it| Some(it.writes?.total.count as f64)),
+    ("writes_failed_total", "Writes that ended as unavailable or unknown although the replica was ready", |it| Some(it.writes?.total.failed_count as f64)),
+    ("writes_unready_total", "Writes that did so while it was not ready", |it| Some(it.writes?.total.unready_count as f64)),
+    ("writes_slow_total", "Other writes of up to 64 items that took over 250 ms", |it| Some(it.writes?.total.slow_count as f64)),
     ("disk_available_bytes", "Free disk space", |it| Some(it.storage.available_bytes as f64)),
     ("disk_headroom_bytes", "Free disk space above the limit", |it| Some(it.storage.get_headroom_bytes() as f64)),
     ("disk_low", "1 if free disk space is below the limit", |it| Some(it.storage.is_low_on_space.into())),
@@ -54,6 +62,8 @@ const REPLICA_METRICS: &[Definition<Status>] = &[
     ("scrub_passes_total", "Complete passes of the scrub", |it| Some(it.storage.scrub_pass_count as f64)),
     ("storage_damages_total", "Detections of damaged files", |it| Some(it.storage.damage_count as f64)),
     ("storage_damage_age_seconds", "Time since the latest damage, or since a later start", |it| it.storage.damage_age_ms.map(convert_ms)),
+    ("key_on_data_volume", "1 if the signing key is on the data directory's volume", |it| Some(it.storage.is_key_on_data_volume?.into())),
+    ("commit_record_failing", "1 if the commit index beside the signing key cannot be written", |it| Some(it.storage.commit_record_error.is_some().into())),
     ("quarantined", "1 if the replica is quarantined", |it| Some(it.storage.quarantine.is_some().into())),
 ];
 

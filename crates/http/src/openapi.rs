@@ -52,6 +52,7 @@ use crate::routes::{
         audit::export_checkpoints,
         audit::export_blocks,
         admin::send_command,
+        admin::get_link_command,
         admin::get_settings,
         backup::read_log,
         backup::list_recorded_heads,

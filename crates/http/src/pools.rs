@@ -6,11 +6,13 @@ use axum::http::Method;
 use zledger_api::{MAX_BATCH_BODY_BYTES, MAX_PAGE_ITEMS, MAX_SINGLE_BODY_BYTES, ProblemCode};
 use zledger_types::Principal;
 
-use crate::admission::{FairPool, Permit};
+use crate::admission::{FairPool, PartitionedPool, Permit, Share};
 use crate::error::{Error, Result};
 
 /// The capacity for writes that hold no list of items.
 pub(crate) const SINGLE_CAPACITY_REQUESTS: usize = 32_768;
+/// A single write or read counts once more for each time this many bytes.
+const REQUEST_UNIT_BYTES: usize = 2 << 10;
 /// The capacity for the other writes, in body bytes: about 400,000 transfers.
 const BATCH_CAPACITY_BYTES: usize = 64 << 20;
 const MIN_BATCH_COST_BYTES: usize = 4 << 10;
@@ -26,6 +28,8 @@ const ACTIVITY_CAPACITY_REQUESTS: usize = 128;
 const MAX_BUFFERED_ITEMS: usize = 24 * MAX_PAGE_ITEMS;
 /// The pages that a stream holds while its client does not read.
 const STREAM_PAGE_COUNT: usize = 5;
+/// The capacity for other replies, which can be far larger than their requests.
+const REPLY_CAPACITY_BYTES: usize = 256 << 20;
 
 /// Separate pools, so that a bank's reads and batches cannot starve its own single writes.
 pub(crate) struct Pools {
@@ -35,6 +39,7 @@ pub(crate) struct Pools {
     large_read: Arc<FairPool<Principal>>,
     activity: Arc<FairPool<Principal>>,
     buffered_items: Arc<FairPool<Principal>>,
+    replies: PartitionedPool,
 }
 
 impl Pools {
@@ -46,6 +51,7 @@ impl Pools {
             large_read: FairPool::new(LARGE_READ_CAPACITY_BYTES),
             activity: FairPool::new(ACTIVITY_CAPACITY_REQUESTS),
             buffered_items: FairPool::with_max_share(usize::MAX, MAX_BUFFERED_ITEMS),
+            replies: PartitionedPool::new(REPLY_CAPACITY_BYTES),
         }
     }
 
@@ -71,29 +77,70 @@ impl Pools {
         })
     }
 
+    /// Reserves `byte_count` bytes for a reply. A write does so before it has any effect.
+    pub fn reserve_reply(&self, share: Share, byte_count: usize) -> Result<Permit<Share>> {
+        self.replies.try_acquire(share, byte_count).ok_or_else(|| {
+            let detail = format!(
+                "a reply of {byte_count} bytes would exceed this credential's share of the \
+                 replies in flight; read the earlier ones first"
+            );
+            Error::new(ProblemCode::Overloaded, detail)
+        })
+    }
+
     /// Returns `None` if `principal` has used its share of the route's pool.
     pub fn try_acquire(
         &self,
         principal: Principal,
-        method: &Method,
-        route: &str,
-        body_bytes: usize,
+        class: RouteClass,
+        request_bytes: usize,
     ) -> Option<Permit<Principal>> {
+        let pool = match class {
+            RouteClass::Single => &self.single,
+            RouteClass::Batch => &self.batch,
+            RouteClass::Read => &self.read,
+            RouteClass::LargeRead => &self.large_read,
+            RouteClass::Activity => &self.activity,
+        };
+        pool.try_acquire(principal, class.compute_cost(request_bytes))
+    }
+}
+
+/// The pool on which a route's requests draw.
+#[derive(Clone, Copy)]
+pub(crate) enum RouteClass {
+    Single,
+    Batch,
+    Read,
+    LargeRead,
+    Activity,
+}
+
+impl RouteClass {
+    pub fn new(method: &Method, route: &str) -> Self {
         let last_segment = get_last_segment(route);
         let is_large_read = matches!(last_segment, "lookup" | "proof" | "log" | "reconciliation")
             || route.starts_with("/v1/audit/");
-        let (pool, cost) = if is_large_read {
-            (&self.large_read, body_bytes.max(MIN_LARGE_READ_COST_BYTES))
+        if is_large_read {
+            Self::LargeRead
         } else if matches!(last_segment, "events" | "statement") {
-            (&self.activity, 1)
+            Self::Activity
         } else if takes_list(route) {
-            (&self.batch, body_bytes.max(MIN_BATCH_COST_BYTES))
+            Self::Batch
         } else if method == Method::POST {
-            (&self.single, 1)
+            Self::Single
         } else {
-            (&self.read, 1)
-        };
-        pool.try_acquire(principal, cost)
+            Self::Read
+        }
+    }
+
+    pub fn compute_cost(self, request_bytes: usize) -> usize {
+        match self {
+            Self::Single | Self::Read => 1 + request_bytes / REQUEST_UNIT_BYTES,
+            Self::Batch => request_bytes.max(MIN_BATCH_COST_BYTES),
+            Self::LargeRead => request_bytes.max(MIN_LARGE_READ_COST_BYTES),
+            Self::Activity => 1,
+        }
     }
 }
 

@@ -183,8 +183,10 @@ pub(crate) fn build_json_reply(body: Vec<u8>) -> Response {
 /// RFC 3339 can express.
 pub(crate) fn convert_time(time_ms: u64) -> Timestamp {
     let unix_ms = zledger_types::get_unix_ms(time_ms);
-    let time = i64::try_from(unix_ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
-    time.unwrap_or(Timestamp::MAX)
+    // `Timestamp::from_millisecond` refuses the fraction of the last second.
+    Timestamp::UNIX_EPOCH
+        .checked_add(std::time::Duration::from_millis(unix_ms))
+        .unwrap_or(Timestamp::MAX)
 }
 
 pub(crate) fn encode_base64(value: &impl Format) -> String {
@@ -245,6 +247,7 @@ pub(crate) fn convert_reason(reason: Reason) -> api::Reason {
         Reason::BankNotFound => api::Reason::BankNotFound,
         Reason::IdentifierInUse => api::Reason::IdentifierInUse,
         Reason::HomeRegionMismatch => api::Reason::HomeRegionMismatch,
+        Reason::ChannelStopped => api::Reason::ChannelStopped,
         Reason::InvalidCommand => api::Reason::InvalidCommand,
         Reason::CredentialRevoked => api::Reason::CredentialRevoked,
         Reason::SelfRevocation => api::Reason::SelfRevocation,

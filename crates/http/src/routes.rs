@@ -105,6 +105,7 @@ pub(crate) fn build_router<B: Backend>(service: Arc<Service<B>>) -> Router {
         .route("/v1/audit/checkpoints", get(audit::export_checkpoints))
         .route("/v1/audit/blocks", get(audit::export_blocks))
         .route("/v1/admin/commands", post(admin::send_command))
+        .route("/v1/admin/commands/{id}/link", get(admin::get_link_command))
         .route("/v1/admin/credentials", get(credentials::list_credentials))
         .route("/v1/admin/log", get(backup::read_log))
         .route("/v1/admin/recorded-heads", get(backup::list_recorded_heads))

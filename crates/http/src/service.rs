@@ -14,10 +14,12 @@ use zledger_types::{
 use crate::{
     Backend,
     activity::{PageQueue, ReadAhead},
+    admission::Share,
     cpu_budget::{CpuBudgets, Meter},
     decode::decode_json,
     error::{Error, Result},
     fair_queue::FairQueue,
+    guard::attach_permit,
     known_banks::KnownBanks,
     metrics::Metrics,
     pools::Pools,
@@ -30,6 +32,9 @@ use crate::{
 pub(crate) const MAX_INLINE_ITEMS: usize = 32;
 /// The size of one transfer in JSON, to estimate the number of items in a body.
 pub(crate) const TYPICAL_ITEM_BYTES: usize = 150;
+/// The memory of one item's result in a reply: with its own receipt, and with a shared one.
+pub(crate) const RESULT_BYTES: usize = 1024;
+const SHARED_RESULT_BYTES: usize = 256;
 /// The number of threads that may parse or render batches at once.
 const MAX_BLOCKING_THREADS: usize = 4;
 
@@ -113,6 +118,12 @@ impl<B: Backend> Service<B> {
         Ok(directory)
     }
 
+    /// Returns once the replica has executed every confirmed revocation. Data that was read ahead
+    /// may be sent only after that.
+    pub async fn wait_for_revocations(&self) -> Result<()> {
+        Ok(self.backend.read_settings().await.map(drop)?)
+    }
+
     /// Validates parameters that can name a bank.
     pub async fn validate<Output>(
         &self,
@@ -168,29 +179,17 @@ impl<B: Backend> Service<B> {
             Ok(items.into_iter().unzip())
         };
         let (ids, requests): (Vec<_>, _) = self.parse_body(principal, body, validate_batch).await?;
-        let mode = match mode {
-            api::ReceiptMode::Individual => ReceiptMode::Individual,
-            api::ReceiptMode::Shared => ReceiptMode::Shared,
+        let (mode, result_bytes) = match mode {
+            api::ReceiptMode::Individual => (ReceiptMode::Individual, RESULT_BYTES),
+            api::ReceiptMode::Shared => (ReceiptMode::Shared, SHARED_RESULT_BYTES),
         };
-        let acknowledgement = self.submit_list(credential, requests, mode).await?;
-        self.render_reply(ids.len(), move |renderer| {
-            Ok(renderer.render_batch(ids, &acknowledgement, mode))
-        })
-        .await
-    }
-
-    /// Submits the writes of a batch or message. A bank's CPU budget is not charged if all are new.
-    pub async fn submit_list(
-        &self,
-        credential: CredentialId,
-        requests: Vec<Request>,
-        mode: ReceiptMode,
-    ) -> Result<Acknowledgement> {
+        let permit = self.pools.reserve_reply(Share::Role(principal), ids.len() * result_bytes)?;
         let acknowledgement = self.backend.submit(credential, requests, mode).await?;
-        if let (Some(meter), false) = (Meter::get_current(), acknowledgement.has_resends) {
-            meter.exempt_writes(acknowledgement.results.len());
-        }
-        Ok(acknowledgement)
+        exempt_new_writes(&acknowledgement);
+        let reply = self.render_reply(ids.len(), move |renderer| {
+            Ok(renderer.render_batch(ids, &acknowledgement, mode))
+        });
+        Ok(attach_permit(reply.await?, permit).await)
     }
 
     /// Submits one valid write, and replies with its outcome under `id`.
@@ -253,5 +252,12 @@ impl<B: Backend> Service<B> {
             }
         });
         task.await.map_err(|error| Error::new(ProblemCode::InternalError, error))?
+    }
+}
+
+/// A bank's CPU budget is not charged for a batch or message whose writes are all new.
+pub(crate) fn exempt_new_writes(acknowledgement: &Acknowledgement) {
+    if let (Some(meter), false) = (Meter::get_current(), acknowledgement.has_resends) {
+        meter.exempt_writes(acknowledgement.results.len());
     }
 }

@@ -3,16 +3,23 @@
 //! hyper has no write timeout, and does not poll a body while the client's window is closed. So the
 //! task that writes the reply is dropped instead. That closes an HTTP/1.1 connection, and resets
 //! only the one stream of an HTTP/2 connection.
+//!
+//! That task ends when it has passed the last chunk to the connection's buffer, which needs only
+//! one byte of window. The stream can then no longer be reset, so [`BufferedReplies`] times such
+//! chunks, and their timeout closes the connection.
 
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
+use axum::http::{HeaderValue, Response, header};
 use bytes::Bytes;
 use hyper::body::{Frame, SizeHint};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 /// The time in which a client must read the next [`MAX_FRAME_BYTES`] of a reply.
@@ -50,21 +57,85 @@ impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for Stream
     }
 }
 
-/// A body whose write deadline runs whenever it is not waiting for its own data.
-pub(crate) struct TimedBody {
-    body: Body,
-    /// The rest of a frame that exceeded [`MAX_FRAME_BYTES`].
-    remainder: Bytes,
+/// Returns `bytes`, which keep `owner` until they are dropped.
+pub(crate) fn attach_owner(
+    bytes: impl AsRef<[u8]> + Send + 'static,
+    owner: impl Send + 'static,
+) -> Bytes {
+    struct OwnedBytes<Data, Owner>(Data, Owner);
+
+    impl<Data: AsRef<[u8]>, Owner> AsRef<[u8]> for OwnedBytes<Data, Owner> {
+        fn as_ref(&self) -> &[u8] {
+            self.0.as_ref()
+        }
+    }
+
+    Bytes::from_owner(OwnedBytes(bytes, owner))
 }
 
-impl TimedBody {
-    pub fn new(body: Body) -> Self {
-        set_waiting_for_client(true);
-        Self { body, remainder: Bytes::new() }
+/// When the last chunk of a reply was written. Each unwritten chunk has a strong reference.
+type WriteTime = Mutex<Instant>;
+
+/// Dropped when its chunk is written.
+struct ChunkGuard(Arc<WriteTime>);
+
+impl Drop for ChunkGuard {
+    fn drop(&mut self) {
+        *self.0.lock() = Instant::now();
     }
 }
 
-impl HttpBody for TimedBody {
+/// The replies of one connection whose bodies have ended, but whose last chunks are unwritten.
+#[derive(Clone, Default)]
+pub(crate) struct BufferedReplies(Arc<Mutex<Vec<Weak<WriteTime>>>>);
+
+impl BufferedReplies {
+    /// Applies the write timeout to `response`, and keeps `permit` until all of it is written.
+    pub fn time_reply<Permit: Send + Sync + 'static>(
+        &self,
+        mut response: Response<Body>,
+        permit: Arc<Permit>,
+    ) -> Response<TimedBody<Permit>> {
+        // The reply to a HEAD request has only headers to keep the permit.
+        if response.body().is_end_stream()
+            && let Some(value) = response.headers_mut().get_mut(header::CONTENT_TYPE)
+        {
+            *value = HeaderValue::from_maybe_shared(attach_owner(value.clone(), permit.clone()))
+                .expect("the bytes are those of a header value");
+            // HPACK's table would otherwise retain the value.
+            value.set_sensitive(true);
+        }
+        set_waiting_for_client(true);
+        let (write_time, replies) = (Arc::new(Mutex::new(Instant::now())), self.clone());
+        response.map(|body| TimedBody {
+            body,
+            remainder: Bytes::new(),
+            write_time,
+            replies,
+            permit,
+        })
+    }
+
+    /// Forgets the written replies, and returns whether another has exceeded [`WRITE_TIMEOUT`].
+    pub fn check_timeout(&self) -> bool {
+        let mut replies = self.0.lock();
+        replies.retain(|write_time| write_time.strong_count() > 0);
+        let mut write_times = replies.iter().filter_map(Weak::upgrade);
+        write_times.any(|write_time| write_time.lock().elapsed() >= WRITE_TIMEOUT)
+    }
+}
+
+/// A body whose write deadline runs whenever it is not waiting for its own data.
+pub(crate) struct TimedBody<Permit> {
+    body: Body,
+    /// The rest of a frame that exceeded [`MAX_FRAME_BYTES`].
+    remainder: Bytes,
+    write_time: Arc<WriteTime>,
+    replies: BufferedReplies,
+    permit: Arc<Permit>,
+}
+
+impl<Permit: Send + Sync + 'static> HttpBody for TimedBody<Permit> {
     type Data = Bytes;
     type Error = axum::Error;
 
@@ -82,7 +153,8 @@ impl HttpBody for TimedBody {
         }
         set_waiting_for_client(true);
         let length = self.remainder.len().min(MAX_FRAME_BYTES);
-        Poll::Ready(Some(Ok(Frame::data(self.remainder.split_to(length)))))
+        let owner = (ChunkGuard(self.write_time.clone()), self.permit.clone());
+        Poll::Ready(Some(Ok(Frame::data(attach_owner(self.remainder.split_to(length), owner)))))
     }
 
     fn is_end_stream(&self) -> bool {
@@ -95,9 +167,13 @@ impl HttpBody for TimedBody {
     }
 }
 
-impl Drop for TimedBody {
+impl<Permit> Drop for TimedBody<Permit> {
     fn drop(&mut self) {
         set_waiting_for_client(false);
+        if Arc::strong_count(&self.write_time) > 1 {
+            *self.write_time.lock() = Instant::now();
+            self.replies.0.lock().push(Arc::downgrade(&self.write_time));
+        }
     }
 }
 
@@ -148,7 +224,10 @@ mod tests {
                     Ok::<_, Infallible>(vec![0; CHUNK_BYTES])
                 }
             });
-            async { Ok::<_, Infallible>(Response::new(TimedBody::new(Body::from_stream(chunks)))) }
+            let response = Response::new(Body::from_stream(chunks));
+            async {
+                Ok::<_, Infallible>(BufferedReplies::default().time_reply(response, Arc::new(())))
+            }
         });
         tokio::spawn(run_with_write_timeout(async {
             Builder::new(StreamExecutor).serve_connection(TokioIo::new(server), service).await

@@ -4,33 +4,93 @@
 //! chain therefore needs no names, and a resend is recognized after the directory has changed.
 //! Digests are stored in the chain, so a change to this encoding would turn resends into conflicts.
 
+use std::sync::Arc;
+
 use sha2::{Digest, Sha256};
-use zledger_types::{BankIdentifier, TransferId};
+use zledger_types::{BankIdentifier, PaymentType, TransferId};
 
 use crate::amount::Decimal;
+use crate::spelling::Spelling;
 use crate::xml::Element;
 
 /// Children of a transaction that are hashed separately, or that a resend may renew.
-const EXCLUDED_NAMES: [&str; 6] =
-    ["PmtId", "InstgAgt", "InstdAgt", "IntrBkSttlmDt", "SttlmTmIndctn", "SplmtryData"];
+const EXCLUDED_NAMES: [&str; 4] = ["PmtId", "IntrBkSttlmDt", "SttlmTmIndctn", "SplmtryData"];
 
-/// Hashes `transaction`, whose effective instructing and instructed agents are `agents`. The
-/// `settlement_date` is given if it can be all that distinguishes two payments.
-pub(crate) fn compute_digest(
-    id: TransferId,
-    end_to_end_id: &str,
-    transaction: &Element,
-    agents: [Option<&Element>; 2],
-    settlement_date: Option<&str>,
-) -> [u8; 8] {
-    let mut digester = Digester::default();
-    digester.0.update(id.0);
-    digester.add_text(end_to_end_id);
-    settlement_date.into_iter().for_each(|date| digester.add_text(date));
-    let children = transaction.children.iter();
-    let content = children.filter(|child| !EXCLUDED_NAMES.contains(&child.name.as_str()));
-    digester.add_elements(content.chain(agents.into_iter().flatten()));
-    digester.finish()
+/// A child of a transaction, encoded in each [`Spelling`]. Clones share the encodings.
+#[derive(Clone, Debug)]
+pub(crate) struct EncodedElement([Arc<str>; Spelling::ALL.len()]);
+
+impl EncodedElement {
+    pub fn new(element: &Element) -> Self {
+        let mut texts = Vec::<Arc<str>>::new();
+        Self(Spelling::ALL.map(|spelling| {
+            let mut text = String::new();
+            encode_element(spelling.convert_name("", &element.name), element, spelling, &mut text);
+            let text =
+                texts.iter().find(|it| ***it == *text).cloned().unwrap_or_else(|| text.into());
+            texts.push(text.clone());
+            text
+        }))
+    }
+
+    fn get_name(&self) -> &str {
+        self.0[0].split('\0').next().unwrap_or_default()
+    }
+}
+
+/// What a digest covers of a transaction besides its ids and its date.
+#[derive(Debug)]
+pub(crate) struct Content(Vec<EncodedElement>);
+
+impl Content {
+    /// `group_agents` are the group header's agents that apply to `transaction`.
+    pub fn new(transaction: &Element, group_agents: impl Iterator<Item = EncodedElement>) -> Self {
+        let children = transaction.children.iter();
+        let children = children.filter(|child| !EXCLUDED_NAMES.contains(&child.name.as_str()));
+        let mut elements: Vec<_> = children.map(EncodedElement::new).chain(group_agents).collect();
+        elements.sort_by(|left, right| left.get_name().cmp(right.get_name()));
+        Self(elements)
+    }
+
+    /// Iterates over the spellings whose encodings of the content differ.
+    pub fn list_spellings(&self) -> impl Iterator<Item = Spelling> {
+        Spelling::ALL.into_iter().filter(|&spelling| {
+            let index = spelling as usize;
+            !(0..index).any(|other| self.0.iter().all(|it| Arc::ptr_eq(&it.0[other], &it.0[index])))
+        })
+    }
+
+    /// Hashes the content with the transfer `id` and `texts`.
+    pub fn compute_digest<'a>(
+        &self,
+        id: TransferId,
+        texts: impl IntoIterator<Item = &'a str>,
+        spelling: Spelling,
+    ) -> [u8; 8] {
+        let mut digester = Digester::default();
+        digester.0.update(id.0);
+        texts.into_iter().for_each(|text| digester.add_text(text));
+        self.0.iter().for_each(|element| digester.0.update(&*element.0[spelling as usize]));
+        digester.add_text("");
+        digester.finish()
+    }
+}
+
+/// Appends `element` under `name`, with its children in the order of their names, and with one
+/// form for each amount and BIC. Each text has a terminator, which XML text cannot contain.
+fn encode_element(name: &str, element: &Element, spelling: Spelling, output: &mut String) {
+    let (value, mut children) = spelling.convert_content((name, element));
+    let (text, currency) = value.map_or(("", ""), |it| (it.get_text(), &it.currency));
+    let normalized = match name {
+        "BICFI" | "BIC" => text.parse::<BankIdentifier>().ok().map(String::from),
+        _ if currency.is_empty() => None,
+        _ => Decimal::parse(text).map(|decimal| decimal.to_string()),
+    };
+    let text = normalized.as_deref().unwrap_or(text);
+    output.extend([name, "\0", currency, "\0", text, "\0"]);
+    children.sort_by_key(|&(name, _)| name);
+    children.into_iter().for_each(|(name, child)| encode_element(name, child, spelling, output));
+    output.push('\0');
 }
 
 /// Returns a digest that covers `digest` and `values`, and equals `digest` if there are none.
@@ -41,6 +101,14 @@ pub(crate) fn extend_digest<'a>(digest: [u8; 8], values: impl Iterator<Item = &'
         digester.add_text(value);
         digester.finish()
     })
+}
+
+/// Returns [`PaymentOrigin::message_digest`](zledger_types::PaymentOrigin::message_digest).
+pub(crate) fn compute_message_digest(payment_type: PaymentType, message_id: &str) -> [u8; 8] {
+    let mut digester = Digester::default();
+    digester.add_text(payment_type.as_str());
+    digester.add_text(message_id);
+    digester.finish()
 }
 
 /// SHA-256 over an unambiguous encoding.
@@ -57,24 +125,5 @@ impl Digester {
     /// Returns the first `LENGTH` bytes of the hash.
     pub fn finish<const LENGTH: usize>(self) -> [u8; LENGTH] {
         *self.0.finalize().first_chunk().expect("LENGTH is at most 32")
-    }
-
-    /// Adds `elements` in the order of their names, with one spelling for each amount and BIC.
-    fn add_elements<'a>(&mut self, elements: impl Iterator<Item = &'a Element>) {
-        let mut elements: Vec<_> = elements.collect();
-        elements.sort_by_key(|element| &element.name);
-        for element in elements {
-            let text = element.get_text();
-            let normalized = match element.name.as_str() {
-                "BICFI" | "BIC" => text.parse::<BankIdentifier>().ok().map(String::from),
-                _ if element.currency.is_empty() => None,
-                _ => Decimal::parse(text).map(|decimal| decimal.to_string()),
-            };
-            self.add_text(&element.name);
-            self.add_text(&element.currency);
-            self.add_text(normalized.as_deref().unwrap_or(text));
-            self.add_elements(element.children.iter());
-        }
-        self.add_text("");
     }
 }

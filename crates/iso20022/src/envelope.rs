@@ -5,8 +5,8 @@ use crate::xml::Element;
 /// What `AppHdr`, a network's own header, or the group header says about a message.
 #[derive(Default)]
 pub(crate) struct Envelope<'a> {
-    /// The name of an element that says that the message may have been sent before.
-    pub duplicate_flag: Option<&'static str>,
+    /// Whether the message may have been sent before.
+    pub is_flagged: bool,
     /// Whether the message is a copy, for information, of one that was sent to another party.
     pub is_copy: bool,
     /// Each `BizPrcgDt`.
@@ -27,11 +27,13 @@ impl<'a> Envelope<'a> {
         match element.name.as_str() {
             // The header of another message.
             "Rltd" => {}
-            "PssblDplct" | "PossibleDuplicate" if is_set => {
-                self.duplicate_flag = Some("PssblDplct")
+            // The last three are from Swift's Alliance Access (`DataPDU`) and SWIFTNet Link.
+            "PssblDplct" | "PossibleDuplicate" | "IsPossibleDuplicate" | "PDIndication" => {
+                self.is_flagged |= is_set;
             }
+            "DuplicateHistory" => self.is_flagged |= is_set || !element.children.is_empty(),
             "CpyDplct" if is_set => {
-                self.duplicate_flag = Some("CpyDplct");
+                self.is_flagged = true;
                 self.is_copy |= matches!(text, "COPY" | "CODU");
             }
             "BizPrcgDt" if is_set => self.processing_dates.push(element),

@@ -4,29 +4,13 @@ use std::borrow::Cow;
 
 use uuid::Uuid;
 use zledger_api::Iso20022Payment;
-use zledger_types::{MAX_PAYMENT_ID_LENGTH, PaymentDetails, PaymentType, TransferId};
+use zledger_types::{
+    MAX_PAYMENT_ID_LENGTH, PaymentDetails, PaymentType, TransferId, is_placeholder,
+};
 
 use crate::digest::Digester;
 use crate::xml::Element;
 use crate::{ReasonCode, StatusReason};
-
-/// What senders put into an id that they do not have, in upper case and without punctuation.
-const PLACEHOLDERS: [&str; 14] = [
-    "NOTPROVIDED",
-    "NOTAVAILABLE",
-    "NOTAPPLICABLE",
-    "NOTSPECIFIED",
-    "NOTUSED",
-    "NONREF",
-    "NOREF",
-    "NOREFERENCE",
-    "NONE",
-    "NULL",
-    "NIL",
-    "NA",
-    "UNKNOWN",
-    "UNDEFINED",
-];
 
 /// The content of `PmtId`. Each text has 1 to 35 characters.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -71,10 +55,9 @@ impl PaymentIds {
         id.map(|id| hash_transaction_id(payment_type, id))
     }
 
-    /// Returns the transfer id that release 0.1 derived from a placeholder in `TxId`.
+    /// Returns the transfer id that release 0.1 derived from a placeholder in `TxId` without a UETR.
     pub(crate) fn derive_placeholder_id(&self, payment_type: PaymentType) -> Option<TransferId> {
-        let id =
-            self.transaction_id.as_deref().filter(|id| self.uetr.is_none() && is_placeholder(id));
+        let id = self.transaction_id.as_deref().filter(|id| is_placeholder(id));
         id.map(|id| hash_transaction_id(payment_type, id))
     }
 }
@@ -92,33 +75,19 @@ pub fn convert_payment(payment: Cow<'_, PaymentDetails>) -> Box<Iso20022Payment>
     })
 }
 
-/// Returns whether `id` stands for the absence of an id, as `NOTPROVIDED`, `n/a`, `-` and `000` do.
-/// Transfer ids depend on the result, so it must never change.
-pub(crate) fn is_placeholder(id: &str) -> bool {
-    let characters = id.chars().filter(|it| !it.is_ascii_punctuation() && *it != ' ');
-    let word: String = characters.map(|it| it.to_ascii_uppercase()).collect();
-    word.bytes().all(|byte| byte == b'0') || PLACEHOLDERS.contains(&word.as_str())
-}
-
 fn hash_transaction_id(payment_type: PaymentType, id: &str) -> TransferId {
     hash_ids(&[payment_type.as_str(), "TxId", id])
 }
 
-/// Returns the transfer id of a payment that has neither UETR nor `TxId`. `repeat_count` is the
-/// number of such payments with the same `end_to_end_id` that precede it in its message.
+/// Returns the transfer id that releases up to 0.3 gave a payment without UETR and `TxId`. `index` is
+/// the number of such payments with its `end_to_end_id` that precede it in its message.
 pub(crate) fn derive_fallback_id(
     payment_type: PaymentType,
     message_id: &str,
     end_to_end_id: &str,
-    repeat_count: usize,
+    index: usize,
 ) -> TransferId {
-    hash_ids(&[
-        payment_type.as_str(),
-        "MsgId",
-        message_id,
-        end_to_end_id,
-        &repeat_count.to_string(),
-    ])
+    hash_ids(&[payment_type.as_str(), "MsgId", message_id, end_to_end_id, &index.to_string()])
 }
 
 /// Reads a `Max35Text` id, which a report must be able to repeat unchanged.

@@ -1,10 +1,17 @@
 //! A valid payment, and its comparison with what the ledger has recorded under its id.
 
+use std::sync::Arc;
+
 use zledger_types::{
-    Amount, Currency, PaymentDetails, Reference, Status, Transfer, TransferId, TransferRecord,
+    Amount, Currency, MAX_BATCH_SIZE, PaymentDetails, PaymentOrigin, Reference, Status, Transfer,
+    TransferId, TransferRecord, is_placeholder,
 };
 
+use crate::digest::{Content, extend_digest};
+use crate::identification::derive_fallback_id;
+use crate::identity::{Resolution, describe_conflict};
 use crate::party::Party;
+use crate::spelling::Spelling;
 use crate::terms::Terms;
 use crate::{PaymentIds, PaymentStatus, ReasonCode, Route, StatusReason, TransactionReport};
 
@@ -20,39 +27,63 @@ pub struct Payment {
 /// A valid payment, before the directory is consulted.
 #[derive(Debug)]
 pub struct Instruction {
-    /// The ledger's id of the payment.
+    /// The transfer id that the UETR or `TxId` determines. A payment without them gets no record.
     pub id: TransferId,
     pub(crate) amount: Amount,
     pub(crate) currency: Currency,
     pub(crate) debtor: Party,
     pub(crate) creditor: Party,
     pub(crate) terms: Result<Terms, StatusReason>,
-    /// The outcome of a message that is flagged as a duplicate, unless its id is recorded.
-    pub(crate) duplicate_rejection: Option<StatusReason>,
-    /// In a message that is flagged as a duplicate: the id of an original that had only `TxId`.
-    pub(crate) id_without_uetr: Option<TransferId>,
+    /// The type, the ids and `origin`. [`Self::create_reference`] sets the other fields.
     pub(crate) details: PaymentDetails,
-    /// The digest in a summary, which covers less than the one in `details`.
-    pub(crate) summary_digest: [u8; 8],
-    /// The id and the digest that release 0.1 derived from a placeholder in `TxId`.
-    pub(crate) placeholder_key: Option<(TransferId, [u8; 8])>,
+    pub(crate) origin: PaymentOrigin,
+    pub(crate) content: Content,
+    pub(crate) settlement_date: Option<String>,
+    pub(crate) message: Arc<MessageDetails>,
+    /// The transfer id that releases up to 0.3 gave the payment without its UETR and `TxId`.
+    pub(crate) fallback_id: TransferId,
+    /// The transfer id that `TxId` would determine, if the UETR determines another.
+    pub(crate) id_without_uetr: Option<TransferId>,
+    /// The transfer id that release 0.1 derived from a placeholder in `TxId`.
+    pub(crate) placeholder_id: Option<TransferId>,
+    pub(crate) resolution: Resolution,
+}
+
+/// What all payments of a message have in common.
+#[derive(Debug)]
+pub(crate) struct MessageDetails {
+    /// `MsgId`.
+    pub id: String,
+    /// The ids in the group header's `SttlmAcct`.
+    pub settlement_accounts: Vec<String>,
+    /// See [`Envelope`](crate::envelope::Envelope).
+    pub is_flagged: bool,
+    pub is_copy: bool,
 }
 
 impl Payment {
-    /// Returns the report of a payment whose instruction took `route`, and has `record` under its
-    /// id. Without a record, the id belongs to another type of request.
+    /// Returns the report of the payment. If it was submitted with `route`, `record` is what the
+    /// ledger has under the id of that transfer, unless that is another type of request.
     pub fn create_report(
         self,
-        outcome: Option<(Route, Option<TransferRecord>)>,
+        route: Option<&Route>,
+        record: Option<TransferRecord>,
     ) -> TransactionReport {
         let (status, transfer_id, record) = match self.instruction {
             Err(reason) => (PaymentStatus::Rejected(reason), None, None),
+            Ok(Instruction { resolution: Resolution::Unrecorded(status), .. }) => {
+                (status, None, None)
+            }
             Ok(instruction) => {
-                let (route, record) = outcome.expect("a valid payment has an outcome");
                 let record = record.filter(|it| instruction.is_recorded_as(&it.transfer));
-                let status =
-                    instruction.get_status(record.as_ref().map(|it| (&it.transfer, it.status)));
-                let status = if record.is_some() { route.explain_status(status) } else { status };
+                let status = match &record {
+                    Some(record) => PaymentStatus::from_ledger(&record.transfer, record.status),
+                    None => instruction.get_status(None),
+                };
+                let status = match route.filter(|_| record.is_some()) {
+                    Some(route) => route.explain_status(status),
+                    None => status,
+                };
                 (status, Some(instruction.id), record)
             }
         };
@@ -73,38 +104,25 @@ impl Instruction {
         &self.details.end_to_end_id
     }
 
-    /// Returns the id under which release 0.1 recorded this payment, if that is not [`Self::id`].
-    pub fn get_placeholder_id(&self) -> Option<TransferId> {
-        self.placeholder_key.map(|(id, _)| id)
+    /// Returns whether the payment has or gets a record, so that a transfer is submitted for it.
+    pub fn is_recorded(&self) -> bool {
+        !matches!(self.resolution, Resolution::Conflict | Resolution::Unrecorded(_))
     }
 
-    /// Returns the id of a flagged duplicate's original, if that was sent without the UETR.
-    pub fn get_id_without_uetr(&self) -> Option<TransferId> {
-        self.id_without_uetr
+    /// Returns whether the payment gets a record that it does not have yet.
+    pub fn needs_new_record(&self) -> bool {
+        matches!(self.resolution, Resolution::New | Resolution::Rejected(_))
     }
 
-    /// Rejects this duplicate if `original`, the record under [`Self::get_id_without_uetr`], has
-    /// moved the same amount.
-    pub fn reject_duplicate_of(&mut self, original: &TransferRecord) {
-        let TransferRecord { transfer, status, .. } = original;
-        if matches!(status, Status::Settled | Status::Held)
-            && (transfer.amount, transfer.currency) == (self.amount, self.currency)
-        {
-            self.duplicate_rejection = Some(ReasonCode::Duplication.with_detail(
-                "the message is flagged as a duplicate, and a payment with this TxId and no UETR \
-                 is recorded; this copy is not paid. Query the original with its TxId",
-            ));
-        }
-    }
-
-    /// Returns whether the payment's route depends on the time.
+    /// Returns whether the payment's outcome depends on the time.
     pub fn has_schedule(&self) -> bool {
-        self.terms.as_ref().is_ok_and(|terms| !terms.schedule.is_empty())
+        matches!(self.resolution, Resolution::New)
+            && self.terms.as_ref().is_ok_and(|terms| !terms.schedule.is_empty())
     }
 
-    /// Returns whether the payment's dates and times give one result at both Unix times.
+    /// Returns whether the payment's dates and times give one outcome at both Unix times.
     pub fn has_same_schedule_at(&self, times_ms: [u64; 2]) -> bool {
-        let Ok(terms) = &self.terms else { return true };
+        let (Ok(terms), true) = (&self.terms, self.has_schedule()) else { return true };
         let [first, second] = times_ms.map(|time_ms| terms.schedule.get_deadline_ms(time_ms));
         first == second
     }
@@ -113,66 +131,81 @@ impl Instruction {
     pub fn get_status(&self, recorded: Option<(&Transfer, Status)>) -> PaymentStatus {
         match recorded.filter(|(transfer, _)| self.is_recorded_as(transfer)) {
             Some((transfer, status)) => PaymentStatus::from_ledger(transfer, status),
-            None => PaymentStatus::Rejected(ReasonCode::Duplication.with_detail(
-                "the id was already used with other content; that payment's status is unchanged",
-            )),
+            None => PaymentStatus::Rejected(describe_conflict()),
         }
     }
 
     /// Returns whether `transfer` is the record of this payment, in the form of any version.
     pub fn is_recorded_as(&self, transfer: &Transfer) -> bool {
-        let Some(payment) = transfer.get_payment() else { return false };
-        let key = (transfer.id, payment.digest);
-        let has_digest = match transfer.reference.as_deref() {
-            Some(Reference::Payment(_)) => key == (self.id, self.details.digest),
-            _ => key == (self.id, self.summary_digest) || Some(key) == self.placeholder_key,
-        };
-        has_digest && (transfer.amount, transfer.currency) == (self.amount, self.currency)
+        let Some(recorded) = transfer.get_payment() else { return false };
+        let second_ids = self.find_second_id(&self.details).zip(self.find_second_id(&recorded));
+        (recorded.summary.is_some() || second_ids.is_none_or(|(own, other)| own == other))
+            && self.has_content_of(transfer)
+            && (transfer.id == self.id || self.has_fallback_id(transfer.id, &recorded))
     }
 
-    /// Fails if version 1 could not keep the payment's ids, or could pay it twice.
-    pub(crate) fn check_version_1(&self) -> Result<(), StatusReason> {
-        let cause = if self.placeholder_key.is_some() {
-            // A replica of release 0.1 would settle a resend under the placeholder's id.
-            "a placeholder in TxId without a UETR"
-        } else if self.details.to_summary().is_none() {
-            "an EndToEndId with this many non-ASCII characters"
-        } else {
-            return Ok(());
-        };
-        let detail =
-            format!("{cause} needs protocol version 2, which the operator has not activated");
-        Err(ReasonCode::InvalidFileFormat.with_detail(detail))
+    /// Returns whether an earlier release can have recorded the payment under `id`, for lack of a UETR
+    /// and a `TxId`. A client needs this to check the report of a replica of release 0.3.
+    fn has_fallback_id(&self, id: TransferId, recorded: &PaymentDetails) -> bool {
+        let (payment_type, message_id) = (self.details.payment_type, &self.message.id);
+        let derive_id = |it| derive_fallback_id(payment_type, message_id, self.end_to_end_id(), it);
+        !self.details.has_own_id()
+            && !recorded.has_own_id()
+            && (Some(id) == self.placeholder_id
+                || match recorded.origin {
+                    Some(origin) => origin.message_digest == self.origin.message_digest,
+                    None => (0..MAX_BATCH_SIZE).any(|index| derive_id(index) == id),
+                })
     }
 
-    /// Returns the summary of `payment`. Only a rejected one can lack `EndToEndId`.
-    pub(crate) fn format_summary(&self, payment: PaymentDetails) -> String {
-        let payment = PaymentDetails { digest: self.summary_digest, ..payment };
-        let summary = payment.to_summary();
-        (summary
-            .or_else(|| PaymentDetails { end_to_end_id: String::new(), ..payment }.to_summary()))
-        .expect("the fields alone fit")
+    /// Returns whether `transfer` has the `EndToEndId` and the content of this payment, in any
+    /// version of the schemas, whatever its other ids are.
+    pub(crate) fn has_content_of(&self, transfer: &Transfer) -> bool {
+        (transfer.amount, transfer.currency) == (self.amount, self.currency)
+            && transfer.get_payment().is_some_and(|recorded| {
+                let compute_digest = |it| self.compute_digest(transfer.id, &recorded, it);
+                self.content.list_spellings().any(|it| compute_digest(it) == recorded.digest)
+            })
     }
-}
 
-/// Recognizes the resend of a message in which release 0.1 took a placeholder for an id. `original`
-/// is the transfer under that id. The message's other payments with the placeholder did not settle
-/// then, and must not now.
-pub fn adopt_placeholder_record(payments: &mut [Payment], original: &Transfer) {
-    let has_placeholder = |instruction: &&mut Result<Instruction, _>| {
-        instruction.as_ref().is_ok_and(|it| it.get_placeholder_id() == Some(original.id))
-    };
-    let instructions = payments.iter_mut().map(|payment| &mut payment.instruction);
-    let mut instructions: Vec<_> = instructions.filter(has_placeholder).collect();
-    let is_original =
-        |it: &&mut Result<Instruction, _>| it.as_ref().is_ok_and(|it| it.is_recorded_as(original));
-    let Some(index) = instructions.iter().position(is_original) else { return };
-    if let Ok(instruction) = instructions.remove(index) {
-        instruction.id = original.id;
+    /// Returns the digest that this payment has under the transfer `id`, with the ids of `payment`.
+    fn compute_digest(
+        &self,
+        id: TransferId,
+        payment: &PaymentDetails,
+        spelling: Spelling,
+    ) -> [u8; 8] {
+        // A UETR is unique forever. A bank may use its other ids again on another day.
+        let date = self.settlement_date.as_deref().filter(|_| payment.uetr.is_none());
+        let texts = [self.end_to_end_id()].into_iter().chain(date);
+        let digest = self.content.compute_digest(id, texts, spelling);
+        if payment.summary.is_some() {
+            return digest;
+        }
+        let instruction_id =
+            payment.instruction_id.as_deref().filter(|_| self.has_only_instruction_id(payment));
+        let accounts = self.message.settlement_accounts.iter().map(String::as_str);
+        extend_digest(digest, accounts.chain(instruction_id))
     }
-    for instruction in instructions {
-        *instruction = Err(ReasonCode::Duplication.with_detail(
-            "another payment of this message was recorded under the same TxId; this one was not paid",
-        ));
+
+    /// Without any other id, `InstrId` is all that tells two equal payments apart.
+    fn has_only_instruction_id(&self, payment: &PaymentDetails) -> bool {
+        !payment.has_own_id() && is_placeholder(self.end_to_end_id())
+    }
+
+    /// Returns the id in which `payment` can differ from an equal one with its transfer id.
+    fn find_second_id<'a>(&self, payment: &'a PaymentDetails) -> Option<&'a str> {
+        match self.has_only_instruction_id(payment) {
+            true => Some(payment.instruction_id.as_deref().unwrap_or_default()),
+            false => payment.get_transaction_id().filter(|_| payment.uetr.is_some()),
+        }
+    }
+
+    /// Returns all that the chain keeps of the payment.
+    pub(crate) fn create_reference(&self, rejection: Option<ReasonCode>) -> Reference {
+        let mut payment = self.details.clone();
+        payment.rejection_code = rejection.map(|code| code.as_str().to_owned());
+        payment.digest = self.compute_digest(self.id, &payment, Spelling::Unchanged);
+        Reference::Payment(payment.into())
     }
 }

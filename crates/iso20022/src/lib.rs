@@ -1,8 +1,8 @@
 //! Translation between ISO 20022 messages and the ledger's types. It performs no I/O.
 //!
-//! [`parse_message`] reads a pacs.008, pacs.009 or pacs.028. A [`Router`] turns each payment into
-//! an ordinary [`Transfer`](zledger_types::Transfer), and a [`StatusReport`] is the pacs.002 that
-//! answers the message. [`Camt053Encoder`] writes statements.
+//! [`parse_message`] reads a pacs.008, pacs.009 or pacs.028. [`resolve_payments`] tells new payments
+//! from resends, a [`Router`] turns each into an ordinary [`Transfer`](zledger_types::Transfer), and
+//! a [`StatusReport`] is the pacs.002 that answers the message. [`Camt053Encoder`] writes statements.
 //!
 //! The reader is strict about meaning and tolerant of form. It ignores envelopes, prefixes,
 //! versions and element order, but refuses whatever has two readings, such as a repeated amount.
@@ -11,13 +11,18 @@ mod amount;
 mod digest;
 mod envelope;
 mod identification;
+mod identity;
 mod instruction;
 mod message;
 mod party;
 mod payment;
+mod previous_release;
+mod quotation;
 mod report;
 mod routing;
+mod saved_report;
 mod schedule;
+mod spelling;
 mod statement;
 mod status;
 mod status_query;
@@ -26,10 +31,16 @@ mod terms;
 mod xml;
 
 pub use identification::{PaymentIds, convert_payment};
-pub use instruction::{Instruction, Payment, adopt_placeholder_record};
+pub use identity::{
+    IdentityContext, apply_remote_lookup, create_lookup, list_remote_ids, resolve_payments,
+};
+pub use instruction::{Instruction, Payment};
 pub use message::{Body, Message, MessageError, MessageHeader, parse_message};
+pub use previous_release::list_previous_release_keys;
+pub use quotation::QueryContext;
 pub use report::{ReportContext, StatusReport, TransactionReport};
 pub use routing::{Route, Router, RoutingContext};
+pub use saved_report::SavedReport;
 pub use statement::Camt053Encoder;
 pub use status::{PaymentStatus, ReasonCode, StatusReason};
 pub use status_query::StatusQuery;

@@ -10,7 +10,7 @@ use crate::xml::Element;
 const MAX_ACCOUNT_ID_BYTES: usize = 64;
 
 /// One side of a payment, as the message names it.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Party {
     /// The ledger account in the party's or its agent's own element. On the debtor's side, it
     /// alone can select another region than the sender's home.
@@ -62,7 +62,7 @@ impl Party {
         Ok(party)
     }
 
-    fn add_agent(&mut self, agent: Option<&Element>) -> Result<(), StatusReason> {
+    pub fn add_agent(&mut self, agent: Option<&Element>) -> Result<(), StatusReason> {
         let Some(agent) = agent else { return Ok(()) };
         let Some(institution) = agent.find_element("FinInstnId")? else { return Ok(()) };
         let bics = [institution.find_text("BICFI")?, institution.find_text("BIC")?];

@@ -4,15 +4,20 @@
 //! payment is never booked.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
 use uuid::Uuid;
-use zledger_types::{MAX_BATCH_SIZE, PaymentDetails, PaymentType, TransferId};
+use zledger_types::{MAX_BATCH_SIZE, PaymentDetails, PaymentOrigin, PaymentType, TransferId};
 
 use crate::amount::{Decimal, read_amount};
-use crate::digest::{compute_digest, extend_digest};
+use crate::digest::{Content, EncodedElement, compute_message_digest};
 use crate::envelope::Envelope;
-use crate::identification::{derive_fallback_id, is_placeholder, read_id};
+use crate::identification::{derive_fallback_id, read_id};
+use crate::identity::Resolution;
+use crate::instruction::MessageDetails;
 use crate::party::Party;
+use crate::schedule::parse_day;
+use crate::spelling::Spelling;
 use crate::terms::Terms;
 use crate::xml::Element;
 use crate::{Instruction, Payment, PaymentIds, ReasonCode, StatusReason};
@@ -29,19 +34,32 @@ pub(crate) fn read_payments(
     let amounts =
         transactions.iter().map(|transaction| transaction.require_element("IntrBkSttlmAmt"));
     check_totals(header, &amounts.collect::<Result<Vec<_>, _>>()?)?;
-    let reader = PaymentReader {
-        envelope,
-        payment_type,
-        group_agents: [header.find_element("InstgAgt")?, header.find_element("InstdAgt")?],
-        group_date: read_id(header, "IntrBkSttlmDt")?,
-        group_terms: Terms::read_group(header, envelope),
+    let group_terms = Terms::read_group(header, envelope);
+    let accounts = group_terms.iter().flat_map(|terms| &terms.settlement_accounts);
+    let details = MessageDetails {
+        id: message_id.to_owned(),
+        settlement_accounts: accounts.map(|account| account.id.to_string()).collect(),
+        is_flagged: envelope.is_flagged,
+        is_copy: envelope.is_copy,
     };
-    reader.check_group_agents()?;
+    let reader = PaymentReader {
+        message: Arc::new(details),
+        payment_type,
+        group_agents: [
+            read_group_agent(header, "InstgAgt")?,
+            read_group_agent(header, "InstdAgt")?,
+        ],
+        group_date: read_id(header, "IntrBkSttlmDt")?,
+        group_terms,
+    };
     let all_ids = transactions.iter().map(|it| read_payment_ids(it));
     let all_ids = all_ids.collect::<Result<Vec<_>, _>>()?;
-    let transfer_ids = assign_transfer_ids(&all_ids, payment_type, message_id);
-    let items = transactions.into_iter().zip(all_ids).zip(transfer_ids);
-    let payments = items.map(|((transaction, ids), id)| reader.read_payment(transaction, ids, id));
+    let mut counts = HashMap::<Option<String>, usize>::new();
+    let payments = transactions.into_iter().zip(all_ids).map(|(transaction, ids)| {
+        let count = counts.entry(ids.end_to_end_id.clone()).or_default();
+        *count += 1;
+        reader.read_payment(transaction, ids, *count - 1)
+    });
     let mut payments = payments.collect::<Result<Vec<_>, _>>()?;
     reject_repeats(&mut payments);
     Ok(payments)
@@ -51,28 +69,6 @@ fn read_payment_ids(transaction: &Element) -> Result<PaymentIds, StatusReason> {
     let ids = PaymentIds::read(transaction.require_element("PmtId")?, "")?;
     let is_complete = ids.end_to_end_id.is_some();
     is_complete.then_some(ids).ok_or_else(|| transaction.describe_absence("PmtId/EndToEndId"))
-}
-
-/// Payments with a placeholder in `TxId` are counted last, so that those without a `TxId` have the
-/// ids that release 0.1 gave them.
-fn assign_transfer_ids(
-    all_ids: &[PaymentIds],
-    payment_type: PaymentType,
-    message_id: &str,
-) -> Vec<TransferId> {
-    let mut transfer_ids: Vec<_> =
-        all_ids.iter().map(|it| it.derive_transfer_id(payment_type)).collect();
-    let mut indexes: Vec<_> = (0..all_ids.len()).filter(|&it| transfer_ids[it].is_none()).collect();
-    indexes.sort_by_key(|&index| all_ids[index].transaction_id.is_some());
-    let mut repeat_counts = HashMap::new();
-    for index in indexes {
-        let end_to_end_id = all_ids[index].end_to_end_id.as_deref().unwrap_or_default();
-        let count = repeat_counts.entry(end_to_end_id).or_default();
-        transfer_ids[index] =
-            Some(derive_fallback_id(payment_type, message_id, end_to_end_id, *count));
-        *count += 1;
-    }
-    transfer_ids.into_iter().flatten().collect()
 }
 
 /// The ledger would take a second payment with one id for a resend, and report it as settled too.
@@ -128,93 +124,99 @@ fn check_totals(header: &Element, amounts: &[&Element]) -> Result<(), StatusReas
     Ok(())
 }
 
+/// Every transaction hashes the group's agents, so their size multiplies the work.
+fn read_group_agent<'a>(
+    header: &'a Element,
+    name: &str,
+) -> Result<Option<(&'a Element, EncodedElement)>, StatusReason> {
+    const MAX_AGENT_BYTES: usize = 4096;
+    let agent = header.find_element(name)?;
+    if agent.is_some_and(|agent| agent.compute_size() > MAX_AGENT_BYTES) {
+        let detail = format!("GrpHdr/{name} exceeds {MAX_AGENT_BYTES} bytes");
+        return Err(ReasonCode::InvalidFileFormat.with_detail(detail));
+    }
+    Ok(agent.map(|agent| (agent, EncodedElement::new(agent))))
+}
+
 struct PaymentReader<'a> {
-    envelope: &'a Envelope<'a>,
+    message: Arc<MessageDetails>,
     payment_type: PaymentType,
     /// The instructing and instructed agents of transactions that name none.
-    group_agents: [Option<&'a Element>; 2],
+    group_agents: [Option<(&'a Element, EncodedElement)>; 2],
     /// The settlement date of transactions that have none.
     group_date: Option<String>,
     group_terms: Result<Terms, StatusReason>,
 }
 
 impl PaymentReader<'_> {
-    /// Every transaction hashes the group's agents, so their size multiplies the work.
-    fn check_group_agents(&self) -> Result<(), StatusReason> {
-        const MAX_AGENT_BYTES: usize = 4096;
-        let mut agents = self.group_agents.into_iter().flatten();
-        agents.find(|agent| agent.compute_size() > MAX_AGENT_BYTES).map_or(Ok(()), |agent| {
-            let detail = format!("GrpHdr/{} exceeds {MAX_AGENT_BYTES} bytes", agent.name);
-            Err(ReasonCode::InvalidFileFormat.with_detail(detail))
-        })
-    }
-
-    /// A structural error rejects the whole message, and an invalid amount only its payment.
+    /// A structural error rejects the whole message, and an invalid amount only its payment. `index`
+    /// is the number of earlier payments with its `EndToEndId`.
     fn read_payment(
         &self,
         transaction: &Element,
         ids: PaymentIds,
-        id: TransferId,
+        index: usize,
     ) -> Result<Payment, StatusReason> {
         let payment_type = self.payment_type;
-        let end_to_end_id = ids.end_to_end_id.clone().unwrap_or_default();
-        let instructing_agent = transaction.find_element("InstgAgt")?.or(self.group_agents[0]);
-        let instructed_agent = transaction.find_element("InstdAgt")?.or(self.group_agents[1]);
-        let debtor = Party::read_debtor(transaction, instructing_agent)?;
-        let creditor = Party::read_creditor(transaction, instructed_agent)?;
-        let agents = [instructing_agent, instructed_agent];
-        // A UETR is unique forever. A bank may use its other ids again on another day.
+        let mut agents =
+            [transaction.find_element("InstgAgt")?, transaction.find_element("InstdAgt")?];
+        let mut inherited_agents = Vec::new();
+        for (agent, group_agent) in agents.iter_mut().zip(&self.group_agents) {
+            if let (None, Some((element, encoded))) = (&agent, group_agent) {
+                *agent = Some(element);
+                inherited_agents.push(encoded.clone());
+            }
+        }
+        let debtor = Party::read_debtor(transaction, agents[0])?;
+        let creditor = Party::read_creditor(transaction, agents[1])?;
         let date = transaction.find_text("IntrBkSttlmDt")?.or(self.group_date.as_deref());
-        let date = date.filter(|_| ids.uetr.is_none());
-        let hash_content = |id| compute_digest(id, &end_to_end_id, transaction, agents, date);
-        let summary_digest = hash_content(id);
-        let placeholder_key =
-            ids.derive_placeholder_id(payment_type).map(|id| (id, hash_content(id)));
-        let has_own_id = ids.derive_transfer_id(payment_type).is_some();
-        // Without any other id, `InstrId` is all that tells two equal payments apart.
-        let instruction_id =
-            ids.instruction_id.as_deref().filter(|_| !has_own_id && is_placeholder(&end_to_end_id));
-        let accounts = self.group_terms.iter().flat_map(|terms| &terms.settlement_accounts);
-        let digest =
-            extend_digest(summary_digest, accounts.map(|it| it.id.as_str()).chain(instruction_id));
         let terms = self.group_terms.as_ref().map_err(Clone::clone);
         let amount = read_amount(transaction.require_element("IntrBkSttlmAmt")?);
-        let instruction = amount.map(|(amount, currency)| Instruction {
-            id,
-            amount,
-            currency,
-            debtor,
-            creditor,
-            terms: terms.and_then(|terms| terms.add_transaction(transaction)),
-            duplicate_rejection: self.check_duplicate_flags(has_own_id).err(),
-            id_without_uetr: (self.envelope.duplicate_flag)
-                .and_then(|_| ids.derive_id_without_uetr(payment_type)),
-            details: PaymentDetails {
-                payment_type,
-                end_to_end_id,
-                instruction_id: ids.instruction_id.clone(),
-                transaction_id: ids.transaction_id.clone(),
-                uetr: ids.uetr.map(Uuid::into_bytes),
-                digest,
-                rejection_code: None,
-            },
-            summary_digest,
-            placeholder_key,
+        let instruction = amount.map(|(amount, currency)| {
+            let content = Content::new(transaction, inherited_agents.into_iter());
+            let end_to_end_id = ids.end_to_end_id.clone().unwrap_or_default();
+            let fallback_id =
+                derive_fallback_id(payment_type, &self.message.id, &end_to_end_id, index);
+            let id = ids.derive_transfer_id(payment_type).unwrap_or(fallback_id);
+            let origin = PaymentOrigin {
+                message_digest: compute_message_digest(payment_type, &self.message.id),
+                content_digest: content.compute_digest(
+                    TransferId([0; 16]),
+                    [payment_type.as_str()],
+                    Spelling::New,
+                ),
+                settlement_day: date.and_then(parse_day),
+                is_flagged: self.message.is_flagged,
+                sibling_count: 0,
+            };
+            Instruction {
+                id,
+                amount,
+                currency,
+                debtor,
+                creditor,
+                terms: terms.and_then(|terms| terms.add_transaction(transaction)),
+                details: PaymentDetails {
+                    payment_type,
+                    end_to_end_id,
+                    instruction_id: ids.instruction_id.clone(),
+                    transaction_id: ids.transaction_id.clone(),
+                    uetr: ids.uetr.map(Uuid::into_bytes),
+                    digest: Default::default(),
+                    rejection_code: None,
+                    origin: Some(origin),
+                    summary: None,
+                },
+                origin,
+                content,
+                settlement_date: date.map(str::to_owned),
+                message: self.message.clone(),
+                fallback_id,
+                id_without_uetr: ids.derive_id_without_uetr(payment_type),
+                placeholder_id: ids.derive_placeholder_id(payment_type),
+                resolution: Resolution::New,
+            }
         });
         Ok(Payment { ids, instruction })
-    }
-
-    /// Without its own id, a payment's original may be recorded under any other `MsgId`.
-    fn check_duplicate_flags(&self, has_own_id: bool) -> Result<(), StatusReason> {
-        match self.envelope.duplicate_flag {
-            Some(flag) if !has_own_id => Err(ReasonCode::Duplication.with_detail(format!(
-                "{flag} is set, and without a UETR or TxId only MsgId identifies the original, which \
-                 may have settled; this copy is not paid. Query the original with its MsgId"
-            ))),
-            _ if self.envelope.is_copy => Err(ReasonCode::TransactionNotSupported.with_detail(
-                "CpyDplct marks the message as a copy for information, and no original is recorded",
-            )),
-            _ => Ok(()),
-        }
     }
 }

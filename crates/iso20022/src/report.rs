@@ -1,14 +1,20 @@
 //! The payment status report, pacs.002.001.10.
 
+use std::collections::BTreeSet;
+
 use jiff::Timestamp;
 use uuid::Uuid;
-use zledger_types::{Genesis, RegionId, Status, Transfer, TransferId, TransferRecord};
+use zledger_types::{
+    Genesis, ProtocolVersion, RegionId, Status, Transfer, TransferId, TransferRecord,
+};
 
 use crate::statement::write_account_id;
 use crate::xml::XmlWriter;
-use crate::{MessageHeader, PaymentIds, PaymentStatus, StatusReason};
+use crate::{MessageHeader, PaymentIds, PaymentStatus, ReasonCode, StatusReason};
 
 const MAX_INFORMATION_LENGTH: usize = 105;
+/// Starts the explanation of a received payment. The number of the sending bank follows.
+pub(crate) const INCOMING_NOTE_PREFIX: &str = "an incoming payment from bank ";
 
 /// The answer to one message.
 #[derive(Debug)]
@@ -32,6 +38,8 @@ pub struct ReportContext<'a> {
     pub genesis: &'a Genesis,
     /// The region that has the records.
     pub region: RegionId,
+    /// Its active protocol version.
+    pub version: ProtocolVersion,
 }
 
 /// One `TxInfAndSts`.
@@ -66,7 +74,9 @@ impl StatusReport {
             writer.write_element("OrgnlGrpInfAndSts", |writer| {
                 write_original(writer, &self.original);
                 let codes = self.transactions.iter().flatten().map(|it| it.status.get_code());
-                writer.write_text("GrpSts", get_group_status(codes));
+                // Clients of release 0.3, which may be in use before version 4, require `PART`.
+                let default = (context.version < ProtocolVersion::V4).then_some("PART");
+                writer.write_optional_text("GrpSts", get_group_status(codes).or(default));
                 write_reason(writer, self.transactions.as_ref().err());
             });
             writer.end_line();
@@ -88,9 +98,15 @@ impl StatusReport {
     }
 }
 
-/// Returns the common status, or `PART`. A message without transactions is rejected as a whole.
-pub(crate) fn get_group_status<'a>(codes: impl Iterator<Item = &'a str>) -> &'a str {
-    codes.reduce(|common, code| if code == common { common } else { "PART" }).unwrap_or("RJCT")
+/// Returns the common status, or `PART` if only some payments are settled. A message without
+/// transactions is rejected as a whole.
+pub(crate) fn get_group_status<'a>(codes: impl Iterator<Item = &'a str>) -> Option<&'a str> {
+    let mut codes = BTreeSet::from_iter(codes);
+    match codes.len() {
+        0 => Some("RJCT"),
+        1 => codes.pop_first(),
+        _ => codes.contains("ACSC").then_some("PART"),
+    }
 }
 
 fn write_original(writer: &mut XmlWriter<'_>, original: &MessageHeader) {
@@ -113,12 +129,13 @@ fn write_transaction(
     writer.write_optional_text("OrgnlUETR", ids.uetr.map(String::from).as_deref());
     writer.write_text("TxSts", status.get_code());
     let received = record.as_ref().map(|record| &record.transfer).filter(|_| *is_received);
-    match (status.get_reason(), received) {
-        (None, Some(transfer)) => {
-            let detail = format!("an incoming payment from bank {}", transfer.debit_account.bank());
-            writer.write_text("StsRsnInf/AddtlInf", &detail);
+    let note = received.map(|it| format!("{INCOMING_NOTE_PREFIX}{}", it.debit_account.bank()));
+    match (status.get_reason(), note) {
+        (None, Some(note)) => writer.write_text("StsRsnInf/AddtlInf", &note),
+        (Some(StatusReason { code, detail }), Some(note)) => {
+            write_reason(writer, Some(&code.with_detail(format!("{note}; {detail}"))));
         }
-        (reason, _) => write_reason(writer, reason),
+        (reason, None) => write_reason(writer, reason),
     }
     let transfer_id = transfer_id.map(|id| Uuid::from(id).simple().to_string());
     writer.write_optional_text("ClrSysRef", transfer_id.as_deref());
@@ -160,6 +177,11 @@ fn write_outcome(writer: &mut XmlWriter<'_>, record: &TransferRecord, context: R
 
 fn write_reason(writer: &mut XmlWriter<'_>, reason: Option<&StatusReason>) {
     let Some(StatusReason { code, detail }) = reason else { return };
+    // The command of release 0.1 takes any `PDNG` for a hold, but fails on a second `StsRsnInf`.
+    if *code == ReasonCode::DuplicatePayment {
+        writer.write_text("StsRsnInf/Rsn/Cd", code.as_str());
+        return write_reason(writer, Some(&ReasonCode::Narrative.with_detail(detail)));
+    }
     writer.write_element("StsRsnInf", |writer| {
         writer.write_text("Rsn/Cd", code.as_str());
         let mut rest = detail.as_str();

@@ -1,15 +1,13 @@
 //! Turns an instruction into a transfer: chooses its two ledger accounts and its deadline.
 //!
 //! The payer is always the authenticated bank; a message can only contradict that. A failure here
-//! depends on the directory, the time or the protocol version, so it is recorded like any other
+//! depends on the directory or the time, so it is recorded like any other
 //! rejection: otherwise a resend could settle a payment that the bank already knows as rejected.
 //! It is recorded as a transfer to the *null account*, `REGION:0:0`, which no bank can open.
 
-use zledger_types::{
-    AccountId, BankId, Directory, Genesis, PaymentDetails, ProtocolVersion, Reference, RegionId,
-    Transfer,
-};
+use zledger_types::{AccountId, BankId, Directory, Genesis, RegionId, Transfer};
 
+use crate::identity::Resolution;
 use crate::party::{NamedAccount, Party};
 use crate::terms::Terms;
 use crate::{Instruction, PaymentStatus, ReasonCode, StatusReason};
@@ -24,8 +22,6 @@ pub struct RoutingContext<'a> {
     pub genesis: &'a Genesis,
     /// The region's copy of the bank directory.
     pub directory: &'a Directory,
-    /// The active protocol version.
-    pub version: ProtocolVersion,
     /// The current Unix time.
     pub time_ms: u64,
 }
@@ -41,11 +37,10 @@ pub struct Router<'a> {
 /// The accounts of a payment, or the reason why it is rejected.
 #[derive(Clone, Debug)]
 pub struct Route {
-    /// An account of the sender. Its number is 0 if the message yields none.
+    /// An account of the sender. Its number is 0 if neither the message nor the directory has one.
     debit_account: AccountId,
     credit_account: Result<AccountId, StatusReason>,
     deadline_ms: Option<u64>,
-    version: ProtocolVersion,
 }
 
 impl<'a> Router<'a> {
@@ -59,13 +54,10 @@ impl<'a> Router<'a> {
         let named_account = instruction.debtor.ledger_account.as_deref();
         let named_account = named_account.and_then(|text| self.parse_account(text));
         let debit_account = (named_account.filter(|account| account.bank() == self.sender))
+            .or(self.context.directory.get_settlement_account(self.sender, instruction.currency))
             .unwrap_or(create_zero_account(self.home_region, self.sender));
-        let mut route = Route {
-            debit_account,
-            credit_account: Ok(debit_account),
-            deadline_ms: None,
-            version: self.context.version,
-        };
+        let mut route =
+            Route { debit_account, credit_account: Ok(debit_account), deadline_ms: None };
         route.credit_account = self.complete_route(instruction, &mut route);
         route
     }
@@ -76,14 +68,13 @@ impl<'a> Router<'a> {
         instruction: &Instruction,
         route: &mut Route,
     ) -> Result<AccountId, StatusReason> {
+        // Any other code would tell the bank that a payment whose original may be paid has failed.
+        if let Resolution::Rejected(reason) = &instruction.resolution {
+            return Err(reason.clone());
+        }
         let terms = instruction.terms.as_ref().map_err(Clone::clone)?;
         route.deadline_ms = terms.schedule.get_deadline_ms(self.context.time_ms)?;
-        let rejection =
-            instruction.duplicate_rejection.as_ref().or(terms.method_rejection.as_ref());
-        rejection.cloned().map_or(Ok(()), Err)?;
-        if self.context.version < ProtocolVersion::V2 {
-            instruction.check_version_1()?;
-        }
+        terms.method_rejection.clone().map_or(Ok(()), Err)?;
         let (debit_names, credit_names) = self.list_ledger_accounts(terms)?;
         let debit_account = self.find_debit_account(instruction, &debit_names)?;
         // Ids are unique per region, so each release must choose the same region for a message.
@@ -228,15 +219,13 @@ impl Route {
     /// Returns the transfer to submit for `instruction`. The ledger has one reason for both missing
     /// accounts, and `has_debit_account` lets the record tell them apart.
     pub fn create_transfer(&self, instruction: &Instruction, has_debit_account: bool) -> Transfer {
+        if let Resolution::Resend(transfer) = &instruction.resolution {
+            return Transfer::clone(transfer);
+        }
         let credit_account = (self.credit_account.as_ref().map_err(|reason| reason.code))
             .and_then(|&it| has_debit_account.then_some(it).ok_or(INVALID_DEBIT));
         let null_account = create_zero_account(self.debit_account.region(), BankId::TREASURY);
-        let rejection_code = credit_account.err().map(|code| code.as_str().to_owned());
-        let payment = PaymentDetails { rejection_code, ..instruction.details.clone() };
-        let reference = match self.version < ProtocolVersion::V2 {
-            true => Reference::Text(instruction.format_summary(payment).into()),
-            false => Reference::Payment(payment.into()),
-        };
+        let reference = instruction.create_reference(credit_account.err());
         Transfer {
             id: instruction.id,
             debit_account: self.debit_account,

@@ -10,6 +10,7 @@ use crate::xml::Element;
 use crate::{ReasonCode, StatusReason};
 
 const DAY_MS: i64 = 86_400_000;
+const MAX_OFFSET_MS: i64 = 14 * 3_600_000;
 const START_TIME_NAME: &str = "FrTm";
 const TIME_NAMES: [&str; 4] = [START_TIME_NAME, "RjctTm", "TillTm", "CLSTm"];
 
@@ -27,6 +28,8 @@ struct LocalTime {
 pub(crate) struct Schedule {
     /// The UTC offset of `CreDtTm`.
     sender_offset_ms: Option<i64>,
+    /// `CreDtTm` in local time.
+    creation_local_ms: Option<i64>,
     /// The dates before which the payment must not settle.
     start_dates: Vec<LocalTime>,
     /// The date to which `times` refer.
@@ -42,8 +45,9 @@ impl Schedule {
         processing_dates: &[&Element],
     ) -> Result<Self, StatusReason> {
         let creation_time = header.find_text("CreDtTm")?;
-        let sender_offset_ms = creation_time.and_then(|text| split_offset(text).1);
-        let mut schedule = Self { sender_offset_ms, ..Self::default() };
+        let (local_text, sender_offset_ms) = split_offset(creation_time.unwrap_or_default());
+        let creation_local_ms = parse_date_time(local_text);
+        let mut schedule = Self { sender_offset_ms, creation_local_ms, ..Self::default() };
         let dates = processing_dates.iter().map(|element| {
             let time = parse_time("BizPrcgDt", element.get_value()?, parse_date_time)?;
             Ok(LocalTime { local_ms: get_midnight_ms(time.local_ms), ..time })
@@ -85,20 +89,45 @@ impl Schedule {
     /// Returns the deadline of a payment that may settle at the Unix time `now_ms`.
     pub fn get_deadline_ms(&self, now_ms: u64) -> Result<Option<u64>, StatusReason> {
         let now_ms = now_ms as i64;
-        let date_offset_ms = self.settlement_date.and_then(|date| date.offset_ms);
-        let time_offset_ms = self.times.iter().find_map(|time| time.offset_ms);
-        let default_offset_ms =
-            date_offset_ms.or(time_offset_ms).or(self.sender_offset_ms).unwrap_or(0);
+        let stated_offset_ms = self.find_default_offset_ms();
+        let default_offset_ms = stated_offset_ms.unwrap_or(0);
         let get_offset_ms = |time: &LocalTime| time.offset_ms.unwrap_or(default_offset_ms);
         let resolve_date = |time: &LocalTime| (time.local_ms - get_offset_ms(time), time.name);
-        let resolve_time = |time: &LocalTime| {
-            let today_ms = get_midnight_ms(now_ms + get_offset_ms(time));
-            let date_ms = self.settlement_date.map_or(today_ms, |date| date.local_ms);
-            (date_ms + time.local_ms - get_offset_ms(time), time.name)
+        let resolve_in_day = |time: &LocalTime| {
+            let offset_ms = get_offset_ms(time);
+            let Some(date) = self.settlement_date else {
+                return (
+                    get_midnight_ms(now_ms + offset_ms) + time.local_ms - offset_ms,
+                    time.name,
+                );
+            };
+            // The time falls within the date, which can be another calendar day in the time's zone.
+            let elapsed_ms = match time.local_ms + default_offset_ms - offset_ms {
+                elapsed_ms if offset_ms == default_offset_ms => elapsed_ms,
+                elapsed_ms if time.name == START_TIME_NAME => elapsed_ms.rem_euclid(DAY_MS),
+                elapsed_ms => (elapsed_ms - 1).rem_euclid(DAY_MS) + 1,
+            };
+            (resolve_date(&date).0 + elapsed_ms, time.name)
         };
+        // In another zone than `FrTm`, an earlier time of day is on the next day.
+        let start_time = self.times.iter().rfind(|time| time.name == START_TIME_NAME);
+        let resolve_time = |time: &LocalTime| {
+            let (time_ms, name) = resolve_in_day(time);
+            let is_next_day = name != START_TIME_NAME
+                && start_time.is_some_and(|start| {
+                    get_offset_ms(start) != get_offset_ms(time) && time_ms < resolve_in_day(start).0
+                });
+            (time_ms + i64::from(is_next_day) * DAY_MS, name)
+        };
+        // In an unknown zone, a date or time has begun once the sender's own clock has reached it.
+        let reached_ms = self.creation_local_ms.min(Some(now_ms + MAX_OFFSET_MS));
+        let has_begun = |local_ms| stated_offset_ms.is_none() && reached_ms >= Some(local_ms);
         let times = self.times.iter().map(resolve_time);
-        let start_times = times.clone().filter(|&(_, name)| name == START_TIME_NAME);
-        let start = start_times.chain(self.start_dates.iter().map(resolve_date)).max();
+        let start_times =
+            times.clone().filter(|&(time_ms, name)| name == START_TIME_NAME && !has_begun(time_ms));
+        let start_dates =
+            self.start_dates.iter().filter(|it| it.offset_ms.is_some() || !has_begun(it.local_ms));
+        let start = start_times.chain(start_dates.map(resolve_date)).max();
         if let Some((start_ms, name)) = start.filter(|&(start_ms, _)| start_ms > now_ms) {
             return Err(ReasonCode::FutureDateNotSupported.with_detail(format!(
                 "{name} begins at {}, and the ledger settles on arrival; send the payment then, \
@@ -113,6 +142,23 @@ impl Schedule {
             end => Ok(end.map(|(end_ms, _)| convert_time(end_ms).as_millisecond() as u64)),
         }
     }
+
+    /// Returns the UTC offset of the values that have none.
+    fn find_default_offset_ms(&self) -> Option<i64> {
+        let date_offset_ms = self.settlement_date.and_then(|date| date.offset_ms);
+        let time_offset_ms = self.times.iter().find_map(|time| time.offset_ms);
+        date_offset_ms.or(time_offset_ms).or(self.sender_offset_ms)
+    }
+}
+
+/// Returns the number of days from 1970-01-01 to the date `text`, whatever its UTC offset is.
+pub(crate) fn parse_day(text: &str) -> Option<u32> {
+    u32::try_from(parse_date(split_offset(text).0)? / DAY_MS).ok()
+}
+
+/// Returns the last day since 1970 that has begun in any time zone at the Unix time `time_ms`.
+pub(crate) fn get_latest_day(time_ms: u64) -> i64 {
+    (time_ms as i64 + MAX_OFFSET_MS) / DAY_MS
 }
 
 fn get_midnight_ms(time_ms: i64) -> i64 {
@@ -139,7 +185,6 @@ fn parse_time(
 
 /// Separates a final `Z` or `+HH:MM`. Any other suffix stays, and makes the rest invalid.
 fn split_offset(text: &str) -> (&str, Option<i64>) {
-    const MAX_OFFSET_MS: i64 = 14 * 3_600_000;
     let split_numeric = || {
         let (rest, suffix) = text.split_at_checked(text.len().checked_sub("+HH:MM".len())?)?;
         let sign = [('+', 1), ('-', -1)].into_iter().find(|it| suffix.starts_with(it.0))?.1;

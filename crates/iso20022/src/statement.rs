@@ -4,18 +4,20 @@
 //! `TxsSummry` would precede the entries, whose totals are known only after them, so the totals are
 //! in `AddtlStmtInf`.
 
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use uuid::Uuid;
 use zledger_api::{
     Direction, EntryKind, Reason, StatementEncoder, StatementEntry, StatementLine,
     StatementSummary, StatementTotals,
 };
+use zledger_types::PaymentDetails;
 
 use crate::identification::{hash_ids, is_uetr};
 use crate::xml::XmlWriter;
 use crate::{CONTENT_TYPE, ReasonCode};
 
 const MAX_ACCOUNT_ID_LENGTH: usize = 34;
+const DAY_NANOSECONDS: i128 = SignedDuration::from_hours(24).as_nanos();
 
 /// Encodes one statement in constant memory.
 pub struct Camt053Encoder {
@@ -44,15 +46,26 @@ impl Camt053Encoder {
                 ("ITBD", format!("{end:.3}"))
             }
         };
+        let creation_time = match summary.is_closed || start <= self.request_time {
+            true => end.clone(),
+            false => format!("{:.3}", self.request_time),
+        };
+        // The period excludes its end, so one that ends at midnight closes on the day before.
+        let is_midnight = |it: &Timestamp| it.as_nanosecond() % DAY_NANOSECONDS == 0 && *it > start;
+        let midnight = summary.to.filter(|_| summary.is_closed).filter(is_midnight);
+        let last_time = midnight.map(|it| (it - SignedDuration::from_millis(1)).to_string());
         let start = start.to_string();
         let direction = summary.direction.map_or("", get_indicator);
-        let id = hash_ids(&["camt.053", &summary.account, &start, &end, direction]);
+        // An importer that drops repeated ids must still book the closed statement, and its revisions.
+        let kind = if summary.is_closed { "camt.053" } else { "camt.053 interim" };
+        let kind = summary.revision.map_or(kind.to_owned(), |it| format!("{kind} revision {it}"));
+        let id = hash_ids(&[&kind, &summary.account, &start, &end, direction]);
         let id = Uuid::from(id).simple().to_string();
         writer.open_document("camt.053.001.08");
         writer.open("BkToCstmrStmt");
         writer.write_element("GrpHdr", |writer| {
             writer.write_text("MsgId", &id);
-            writer.write_text("CreDtTm", &end);
+            writer.write_text("CreDtTm", &creation_time);
         });
         writer.open("Stmt");
         writer.write_text("Id", &id);
@@ -65,7 +78,8 @@ impl Camt053Encoder {
             writer.write_text("Ccy", &self.currency);
         });
         let opening = ("OPBD", &summary.opening_balance, &start);
-        for (code, amount, time) in [opening, (closing_code, &summary.closing_balance, &end)] {
+        let closing = (closing_code, &summary.closing_balance, last_time.as_ref().unwrap_or(&end));
+        for (code, amount, time) in [opening, closing] {
             writer.end_line();
             writer.write_element("Bal", |writer| {
                 writer.write_text("Tp/CdOrPrtry/Cd", code);
@@ -129,8 +143,13 @@ fn write_details(writer: &mut XmlWriter<'_>, entry: &StatementEntry) {
     let payment = entry.iso20022.as_ref();
     writer.write_element("Refs", |writer| {
         writer.write_optional_text("InstrId", payment.and_then(|it| it.instruction_id.as_deref()));
-        writer
-            .write_optional_text("EndToEndId", payment.and_then(|it| it.end_to_end_id.as_deref()));
+        // Release 0.1 wrote all that a summary has of the id, and a closed statement never changes.
+        let end_to_end_id = payment.and_then(|it| it.end_to_end_id.clone()).or_else(|| {
+            let summary =
+                PaymentDetails::parse_summary(entry.id.into(), payment.and(text)?)?.summary?;
+            Some(summary.end_to_end_prefix).filter(|id| !id.is_empty())
+        });
+        writer.write_optional_text("EndToEndId", end_to_end_id.as_deref());
         let uetr = payment.map_or(entry.counterparty.as_ref().and(Some(entry.id)), |it| it.uetr);
         writer.write_optional_text("UETR", uetr.filter(is_uetr).map(String::from).as_deref());
         writer.write_optional_text("TxId", payment.and_then(|it| it.transaction_id.as_deref()));

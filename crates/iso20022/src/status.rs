@@ -55,6 +55,7 @@ define_reason_codes! {
     InvalidNumberOfTransactions = "AM18",
     InvalidDate = "DT01",
     FutureDateNotSupported = "DT04",
+    DuplicatePayment = "DUPL",
     InvalidFileFormat = "FF01",
     Narrative = "NARR",
     InvalidDebtorBankIdentifier = "RC03",
@@ -83,7 +84,7 @@ impl ReasonCode {
             Self::FutureDateNotSupported => "the payment was not yet due when it first arrived",
             Self::InvalidCutOffTime => "the payment arrived after its time limit",
             Self::Duplication => {
-                "it was flagged as a duplicate, and its original may have another id"
+                "this copy is not paid, but its original may be paid under other ids"
             }
             _ => "the message that first had this id could not be settled as it instructed",
         }
@@ -128,7 +129,7 @@ pub enum PaymentStatus {
     Settled,
     /// `PDNG`: the money is held until the other region decides.
     Held,
-    /// `PDNG` with a reason: the payment was not found, and may still settle.
+    /// `PDNG` with a reason: the payment was not found or may be a recorded one, and may still settle.
     Unknown(StatusReason),
     /// `RJCT`: the payment will never settle, and the debtor's bank has the money.
     Rejected(StatusReason),

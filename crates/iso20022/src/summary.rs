@@ -11,7 +11,7 @@ use crate::xml::{Element, parse_document};
 use crate::{Body, MessageError, ReasonCode, StatusReason, parse_message};
 
 /// The rejections that can follow from a message alone, and so have no record.
-const UNRECORDED_CODES: [&str; 6] = ["AM01", "AM02", "AM05", "AM11", "AM12", "FF01"];
+const UNRECORDED_CODES: [&str; 7] = ["AG03", "AM01", "AM02", "AM05", "AM11", "AM12", "FF01"];
 
 /// What a client reads from a report.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,7 +29,7 @@ pub struct ReportSummary {
 pub struct TransactionSummary {
     /// `OrgnlEndToEndId`, `OrgnlTxId`, `OrgnlUETR` or `OrgnlMsgId`, whichever comes first.
     pub original_id: String,
-    /// `TxSts` or `GrpSts`.
+    /// `TxSts` or `GrpSts`. It is empty for a mix of pending and rejected payments.
     pub status: String,
     /// The reason code.
     pub reason: Option<String>,
@@ -46,13 +46,16 @@ pub struct TransactionSummary {
 #[error("the pacs.002 is not proven for {original_id:?}: {cause}")]
 pub struct ReportMismatch {
     original_id: String,
-    cause: &'static str,
+    cause: String,
 }
 
 impl ReportSummary {
     /// Parses the result of [`StatusReport::encode`](crate::StatusReport::encode).
     pub fn parse(bytes: &[u8]) -> Result<Self, MessageError> {
-        let document = parse_document(bytes)?;
+        Self::read_document(&parse_document(bytes)?)
+    }
+
+    pub(crate) fn read_document(document: &Element) -> Result<Self, MessageError> {
         let report = document.require_element("FIToFIPmtStsRpt")?;
         let transactions = report.list_children("TxInfAndSts").map(|it| read_summary(it, "TxSts"));
         let receipts = report.find_element("SplmtryData/Envlp/Receipts")?.into_iter();
@@ -116,7 +119,9 @@ impl ReportSummary {
 
     fn check_statuses(&self) -> Result<(), ReportMismatch> {
         let statuses = self.transactions.iter().map(|it| it.status.as_str());
-        if self.group.status != get_group_status(statuses) {
+        let status = self.group.status.as_str();
+        // Before protocol version 4, every mix is `PART`.
+        if !get_group_status(statuses).map_or(matches!(status, "" | "PART"), |it| it == status) {
             return Err(self.group.create_mismatch_error("GrpSts is not that of the transactions"));
         }
         self.transactions.iter().try_for_each(TransactionSummary::check_status)
@@ -131,7 +136,7 @@ impl TransactionSummary {
                 OutcomeStatus::Held => "PDNG",
                 _ => "RJCT",
             },
-            (None, Some("AG09" | "NARR")) => "PDNG",
+            (None, Some("AG09" | "DUPL" | "NARR")) => "PDNG",
             (None, Some(code)) if UNRECORDED_CODES.contains(&code) => "RJCT",
             (None, _) => {
                 return Err(self.create_mismatch_error("it has no receipt"));
@@ -143,8 +148,8 @@ impl TransactionSummary {
             .ok_or_else(|| self.create_mismatch_error("TxSts contradicts its outcome"))
     }
 
-    fn create_mismatch_error(&self, cause: &'static str) -> ReportMismatch {
-        ReportMismatch { original_id: self.original_id.clone(), cause }
+    pub(crate) fn create_mismatch_error(&self, cause: &str) -> ReportMismatch {
+        ReportMismatch { original_id: self.original_id.clone(), cause: cause.to_owned() }
     }
 }
 
@@ -154,13 +159,19 @@ fn read_summary(element: &Element, status_name: &str) -> Result<TransactionSumma
     let read_detail = |reason: &Element| {
         reason.list_children("AddtlInf").map(Element::get_text).collect::<Vec<_>>().join(" ")
     };
+    let (reason, explanation) = match Vec::from_iter(element.list_children("StsRsnInf"))[..] {
+        [first, second] if first.find_text("Rsn/Cd")? == Some("DUPL") => {
+            (Some("DUPL"), Some(second))
+        }
+        _ => (element.find_text("StsRsnInf/Rsn/Cd")?, element.find_element("StsRsnInf")?),
+    };
     let transfer_id = element.find_text("ClrSysRef")?.and_then(|id| id.parse().ok());
     let outcome = element.find_element("SplmtryData/Envlp/Outcome")?.zip(transfer_id);
     Ok(TransactionSummary {
         original_id: ids.next().map_or("", Element::get_text).to_owned(),
-        status: element.require_element(status_name)?.get_text().to_owned(),
-        reason: element.find_text("StsRsnInf/Rsn/Cd")?.map(str::to_owned),
-        detail: element.find_element("StsRsnInf")?.map(read_detail),
+        status: element.find_text(status_name)?.unwrap_or_default().to_owned(),
+        reason: reason.map(str::to_owned),
+        detail: explanation.map(read_detail),
         transfer_id,
         outcome: outcome.map(|(outcome, id)| read_outcome(outcome, id)).transpose()?,
     })

@@ -1,7 +1,7 @@
 //! The elements that say when and through which accounts a payment settles.
 //!
-//! A failure here rejects one payment, and is recorded. An earlier outcome under the payment's id
-//! therefore takes precedence, whichever release or time produced it.
+//! A failure here rejects one payment. An earlier outcome under the payment's id takes precedence,
+//! whichever release or time produced it.
 
 use crate::envelope::Envelope;
 use crate::party::NamedAccount;
@@ -19,6 +19,8 @@ pub(crate) struct Terms {
     pub schedule: Schedule,
     /// Set if the message asks for a way of settling that the ledger does not have.
     pub method_rejection: Option<StatusReason>,
+    /// Whether a separate cover payment moves the money.
+    pub has_cover: bool,
     pub settlement_accounts: Vec<NamedAccount>,
     /// Whether `SttlmMtd` is `INGA`, with which `SttlmAcct` can be the instructed agent's.
     pub can_credit_settlement_account: bool,
@@ -49,15 +51,16 @@ impl Terms {
     fn add_settlement_information(mut self, parent: &Element) -> Result<Self, StatusReason> {
         let Some(information) = parent.find_element("SttlmInf")? else { return Ok(self) };
         let method = information.find_text("SttlmMtd")?;
-        self.method_rejection = self.method_rejection.or(check_method(information, method).err());
+        let cover_agent = information.children.iter().find(|it| it.name.contains("RmbrsmntAgt"));
+        self.has_cover |= method == Some("COVE") || cover_agent.is_some();
+        self.method_rejection = self.method_rejection.or(check_method(method, cover_agent).err());
         self.can_credit_settlement_account |= method == Some("INGA");
         self.settlement_accounts.extend(NamedAccount::read(information, "SttlmAcct")?);
         Ok(self)
     }
 }
 
-fn check_method(information: &Element, method: Option<&str>) -> Result<(), StatusReason> {
-    let cover_agent = information.children.iter().find(|it| it.name.contains("RmbrsmntAgt"));
+fn check_method(method: Option<&str>, cover_agent: Option<&Element>) -> Result<(), StatusReason> {
     let detail = match (method, cover_agent) {
         (Some("COVE"), _) | (_, Some(_)) => format!(
             "{} says that a separate cover payment moves the money; send that pacs.009",

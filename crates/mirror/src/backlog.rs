@@ -1,27 +1,37 @@
 //! Determines when mirrors defer large work to the replay of buffered transfers.
 
-use zledger_types::{LinkMode, PeerView, RegionId, RegionView};
+use zledger_types::{DrainTimer, LinkMode, PeerView, RegionId, RegionView};
 
 /// A replay of fewer transfers than this ends too soon to need the priority.
 const LARGE_BACKLOG_COUNT: u64 = 50_000;
-/// After this long, mirrors proceed although the replay continues.
-const MAX_DEFERRAL_MS: u64 = 60_000;
+/// After this long, mirrors proceed although the replay continues. The backlog of four hours takes
+/// 260 s at the replay's lowest rate.
+const MAX_DEFERRAL_US: u64 = 300_000_000;
 
-/// Tracks for how long a large backlog has been replaying.
-#[derive(Default)]
+/// Tracks the progress of a large backlog's replay.
 pub struct BacklogMonitor {
-    replaying_since_ms: Option<u64>,
+    timer: DrainTimer,
+    /// The sum of the cursors of the links that replay a large backlog, if one does.
+    progress: Option<u64>,
+}
+
+impl Default for BacklogMonitor {
+    fn default() -> Self {
+        Self { timer: DrainTimer::new(MAX_DEFERRAL_US), progress: None }
+    }
 }
 
 impl BacklogMonitor {
     pub fn handle_view(&mut self, now_ms: u64, region: RegionId, view: &RegionView) {
-        let is_replaying =
-            view.peers.iter().any(|peer| count_replaying(region, peer) >= LARGE_BACKLOG_COUNT);
-        self.replaying_since_ms = is_replaying.then(|| self.replaying_since_ms.unwrap_or(now_ms));
+        let peers = view.peers.iter();
+        let replaying = peers.filter(|peer| count_replaying(region, peer) >= LARGE_BACKLOG_COUNT);
+        let cursors = replaying.map(|peer| peer.get_replay_cursor(region));
+        self.progress = cursors.reduce(u64::wrapping_add);
+        self.timer.observe_progress(self.progress, now_ms * 1000);
     }
 
-    pub fn should_defer(&self, now_ms: u64) -> bool {
-        self.replaying_since_ms.is_some_and(|since_ms| now_ms < since_ms + MAX_DEFERRAL_MS)
+    pub fn poll_should_defer(&mut self, now_ms: u64) -> bool {
+        self.timer.observe_progress(self.progress, now_ms * 1000)
     }
 }
 
@@ -31,11 +41,5 @@ fn count_replaying(region: RegionId, peer: &PeerView) -> u64 {
     if peer.link.mode == LinkMode::Autonomous && peer.link.target_count <= peer.resolved_count {
         return 0;
     }
-    let channel = peer
-        .recorded_head
-        .as_ref()
-        .and_then(|recorded_head| recorded_head.head.channels.get(region.index()));
-    let incoming =
-        channel.map_or(0, |channel| channel.sent_count.saturating_sub(peer.decided_count));
-    incoming.saturating_add(peer.sent_count.saturating_sub(peer.resolved_count))
+    peer.count_incoming(region).saturating_add(peer.count_outgoing())
 }

@@ -1,8 +1,9 @@
 //! What the leader does for one term: it serves other regions, and coordinates its own holders.
 
-mod assignment;
 mod coordinator;
 mod feed;
+mod prober;
+mod push;
 mod scan_receiver;
 mod scan_sender;
 mod send_cursor;
@@ -13,13 +14,19 @@ use zledger_types::{MAX_REGION_COUNT, MAX_REPLICA_COUNT, PriorityClass, RegionId
 
 use self::coordinator::Coordinator;
 use self::feed::Feed;
+pub use self::prober::Prober;
+pub use self::push::PushReceiver;
+use self::push::PushSender;
 use self::scan_sender::ScanSender;
 use crate::change_buffer::{ChangeBuffer, Delta};
-use crate::message::{MirrorReplicaStatus, Outbox, RegionMessage, ScanRequest, SessionId};
-use crate::{AccountScan, MirrorConfig};
+use crate::message::{
+    LinkedDelta, Message, MirrorReplicaStatus, Outbox, RegionMessage, RelayScope, ScanChunk,
+    ScanRequest, SessionId,
+};
+use crate::{AccountScan, MirrorConfig, MirrorReader};
 
 /// Changes up to this size use [`Lane::Control`]. Larger ones are only sent when pulled.
-pub const MAX_CONTROL_CLASS_BYTES: usize = 8 << 10;
+const MAX_CONTROL_CLASS_BYTES: usize = 8 << 10;
 const MAX_SCAN_SENDERS: usize = MAX_REGION_COUNT + MAX_REPLICA_COUNT;
 
 /// The parts of the mirror that outlive a term.
@@ -28,9 +35,22 @@ pub struct Context<'a> {
     pub config: &'a MirrorConfig,
     /// Indexed by region.
     pub buffers: &'a mut [ChangeBuffer],
+    pub push_receivers: &'a mut BTreeMap<RegionId, PushReceiver>,
     pub outbox: &'a mut Outbox,
     /// Whether a replay has priority over large transfers.
     pub should_defer: bool,
+    pub prober: &'a mut Prober,
+    pub reader: &'a MirrorReader,
+    pub view: Option<&'a RegionView>,
+    /// Whether protocol version 3 is active, so that every region confirms the pushes it relays.
+    pub has_linked_pushes: bool,
+}
+
+impl Context<'_> {
+    /// See [`Prober::poll_is_drained`].
+    fn poll_is_drained(&mut self, region: RegionId, lane: PriorityClass, sent_at_ms: u64) -> bool {
+        self.prober.poll_is_drained(self.now_ms, (region, lane), sent_at_ms, self.outbox)
+    }
 }
 
 /// See the module documentation.
@@ -38,6 +58,7 @@ pub struct Leader {
     coordinator: Coordinator,
     scan_senders: BTreeMap<(RegionId, SessionId), ScanSender>,
     source_ids: SessionId,
+    push_senders: Vec<PushSender>,
 }
 
 impl Leader {
@@ -46,6 +67,7 @@ impl Leader {
             coordinator: Coordinator::new(config, term),
             scan_senders: BTreeMap::new(),
             source_ids: SessionId { term, sequence: 0 },
+            push_senders: config.iter_origins().map(PushSender::new).collect(),
         }
     }
 
@@ -64,8 +86,8 @@ impl Leader {
         }
     }
 
-    pub fn handle_standby(&mut self, now_ms: u64, replica: u8) {
-        self.coordinator.assigner.handle_report(now_ms, replica, None);
+    pub fn push_delta(&mut self, context: &mut Context, linked: &LinkedDelta) {
+        self.push_senders.iter_mut().for_each(|sender| sender.push_delta(context, linked));
     }
 
     pub fn handle_scan(&mut self, scan: AccountScan) {
@@ -80,36 +102,77 @@ impl Leader {
         from: RegionId,
         message: RegionMessage,
     ) {
-        let Some(feed) = self.coordinator.feeds.get_mut(&from) else { return };
+        if !self.coordinator.feeds.contains_key(&from) {
+            return;
+        }
         match message {
-            RegionMessage::Push(delta) => context.buffers[from.index()].insert(delta),
+            RegionMessage::Push(_) => {}
+            RegionMessage::LinkedPush(linked) => {
+                if let Some(receiver) = context.push_receivers.get_mut(&from) {
+                    receiver.handle_push(linked);
+                }
+            }
             RegionMessage::Pull { origin, since_height, max_height } => {
                 respond_to_pull(context, from, origin, since_height, max_height);
             }
             RegionMessage::PullReply { origin, since_height, deltas } => {
-                let Some(buffer) = context.buffers.get_mut(origin.index()) else { return };
-                deltas.into_iter().for_each(|delta| buffer.insert(delta));
-                if origin == from && !buffer.has_successor(since_height) {
-                    feed.handle_origin_miss(since_height);
+                context.prober.handle_pull_reply(from, since_height);
+                if let Some(feed) = self.coordinator.feeds.get_mut(&origin) {
+                    feed.handle_pull_reply(context, from, since_height, deltas);
                 }
             }
-            RegionMessage::ScanRequest(request) => self.handle_scan_request(context, from, request),
-            RegionMessage::ScanChunk(chunk) => {
-                if let Some(receiver) = feed.scans.get_mut(&chunk.scan) {
-                    receiver.handle_chunk(context.now_ms, chunk);
-                }
+            RegionMessage::ScanRequest(request) => {
+                self.handle_scan_request(context, from, request, None)
+            }
+            RegionMessage::RelayedScanRequest(scope, request) => {
+                self.handle_scan_request(context, from, request, Some(scope))
+            }
+            RegionMessage::ScanChunk(chunk) => self.handle_scan_chunk(context, from, from, chunk),
+            RegionMessage::RelayedScanChunk(origin, chunk) => {
+                self.handle_scan_chunk(context, from, origin, chunk)
             }
             RegionMessage::ScanCancel(scan) => drop(self.scan_senders.remove(&(from, scan))),
-            RegionMessage::ScanAbort(scan) => drop(feed.scans.remove(&scan)),
+            RegionMessage::ScanAbort(scan) => {
+                for feed in self.coordinator.feeds.values_mut() {
+                    feed.scans.retain(|&id, receiver| (id, receiver.get_sender()) != (scan, from));
+                }
+            }
         }
     }
 
-    fn handle_scan_request(&mut self, context: &mut Context, from: RegionId, request: ScanRequest) {
+    fn handle_scan_chunk(
+        &mut self,
+        context: &Context,
+        from: RegionId,
+        origin: RegionId,
+        chunk: ScanChunk,
+    ) {
+        if let Some(feed) = self.coordinator.feeds.get_mut(&origin)
+            && let Some(receiver) = feed.scans.get_mut(&chunk.scan)
+            && receiver.get_sender() == from
+        {
+            receiver.handle_chunk(context.now_ms, chunk);
+        }
+    }
+
+    fn handle_scan_request(
+        &mut self,
+        context: &mut Context,
+        from: RegionId,
+        request: ScanRequest,
+        relay_scope: Option<RelayScope>,
+    ) {
         let (key, now_ms) = ((from, request.scan), context.now_ms);
-        if request.source.is_none() && self.scan_senders.len() < MAX_SCAN_SENDERS {
-            self.scan_senders.entry(key).or_insert_with(|| {
-                ScanSender::new(now_ms, from, request, self.source_ids.allocate_next())
-            });
+        if request.source.is_none()
+            && self.scan_senders.len() < MAX_SCAN_SENDERS
+            && !self.scan_senders.contains_key(&key)
+        {
+            let sender = ScanSender::new(now_ms, from, request, self.source_ids.allocate_next());
+            let sender = match relay_scope {
+                Some(scope) => sender.into_relay(context, scope),
+                None => Some(sender),
+            };
+            self.scan_senders.extend(sender.map(|sender| (key, sender)));
         }
         let sender = self.scan_senders.get_mut(&key);
         if !sender.is_some_and(|sender| sender.handle_request(now_ms, request)) {
@@ -120,8 +183,22 @@ impl Leader {
 
     pub fn poll(&mut self, context: &mut Context, view: &RegionView) {
         self.scan_senders.retain(|_, sender| !sender.is_expired(context.now_ms));
+        let cut = view.global.latest_checkpoint.as_ref().map(|checkpoint| &checkpoint.cut);
+        let checkpointed_height = cut.map_or(0, |cut| cut.get_height(context.config.region));
         for sender in self.scan_senders.values_mut() {
-            sender.poll(context.now_ms, context.outbox);
+            sender.poll(context, checkpointed_height);
+        }
+        self.push_senders.iter_mut().for_each(|sender| sender.advance_window(context));
+        for (&origin, receiver) in context.push_receivers.iter_mut() {
+            let height = cut.map_or(0, |cut| cut.get_height(origin));
+            let pushes = receiver.poll_shared(context.now_ms, height);
+            if !pushes.is_empty() {
+                let message = Message::SharedPushes(origin, pushes);
+                let voters = view.membership.get_current().list_voters();
+                for voter in voters.filter(|&voter| voter != context.config.replica) {
+                    context.outbox.send_to_replica(voter, &message);
+                }
+            }
         }
         self.coordinator.poll(context, view);
     }
@@ -141,8 +218,9 @@ fn respond_to_pull(
 ) {
     let Some(buffer) = context.buffers.get(origin.index()) else { return };
     let deltas: Vec<_> = buffer.get_chain(since_height, max_height).into_iter().cloned().collect();
-    let is_small =
-        deltas.iter().map(Delta::get_byte_count).sum::<usize>() <= MAX_CONTROL_CLASS_BYTES;
+    let byte_count: usize = deltas.iter().map(Delta::get_byte_count).sum();
+    // An empty reply answers a probe or starts a scan. Neither may overtake queued data.
+    let is_small = (1..=MAX_CONTROL_CLASS_BYTES).contains(&byte_count);
     let lane = if is_small { PriorityClass::Control } else { PriorityClass::Background };
     let message = RegionMessage::PullReply { origin, since_height, deltas };
     context.outbox.send_to_region(requester, lane, message);

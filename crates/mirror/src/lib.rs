@@ -8,8 +8,8 @@
 //! | Role | Runs on | Job |
 //! |---|---|---|
 //! | Origin | the leader | Pushes each seal's changes to the other regions, and answers pulls and scans |
-//! | Coordinator | the leader | Advances the region's holders to a target checkpoint, then proposes it as readable |
-//! | Holder | `holder_count` replicas, which the leader chooses | Stores layers of accounts on disk, and serves reads |
+//! | Coordinator | the leader | Advances the region's holders to a target checkpoint, and proposes it as readable once a majority of the voters has it |
+//! | Holder | every replica | Stores layers of accounts on disk, serves reads, and copies from other holders in an outage |
 //!
 //! Mirrors are recomputable. A lost message, a crash or a damaged file delays the readable
 //! checkpoint, and never causes a wrong answer or stops the replica. The crate reads no clock and
@@ -18,12 +18,14 @@
 mod backlog;
 mod change_buffer;
 mod chunk;
+mod copier;
 mod leader;
 mod message;
 mod mirror;
 mod mirror_replica;
 mod pacer;
 mod reader;
+mod rebuild;
 mod store;
 mod target;
 

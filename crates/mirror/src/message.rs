@@ -2,11 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{PriorityClass, RegionId};
+use zledger_types::{AccountId, Hash, PriorityClass, ProtocolVersion, RegionId};
 
 use crate::MirrorOutput;
 use crate::change_buffer::Delta;
 use crate::chunk::Chunk;
+use crate::store::PinnedHead;
 use crate::target::Target;
 
 /// The wire format.
@@ -15,13 +16,36 @@ pub enum Message {
     Status(MirrorReplicaStatus),
     MirrorReplica(MirrorReplicaMessage),
     Region(RegionMessage),
-    /// From a replica that holds no mirror to its leader, periodically.
+    /// Only releases 0.1 and 0.2 use it.
     Standby,
-    Assignment(Assignment),
+    /// Likewise.
+    Assignment(u64, u64, Vec<u8>, Vec<u8>),
+    /// From one holder to another, which answers only if it can.
+    CopyRequest(CopyRequest),
+    /// From a leader to the other voters: pushes of the region that no checkpoint has confirmed.
+    SharedPushes(RegionId, Vec<LinkedDelta>),
+    /// From a holder to the other members, periodically, until it has the readable checkpoint after
+    /// its start or its rebuild. Only in a ledger that was upgraded to protocol version 3.
+    Fetching,
 }
 
 impl Format for Message {
     const TAG: Tag = Tag::MirrorMessage;
+
+    fn get_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Region(
+                RegionMessage::LinkedPush(_)
+                | RegionMessage::RelayedScanRequest(..)
+                | RegionMessage::RelayedScanChunk(..),
+            )
+            | Self::CopyRequest(_)
+            | Self::SharedPushes(..)
+            | Self::Fetching
+            | Self::MirrorReplica(MirrorReplicaMessage::CopyReply(_)) => ProtocolVersion::V3,
+            _ => ProtocolVersion::V1,
+        }
+    }
 }
 
 /// An id that increases within one region, across leaders.
@@ -50,18 +74,6 @@ pub struct MirrorReplicaStatus {
     pub origins: Vec<OriginStatus>,
 }
 
-/// From a leader to its replicas. A replica that neither list names keeps its role.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Assignment {
-    pub term: u64,
-    /// Increases within a term.
-    pub sequence: u64,
-    /// The responsive replicas that hold mirrors, or are to begin.
-    pub mirror_replicas: Vec<u8>,
-    /// The replicas that are to delete theirs.
-    pub removed: Vec<u8>,
-}
-
 /// A holder's progress on one origin.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OriginStatus {
@@ -71,20 +83,42 @@ pub struct OriginStatus {
     pub scan: Option<(SessionId, u64)>,
 }
 
-/// From a leader to a holder.
+/// From a leader to a holder, except that any holder can send a [`CopyReply`].
 #[derive(Debug, Serialize, Deserialize)]
 pub enum MirrorReplicaMessage {
     Target(Target),
     Delta { origin: RegionId, delta: Delta },
     ScanChunk { origin: RegionId, chunk: ScanChunk },
+    CopyReply(CopyReply),
+}
+
+/// Asks for the accounts of `origin` at `checkpoint`, from `first_id` on.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CopyRequest {
+    pub origin: RegionId,
+    pub checkpoint: u64,
+    pub first_id: AccountId,
+}
+
+/// The requested accounts below `next_id`, or all the rest without one.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CopyReply {
+    pub request: CopyRequest,
+    pub head: PinnedHead,
+    pub accounts: Chunk,
+    pub next_id: Option<AccountId>,
+    /// See [`Contents::is_legacy`](crate::store::Contents::is_legacy).
+    pub is_legacy: bool,
 }
 
 /// From one region's leader to another's.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum RegionMessage {
-    /// The sender's changes at one seal.
+    /// The sender's changes at one seal, before protocol version 3. They cannot be confirmed, so
+    /// only releases 0.1 and 0.2 use them.
     Push(Delta),
-    /// Asks for the buffered changes of `origin`, which need not be the receiver.
+    /// Asks for the buffered changes of `origin`, which need not be the receiver. A checkpoint
+    /// covers `max_height`.
     Pull { origin: RegionId, since_height: u64, max_height: u64 },
     /// Without deltas if the sender's buffer does not have the one after `since_height`.
     PullReply { origin: RegionId, since_height: u64, deltas: Vec<Delta> },
@@ -94,8 +128,32 @@ pub enum RegionMessage {
     ScanChunk(ScanChunk),
     /// The requester needs no more chunks of the scan.
     ScanCancel(SessionId),
-    /// The origin cannot continue the scan.
+    /// The sender cannot continue the scan.
     ScanAbort(SessionId),
+    /// The sender's changes at one seal.
+    LinkedPush(LinkedDelta),
+    /// Like [`Self::ScanRequest`], for the receiver's mirror of a third region.
+    RelayedScanRequest(RelayScope, ScanRequest),
+    /// Part of a scan of the sender's mirror of this region.
+    RelayedScanChunk(RegionId, ScanChunk),
+}
+
+/// What a scan of another region's mirror may contain.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RelayScope {
+    pub origin: RegionId,
+    /// The height of a checkpointed head of `origin`.
+    pub max_height: u64,
+}
+
+/// One seal's changes, with the roots of the origin's block tree that identify their chain.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LinkedDelta {
+    pub delta: Delta,
+    /// The root at `delta.since_height`, unless the sender's mirror missed that seal.
+    pub since_root: Option<Hash>,
+    /// The root at `delta.height`.
+    pub root: Hash,
 }
 
 /// The requester's state of one scan.
@@ -116,7 +174,7 @@ pub struct ScanRequest {
 pub struct ScanChunk {
     /// Chosen by the requester.
     pub scan: SessionId,
-    /// Chosen by the origin. Two of its leaders may answer one request, with different chunks.
+    /// Chosen by the sender. Two of its leaders may answer one request, with different chunks.
     pub source: SessionId,
     pub since_height: u64,
     pub height: u64,
@@ -130,26 +188,12 @@ pub struct ScanChunk {
 pub struct Outbox(pub Vec<MirrorOutput>);
 
 impl Outbox {
+    pub fn send_to_replica(&mut self, replica: u8, message: &Message) {
+        self.0.push(MirrorOutput::SendToReplica(replica, message.encode().into()));
+    }
+
     pub fn send_to_mirror_replica(&mut self, mirror_replica: u8, message: MirrorReplicaMessage) {
-        self.0.push(MirrorOutput::SendToReplica(
-            mirror_replica,
-            Message::MirrorReplica(message).encode().into(),
-        ));
-    }
-
-    pub fn send_to_leader(&mut self, leader: u8, status: MirrorReplicaStatus) {
-        self.0.push(MirrorOutput::SendToReplica(leader, Message::Status(status).encode().into()));
-    }
-
-    pub fn send_standby(&mut self, leader: u8) {
-        self.0.push(MirrorOutput::SendToReplica(leader, Message::Standby.encode().into()));
-    }
-
-    pub fn send_assignment(&mut self, replica: u8, assignment: Assignment) {
-        self.0.push(MirrorOutput::SendToReplica(
-            replica,
-            Message::Assignment(assignment).encode().into(),
-        ));
+        self.send_to_replica(mirror_replica, &Message::MirrorReplica(message));
     }
 
     pub fn send_to_region(
@@ -160,5 +204,17 @@ impl Outbox {
     ) {
         let payload = Message::Region(message).encode().into();
         self.0.push(MirrorOutput::SendToRegion(region, lane, payload));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zledger_types::encoding::FormatSamples;
+
+    use super::*;
+
+    #[test]
+    fn released_variants_are_unchanged() {
+        FormatSamples::default().add_shared::<Message>().assert_compatible("mirror.txt");
     }
 }

@@ -1,5 +1,6 @@
 //! The actor that runs on every replica, and dispatches to its current roles.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -7,14 +8,15 @@ use bytes::Bytes;
 use zledger_storage::Disk;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Account, AccountChanges, Control, Genesis, Now, PriorityClass, RegionId, RegionView,
+    Account, AccountChanges, Control, Genesis, Hash, Now, PriorityClass, ProtocolVersion, RegionId,
+    RegionView, TreeHead,
 };
 
 use crate::MirrorReader;
 use crate::backlog::BacklogMonitor;
 use crate::change_buffer::{ChangeBuffer, Delta};
-use crate::leader::{Context, Leader, MAX_CONTROL_CLASS_BYTES};
-use crate::message::{Assignment, Message, Outbox, RegionMessage};
+use crate::leader::{Context, Leader, Prober, PushReceiver};
+use crate::message::{LinkedDelta, Message, MirrorReplicaMessage, Outbox};
 use crate::mirror_replica::MirrorReplica;
 use crate::store::Store;
 
@@ -22,9 +24,8 @@ use crate::store::Store;
 const CHANGE_BUFFER_BYTES: usize = 48 << 20;
 /// After a disk error, the holder pauses for this long and then reopens its files.
 const REOPEN_DELAY_MS: u64 = 2000;
-const STANDBY_INTERVAL_MS: u64 = 500;
 
-/// Identifies the replica and its region's holders.
+/// Identifies the replica.
 #[derive(Clone, Debug)]
 pub struct MirrorConfig {
     /// The trust root.
@@ -33,9 +34,8 @@ pub struct MirrorConfig {
     pub region: RegionId,
     /// The replica's index.
     pub replica: u8,
-    /// The number of replicas that hold mirrors, at first those with the lowest indexes. Usually
-    /// 3, or the replica count if that is lower.
-    pub mirror_replica_count: u8,
+    /// Unique to the data directory. An earlier cluster can have had the same trust root.
+    pub directory_id: Hash,
 }
 
 impl MirrorConfig {
@@ -80,55 +80,45 @@ pub struct Mirror {
     view: Option<Arc<RegionView>>,
     backlog: BacklogMonitor,
     /// Indexed by region. Followers fill their own region's too, in case they become the leader.
+    /// Those of other regions contain only changes that a checkpoint covers.
     buffers: Vec<ChangeBuffer>,
+    push_receivers: BTreeMap<RegionId, PushReceiver>,
+    /// The block tree at the last call of [`Self::handle_changes`].
+    last_seal: Option<TreeHead>,
+    prober: Prober,
     leader_replica: Option<u8>,
     leader: Option<Leader>,
     mirror_replica: Option<MirrorReplica>,
-    /// Set while this replica is a holder whose store is not open.
+    /// Set while the store is not open, unless there is no other region.
     open_store_at_ms: Option<u64>,
-    /// The term and sequence of the last assignment.
-    assignment_id: (u64, u64),
-    next_standby_ms: u64,
     outbox: Outbox,
 }
 
 impl Mirror {
     /// Opens the files in `disk` whose names start with `mirror-`, and discards damaged ones.
-    /// Fails only if `config` is invalid.
-    pub fn open(config: MirrorConfig, disk: Arc<dyn Disk>) -> io::Result<(Self, MirrorReader)> {
+    pub fn open(config: MirrorConfig, disk: Arc<dyn Disk>) -> (Self, MirrorReader) {
         let regions = config.genesis.regions();
-        let replica_count = regions.get(config.region.index()).map_or(0, |r| r.replica_keys.len());
-        if !(1..=replica_count).contains(&config.mirror_replica_count.into()) {
-            let message = format!(
-                "holder_count is {}; expected 1 to {replica_count}, the replica count of region {}",
-                config.mirror_replica_count, config.region
-            );
-            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
-        }
-        let is_mirror_replica = regions.len() > 1
-            && (config.replica < config.mirror_replica_count
-                || Store::has_files(&*disk).unwrap_or(false));
-        let reader = MirrorReader::default();
-        reader.publish_mirror_replicas((0..config.mirror_replica_count).collect());
+        let is_mirror_replica = regions.len() > 1;
         let buffer_bytes = CHANGE_BUFFER_BYTES / regions.len();
         let mut mirror = Self {
             buffers: regions.iter().map(|_| ChangeBuffer::new(buffer_bytes)).collect(),
+            push_receivers: config.iter_origins().map(|it| (it, PushReceiver::default())).collect(),
             config,
             disk,
-            reader,
+            reader: MirrorReader::default(),
+            last_seal: None,
+            prober: Prober::default(),
             view: None,
             backlog: BacklogMonitor::default(),
             leader_replica: None,
             leader: None,
             mirror_replica: None,
             open_store_at_ms: is_mirror_replica.then_some(0),
-            assignment_id: (0, 0),
-            next_standby_ms: 0,
             outbox: Outbox::default(),
         };
         mirror.poll_mirror_replica(0);
         let reader = mirror.reader.clone();
-        Ok((mirror, reader))
+        (mirror, reader)
     }
 
     /// Call at every seal, and when the latest or the readable checkpoint changes.
@@ -145,20 +135,18 @@ impl Mirror {
         self.leader = is_leader.then(|| current.unwrap_or_else(|| Leader::new(&self.config, term)));
     }
 
-    /// Call at every seal, on every replica.
-    pub fn handle_changes(&mut self, changes: Arc<AccountChanges>) {
+    /// Call at every seal, on every replica. `root` is that of the block tree in the seal's head.
+    pub fn handle_changes(&mut self, now: Now, changes: Arc<AccountChanges>, root: Hash) {
         if !self.has_origins() {
             return;
         }
+        let previous = self.last_seal.replace(TreeHead { size: changes.height, root });
+        let since_root = previous.filter(|it| it.size == changes.previous_height).map(|it| it.root);
         // Changes that are too large leave a gap in the buffer, which a scan covers.
         let Some(delta) = Delta::encode(changes) else { return };
-        if self.leader.is_some() && delta.get_byte_count() <= MAX_CONTROL_CLASS_BYTES {
-            for region in self.config.iter_origins() {
-                let message = RegionMessage::Push(delta.clone());
-                self.outbox.send_to_region(region, PriorityClass::Control, message);
-            }
-        }
-        self.buffers[self.config.region.index()].insert(delta);
+        let linked = LinkedDelta { delta, since_root, root };
+        self.run_as_leader(now, |leader, context| leader.push_delta(context, &linked));
+        self.buffers[self.config.region.index()].insert(linked.delta);
     }
 
     /// Call once for each [`MirrorOutput::RequestScan`].
@@ -181,15 +169,26 @@ impl Mirror {
                     mirror_replica.handle_message(message);
                 }
             }
-            Ok(Message::Standby) => {
-                self.run_as_leader(now, |leader, context| {
-                    leader.handle_standby(context.now_ms, from)
-                });
+            Ok(Message::Fetching) => {
+                if let Some(mirror_replica) = &mut self.mirror_replica {
+                    mirror_replica.handle_fetching(now.monotonic_ms(), from);
+                }
             }
-            Ok(Message::Assignment(assignment)) if self.leader_replica == Some(from) => {
-                self.handle_assignment(assignment);
+            Ok(Message::CopyRequest(request)) => {
+                // A replica that follows no leader may have the disk of another cluster.
+                if self.leader_replica.is_some()
+                    && let Some(reply) = self.reader.read_accounts(request)
+                {
+                    self.outbox
+                        .send_to_mirror_replica(from, MirrorReplicaMessage::CopyReply(reply));
+                }
             }
-            Ok(Message::Assignment(_)) => {}
+            Ok(Message::SharedPushes(origin, pushes)) => {
+                if let Some(receiver) = self.push_receivers.get_mut(&origin) {
+                    pushes.into_iter().for_each(|linked| receiver.handle_push(linked));
+                }
+            }
+            Ok(Message::Standby | Message::Assignment(..)) => {}
             Ok(Message::Region(_)) => tracing::warn!(from, "a replica sent a region's message"),
             Err(error) => tracing::warn!(%error, from, "dropping a replica's mirror message"),
         }
@@ -208,7 +207,7 @@ impl Mirror {
         }
     }
 
-    /// Limits the disk writes of this replica's present holder, if it has one.
+    /// Limits the holder's disk writes, if its store is open.
     pub fn set_write_rate(&mut self, bytes_per_second: u64) {
         if let Some(mirror_replica) = &mut self.mirror_replica {
             mirror_replica.set_write_rate(bytes_per_second);
@@ -219,14 +218,19 @@ impl Mirror {
     /// logged and retried instead of returned, because a mirror can be rebuilt.
     pub fn poll_output(&mut self, now: Now) -> io::Result<Vec<MirrorOutput>> {
         self.poll_mirror_replica(now.monotonic_ms());
-        self.poll_standby(now.monotonic_ms());
         let mut outputs = Vec::new();
         self.flush_outbox(now, &mut outputs);
         if let Some(view) = self.view.clone() {
+            self.confirm_pushes(&view);
             self.run_as_leader(now, |leader, context| leader.poll(context, &view));
         }
         self.flush_outbox(now, &mut outputs);
         Ok(outputs)
+    }
+
+    /// Returns the error of each layer that was discarded as damaged since the previous call.
+    pub fn take_damage(&mut self) -> Vec<String> {
+        self.mirror_replica.as_mut().map_or_else(Vec::new, MirrorReplica::take_damage)
     }
 
     /// Returns whether a scan or a large merge is in progress or waiting.
@@ -235,8 +239,26 @@ impl Mirror {
             || self.mirror_replica.as_ref().is_some_and(MirrorReplica::has_background_work)
     }
 
+    /// Lists the regions whose accounts this replica has lacked since its start, and may yet copy
+    /// from another replica. Replacing that replica's disk could lose them until their region returns.
+    pub fn list_uncopied_origins(&self, now: Now) -> Vec<RegionId> {
+        let mirror_replica = self.mirror_replica.as_ref();
+        mirror_replica.map_or_else(Vec::new, |mirror_replica| {
+            mirror_replica.list_uncopied_origins(now.monotonic_ms())
+        })
+    }
+
     fn has_origins(&self) -> bool {
         self.buffers.len() > 1
+    }
+
+    fn confirm_pushes(&mut self, view: &RegionView) {
+        let Some(checkpoint) = &view.global.latest_checkpoint else { return };
+        for (&origin, receiver) in &mut self.push_receivers {
+            if let Some(head) = checkpoint.cut.get_head(origin) {
+                receiver.confirm_deltas(head.blocks, &mut self.buffers[origin.index()]);
+            }
+        }
     }
 
     fn run_as_leader(&mut self, now: Now, action: impl FnOnce(&mut Leader, &mut Context)) {
@@ -245,49 +267,16 @@ impl Mirror {
             now_ms: now.monotonic_ms(),
             config: &self.config,
             buffers: &mut self.buffers,
+            push_receivers: &mut self.push_receivers,
             outbox: &mut self.outbox,
-            should_defer: self.backlog.should_defer(now.monotonic_ms()),
+            prober: &mut self.prober,
+            reader: &self.reader,
+            view: self.view.as_deref(),
+            has_linked_pushes: (self.view.as_ref())
+                .is_some_and(|view| view.administration.protocol_version >= ProtocolVersion::V3),
+            should_defer: self.backlog.poll_should_defer(now.monotonic_ms()),
         };
         action(leader, &mut context);
-    }
-
-    fn handle_assignment(
-        &mut self,
-        Assignment { term, sequence, mut mirror_replicas, removed }: Assignment,
-    ) {
-        if (term, sequence) <= self.assignment_id {
-            return;
-        }
-        self.assignment_id = (term, sequence);
-        let is_mirror_replica = self.mirror_replica.is_some() || self.open_store_at_ms.is_some();
-        if !is_mirror_replica && mirror_replicas.contains(&self.config.replica) {
-            tracing::info!("this replica replaces a mirror holder");
-            self.open_store_at_ms = Some(0);
-        } else if is_mirror_replica && removed.contains(&self.config.replica) {
-            tracing::info!("other replicas hold the mirrors; removing this replica's");
-            (self.mirror_replica, self.open_store_at_ms) = (None, None);
-            if let Err(error) = Store::remove_files(&*self.disk, &self.reader) {
-                tracing::warn!(%error, "the mirror's files stay until the next start");
-            }
-        }
-        // A new leader has not yet heard from every holder.
-        let mut previous = self.reader.list_mirror_replicas();
-        previous.retain(|mirror_replica| {
-            !mirror_replicas.contains(mirror_replica) && !removed.contains(mirror_replica)
-        });
-        mirror_replicas.extend(previous);
-        mirror_replicas.truncate(self.config.mirror_replica_count.into());
-        self.reader.publish_mirror_replicas(mirror_replicas);
-    }
-
-    fn poll_standby(&mut self, now_ms: u64) {
-        let is_standby = self.mirror_replica.is_none() && self.open_store_at_ms.is_none();
-        if let Some(leader) = self.leader_replica.filter(|_| is_standby && self.has_origins())
-            && now_ms >= self.next_standby_ms
-        {
-            self.next_standby_ms = now_ms + STANDBY_INTERVAL_MS;
-            self.outbox.send_standby(leader);
-        }
     }
 
     fn poll_mirror_replica(&mut self, now_ms: u64) {
@@ -301,15 +290,22 @@ impl Mirror {
     fn run_mirror_replica_step(&mut self, now_ms: u64) -> io::Result<()> {
         if self.open_store_at_ms.take_if(|at_ms| now_ms >= *at_ms).is_some() {
             let store = Store::open(&self.config, &self.disk, self.reader.clone())?;
-            self.mirror_replica = Some(MirrorReplica::new(store, self.buffers.len()));
+            self.mirror_replica = Some(MirrorReplica::new(store, &self.config));
         }
         let Some(mirror_replica) = &mut self.mirror_replica else { return Ok(()) };
-        let readable_checkpoint = self.view.as_ref().map_or(0, |view| view.readable_checkpoint);
-        mirror_replica.run_step(now_ms, readable_checkpoint, self.backlog.should_defer(now_ms))?;
+        let (view, should_defer) = (self.view.as_deref(), self.backlog.poll_should_defer(now_ms));
+        mirror_replica.run_step(now_ms, view, should_defer)?;
+        if let Some(view) = view {
+            let has_leader = self.leader_replica.is_some();
+            mirror_replica.poll_copies(now_ms, view, has_leader, should_defer, &mut self.outbox);
+        }
         if let Some(leader) = self.leader_replica
             && let Some(status) = mirror_replica.poll_status(now_ms)
         {
-            self.outbox.send_to_leader(leader, status);
+            self.outbox.send_to_replica(leader, &Message::Status(status));
+            if let Some(view) = view {
+                mirror_replica.announce_fetching(view, &mut self.outbox);
+            }
         }
         Ok(())
     }

@@ -1,13 +1,18 @@
 //! The holder: applies what its leader sends to the [`Store`], and reports its progress.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
+use zledger_types::{ProtocolVersion, RegionId, RegionView};
+
+use crate::MirrorConfig;
 use crate::change_buffer::Delta;
+use crate::copier::Copier;
 use crate::message::{
-    MirrorReplicaMessage, MirrorReplicaStatus, OriginStatus, ScanChunk, SessionId,
+    MirrorReplicaMessage, MirrorReplicaStatus, OriginStatus, Outbox, ScanChunk, SessionId,
 };
 use crate::pacer::Pacer;
+use crate::rebuild::RebuildSchedule;
 use crate::store::{LayerWriter, Store};
 use crate::target::Target;
 
@@ -17,6 +22,12 @@ const STATUS_INTERVAL_MS: u64 = 250;
 /// Changes that no checkpoint has committed are committed after this long.
 const COMMIT_DELAY_MS: u64 = 3000;
 const SCAN_TIMEOUT_MS: u64 = 30_000;
+/// A scan without a chunk for this long no longer defers copies. The leader may have excluded this
+/// holder from it.
+const SCAN_IDLE_MS: u64 = 5000;
+/// After its legacy layers are discarded, a holder waits this long for a scan. A copy could be of
+/// another holder's legacy layers.
+const REBUILD_COPY_DELAY_MS: u64 = 10_000;
 
 /// A scan whose chunks are being written.
 struct ScanWriter {
@@ -34,18 +45,25 @@ pub struct MirrorReplica {
     target: Option<Target>,
     /// Indexed by origin.
     scans: Vec<Option<ScanWriter>>,
+    copiers: BTreeMap<RegionId, Copier>,
+    rebuild_schedule: RebuildSchedule,
+    copies_deferred_until_ms: u64,
     clean_at_ms: u64,
     sent_status: Option<(MirrorReplicaStatus, u64)>,
 }
 
 impl MirrorReplica {
-    pub fn new(store: Store, region_count: usize) -> Self {
+    pub fn new(store: Store, config: &MirrorConfig) -> Self {
+        let copiers = config.iter_origins().map(|origin| (origin, Copier::new(origin, &store)));
         Self {
+            copiers: copiers.collect(),
             store,
             pacer: Pacer::default(),
             queue: VecDeque::new(),
             target: None,
-            scans: (0..region_count).map(|_| None).collect(),
+            scans: config.genesis.region_ids().map(|_| None).collect(),
+            rebuild_schedule: RebuildSchedule::new(config),
+            copies_deferred_until_ms: 0,
             clean_at_ms: 0,
             sent_status: None,
         }
@@ -56,10 +74,21 @@ impl MirrorReplica {
             MirrorReplicaMessage::Target(target) => target.heads.len() == self.scans.len(),
             MirrorReplicaMessage::Delta { origin, .. }
             | MirrorReplicaMessage::ScanChunk { origin, .. } => origin.index() < self.scans.len(),
+            MirrorReplicaMessage::CopyReply(_) => true,
         };
         if is_valid && self.queue.len() < MAX_QUEUED_MESSAGES {
             self.queue.push_back(message);
         }
+    }
+
+    pub fn handle_fetching(&mut self, now_ms: u64, mirror_replica: u8) {
+        self.rebuild_schedule.handle_fetching(now_ms, mirror_replica);
+    }
+
+    /// See [`RebuildSchedule::announce_fetching`].
+    pub fn announce_fetching(&mut self, view: &RegionView, outbox: &mut Outbox) {
+        let is_view_current = self.is_view_current(view);
+        self.rebuild_schedule.announce_fetching(view, is_view_current, &self.store, outbox);
     }
 
     pub fn set_write_rate(&mut self, bytes_per_second: u64) {
@@ -67,8 +96,19 @@ impl MirrorReplica {
     }
 
     /// Applies queued messages and then merges, as far as the pacer allows.
-    pub fn run_step(&mut self, now_ms: u64, readable: u64, defer_large: bool) -> io::Result<()> {
-        self.store.set_readable_checkpoint(readable);
+    pub fn run_step(
+        &mut self,
+        now_ms: u64,
+        view: Option<&RegionView>,
+        defer_large: bool,
+    ) -> io::Result<()> {
+        if let Some(view) = view {
+            self.store.set_readable_checkpoint(view.readable_checkpoint);
+            if view.administration.protocol_version >= ProtocolVersion::V3 && self.store.is_legacy()
+            {
+                self.rebuild_if_due(now_ms, view, defer_large)?;
+            }
+        }
         self.store.discard_corrupted_layers();
         self.pacer.refill(now_ms);
         while self.pacer.has_budget()
@@ -89,6 +129,32 @@ impl MirrorReplica {
         Ok(())
     }
 
+    fn rebuild_if_due(
+        &mut self,
+        now_ms: u64,
+        view: &RegionView,
+        is_deferred: bool,
+    ) -> io::Result<()> {
+        if self.store.has_layers() {
+            // A replica that still executes its log sees advances of the past.
+            if !self.is_view_current(view)
+                || !self.rebuild_schedule.poll_is_due(now_ms, view, is_deferred)
+            {
+                return Ok(());
+            }
+            tracing::info!("rebuilding the mirrors from before protocol version 3");
+            self.copies_deferred_until_ms = now_ms + REBUILD_COPY_DELAY_MS;
+        }
+        self.scans.fill_with(|| None);
+        self.store.clear()
+    }
+
+    /// Returns whether `view` has the checkpoint of the leader's target.
+    fn is_view_current(&self, view: &RegionView) -> bool {
+        let latest_number = view.global.latest_checkpoint.as_ref().map_or(0, |it| it.number);
+        self.target.as_ref().is_some_and(|target| target.number <= latest_number)
+    }
+
     fn apply_message(&mut self, now_ms: u64, message: MirrorReplicaMessage) -> io::Result<()> {
         match message {
             MirrorReplicaMessage::Target(target) => self.target = Some(target),
@@ -98,9 +164,17 @@ impl MirrorReplica {
             MirrorReplicaMessage::ScanChunk { origin, chunk } => {
                 self.apply_scan_chunk(now_ms, origin.index(), &chunk)?;
             }
+            MirrorReplicaMessage::CopyReply(reply) => {
+                if let Some(copier) = self.copiers.get_mut(&reply.request.origin) {
+                    copier.apply_reply(now_ms, reply, &mut self.store, &mut self.pacer)?;
+                }
+            }
         }
         if let Some(target) = &self.target {
-            self.store.pin_if_reached(target)?;
+            let is_lost = |origin: usize| {
+                self.copiers.get(&RegionId(origin as u8)).is_some_and(Copier::has_no_source)
+            };
+            self.store.pin_if_reached(target, is_lost)?;
         }
         if !self.store.is_dirty() {
             self.clean_at_ms = now_ms;
@@ -146,6 +220,31 @@ impl MirrorReplica {
         }
     }
 
+    /// Asks other holders for the origins that this one cannot serve.
+    pub fn poll_copies(
+        &mut self,
+        now_ms: u64,
+        view: &RegionView,
+        has_leader: bool,
+        defer_large: bool,
+        outbox: &mut Outbox,
+    ) {
+        let is_active = |scan: &ScanWriter| now_ms < scan.written_at_ms + SCAN_IDLE_MS;
+        let is_deferred = defer_large
+            || now_ms < self.copies_deferred_until_ms
+            || self.scans.iter().flatten().any(is_active);
+        let is_view_current = has_leader && self.is_view_current(view);
+        for copier in self.copiers.values_mut() {
+            copier.poll_request(now_ms, view, is_view_current, &self.store, is_deferred, outbox);
+        }
+    }
+
+    /// See [`Mirror::list_uncopied_origins`](crate::Mirror::list_uncopied_origins).
+    pub fn list_uncopied_origins(&self, now_ms: u64) -> Vec<RegionId> {
+        let pending = self.copiers.iter().filter(|(_, it)| it.is_first_copy_pending(now_ms));
+        pending.map(|(&origin, _)| origin).collect()
+    }
+
     /// Returns the status if it changed or is due again.
     pub fn poll_status(&mut self, now_ms: u64) -> Option<MirrorReplicaStatus> {
         let origins = self.scans.iter().enumerate().map(|(origin, scan)| OriginStatus {
@@ -160,6 +259,10 @@ impl MirrorReplica {
         let is_due = (self.sent_status.as_ref())
             .is_none_or(|(sent, at_ms)| *sent != status || now_ms >= at_ms + STATUS_INTERVAL_MS);
         is_due.then(|| self.sent_status.insert((status, now_ms)).0.clone())
+    }
+
+    pub fn take_damage(&mut self) -> Vec<String> {
+        self.store.take_damage()
     }
 
     pub fn has_background_work(&self) -> bool {

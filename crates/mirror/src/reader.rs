@@ -6,7 +6,8 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use zledger_types::{AccountId, RemoteAccount};
 
-use crate::store::Contents;
+use crate::message::{CopyReply, CopyRequest, RelayScope};
+use crate::store::{Contents, LayerScan};
 
 /// Where [`MirrorReader::verify_next`] continues. The default is the start.
 #[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
@@ -19,7 +20,6 @@ pub struct MirrorCursor {
 #[derive(Clone, Default)]
 pub struct MirrorReader {
     contents: Arc<RwLock<Arc<Contents>>>,
-    mirror_replicas: Arc<RwLock<Vec<u8>>>,
 }
 
 impl MirrorReader {
@@ -42,11 +42,6 @@ impl MirrorReader {
         Ok(contents.read_account(id, number))
     }
 
-    /// Returns the replicas that the leader last named as holders.
-    pub fn list_mirror_replicas(&self) -> Vec<u8> {
-        self.mirror_replicas.read().clone()
-    }
-
     /// Verifies one page. Returns its size, or `None` after the last one. A layer that fails is
     /// discarded and rebuilt. Merges during a pass can make it skip or repeat pages.
     pub fn verify_next(&self, cursor: &mut MirrorCursor) -> io::Result<Option<u64>> {
@@ -62,8 +57,14 @@ impl MirrorReader {
         layer.verify_page(page).inspect_err(|error| layer.mark_corrupted(error)).map(Some)
     }
 
-    pub(crate) fn publish_mirror_replicas(&self, mirror_replicas: Vec<u8>) {
-        *self.mirror_replicas.write() = mirror_replicas;
+    pub(crate) fn read_accounts(&self, request: CopyRequest) -> Option<CopyReply> {
+        let contents = self.contents.read().clone();
+        contents.read_accounts(request)
+    }
+
+    pub(crate) fn scan_layers(&self, scope: RelayScope, since_height: u64) -> Option<LayerScan> {
+        let contents = self.contents.read().clone();
+        contents.scan_layers(scope.origin.index(), since_height, scope.max_height)
     }
 
     pub(crate) fn publish(&self, contents: Contents) {

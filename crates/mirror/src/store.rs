@@ -4,6 +4,7 @@
 //! error the store must be dropped and opened again.
 
 mod contents;
+mod cursor;
 mod files;
 mod layer;
 mod manifest;
@@ -12,11 +13,11 @@ mod merge;
 use std::io;
 use std::sync::Arc;
 
-use zledger_storage::Disk;
-use zledger_types::Hash;
+use zledger_storage::{Disk, is_damage};
+use zledger_types::{Hash, ProtocolVersion};
 
-pub use self::contents::Contents;
-use self::contents::{PinnedCheckpoint, PinnedHead};
+use self::contents::PinnedCheckpoint;
+pub use self::contents::{Contents, LayerScan, PinnedHead};
 use self::files::FileSet;
 use self::layer::Layer;
 pub use self::layer::LayerWriter;
@@ -26,7 +27,6 @@ use crate::pacer::Pacer;
 use crate::target::{Target, TargetHead};
 use crate::{MirrorConfig, MirrorReader};
 
-const FILE_PREFIX: &str = "mirror-";
 const MAX_PINNED_CHECKPOINTS: usize = 16;
 /// An origin with this many layers takes no delta until a merge ends.
 const MAX_LAYER_COUNT: usize = 256;
@@ -34,6 +34,7 @@ const MAX_LAYER_COUNT: usize = 256;
 /// See the module documentation.
 pub struct Store {
     ledger: Hash,
+    directory_id: Hash,
     own_region: usize,
     reader: MirrorReader,
     files: FileSet,
@@ -44,6 +45,8 @@ pub struct Store {
     heights: Vec<u64>,
     merge: Option<Merge>,
     is_dirty: bool,
+    /// The error of each layer that was discarded since [`Self::take_damage`].
+    corruption: Vec<String>,
 }
 
 impl Store {
@@ -55,19 +58,23 @@ impl Store {
     ) -> io::Result<Self> {
         let (ledger, region_count) = (config.genesis.id(), config.genesis.regions().len());
         let manifest_slots = ManifestSlots::open(disk.as_ref())?;
-        let manifest = manifest_slots.recover_latest(ledger)?;
+        let manifest = manifest_slots.recover_latest(&[ledger, config.directory_id])?;
         let files = FileSet::open(disk.clone())?;
         let mut contents = Contents {
             layers: vec![Vec::new(); region_count],
             checkpoints: manifest.checkpoints,
             readable_checkpoint: 0,
+            is_legacy: manifest.owner != config.directory_id
+                && config.genesis.protocol_version() < ProtocolVersion::V3,
         };
+        let mut corruption = Vec::new();
         for (origin, descriptors) in manifest.layers.into_iter().enumerate() {
             let layers = descriptors.into_iter().map_while(|descriptor| {
                 Layer::open(&files, descriptor)
-                    .inspect_err(
-                        |error| tracing::warn!(%error, origin, "discarding a mirror layer"),
-                    )
+                    .inspect_err(|error| {
+                        tracing::warn!(%error, origin, "discarding a mirror layer");
+                        corruption.extend(is_damage(error).then(|| error.to_string()));
+                    })
                     .ok()
             });
             contents.layers[origin] = layers.map(Arc::new).collect();
@@ -76,6 +83,7 @@ impl Store {
         reader.publish(contents.clone());
         Ok(Self {
             ledger,
+            directory_id: config.directory_id,
             own_region: config.region.index(),
             reader,
             files,
@@ -85,21 +93,37 @@ impl Store {
             contents,
             merge: None,
             is_dirty: true,
+            corruption,
         })
     }
 
-    /// Returns whether `disk` has the files of a store.
-    pub fn has_files(disk: &dyn Disk) -> io::Result<bool> {
-        Ok(disk.list()?.iter().any(|name| name.starts_with(FILE_PREFIX)))
+    pub fn take_damage(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.corruption)
     }
 
-    /// Removes the files of a store that is not open. The manifests go first.
-    pub fn remove_files(disk: &dyn Disk, reader: &MirrorReader) -> io::Result<()> {
-        reader.publish(Contents::default());
-        let mut names = disk.list()?;
-        names.retain(|name| name.starts_with(FILE_PREFIX));
-        names.sort_by_key(|name| !name.contains("manifest"));
-        names.iter().try_for_each(|name| disk.remove(name).and_then(|()| disk.sync_directory()))
+    /// See [`Contents::is_legacy`].
+    pub fn is_legacy(&self) -> bool {
+        self.contents.is_legacy
+    }
+
+    /// Must precede the commit of a layer that was copied from a legacy store.
+    pub fn mark_legacy(&mut self) {
+        self.contents.is_legacy = true;
+    }
+
+    pub fn has_layers(&self) -> bool {
+        self.contents.layers.iter().any(|layers| !layers.is_empty())
+    }
+
+    /// Durably discards every layer and checkpoint. The store is then no legacy one.
+    pub fn clear(&mut self) -> io::Result<()> {
+        self.contents.layers.iter_mut().for_each(Vec::clear);
+        self.contents.checkpoints.clear();
+        self.contents.is_legacy = false;
+        self.heights.fill(0);
+        self.merge = None;
+        self.files.close_shared_file();
+        self.commit()
     }
 
     /// Returns the highest height at which the store has the exact accounts of `origin`.
@@ -137,23 +161,30 @@ impl Store {
         Ok(())
     }
 
-    /// Pins and commits `target` if every origin's top layer has the accounts of its head, or
-    /// that head is optional.
-    pub fn pin_if_reached(&mut self, target: &Target) -> io::Result<()> {
+    /// Pins and commits `target` if every origin's top layer has the accounts of its head. An
+    /// optional head may be missing if no other holder has its origin (`is_lost`), and the oldest
+    /// pinned checkpoint does not have it either.
+    pub fn pin_if_reached(
+        &mut self,
+        target: &Target,
+        is_lost: impl Fn(usize) -> bool,
+    ) -> io::Result<()> {
         let heads: Vec<_> = (target.heads.iter().enumerate())
             .map(|(origin, head)| self.match_head(origin, head.as_ref()?))
             .collect();
         let checkpoints = &mut self.contents.checkpoints;
         let is_reached = (0..heads.len()).all(|origin| {
+            let is_served = checkpoints.first().is_some_and(|it| it.heads[origin].is_some());
             origin == self.own_region
                 || heads[origin].is_some()
-                || target.heads[origin].is_none_or(|head| head.is_optional)
+                || target.heads[origin]
+                    .is_none_or(|head| head.is_optional && !is_served && is_lost(origin))
         });
         let is_new = checkpoints.last().is_none_or(|last| last.number < target.number);
         if !is_reached || !is_new || target.number < self.contents.readable_checkpoint {
             return Ok(());
         }
-        if checkpoints.len() == MAX_PINNED_CHECKPOINTS {
+        while checkpoints.len() >= MAX_PINNED_CHECKPOINTS {
             // The first one may be the readable checkpoint.
             checkpoints.remove(1);
         }
@@ -175,6 +206,60 @@ impl Store {
         Some(PinnedHead { layer_height, time_ms: head.time_ms })
     }
 
+    pub fn get_readable_checkpoint(&self) -> u64 {
+        self.contents.readable_checkpoint
+    }
+
+    /// Returns whether the store has `origin` at the readable checkpoint.
+    pub fn is_readable(&self, origin: usize) -> bool {
+        self.contents.find_state(origin, self.contents.readable_checkpoint).is_some()
+    }
+
+    /// Translates another holder's `head` if the top layer has the same accounts, or it has none.
+    pub fn find_equal_head(&self, origin: usize, head: PinnedHead) -> Option<PinnedHead> {
+        let layer_height = self.contents.get_top_height(origin);
+        match head.layer_height {
+            0 => Some(head),
+            height => (layer_height..=self.heights[origin])
+                .contains(&height)
+                .then_some(PinnedHead { layer_height, ..head }),
+        }
+    }
+
+    /// Replaces the layers up to `height` with one that has every account. No pinned checkpoint's
+    /// head may be below `height`.
+    pub fn replace_lower_layers(
+        &mut self,
+        origin: usize,
+        writer: LayerWriter,
+        height: u64,
+    ) -> io::Result<()> {
+        let Contents { layers, checkpoints, .. } = &mut self.contents;
+        let lower_count = layers[origin].partition_point(|layer| layer.height() <= height);
+        layers[origin].splice(..lower_count, [Arc::new(writer.finish(height)?)]);
+        for head in checkpoints.iter_mut().filter_map(|pinned| pinned.heads[origin].as_mut()) {
+            head.layer_height = head.layer_height.max(height);
+        }
+        self.heights[origin] = self.heights[origin].max(height);
+        self.merge = None;
+        self.is_dirty = true;
+        Ok(())
+    }
+
+    /// Adds `head`, whose layers the store has, to checkpoint `number` if that is still readable.
+    pub fn pin_copy(&mut self, origin: usize, number: u64, head: PinnedHead) -> io::Result<()> {
+        if number != self.contents.readable_checkpoint {
+            return Ok(());
+        }
+        let checkpoints = &mut self.contents.checkpoints;
+        if checkpoints.first().is_none_or(|first| first.number != number) {
+            checkpoints
+                .insert(0, PinnedCheckpoint { number, heads: vec![None; self.heights.len()] });
+        }
+        checkpoints[0].heads[origin] = Some(head);
+        self.commit()
+    }
+
     /// Unpins the checkpoints below `number`.
     pub fn set_readable_checkpoint(&mut self, number: u64) {
         if number > self.contents.readable_checkpoint {
@@ -189,6 +274,7 @@ impl Store {
         for origin in 0..self.heights.len() {
             if let Some(index) = self.contents.layers[origin].iter().position(|l| l.is_corrupted())
             {
+                self.corruption.extend(self.contents.layers[origin][index].get_damage().cloned());
                 self.contents.truncate(origin, index);
                 self.heights[origin] = self.contents.get_top_height(origin);
                 self.merge = None;
@@ -208,7 +294,7 @@ impl Store {
             self.merge = Some(Merge::new(plan, &self.contents, writer));
         }
         if let Some(merge) = &mut self.merge {
-            let chunk = merge.read_chunk();
+            let chunk = merge.cursor.read_chunk();
             pacer.charge(&chunk);
             merge.writer.append(&chunk)?;
         }
@@ -244,7 +330,7 @@ impl Store {
         self.manifest_sequence += 1;
         let describe = |layers: &Vec<Arc<Layer>>| layers.iter().map(|l| l.descriptor).collect();
         self.manifest_slots.write(&Manifest {
-            ledger: self.ledger,
+            owner: if self.contents.is_legacy { self.ledger } else { self.directory_id },
             sequence: self.manifest_sequence,
             layers: self.contents.layers.iter().map(describe).collect(),
             checkpoints: self.contents.checkpoints.clone(),

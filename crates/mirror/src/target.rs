@@ -18,7 +18,7 @@ pub struct TargetHead {
     pub accounts_height: u64,
     pub height: u64,
     pub time_ms: u64,
-    /// Whether a holder that lacks this head pins the checkpoint without it.
+    /// Whether the region is cut off. If no holder can serve it, they pin the checkpoint without it.
     pub is_optional: bool,
 }
 

@@ -7,7 +7,8 @@ use zledger_consensus::WriteBatch;
 use zledger_types::{Now, PriorityClass, RegionId};
 
 use crate::{
-    CallInput, ConsensusInput, ExecutorInput, GatewayInput, MirrorInput, PeerMessage, SnapshotJob,
+    CallInput, ConsensusInput, ExecutorInput, GatewayInput, MirrorInput, PeerMessage, Reachability,
+    SnapshotJob,
 };
 
 /// A state machine with one input queue. An error from either method stops the replica: the
@@ -35,12 +36,31 @@ pub trait Ports {
     /// Reads the clocks.
     fn now(&self) -> Now;
 
+    /// Reads a monotonic clock that continues across processes, until the machine reboots.
+    fn get_uptime_ms(&self) -> u64 {
+        self.now().monotonic_ms()
+    }
+
+    /// Returns a number that identifies this boot of the machine, or 0 if there is none.
+    fn get_boot_id(&self) -> u32 {
+        0
+    }
+
     /// Queues `effect` without blocking. Effects for one actor arrive in the order sent. One that
     /// has an [`Effect::get_shedding_cost`] may be dropped.
     fn send(&self, effect: impl Into<Effect>);
 
     /// Replaces the rejoin marker, which must survive a process crash but not a reboot.
     fn store_watermark(&self, watermark: &[u8]) -> io::Result<()>;
+
+    /// Tests the path to a region, also on a follower. A driver whose faults always affect whole
+    /// regions needs neither this nor [`Self::get_reachability`].
+    fn probe_region(&self, _region: RegionId) {}
+
+    /// Returns what the session with a region shows, or else its recent probes.
+    fn get_reachability(&self, _region: RegionId) -> Reachability {
+        Reachability::None
+    }
 
     /// Runs `work`, which may take milliseconds, without delaying other client requests.
     fn run_blocking<T>(&self, work: impl FnOnce() -> T) -> T;

@@ -13,7 +13,7 @@ use zledger_storage::LogRepair;
 use zledger_types::encoding::Format;
 use zledger_types::{
     AccountId, BankId, CertifiedHead, EventProof, PriorityClass, ProtocolVersion, RegionId,
-    RemoteAccount, RequestKey,
+    RemoteAccount, RequestKey, TransferId,
 };
 
 use crate::consensus_actor::EXPIRY_INTERVAL_US;
@@ -23,20 +23,24 @@ use crate::gateway_actor::RoutedMessage;
 use crate::history::{HistoryReader, Side};
 use crate::peer_versions::MemberVersions;
 use crate::repair::{RepairActor, RepairMessage};
-use crate::{Actor, GatewayInput, PeerMessage, Ports};
+use crate::{Actor, ConsensusInput, GatewayInput, PeerMessage, Ports};
 
 /// The capacity of the job queue, of which one bank in one region gets at most half.
 const MAX_JOB_COUNT: usize = 1024;
+/// How often the read barriers of waiting calls are checked.
+const BARRIER_POLL_INTERVAL_US: u64 = 2_000;
 
 /// A replica, or a region's leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Address {
-    pub(crate) region: RegionId,
-    pub(crate) replica: Option<u8>,
+    /// The region.
+    pub region: RegionId,
+    /// The replica's index, or `None` for the leader.
+    pub replica: Option<u8>,
 }
 
 /// A read of data that the caller lacks.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Call {
     /// Reads the mirror of an account at this readable checkpoint or a later one.
     ReadMirror(AccountId, u64),
@@ -55,6 +59,9 @@ pub enum Call {
     },
     /// Reads the protocol versions that the members of the callee's region support.
     ReadMemberVersions,
+    /// Selects, linearizably, the ids under which the bank has sent a transfer from the callee's
+    /// region.
+    FindUsedIds(BankId, Vec<TransferId>),
 }
 
 /// The answer to a [`Call`].
@@ -70,12 +77,14 @@ pub enum CallResult {
     Steps(Vec<EventProof>),
     /// See [`Call::ReadMemberVersions`].
     MemberVersions(MemberVersions),
+    /// See [`Call::FindUsedIds`].
+    UsedIds(Vec<TransferId>),
 }
 
 impl Call {
     /// Answers from this replica's own data.
-    pub(crate) fn response(self, context: &Context) -> io::Result<CallResult> {
-        Ok(match self {
+    pub(crate) fn response(&self, context: &Context) -> io::Result<CallResult> {
+        Ok(match *self {
             Self::ReadMirror(id, checkpoint) => context
                 .mirror
                 .read(id, checkpoint)?
@@ -85,6 +94,18 @@ impl Call {
             Self::ReadMemberVersions => CallResult::MemberVersions(
                 context.peer_versions.list_members(context.get_membership().get_current()),
             ),
+            Self::FindUsedIds(bank, ref ids) => {
+                let keys: Vec<_> = ids.iter().map(|&id| RequestKey { bank, id }).collect();
+                let (mut reader, mut used_ids) = (HistoryReader::new(&context.history), Vec::new());
+                // An index that is not verified yet covers no block.
+                if reader.height() == 0 {
+                    return Ok(CallResult::Unavailable);
+                }
+                reader.find_events(Side::Source, &keys, |_, _, event| {
+                    used_ids.extend(event.get_transfer().map(|transfer| transfer.id));
+                })?;
+                CallResult::UsedIds(used_ids)
+            }
             Self::ProveSteps { side, source, key, height } => {
                 let mut reader = HistoryReader::new(&context.history);
                 match reader.find_first_event(side, Some(source), key)? {
@@ -128,6 +149,9 @@ impl CallMessage {
             Body::Call(Call::ReadMemberVersions) | Body::Result(CallResult::MemberVersions(_)) => {
                 ProtocolVersion::V2
             }
+            Body::Call(Call::FindUsedIds(..)) | Body::Result(CallResult::UsedIds(_)) => {
+                ProtocolVersion::V3
+            }
         }
     }
 }
@@ -151,11 +175,22 @@ pub enum CallInput {
     Repair(u8, RepairMessage),
     /// Runs slow work for the bank, or drops it if the bank has too much waiting.
     Run(BankId, Box<dyn FnOnce() + Send>),
+    /// Asks for a reply, which shows that the actor is not blocked.
+    Ping(oneshot::Sender<()>),
 }
 
 enum Job {
     Answer { caller: Address, id: u64, call: Call },
     Run(Box<dyn FnOnce() + Send>),
+}
+
+/// A call that is answered once the history includes every block that was committed before it.
+struct WaitingCall {
+    caller: Address,
+    id: u64,
+    call: Call,
+    bank: BankId,
+    barrier: oneshot::Receiver<()>,
 }
 
 struct PendingCall {
@@ -173,6 +208,8 @@ pub struct CallActor {
     next_expiry_us: u64,
     /// By the requesting region and the bank.
     jobs: FairQueue<(RegionId, BankId), Job>,
+    /// At most [`MAX_JOB_COUNT`].
+    waiting_calls: Vec<WaitingCall>,
     repair: RepairActor,
 }
 
@@ -184,6 +221,7 @@ impl CallActor {
             next_id: seed >> 1,
             next_expiry_us: 0,
             jobs: FairQueue::new(MAX_JOB_COUNT),
+            waiting_calls: Vec::new(),
             repair: RepairActor::new(repair),
         }
     }
@@ -222,6 +260,32 @@ impl CallActor {
         self.send_result(caller, id, result, ports);
     }
 
+    fn queue_call(
+        &mut self,
+        caller: Address,
+        id: u64,
+        call: Call,
+        bank: BankId,
+        ports: &impl Ports,
+    ) {
+        if self.jobs.push((caller.region, bank), Job::Answer { caller, id, call }, 1).is_err() {
+            self.send_result(caller, id, CallResult::Unavailable, ports);
+        }
+    }
+
+    fn poll_waiting_calls(&mut self, ports: &impl Ports) {
+        for mut waiting in std::mem::take(&mut self.waiting_calls) {
+            let WaitingCall { caller, id, bank, .. } = waiting;
+            match waiting.barrier.try_recv() {
+                Ok(None) => self.waiting_calls.push(waiting),
+                Ok(Some(())) => self.queue_call(caller, id, waiting.call, bank, ports),
+                Err(oneshot::Canceled) => {
+                    self.send_result(caller, id, CallResult::Unavailable, ports)
+                }
+            }
+        }
+    }
+
     fn send_result(&mut self, to: Address, id: u64, result: CallResult, ports: &impl Ports) {
         let (from, body) = (self.get_own_address(), Body::Result(result));
         self.route_message(Box::new(CallMessage { from, to, id, body }), ports);
@@ -233,11 +297,20 @@ impl CallActor {
         ports: &impl Ports,
     ) {
         match body {
-            Body::Call(call @ Call::ProveSteps { key, .. }) => {
-                let job = Job::Answer { caller: from, id, call };
-                if self.jobs.push((from.region, key.bank), job, 1).is_err() {
-                    self.send_result(from, id, CallResult::Unavailable, ports);
-                }
+            Body::Call(call @ Call::ProveSteps { key: RequestKey { bank, .. }, .. }) => {
+                self.queue_call(from, id, call, bank, ports);
+            }
+            Body::Call(Call::FindUsedIds(..)) if self.waiting_calls.len() >= MAX_JOB_COUNT => {
+                self.send_result(from, id, CallResult::Unavailable, ports);
+            }
+            Body::Call(call @ Call::FindUsedIds(bank, _)) => {
+                let (sender, barrier) = oneshot::channel();
+                let timeout_us = self.context.settings.get_request_timeout_us();
+                ports.send(ConsensusInput::Read {
+                    query: Box::new(move |_| _ = sender.send(())),
+                    deadline_us: ports.now().monotonic_us + timeout_us,
+                });
+                self.waiting_calls.push(WaitingCall { caller: from, id, call, bank, barrier });
             }
             Body::Call(call) => self.respond_to_call(from, id, call, ports),
             Body::Result(result) => {
@@ -260,6 +333,10 @@ impl Actor for CallActor {
                 _ = self.jobs.push((self.context.region(), bank), Job::Run(work), 1);
                 return Ok(());
             }
+            CallInput::Ping(reply) => {
+                _ = reply.send(());
+                return Ok(());
+            }
             CallInput::Repair(from, message) => {
                 return self.repair.handle_message(from, message, &self.context, ports);
             }
@@ -280,6 +357,7 @@ impl Actor for CallActor {
     }
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
+        self.poll_waiting_calls(ports);
         match self.jobs.pop() {
             Some(Job::Answer { caller, id, call }) => self.respond_to_call(caller, id, call, ports),
             Some(Job::Run(work)) => work(),
@@ -291,8 +369,10 @@ impl Actor for CallActor {
             self.pending.retain(|_, call| call.deadline_us > now_us);
         }
         let expiry_us = (!self.pending.is_empty()).then_some(self.next_expiry_us);
-        let wake_time_us =
-            self.repair.poll(&self.context, ports)?.into_iter().chain(expiry_us).min();
+        let barrier_us =
+            (!self.waiting_calls.is_empty()).then_some(now_us + BARRIER_POLL_INTERVAL_US);
+        let repair_us = self.repair.poll(&self.context, ports)?;
+        let wake_time_us = [repair_us, expiry_us, barrier_us].into_iter().flatten().min();
         Ok(if self.jobs.is_empty() { wake_time_us } else { Some(now_us) })
     }
 }

@@ -1,8 +1,8 @@
 //! What all of a replica's actors can read.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use zledger_consensus::Status;
@@ -12,12 +12,14 @@ use zledger_types::{
     Signer,
 };
 
+use crate::cluster_id::ClusterId;
 use crate::consensus_actor::clock::RegionClock;
 use crate::consensus_actor::{HeadVerdict, Leadership};
 use crate::history::History;
 use crate::keys::SigningKeys;
 use crate::limiter::Limiter;
 use crate::peer_versions::PeerVersions;
+use crate::sync_monitor::SyncMonitor;
 use crate::{Health, Settings};
 
 /// The replica's identity, its history, and the figures that actors publish for status reports.
@@ -28,30 +30,46 @@ pub(crate) struct Context {
     pub keys: SigningKeys,
     /// While suspended, the replicas that sent consensus messages. Its own state names none.
     pub heard_replicas: Mutex<BTreeSet<u8>>,
+    /// Whether another replica has shown a member set that removes this one.
+    pub is_removed: AtomicBool,
+    /// Whether the pending member set has waited for longer than a healthy region needs.
+    pub is_endorsement_overdue: AtomicBool,
     pub peer_versions: PeerVersions,
+    pub cluster_id: ClusterId,
     pub settings: Settings,
     pub incarnation: u64,
     pub health: Arc<Health>,
     /// Whether the replica takes no part in its region. Its history is then empty.
     pub is_suspended: bool,
     pub suspension_reason: Mutex<Option<String>>,
+    /// The stored commit index, if the suspension is for a repair of the log.
+    pub repair_commit_index: Option<u64>,
+    /// The replicas that could not fill the gap at which that repair waits.
+    pub peers_lacking_gap: Mutex<BTreeSet<u8>>,
     /// The end of the log at the start.
     pub recovered_height: u64,
     /// The highest height at which this replica's head matched a certified one.
     pub confirmed_height: AtomicU64,
+    /// False while the accounts are from a snapshot that the peers have not confirmed.
+    pub are_accounts_confirmed: AtomicBool,
     pub history: History,
     pub limiter: Arc<Limiter>,
     pub mirror: MirrorReader,
     pub consensus_status: Mutex<Status>,
+    /// The commit index when this incarnation first had a leader and no rejoin to wait for.
+    pub joined_commit_index: OnceLock<u64>,
     pub clock: Mutex<RegionClock>,
     /// The `time_ms` of the last executed block.
     pub executed_time_ms: AtomicU64,
     /// The monotonic time at which the last seal was executed.
     pub signing_point_at_ms: AtomicU64,
+    pub log_syncs: SyncMonitor,
     /// What the other regions say about the heads of a leadership.
     pub head_verdict: Mutex<Option<(Leadership, HeadVerdict)>>,
     /// Whether writes wait for that verdict.
     pub is_waiting_for_regions: AtomicBool,
+    /// Whether this replica, when it last led, held writes until its clocks were confirmed.
+    pub is_waiting_for_time: AtomicBool,
     /// The leader's median round trip to each region.
     pub round_trips_ms: Mutex<Vec<Option<u32>>>,
     /// The holds and outcomes per second that the pacer allowed when this replica last led.
@@ -71,6 +89,8 @@ pub(crate) struct Context {
     pub is_writing_snapshot: AtomicBool,
     pub is_maintaining_index: AtomicBool,
     pub is_updating_mirror: AtomicBool,
+    /// See [`Mirror::list_uncopied_origins`](zledger_mirror::Mirror::list_uncopied_origins).
+    pub uncopied_origins: Mutex<Vec<RegionId>>,
 }
 
 impl Context {
@@ -105,10 +125,11 @@ impl Context {
         view.administration.link.unwrap_or(self.settings.link)
     }
 
-    /// Returns whether a certified head confirms all that was read from the disk at the start.
+    /// Returns whether a certified head and the peers confirm what the start read from the disk.
     /// Until then the state may come from a rewritten log or snapshot, and answers no client.
     pub fn is_execution_confirmed(&self) -> bool {
         self.confirmed_height.load(Ordering::Relaxed) >= self.recovered_height
+            && self.are_accounts_confirmed.load(Ordering::Relaxed)
     }
 
     /// Returns the kind of the executed alarm that says that this region lost or forked its history.

@@ -5,13 +5,17 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use zledger_consensus::Entry;
+use zledger_consensus::{Entry, LogSource, Resumption};
 use zledger_mirror::AccountScan;
 use zledger_state::{Execution, Ledger, SigningPoint};
-use zledger_types::{Block, Command, Control, Outcome, RegionView, get_unix_ms};
+use zledger_types::{
+    Block, CLOCK_TOLERANCE_MS, Command, Control, Outcome, RegionView, get_unix_ms,
+};
 
+use crate::account_check::{AccountCheck, AccountMessage, Sample};
 use crate::context::Context;
 use crate::history::{BlockRecord, ExecutedBlock, Files, decode_block};
+use crate::restore::is_restored_between;
 use crate::settings::TICK_US;
 use crate::snapshot_schedule::{Conditions, SnapshotSchedule, Urgency};
 use crate::{Actor, ConsensusInput, GatewayInput, MirrorInput, Ports, SnapshotJob};
@@ -34,18 +38,29 @@ pub enum ExecutorInput {
     LargeQuery(Query),
     /// Gives the mirror the accounts that changed after this height, as of the next seal.
     RequestScan(u64),
+    /// A message from the replica with the index.
+    Accounts(u8, AccountMessage),
 }
 
 /// The execution actor.
 pub struct Executor {
     context: Arc<Context>,
     ledger: Ledger,
+    /// The term of the last entry that this incarnation executed.
+    executed_term: Option<u64>,
     outbox: Files,
     scan_requests: Vec<u64>,
-    /// The inputs that wait for the id index to flush. The node's window bounds them.
+    /// The inputs that wait for the id index. The node's window bounds them.
     deferred: VecDeque<ExecutorInput>,
     large_queries: VecDeque<Query>,
     schedule: SnapshotSchedule,
+    account_check: AccountCheck,
+}
+
+/// Returns whether blocks may be missing before `entry`, which follows one of `previous_term`.
+pub(crate) fn may_follow_loss(previous_term: u64, entry: &Entry) -> bool {
+    is_restored_between(previous_term, entry.term)
+        || Resumption::from_entry(entry) == Some(Resumption::Unconfirmed)
 }
 
 impl Executor {
@@ -54,31 +69,48 @@ impl Executor {
         Self {
             context,
             ledger,
+            executed_term: None,
             outbox,
             scan_requests: Vec::new(),
             deferred: VecDeque::new(),
             large_queries: VecDeque::new(),
             schedule: SnapshotSchedule::default(),
+            account_check: AccountCheck::default(),
         }
     }
 
     fn execute(&mut self, entry: &Entry, ports: &impl Ports) -> io::Result<()> {
         assert_eq!(entry.index, self.ledger.height() + 1, "entries are executed in order");
         let block = decode_block(entry)?;
+        let has_stopped_writes = self.stop_writes_after_possible_loss(entry)?;
         let Execution { header, header_hash, results, tree, checkpoints, signing_point } =
             self.ledger.execute(&block, &mut self.outbox)?;
         self.clear_recorded_attestation(&block)?;
         self.context.executed_time_ms.store(header.time_ms, Ordering::Relaxed);
-        let concerns_gateway = !block.commands.is_empty()
-            || self.ledger.administration().changed_height == entry.index;
+        let changes_settings = self.ledger.administration().changed_height == entry.index;
+        let concerns_gateway = !block.commands.is_empty() || changes_settings;
         // The outbox limit must count every acknowledged hold.
         let has_holds = results.outcomes.iter().any(|it| matches!(it, Outcome::Held { .. }));
-        let changes_view = block.is_signing_point || concerns_gateway || has_holds;
+        let changes_view =
+            block.is_signing_point || concerns_gateway || has_holds || has_stopped_writes;
         // A lookup that covers the block relies on its accounts being counted.
         let (Context { limiter, health, .. }, now) =
             (&*self.context, self.context.read_time(ports.now()));
         let events = (&block.requests[..], &results.outcomes[..]);
-        limiter.record_block(&self.ledger, events, get_unix_ms(header.time_ms), now);
+        // While ledger time stands still, only the leader can tell that a block is new, and charges it.
+        let ledger_ms = get_unix_ms(header.time_ms);
+        let is_dated = get_unix_ms(block.time_ms) + CLOCK_TOLERANCE_MS >= ledger_ms;
+        if is_dated {
+            limiter.record_block(&self.ledger, events, ledger_ms, now);
+        } else if !block.requests.is_empty() {
+            // An entry without a payload, such as a leader's first, has no time either.
+            limiter.record_block(&self.ledger, events, now.unix_ms, now);
+            if entry.index <= self.context.recovered_height
+                || !self.context.consensus_status.lock().is_leader
+            {
+                limiter.expire_usage();
+            }
+        }
         if block.is_signing_point {
             limiter.record_storage(&health.get_status(now.monotonic_us / 1000));
         }
@@ -88,6 +120,11 @@ impl Executor {
         let status = *self.context.consensus_status.lock();
         let new_view = changes_view.then(|| Arc::new(self.ledger.get_view()));
         history.append(block, header_hash, &checkpoints, new_view.clone(), status.durable_index)?;
+        if signing_point.is_some() {
+            let (height, digest) = (entry.index, self.ledger.compute_state_digest());
+            self.account_check
+                .record_sample(Sample { height, header_hash, digest }, &self.context)?;
+        }
         if let Some(view) = new_view {
             match signing_point {
                 Some(signing_point) => {
@@ -100,6 +137,23 @@ impl Executor {
             }
         }
         Ok(())
+    }
+
+    /// An operator who resumed local writes accepted one loss. No other region compares the heads of
+    /// a stopped one, so no alarm would report the next. The consent therefore ends wherever blocks
+    /// may be missing before `entry`. Returns whether it did.
+    fn stop_writes_after_possible_loss(&mut self, entry: &Entry) -> io::Result<bool> {
+        let previous_term = self.executed_term.replace(entry.term);
+        if !self.ledger.administration().has_resumed_local_writes {
+            return Ok(false);
+        }
+        let previous_term =
+            previous_term.map_or_else(|| self.context.history.log.get_term(entry.index - 1), Ok)?;
+        let may_follow_loss = may_follow_loss(previous_term, entry);
+        if may_follow_loss {
+            self.ledger.stop_local_writes();
+        }
+        Ok(may_follow_loss)
     }
 
     fn record_work(&mut self, executed: &ExecutedBlock, ports: &impl Ports) {
@@ -138,8 +192,9 @@ impl Executor {
         term: u64,
         ports: &impl Ports,
     ) {
+        let root = signing_point.head.blocks.root;
         ports.send(GatewayInput::Head(Box::new(signing_point.head), view.clone(), term));
-        ports.send(MirrorInput::SigningPoint(Arc::new(signing_point.changes), view.clone()));
+        ports.send(MirrorInput::SigningPoint(Arc::new(signing_point.changes), root, view.clone()));
         for since_height in self.scan_requests.drain(..) {
             let accounts = Box::new(self.ledger.freeze_accounts().into_changed_since(since_height));
             ports.send(MirrorInput::Scan(AccountScan {
@@ -179,11 +234,9 @@ impl Executor {
         }
     }
 
-    /// Handles the deferred inputs, unless the id index has no room for more keys.
+    /// Handles the deferred inputs, unless the id index cannot take their keys yet.
     fn handle_deferred(&mut self, ports: &impl Ports) -> io::Result<()> {
-        while let Some(input) =
-            self.deferred.pop_front_if(|_| !self.context.history.index.is_full())
-        {
+        while let Some(input) = self.deferred.pop_front_if(|_| self.context.history.can_append()) {
             match input {
                 ExecutorInput::Execute { entries, queries, needs_reply } => {
                     entries.iter().try_for_each(|entry| self.execute(entry, ports))?;
@@ -191,6 +244,9 @@ impl Executor {
                     if needs_reply {
                         ports.send(ConsensusInput::Executed);
                     }
+                }
+                ExecutorInput::Accounts(from, message) => {
+                    self.account_check.handle_message(from, message, &self.context, ports)?;
                 }
                 ExecutorInput::LargeQuery(query) => self.large_queries.push_back(query),
                 ExecutorInput::RequestScan(since_height) => self.scan_requests.push(since_height),
@@ -204,21 +260,29 @@ impl Actor for Executor {
     type Input = ExecutorInput;
 
     fn handle(&mut self, input: ExecutorInput, ports: &impl Ports) -> io::Result<()> {
-        self.deferred.push_back(input);
+        // A query is repeated, and would otherwise accumulate behind the id index.
+        if !matches!(input, ExecutorInput::Accounts(..)) || self.context.history.can_append() {
+            self.deferred.push_back(input);
+        }
         self.handle_deferred(ports)
     }
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
+        if self.context.history.index_stored_blocks()? {
+            return Ok(Some(ports.now().monotonic_us));
+        }
         self.handle_deferred(ports)?;
         if let Some(query) = self.large_queries.pop_front() {
             query(&self.ledger);
         }
-        let delay_us = match (self.large_queries.is_empty(), self.deferred.is_empty()) {
+        let is_current = self.deferred.is_empty() && self.context.history.can_append();
+        let delay_us = match (self.large_queries.is_empty(), is_current) {
             (false, _) => Some(0),
             (true, false) => Some(TICK_US),
             (true, true) => None,
         };
-        Ok(delay_us.map(|delay_us| ports.now().monotonic_us + delay_us))
+        let wake_time_us = delay_us.map(|delay_us| ports.now().monotonic_us + delay_us);
+        Ok(wake_time_us.into_iter().chain(self.account_check.poll(&self.context, ports)).min())
     }
 
     fn is_on_write_path(&self) -> bool {

@@ -7,14 +7,16 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures_channel::oneshot;
 use serde::{Deserialize, Serialize};
+use zledger_consensus::LogSource;
 use zledger_geo::{Gateway, GatewayConfig, GatewayOutput, GatewayStore};
 use zledger_merkle::prove_range;
 use zledger_state::Outbox;
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{
-    Checkpoint, Cut, Hash, Head, Now, PrefixProof, PriorityClass, ProtocolVersion, RegionId,
-    RegionView, Stream, Tree,
+    Checkpoint, Cut, EventRangeProof, Hash, Head, Now, PrefixProof, PriorityClass, ProtocolVersion,
+    RegionId, RegionView, RequestKey, Stream, Tree,
 };
 
 use crate::calls::CallMessage;
@@ -22,6 +24,7 @@ use crate::certifier::{Certifier, SignatureMessage};
 use crate::consensus_actor::clock::{ClockMessage, RegionSampler};
 use crate::consensus_actor::{HeadVerdict, Leadership};
 use crate::context::Context;
+use crate::history::HistoryReader;
 use crate::restore::find_restore_height;
 use crate::settings::TICK_US;
 use crate::{Actor, CallInput, ConsensusInput, MirrorInput, PeerMessage, Ports, WanCommand};
@@ -40,6 +43,8 @@ pub enum GatewayInput {
     Wan(RegionId, WanInput),
     /// Sends a message to the region's leader, by any route. It may be lost.
     Route(RegionId, PriorityClass, RoutedMessage),
+    /// Asks for a reply, which shows that the actor is not stalled.
+    Ping(oneshot::Sender<()>),
 }
 
 /// An event of the transport between regions.
@@ -75,6 +80,9 @@ impl Format for RoutedMessage {
         match self {
             Self::Mirror(payload) => ProtocolVersion::of_encoding(payload),
             Self::Call(message) => message.get_version(),
+            Self::Clock(ClockMessage::TimeRequest(_) | ClockMessage::TimeReply(_)) => {
+                ProtocolVersion::V4
+            }
             Self::Clock(_) => ProtocolVersion::V2,
         }
     }
@@ -110,6 +118,16 @@ impl GatewayStore for HistoryStore {
 
     fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {
         self.0.history.read_checkpoint(number)
+    }
+
+    fn prove_decisions(
+        &self,
+        source: RegionId,
+        key: RequestKey,
+        next_keys: &[RequestKey],
+        height: u64,
+    ) -> io::Result<Option<EventRangeProof>> {
+        HistoryReader::new(&self.0.history).prove_decisions(source, key, next_keys, height)
     }
 }
 
@@ -149,6 +167,12 @@ impl GatewayActor {
             (Some(gateway), _) => gateway.handle_view(view),
             (None, Some(leadership)) if view.height >= leadership.start_height => {
                 let log = &self.context.history.log;
+                // Followers can commit the mark of an unproven election before the leader stores it.
+                if log.get_last_index() < leadership.start_height
+                    || log.get_term(leadership.start_height)? != leadership.term
+                {
+                    return Ok(());
+                }
                 let config = GatewayConfig {
                     restore_height: find_restore_height(log, leadership, &view)?,
                     genesis: self.context.genesis.clone(),
@@ -289,6 +313,7 @@ impl Actor for GatewayActor {
                 self.handle_view(view, ports)?;
             }
             GatewayInput::Head(head, view, _) => self.handle_head(*head, view, ports)?,
+            GatewayInput::Ping(reply) => _ = reply.send(()),
             GatewayInput::SigningPoint(message) => self.handle_signature_message(message, ports)?,
             GatewayInput::Wan(region, input) => self.handle_wan(region, input, ports.now()),
             GatewayInput::Route(region, lane, message) => {

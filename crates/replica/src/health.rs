@@ -10,13 +10,17 @@ use std::{fmt, io};
 
 use parking_lot::Mutex;
 use zledger_consensus::DiskOrigin;
-use zledger_storage::Disk;
-use zledger_types::{DiskAttestation, Quarantine, QuarantineKind, StorageStatus};
+use zledger_storage::{Disk, Log, is_damage, is_read_error};
+use zledger_types::{DiskAttestation, Quarantine, QuarantineKind, Signer, StorageStatus};
 
 use crate::ReplicaConfig;
+use crate::account_check::Sample;
+use crate::host_record::HostRecord;
 use crate::identity::Identity;
 
 const MAX_CAUSE_BYTES: usize = 400;
+/// An empty file that shows a quarantine even if no file can be read.
+const QUARANTINE_MARKER_NAME: &str = "quarantined";
 
 /// What a driver does after an actor or [`Replica::open`](crate::Replica::open) has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,9 +68,17 @@ fn truncate_cause(mut cause: String) -> String {
 
 /// The shared, durable record of a data directory's condition.
 pub struct Health {
-    disk: Arc<dyn Disk>,
+    pub(crate) disk: Arc<dyn Disk>,
+    pub(crate) host_record: HostRecord,
     /// Never locked during I/O.
     identity: Mutex<Identity>,
+    /// Whether the device failed to read the identity. `identity` is then a stand-in for a lost
+    /// one, and nothing is written.
+    is_identity_unreadable: AtomicBool,
+    /// Whether the replica waits for a successful read of its identity or of its log's end.
+    pub(crate) is_waiting_for_read: AtomicBool,
+    /// Whether an operator has ended that wait.
+    pub(crate) must_give_up_read: AtomicBool,
     /// Serializes the writes of `identity`.
     store_lock: Mutex<()>,
     /// The kind and the message of the first failure that ends this incarnation.
@@ -80,21 +92,38 @@ pub struct Health {
     pub(crate) scrub_pass_count: AtomicU64,
     /// Makes the executor take a snapshot at the next seal.
     pub(crate) needs_snapshot: AtomicBool,
+    /// A state that rests on a snapshot, and that the scrub must derive again from the log.
+    pub(crate) unconfirmed_sample: Mutex<Option<Sample>>,
 }
 
 impl Health {
     pub(crate) fn open(config: &ReplicaConfig) -> io::Result<Self> {
         let disk = &*config.disk;
-        if disk.list()?.is_empty() {
-            let message = "the data directory is empty. If this replica lost its data, run \
-                           `zledger server --config FILE --format replacement`; use `--format new` \
-                           only to create the cluster";
+        let (stored, read_error) = match Identity::load(disk, &config.signer) {
+            Err(error) if is_read_error(&error) => (None, Some(error)),
+            result => (result?, None),
+        };
+        if stored.is_none() && !Log::has_segments(disk)? {
+            let finding = match disk.list()?.first() {
+                None => "is empty".to_owned(),
+                Some(name) => format!(
+                    "has {name:?}, but no identity and no log. Check data_directory and its mount"
+                ),
+            };
+            let message = format!(
+                "the data directory {finding}. If this replica lost its data, run \
+                 `zledger server --config FILE --format replacement`; use `--format new` only to \
+                 create the cluster"
+            );
             return Err(io::Error::new(io::ErrorKind::NotFound, message));
         }
-        let stored = Identity::load(disk, &config.signer)?;
         let health = Self {
             disk: config.disk.clone(),
-            identity: Mutex::new(stored.unwrap_or_else(|| create_lost_identity(config))),
+            identity: Mutex::new(stored.map_or_else(|| create_lost_identity(config), Ok)?),
+            host_record: HostRecord::load(config.key_directory.clone(), &config.signer),
+            is_identity_unreadable: read_error.is_some().into(),
+            is_waiting_for_read: false.into(),
+            must_give_up_read: false.into(),
             store_lock: Mutex::default(),
             is_stopping: false.into(),
             failure: OnceLock::new(),
@@ -103,22 +132,59 @@ impl Health {
             latest_corruption: Mutex::default(),
             scrub_pass_count: 0.into(),
             needs_snapshot: false.into(),
+            unconfirmed_sample: Mutex::default(),
         };
+        if let Some(error) = read_error {
+            return health.count_corruption(error.to_string()).map(|()| health);
+        }
         health.repair_identity()?;
         // After a killed process or a failed sync, what was read may be only in the page cache, or
         // only in the first copy. `update` would never store it again.
         health.get_identity().store(disk)?;
+        health.store_quarantine_marker()?;
         Ok(health)
+    }
+
+    fn store_quarantine_marker(&self) -> io::Result<()> {
+        // Concurrent creations of one file fail.
+        let _store_guard = self.store_lock.lock();
+        if self.get_identity().quarantine.is_none() || has_quarantine_marker(&*self.disk)? {
+            return Ok(());
+        }
+        self.disk.create(QUARANTINE_MARKER_NAME)?;
+        self.disk.sync_directory()
+    }
+
+    pub(crate) fn is_identity_unreadable(&self) -> bool {
+        self.is_identity_unreadable.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether the device now reads what it failed to read of the identity.
+    pub(crate) fn retry_identity_read(&self, signer: &Signer) -> bool {
+        !Identity::load(&*self.disk, signer).is_err_and(|error| is_read_error(&error))
+    }
+
+    /// Overwrites the unreadable identity with its stand-in, so that the replica is behind.
+    pub(crate) fn give_up_identity(&self) -> io::Result<()> {
+        let _store_guard = self.store_lock.lock();
+        self.get_identity().store(&*self.disk)?;
+        self.is_identity_unreadable.store(false, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Records durably what `error` shows about the data directory, and stops the node. A driver
     /// must call this with the error of any actor, or the next start may not repair the cause.
     pub fn record_failure(&self, error: &io::Error) -> Recovery {
+        // An actor uses only files that must exist, so a missing or short one is damaged too.
+        let corruption = io::Error::new(io::ErrorKind::InvalidData, error.to_string());
         let quarantine = error.get_ref().and_then(|inner| inner.downcast_ref::<QuarantineError>());
+        let error = if is_damage(error) { &corruption } else { error };
         let result = match quarantine {
-            Some(QuarantineError(quarantine)) => self.update_identity(|identity| {
-                identity.quarantine.get_or_insert_with(|| quarantine.clone());
-            }),
+            Some(QuarantineError(quarantine)) => self
+                .update_identity(|identity| {
+                    identity.quarantine.get_or_insert_with(|| quarantine.clone());
+                })
+                .and_then(|()| self.store_quarantine_marker()),
             None if error.kind() == io::ErrorKind::InvalidData => self.mark_corrupted(error),
             None => Ok(()),
         };
@@ -136,6 +202,12 @@ impl Health {
     pub(crate) fn record_read_error(&self, error: &io::Error) {
         if error.kind() == io::ErrorKind::InvalidData {
             self.record_failure(error);
+        } else if error.kind() == io::ErrorKind::PermissionDenied {
+            // Only an operator can repair it, and a restart would fail.
+            let cause = truncate_cause(error.to_string());
+            if self.get_identity().last_damage.as_ref() != Some(&cause) {
+                _ = self.count_corruption(cause);
+            }
         }
     }
 
@@ -162,7 +234,9 @@ impl Health {
         let mut identity = self.get_identity();
         change(&mut identity);
         if identity != *self.identity.lock() {
-            identity.store(&*self.disk)?;
+            if !self.is_identity_unreadable() {
+                identity.store(&*self.disk)?;
+            }
             *self.identity.lock() = identity;
         }
         Ok(())
@@ -222,6 +296,8 @@ impl Health {
             last_damage: identity.last_damage.clone(),
             damage_age_ms,
             quarantine: identity.quarantine.clone(),
+            is_key_on_data_volume: self.host_record.is_on_data_volume(),
+            commit_record_error: self.host_record.get_error(),
         }
     }
 }
@@ -232,13 +308,22 @@ fn add_damage(identity: &mut Identity, cause: String) {
     identity.last_damage = Some(truncate_cause(cause));
 }
 
+fn has_quarantine_marker(disk: &dyn Disk) -> io::Result<bool> {
+    Ok(disk.list()?.iter().any(|name| name == QUARANTINE_MARKER_NAME))
+}
+
 /// Without either copy, the replica may have been behind, and its index has an unknown secret.
-fn create_lost_identity(config: &ReplicaConfig) -> Identity {
+fn create_lost_identity(config: &ReplicaConfig) -> io::Result<Identity> {
     let seed = zledger_merkle::hash_leaf(&config.incarnation.to_le_bytes());
     // Only the holder of the key can compute this, and the signature is never published.
     let secret = zledger_merkle::hash_leaf(&config.signer.sign(seed).s).0;
     let secret = *secret.first_chunk().expect("a hash has 32 bytes");
     let mut identity = Identity::new(&config.signer, DiskOrigin::RolledBack, secret);
     identity.needs_rebuild = true;
-    identity
+    // Of the two kinds, this one tells the operator to keep the directory.
+    identity.quarantine = has_quarantine_marker(&*config.disk)?.then(|| Quarantine {
+        kind: QuarantineKind::Divergence,
+        cause: "it was quarantined, and both identity files with the cause are damaged".to_owned(),
+    });
+    Ok(identity)
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use zledger_consensus::DiskOrigin;
 use zledger_merkle::hash_leaf;
-use zledger_storage::{Disk, Log};
+use zledger_storage::{Disk, Log, is_damage, is_read_error, open_for_overwrite};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{DiskAttestation, Hash, ProtocolVersion, Quarantine, RegionId, Signer};
 
@@ -71,6 +71,13 @@ pub fn format_directory(
     Identity { is_unused, ..Identity::new(signer, origin, index_secret) }.store(&**disk)
 }
 
+/// Returns whether the directory `disk` has an identity, and is not waiting to rejoin after a loss.
+pub fn has_rejoined(disk: &dyn Disk) -> io::Result<bool> {
+    let copies = [read_copy(disk, FILE_NAMES[0])?, read_copy(disk, FILE_NAMES[1])?];
+    let identity = copies.into_iter().flatten().reduce(Identity::merge_copy);
+    Ok(identity.is_some_and(|it| it.origin == DiskOrigin::Existing))
+}
+
 impl Identity {
     pub fn new(signer: &Signer, origin: DiskOrigin, index_secret: [u8; 16]) -> Self {
         Self {
@@ -90,15 +97,50 @@ impl Identity {
         }
     }
 
-    /// Reads the first intact copy, and checks that it belongs to `signer`'s replica.
+    /// Reads the intact copies, and checks that they belong to `signer`'s replica. If there is none,
+    /// a [read error](is_read_error) is returned, because that copy may be intact.
     pub fn load(disk: &dyn Disk, signer: &Signer) -> io::Result<Option<Self>> {
-        let first = read_copy(disk, FILE_NAMES[0]).transpose();
-        let Some(identity) =
-            first.or_else(|| read_copy(disk, FILE_NAMES[1]).transpose()).transpose()?
-        else {
-            return Ok(None);
+        let (mut copies, mut read_error) = (Vec::new(), None);
+        for name in FILE_NAMES {
+            match try_read_copy(disk, name) {
+                Err(error) if is_read_error(&error) => read_error = Some(error),
+                result => copies.extend(result?),
+            }
+        }
+        copies.iter().try_for_each(|copy| copy.check_owner(signer))?;
+        match (copies.into_iter().reduce(Self::merge_copy), read_error) {
+            (None, Some(error)) => Err(error),
+            (identity, _) => Ok(identity),
+        }
+    }
+
+    /// Intact copies differ after an interrupted update, when either is valid, or because one is
+    /// stale. Nothing shows which is newer, so every finding of either holds.
+    fn merge_copy(self, other: Self) -> Self {
+        let get_severity = |origin: &DiskOrigin| match origin {
+            DiskOrigin::Existing => 0,
+            DiskOrigin::Replaced => 1,
+            DiskOrigin::Reformatted => 2,
+            DiskOrigin::RolledBack => 3,
         };
-        let Self { ledger, region, replica, .. } = identity;
+        let (damage_count, last_damage) =
+            (self.damage_count, self.last_damage).max((other.damage_count, other.last_damage));
+        Self {
+            is_unused: self.is_unused && other.is_unused,
+            origin: std::cmp::max_by_key(self.origin, other.origin, get_severity),
+            is_corrupted: self.is_corrupted || other.is_corrupted,
+            needs_rebuild: self.needs_rebuild || other.needs_rebuild,
+            damage_count,
+            last_damage,
+            quarantine: self.quarantine.or(other.quarantine),
+            unrecorded_attestation: self.unrecorded_attestation.or(other.unrecorded_attestation),
+            version: self.version.max(other.version),
+            ..self
+        }
+    }
+
+    fn check_owner(&self, signer: &Signer) -> io::Result<()> {
+        let Self { ledger, region, replica, .. } = *self;
         if (ledger, region, replica) != (signer.ledger, signer.region, signer.replica) {
             return Err(io::Error::other(format!(
                 "the data directory belongs to replica {replica} of region {region} in ledger \
@@ -106,7 +148,7 @@ impl Identity {
                 signer.replica, signer.region, signer.ledger
             )));
         }
-        Ok(Some(identity))
+        Ok(())
     }
 
     /// Returns the name of a copy that is corrupt or missing.
@@ -131,10 +173,7 @@ impl Identity {
             names.reverse();
         }
         for name in names {
-            let file = match disk.open(name) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => disk.create(name)?,
-                result => result?,
-            };
+            let file = open_for_overwrite(disk, name)?;
             file.write_at(0, &bytes)?;
             file.sync()?;
             disk.sync_directory()?;
@@ -143,14 +182,18 @@ impl Identity {
     }
 }
 
+/// Returns `None` if the copy is damaged or unreadable.
 fn read_copy(disk: &dyn Disk, name: &str) -> io::Result<Option<Identity>> {
-    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    match try_read_copy(disk, name) {
+        Err(error) if is_read_error(&error) => Ok(None),
+        result => result,
+    }
+}
 
+fn try_read_copy(disk: &dyn Disk, name: &str) -> io::Result<Option<Identity>> {
     let mut bytes = [0; FILE_SIZE];
     match disk.open(name).and_then(|file| file.read_at(0, &mut bytes)) {
-        Err(error) if matches!(error.kind(), NotFound | UnexpectedEof | InvalidData) => {
-            return Ok(None);
-        }
+        Err(error) if is_damage(&error) && !is_read_error(&error) => return Ok(None),
         result => result?,
     }
     let (hash, body) = bytes.split_at(size_of::<Hash>());
@@ -182,6 +225,20 @@ mod tests {
             Identity::new(&signer, DiskOrigin::Existing, [2; 16]).store(&disk).unwrap_err();
             disk.crash(seed);
             assert_eq!(Identity::find_damaged_copy(&disk).unwrap(), None, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn unreadable_copy_is_replaced() {
+        let key = SigningKey::from_bytes(&[1; 32]);
+        let signer = Signer { ledger: Hash::default(), region: RegionId(0), replica: 0, key };
+        let (identity, disk) =
+            (Identity::new(&signer, DiskOrigin::Existing, [2; 16]), MemoryDisk::new());
+        identity.store(&disk).unwrap();
+        for name in FILE_NAMES {
+            disk.make_unreadable(name, 0).unwrap();
+            identity.store(&disk).unwrap();
+            assert_eq!(Identity::find_damaged_copy(&disk).unwrap(), None);
         }
     }
 }

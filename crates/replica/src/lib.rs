@@ -14,17 +14,22 @@
 //!          Maintenance                        snapshots, indexes and the scrub
 //! ```
 
+mod account_check;
 mod activity;
 mod actor;
 mod calls;
 mod certifier;
+mod cluster_id;
+mod commit_record;
 mod consensus_actor;
 mod context;
 mod executor;
 mod fair_queue;
 mod gateway_actor;
 mod health;
+mod hint_file;
 mod history;
+mod host_record;
 mod identity;
 mod keys;
 mod limiter;
@@ -33,7 +38,9 @@ mod maintenance;
 mod message;
 mod mirror_actor;
 mod peer_versions;
+mod read_wait;
 mod recovery;
+mod rejoin_record;
 mod repair;
 mod replica;
 mod restore;
@@ -43,15 +50,18 @@ mod settings;
 mod shedding;
 mod snapshot_schedule;
 mod snapshots;
+mod sync_monitor;
 
 pub use actor::{Actor, Effect, Ports, WanCommand};
-pub use calls::{CallActor, CallInput};
-pub use consensus_actor::{ConsensusActor, ConsensusInput};
+pub use calls::{Address, Call, CallActor, CallInput, CallResult};
+pub use commit_record::find_recorded_log_end;
+pub use consensus_actor::{ConsensusActor, ConsensusInput, Leadership, Reachability};
 pub use executor::{Executor, ExecutorInput};
 pub use gateway_actor::{GatewayActor, GatewayInput, WanInput};
 pub use health::{Health, Recovery};
 pub use history::decode_block;
-pub use identity::format_directory;
+pub use host_record::{KeyDirectory, remove_host_record};
+pub use identity::{format_directory, has_rejoined};
 pub use keys::KeyStore;
 pub use log_host::{LogActor, Preallocation};
 pub use maintenance::Maintenance;
@@ -59,7 +69,8 @@ pub use message::PeerMessage;
 pub use mirror_actor::{MirrorActor, MirrorInput};
 pub use replica::{Replica, ReplicaConfig};
 pub use restore::{
-    LogPage, RestoreScope, create_restore_entry, is_restore_entry, restore_directory,
+    LogPage, RestoreScope, create_restore_entry, is_restore_entry, is_restored_between,
+    restore_directory,
 };
 pub use service::Service;
 pub use settings::Settings;

@@ -10,9 +10,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use zledger_state::Ledger;
 use zledger_types::{
-    Administration, BankId, BankLimits, Limit, LimitRefusal, LimitStatus, LimitUsage, MemoryStatus,
-    Now, Outcome, Reference, Request, StatusChange, StorageStatus, Transfer,
+    Administration, BankId, BankLimits, CLOCK_TOLERANCE_MS, IMPORT_MARKER_PREFIX, Limit,
+    LimitRefusal, LimitStatus, LimitUsage, MemoryStatus, Now, Outcome, Reference, Request,
+    StatusChange, StorageStatus, Transfer,
 };
+
+use crate::consensus_actor::Resource;
 
 /// The time constant with which a write stops counting as recent.
 const RECENT_SECONDS: f64 = 3600.0;
@@ -109,9 +112,31 @@ struct State {
     disk_allowance_bytes: u64,
     memory: Option<MemoryStatus>,
     refusal_counts: BTreeMap<Limit, u64>,
+    /// The previous block's Unix time, and the monotonic time at which it was charged.
+    last_block: Option<(u64, i64)>,
 }
 
 impl State {
+    /// Returns the monotonic time at which to charge a block of the Unix time `time_ms`. A clock
+    /// that is or was behind the blocks cannot show their ages. The earlier usage is then dated back by
+    /// the ledger time that has passed beyond the monotonic one.
+    fn record_block_time(&mut self, time_ms: u64, now: Now) -> i64 {
+        let age_us = now.unix_ms.saturating_sub(time_ms).saturating_mul(1000);
+        let time_us = (now.monotonic_us as i64).saturating_sub_unsigned(age_us);
+        if let Some((last_ms, last_us)) = self.last_block.replace((time_ms, time_us)) {
+            let expected_us = last_us
+                .saturating_add_unsigned(time_ms.saturating_sub(last_ms).saturating_mul(1000));
+            let skipped_us = expected_us.saturating_sub(time_us).max(0).unsigned_abs();
+            if time_ms > now.unix_ms + CLOCK_TOLERANCE_MS || skipped_us > 1000 * CLOCK_TOLERANCE_MS
+            {
+                for usage in self.banks.values_mut() {
+                    usage.time_us = usage.time_us.saturating_sub_unsigned(skipped_us);
+                }
+            }
+        }
+        time_us
+    }
+
     fn get_account_usage(&self, bank: BankId) -> LimitUsage {
         let used = self.banks.get(&bank).map_or(0, |usage| usage.account_count);
         let capacity = self.administration.bank_limits.get_max_accounts(bank, used);
@@ -163,7 +188,13 @@ impl Limiter {
             disk_allowance_bytes: u64::MAX,
             memory: None,
             refusal_counts: BTreeMap::new(),
+            last_block: None,
         }))
+    }
+
+    /// Lets all recorded usage count as refilled.
+    pub fn expire_usage(&self) {
+        self.0.lock().banks.values_mut().for_each(|usage| usage.time_us = Usage::NONE.time_us);
     }
 
     /// Charges the block that `ledger` has just executed, as of the block's Unix time `time_ms`, so
@@ -175,15 +206,16 @@ impl Limiter {
         time_ms: u64,
         now: Now,
     ) {
-        let age_us = now.unix_ms.saturating_sub(time_ms).saturating_mul(1000);
-        let time_us = (now.monotonic_us as i64).saturating_sub_unsigned(age_us);
+        let time_us = self.0.lock().record_block_time(time_ms, now);
         let mut outcomes = outcomes.iter();
         for run in requests.chunk_by(|first, second| first.get_sender() == second.get_sender()) {
             let (mut write_count, mut rejection_count, mut disk_bytes) = (0, 0, 0);
             for (request, outcome) in run.iter().zip(&mut outcomes).filter(|it| is_limited(it.0)) {
                 let weight = request.get_weight();
                 write_count += weight;
-                rejection_count += if matches!(outcome, Outcome::Rejected(_)) { weight } else { 0 };
+                if matches!(outcome, Outcome::Rejected(_)) && !is_import_marker(request) {
+                    rejection_count += weight;
+                }
                 disk_bytes += estimate_disk_bytes(request);
             }
             let (bank, state) = (run[0].get_sender(), &mut *self.0.lock());
@@ -248,6 +280,23 @@ impl Limiter {
         }
     }
 
+    /// Returns the disk space and the memory.
+    pub fn measure_resources(&self, now: Now) -> [Resource; 2] {
+        let (state, mut resources) = (self.0.lock(), [Resource::default(); 2]);
+        resources[1].is_short = state.is_low_on_memory();
+        let banks = state.banks.keys().copied().chain([BankId::TREASURY]);
+        for usage in banks.flat_map(|bank| state.list_recent_usage(bank, now)) {
+            let resource = match usage.limit {
+                Limit::DiskSpace => &mut resources[0],
+                Limit::Memory => &mut resources[1],
+                _ => continue,
+            };
+            resource.is_short |= usage.used >= usage.capacity;
+            resource.allowance_bytes = usage.capacity;
+        }
+        resources
+    }
+
     pub fn get_peak_rate(&self, bank: BankId) -> u64 {
         self.0.lock().administration.bank_limits.get_value(bank, Limit::PeakWritesPerSecond)
     }
@@ -263,6 +312,11 @@ impl Limiter {
             memory: state.memory,
         }
     }
+}
+
+fn is_import_marker(request: &Request) -> bool {
+    matches!(request, Request::Transfer(Transfer { deadline_ms: Some(0), reference: Some(it), .. })
+        if it.get_text().starts_with(IMPORT_MARKER_PREFIX))
 }
 
 fn describe_refusal(bank: BankId, usage: LimitUsage, limits: &BankLimits) -> LimitRefusal {

@@ -10,7 +10,7 @@ use zledger_types::{LinkMode, ProtocolVersion};
 
 use crate::context::Context;
 use crate::message::find_entry_version;
-use crate::{Actor, ConsensusInput, Health, Ports};
+use crate::{Actor, ConsensusInput, Ports};
 
 const PREALLOCATION_INTERVAL_US: u64 = 50_000;
 /// A delivered hold without a reference, with its share of the outcomes and the framing.
@@ -22,15 +22,15 @@ const MAX_RESERVE_BYTES: u64 = 256 << 20;
 pub struct LogActor {
     writer: LogWriter,
     unsynced_number: Option<u64>,
-    health: Arc<Health>,
+    context: Arc<Context>,
     /// The version that the directory's identity records.
     stored_version: ProtocolVersion,
 }
 
 impl LogActor {
-    pub(crate) fn new(writer: LogWriter, health: Arc<Health>) -> Self {
-        let stored_version = health.get_identity().version;
-        Self { writer, unsynced_number: None, health, stored_version }
+    pub(crate) fn new(writer: LogWriter, context: Arc<Context>) -> Self {
+        let stored_version = context.health.get_identity().version;
+        Self { writer, unsynced_number: None, context, stored_version }
     }
 }
 
@@ -40,7 +40,7 @@ impl Actor for LogActor {
     fn handle(&mut self, batch: WriteBatch, _ports: &impl Ports) -> io::Result<()> {
         let version = find_entry_version(&batch.entries);
         if version > self.stored_version {
-            self.health.update_identity(|identity| identity.version = version)?;
+            self.context.health.update_identity(|identity| identity.version = version)?;
             self.stored_version = version;
         }
         self.unsynced_number = Some(batch.number);
@@ -50,6 +50,7 @@ impl Actor for LogActor {
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
         if let Some(number) = self.unsynced_number.take() {
             self.writer.sync()?;
+            self.context.log_syncs.record_completion(number, ports.now().monotonic_us);
             ports.send(ConsensusInput::Persisted(number));
         }
         Ok(None)

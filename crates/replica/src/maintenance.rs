@@ -7,14 +7,21 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use zledger_consensus::LogSource;
 use zledger_storage::{Disk, IndexMaintainer};
+use zledger_types::{DrainTimer, ProtocolVersion};
 
 use crate::activity::ActivityMaintainer;
+use crate::commit_record::store_commit_index;
+use crate::consensus_actor::clock::TimeRecordWriter;
 use crate::context::Context;
+use crate::host_record::CommittedEntry;
 use crate::scrub::Scrub;
 use crate::snapshots::PendingSnapshot;
-use crate::{Actor, Ports, SnapshotJob};
+use crate::{Actor, DiskOrigin, Ports, SnapshotJob};
 
+/// Maintenance resumes when one replay has lasted this long.
+const MAX_DEFERRAL_US: u64 = 600_000_000;
 const FILE_SYNC_INTERVAL_US: u64 = 2_000_000;
 const IDLE_INTERVAL_US: u64 = 50_000;
 const INDEX_BYTES_PER_ENTRY: u64 = 13;
@@ -42,13 +49,22 @@ pub struct Maintenance {
     next_file_sync_us: u64,
     scrub: Scrub,
     next_scrub_us: u64,
+    drain_timer: DrainTimer,
+    /// Whether work that can wait yields to the replay of a backlog.
+    is_draining: bool,
+    stored_commit_index: u64,
+    time_record: TimeRecordWriter,
 }
 
 impl Maintenance {
     pub(crate) fn new(context: Arc<Context>, disk: Arc<dyn Disk>, base_height: u64) -> Self {
         let index = context.history.index.get_maintainer();
         Self {
-            scrub: Scrub::new(&*disk, context.history.get_height()),
+            scrub: Scrub::new(&*disk, &context.history),
+            drain_timer: DrainTimer::new(MAX_DEFERRAL_US),
+            is_draining: false,
+            stored_commit_index: 0,
+            time_record: TimeRecordWriter::default(),
             next_scrub_us: 0,
             context,
             disk,
@@ -67,7 +83,7 @@ impl Maintenance {
         self.step_count += 1;
         let index = &self.context.history.index;
         let is_urgent = index.has_urgent_work();
-        if self.is_draining() && !is_urgent {
+        if self.is_draining && !is_urgent {
             return Ok(0);
         }
         if self.snapshot.as_ref().is_some_and(|it| index.get_durable_height() >= it.height())
@@ -76,7 +92,12 @@ impl Maintenance {
         {
             return Ok(0);
         }
-        let has_work = self.index.run_step()?;
+        // A block can be executed before it is durable, but the index is never ahead of the log.
+        let durable_height = self.get_durable_commit_index();
+        let has_work = self.index.run_step(|height| {
+            let compute = || self.context.history.compute_index_fingerprint(height);
+            (height <= durable_height).then(compute).transpose()
+        })?;
         let step_bytes = self.context.settings.index.step_entries as u64 * INDEX_BYTES_PER_ENTRY;
         let factor = if is_urgent { 1 } else { MERGE_COST_FACTOR };
         Ok(if has_work { factor * step_bytes } else { 0 })
@@ -86,7 +107,7 @@ impl Maintenance {
     /// id index, which execution waits for.
     fn step_indexes(&mut self) -> io::Result<u64> {
         let Context { history, health, .. } = &*self.context;
-        let is_paused = self.is_draining()
+        let is_paused = self.is_draining
             || self.snapshot.is_some()
             || history.index.is_backlogged()
             || health.is_low_on_space();
@@ -98,8 +119,41 @@ impl Maintenance {
         Ok(cost)
     }
 
-    fn is_draining(&self) -> bool {
-        self.context.history.get_view().is_reconciling()
+    fn observe_view(&mut self, now_us: u64) {
+        let view = self.context.history.get_view();
+        let counts =
+            view.list_reconciling_peers().map(|it| it.get_replay_cursor(self.context.region()));
+        self.is_draining =
+            self.drain_timer.observe_progress(counts.reduce(u64::wrapping_add), now_us);
+        // The releases that cannot read such pages refuse the directory from this version on.
+        if view.administration.protocol_version >= ProtocolVersion::V3 {
+            self.context.history.index.bind_pages();
+        }
+    }
+
+    fn get_durable_commit_index(&self) -> u64 {
+        let status = self.context.consensus_status.lock();
+        status.commit_index.min(status.durable_index)
+    }
+
+    fn record_commit_index(&mut self, must_sync: bool) -> io::Result<()> {
+        let Context { health, history, cluster_id, .. } = &*self.context;
+        // Until the replica has caught up, the stored index tells a restore what this disk has lost.
+        if health.get_identity().origin == DiskOrigin::RolledBack {
+            return Ok(());
+        }
+        let index = self.get_durable_commit_index();
+        if std::mem::replace(&mut self.stored_commit_index, index) != index || must_sync {
+            // A lack of space or of file descriptors only leaves an older bound.
+            _ = store_commit_index(&*self.disk, index, must_sync);
+            if let Some(creation_time_ms) = cluster_id.get_creation_time_ms().filter(|_| index > 0)
+            {
+                let entry =
+                    CommittedEntry { creation_time_ms, term: history.log.get_term(index)?, index };
+                health.host_record.advance(entry, must_sync);
+            }
+        }
+        Ok(())
     }
 
     /// Returns the number of bytes written.
@@ -118,7 +172,7 @@ impl Maintenance {
 
     /// Returns the cost in bytes. Unless space is short, it yields to all `other_cost`.
     fn step_discard(&self, other_cost: u64) -> io::Result<u64> {
-        if (other_cost > 0 || self.is_draining()) && !self.context.health.is_low_on_space() {
+        if (other_cost > 0 || self.is_draining) && !self.context.health.is_low_on_space() {
             return Ok(0);
         }
         let files = &self.context.history.files;
@@ -132,7 +186,7 @@ impl Maintenance {
     /// Returns the time until the next poll. The scrub yields to the replay of a backlog.
     fn step_scrub(&mut self, now_us: u64) -> io::Result<u64> {
         let (context, settings) = (&self.context, &self.context.settings);
-        if self.is_draining() || context.is_suspended || settings.scrub_bytes_per_second == 0 {
+        if self.is_draining || context.is_suspended || settings.scrub_bytes_per_second == 0 {
             return Ok(IDLE_INTERVAL_US);
         }
         if now_us >= self.next_scrub_us {
@@ -159,9 +213,15 @@ impl Actor for Maintenance {
         let start_us = ports.now().monotonic_us;
         self.context.health.measure_available_bytes()?;
         self.context.health.measure_corruption_age_ms(start_us / 1000);
-        if start_us >= self.next_file_sync_us {
+        self.observe_view(start_us);
+        let is_sync_due = start_us >= self.next_file_sync_us;
+        self.record_commit_index(is_sync_due)?;
+        self.time_record.update_record(&self.context, &*self.disk, ports);
+        if is_sync_due {
             self.next_file_sync_us = start_us + FILE_SYNC_INTERVAL_US;
             self.context.history.files.sync()?;
+            // After a lack of space or of file descriptors, the next call tries again.
+            _ = self.context.cluster_id.store_creation_time(&*self.disk);
         }
         let cost = self.step_indexes()? + self.step_snapshot()?;
         let delay_us = match cost + self.step_discard(cost)? {

@@ -6,11 +6,12 @@ use zledger_consensus::Entry;
 use zledger_types::ProtocolVersion;
 use zledger_types::encoding::{Format, Tag};
 
+use crate::account_check::AccountMessage;
 use crate::calls::CallMessage;
 use crate::certifier::SignatureMessage;
 use crate::consensus_actor::ConsensusActorMessage;
 use crate::repair::RepairMessage;
-use crate::{CallInput, ConsensusInput, Effect, GatewayInput, MirrorInput};
+use crate::{CallInput, ConsensusInput, Effect, ExecutorInput, GatewayInput, MirrorInput};
 
 /// A message from an actor to the same actor on another replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,6 +26,8 @@ pub enum PeerMessage {
     Call(Box<CallMessage>),
     /// Entries for a damaged log.
     Repair(RepairMessage),
+    /// Digests of all accounts.
+    Accounts(AccountMessage),
 }
 
 impl Format for PeerMessage {
@@ -37,6 +40,7 @@ impl Format for PeerMessage {
             Self::Mirror(payload) => ProtocolVersion::of_encoding(payload),
             Self::Call(message) => message.get_version(),
             Self::Repair(message) => message.get_version(),
+            Self::Accounts(_) => ProtocolVersion::V3,
         }
     }
 }
@@ -49,6 +53,7 @@ impl PeerMessage {
             Self::SigningPoint(message) => GatewayInput::SigningPoint(message).into(),
             Self::Mirror(payload) => MirrorInput::ReplicaMessage(from, payload).into(),
             Self::Repair(message) => CallInput::Repair(from, message).into(),
+            Self::Accounts(message) => ExecutorInput::Accounts(from, message).into(),
             Self::Call(message) => CallInput::Message(message).into(),
         }
     }
@@ -58,4 +63,22 @@ impl PeerMessage {
 pub(crate) fn find_entry_version(entries: &[Entry]) -> ProtocolVersion {
     let versions = entries.iter().map(|entry| ProtocolVersion::of_encoding(&entry.payload));
     ProtocolVersion::find_highest(versions)
+}
+
+#[cfg(test)]
+mod tests {
+    use zledger_types::encoding::FormatSamples;
+
+    use super::*;
+
+    #[test]
+    fn released_variants_are_unchanged() {
+        FormatSamples::default()
+            .add_shared::<PeerMessage>()
+            .add_shared::<crate::gateway_actor::RoutedMessage>()
+            .add_local::<crate::history::BlockRecord>()
+            .add_local::<crate::identity::Identity>()
+            .add_local::<crate::consensus_actor::StoredWatermark>()
+            .assert_compatible("replica.txt");
+    }
 }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use futures_channel::oneshot;
 use zledger_mirror::{AccountScan, Mirror, MirrorOutput};
-use zledger_types::{AccountChanges, Command, RegionId, RegionView};
+use zledger_types::{AccountChanges, Command, Hash, RegionId, RegionView};
 
 use crate::consensus_actor::Leadership;
 use crate::context::Context;
@@ -25,14 +26,16 @@ pub enum MirrorInput {
         /// Present if this replica accepts proposals.
         leadership: Option<Leadership>,
     },
-    /// A sealed block was executed.
-    SigningPoint(Arc<AccountChanges>, Arc<RegionView>),
+    /// A sealed block was executed, after which the block tree has this root.
+    SigningPoint(Arc<AccountChanges>, Hash, Arc<RegionView>),
     /// The answer to [`ExecutorInput::RequestScan`].
     Scan(AccountScan),
     /// A message from the replica with the index.
     ReplicaMessage(u8, Bytes),
     /// A message from the region's leader.
     RegionMessage(RegionId, Bytes),
+    /// Asks for a reply, which shows that the actor is not blocked.
+    Ping(oneshot::Sender<()>),
 }
 
 /// The mirroring actor.
@@ -58,10 +61,11 @@ impl Actor for MirrorActor {
                 self.leadership = leadership;
                 mirror.handle_leader(leader, term);
             }
-            MirrorInput::SigningPoint(changes, view) => {
-                mirror.handle_changes(changes);
+            MirrorInput::SigningPoint(changes, root, view) => {
+                mirror.handle_changes(now, changes, root);
                 mirror.handle_view(now, view);
             }
+            MirrorInput::Ping(reply) => _ = reply.send(()),
             MirrorInput::Scan(scan) => mirror.handle_scan(scan),
             MirrorInput::ReplicaMessage(from, payload) => {
                 mirror.handle_replica_message(now, from, payload)
@@ -94,7 +98,11 @@ impl Actor for MirrorActor {
                 }
             }
         }
+        for cause in self.mirror.take_damage() {
+            self.context.health.count_corruption(cause)?;
+        }
         self.context.is_updating_mirror.store(self.mirror.has_background_work(), Ordering::Relaxed);
+        *self.context.uncopied_origins.lock() = self.mirror.list_uncopied_origins(now);
         Ok(Some(now.monotonic_us + TICK_US))
     }
 }

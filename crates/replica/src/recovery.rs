@@ -6,17 +6,26 @@
 use std::io;
 use std::sync::Arc;
 
-use zledger_consensus::{Consensus, DiskOrigin, LogSource, Recovered, RecoveryState, RejoinConfig};
+use zledger_consensus::{
+    Consensus, DiskOrigin, LogSource, RecordedVoters, Recovered, RecoveryState, RejoinConfig,
+};
+use zledger_merkle::hash_leaf;
 use zledger_state::Ledger;
 use zledger_storage::{
-    Disk, Index, Log, LogReader, LogRepair, LogWriter, MemoryDisk, Salvage, is_snapshot_name,
-    is_unfinished_snapshot_name,
+    Disk, Index, Log, LogReader, LogRepair, LogWriter, MemoryDisk, Salvage, is_damage,
+    is_snapshot_name, is_unfinished_snapshot_name,
 };
 use zledger_types::encoding::Format;
-use zledger_types::{Quarantine, QuarantineKind};
+use zledger_types::{AdminAction, Outcome, Quarantine, QuarantineKind, Request};
 
+use crate::cluster_id::ClusterId;
+use crate::commit_record::load_commit_index;
 use crate::consensus_actor::StoredWatermark;
-use crate::history::{DERIVED_PREFIX, Files, INDEX_NAME, SnapshotLayout};
+use crate::executor::may_follow_loss;
+use crate::history::{
+    BlockRecord, ExecutedBlock, Files, INDEX_NAME, IndexRecovery, decode_block, is_derived_name,
+};
+use crate::rejoin_record::keep_earlier_retained_log;
 use crate::settings::TICK_US;
 use crate::snapshots::{LoadedSnapshot, load_latest_snapshot};
 use crate::{Health, ReplicaConfig};
@@ -25,6 +34,7 @@ use crate::{Health, ReplicaConfig};
 pub(crate) enum Suspension {
     Quarantine(Quarantine),
     Repair(Box<LogRepair>),
+    UnreadableIdentity,
 }
 
 impl Suspension {
@@ -32,6 +42,7 @@ impl Suspension {
     pub fn describe_wait(&self) -> String {
         match self {
             Self::Repair(_) => "the repair of its log".to_owned(),
+            Self::UnreadableIdentity => "a successful read of its identity".to_owned(),
             Self::Quarantine(Quarantine { kind: QuarantineKind::RewrittenBlock, cause }) => {
                 format!(
                     "an operator to move its data directory aside, as evidence, and run \
@@ -46,10 +57,19 @@ impl Suspension {
         }
     }
 
+    /// Returns the index that a candidate must have reached to be elected without this replica.
+    pub fn get_commit_index(&self) -> Option<u64> {
+        match self {
+            Self::Repair(repair) => Some(repair.get_salvage().get_hard_state().commit_index),
+            Self::UnreadableIdentity => Some(0),
+            Self::Quarantine(_) => None,
+        }
+    }
+
     pub fn into_repair(self) -> Option<Box<LogRepair>> {
         match self {
             Self::Repair(repair) => Some(repair),
-            Self::Quarantine(_) => None,
+            Self::Quarantine(_) | Self::UnreadableIdentity => None,
         }
     }
 }
@@ -76,13 +96,18 @@ pub(crate) fn recover_state(
     let suspend = |suspension| {
         let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
         Log::format(&disk)?;
-        Ok((open_state(config, disk, DiskOrigin::Replaced)?, Some(suspension)))
+        let log = Log::open(disk.clone(), config.settings.log)?;
+        Ok((open_state(config, health, disk, log, DiskOrigin::Replaced)?, Some(suspension)))
     };
     let identity = health.get_identity();
     if let Some(quarantine) = identity.quarantine {
         tracing::error!(quarantine.cause, "the replica is quarantined");
         return suspend(Suspension::Quarantine(quarantine));
     }
+    if health.is_identity_unreadable() {
+        return suspend(Suspension::UnreadableIdentity);
+    }
+    keep_earlier_retained_log(health)?;
     if identity.needs_rebuild {
         remove_derived(&*config.disk, health)?;
     }
@@ -109,27 +134,40 @@ pub(crate) fn recover_state(
     }
 }
 
-fn is_damage(error: &io::Error) -> bool {
-    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
-}
-
 fn begin_repair(config: &ReplicaConfig, salvage: Salvage) -> io::Result<Suspension> {
     let (last_index, has_lost_tail) = (salvage.get_last_index(), salvage.has_lost_tail());
     tracing::warn!(last_index, has_lost_tail, "repairing the log");
-    Ok(Suspension::Repair(Box::new(LogRepair::begin(salvage, config.settings.log)?)))
+    let find_term =
+        |index| Ok(salvage.find_intact_entry(index).filter(|it| it.0 == index).map(|it| it.1));
+    // The marker records the last vote and the last entry that the replica has acknowledged.
+    let has_all_acknowledged = match decode_marker(config) {
+        Some(watermark) => watermark.0.is_covered_by(salvage.get_hard_state(), find_term)?,
+        None => false,
+    };
+    let mut repair = LogRepair::begin(salvage, config.settings.log)?;
+    if has_all_acknowledged {
+        repair.confirm_tail();
+    }
+    Ok(Suspension::Repair(Box::new(repair)))
 }
 
 /// Also stores that the replica is behind, because a reboot erases the marker that shows it.
 fn open_intact_state(config: &ReplicaConfig, health: &Health) -> io::Result<StoredState> {
     health.update_identity(|identity| {
-        // The marker is from before the format: of an earlier cluster, or of this one.
-        if std::mem::take(&mut identity.is_unused) && decode_marker(config).is_some() {
+        // Only the other voters can tell a new cluster from a member that was formatted by mistake.
+        if std::mem::take(&mut identity.is_unused) {
             identity.origin = DiskOrigin::Reformatted;
         }
     })?;
+    // An unfinished snapshot is useless, and may be what filled the disk.
+    remove_files(&*config.disk, is_unfinished_snapshot_name)?;
+    let (writer, log) = Log::open(config.disk.clone(), config.settings.log)?;
+    if let Some(corruption) = writer.get_restored_damage() {
+        health.count_corruption(corruption.to_owned())?;
+    }
+    detect_lost_tail(&log, writer.get_hard_state().commit_index, health)?;
     let origin = health.get_identity().origin;
-    let state = open_state(config, config.disk.clone(), origin)?;
+    let state = open_state(config, health, config.disk.clone(), (writer, log), origin)?;
     if state.consensus.get_recovery_state() == RecoveryState::DataLost
         && origin == DiskOrigin::Existing
     {
@@ -138,16 +176,43 @@ fn open_intact_state(config: &ReplicaConfig, health: &Health) -> io::Result<Stor
     Ok(state)
 }
 
+/// Marks the replica as behind if its log once reached further.
+fn detect_lost_tail(log: &LogReader, stored_commit_index: u64, health: &Health) -> io::Result<()> {
+    let (last_index, commit_index) = (log.get_last_index(), load_commit_index(&*health.disk));
+    let origin = health.get_identity().origin;
+    // Such a directory is behind anyway, and the host's record is of the one that it replaced.
+    let is_formatted = origin == DiskOrigin::Reformatted
+        || (origin == DiskOrigin::Replaced && stored_commit_index == 0);
+    let creation_time_ms = ClusterId::load_stored_time(&*health.disk);
+    let cause = match health.host_record.get_entry() {
+        _ if origin == DiskOrigin::RolledBack => return Ok(()),
+        _ if commit_index > last_index => format!(
+            "the log ends at index {last_index}, but had committed entries up to {commit_index}"
+        ),
+        Some(entry)
+            if !is_formatted && entry.is_after_log(log, last_index, creation_time_ms)? =>
+        {
+            format!(
+                "the data directory is an older copy: its log ends at index {last_index}, but the \
+                 record beside the signing key has the committed index {} of term {}",
+                entry.index, entry.term
+            )
+        }
+        _ => return Ok(()),
+    };
+    health.count_corruption(cause)?;
+    health.update_identity(|identity| identity.origin = DiskOrigin::RolledBack)
+}
+
 fn open_state(
     config: &ReplicaConfig,
+    health: &Health,
     disk: Arc<dyn Disk>,
+    (writer, log): (LogWriter, LogReader),
     origin: DiskOrigin,
 ) -> io::Result<StoredState> {
-    // An unfinished snapshot is useless, and may be what filled the disk.
-    remove_files(&*disk, is_unfinished_snapshot_name)?;
-    let (writer, log) = Log::open(disk.clone(), config.settings.log)?;
     let (LoadedSnapshot { ledger, base_height, .. }, files, index) =
-        load_derived(config, &disk, &log)?;
+        load_derived(config, &disk, &log, &health.get_identity().index_secret)?;
     let recovered = Recovered {
         hard_state: writer.get_hard_state(),
         last_index: log.get_last_index(),
@@ -178,44 +243,124 @@ fn configure_consensus(config: &ReplicaConfig, origin: DiskOrigin) -> zledger_co
             incarnation: config.incarnation,
             watermark: decode_marker(config).map(|watermark| watermark.0),
             tolerated_rollbacks: config.settings.tolerated_rollbacks,
-            voter_wait_ticks: (config.settings.recovery_wait_ms * 1000 / TICK_US) as u32,
+            recorded_voters: config.recorded_set.as_ref().map(|set| RecordedVoters {
+                min_index: set.height,
+                voters: set.list_voters().collect(),
+            }),
             disk: origin,
         }),
     }
 }
 
 /// Loads the state at the latest snapshot, or at height 0, and the files as of that height.
+/// Fails with `InvalidData` unless all of them were derived from `log`.
 fn load_derived(
     config: &ReplicaConfig,
     disk: &Arc<dyn Disk>,
     log: &LogReader,
+    index_secret: &[u8; 16],
 ) -> io::Result<(LoadedSnapshot, Files, Index)> {
     let genesis = &config.genesis;
-    let snapshot = load_latest_snapshot(genesis, disk)?.unwrap_or_else(|| LoadedSnapshot {
-        ledger: Ledger::new(genesis.clone(), config.signer.region),
-        layout: SnapshotLayout::default(),
-        base_height: 0,
+    let mut snapshot = load_latest_snapshot(genesis, disk)?.unwrap_or_else(|| {
+        LoadedSnapshot::from_empty_ledger(Ledger::new(genesis.clone(), config.signer.region))
     });
     let LoadedSnapshot { ledger, layout, .. } = &snapshot;
     let index = Index::open(disk.clone(), INDEX_NAME, config.settings.index)?;
     let (height, index_height) = (ledger.height(), index.get_durable_height());
     let (last_index, term) = (log.get_last_index(), layout.term);
-    if height > index_height.min(last_index) || log.get_term(height)? != term {
+    let expected_index_height = index_height.max(index.get_discarded_height());
+    if height > expected_index_height
+        || height.max(index_height) > last_index
+        || log.get_term(height)? != term
+    {
         let message = format!(
             "the snapshot at height {height} and term {term} does not match the index (height \
              {index_height}) or the log (last index {last_index})"
         );
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
-    let files = Files::open(disk, genesis.regions().len(), &layout.lengths)?;
+    let owner = hash_leaf(index_secret).0;
+    let owner = u64::from_le_bytes(*owner.first_chunk().expect("a hash has 32 bytes"));
+    let mut files = Files::open(disk, genesis.regions().len(), &layout.lengths, owner)?;
+    if !snapshot.matches_files(&files)? || !is_last_header_from_log(ledger, &files, log)? {
+        let message = format!(
+            "the snapshot at height {height}, the derived files and the log are not of one history"
+        );
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    files.verify_roots(ledger)?;
+    IndexRecovery::new(&index, index_secret, height).check_files(&files)?;
     files.discard_resolved_holds(&ledger.get_first_unresolved_channel_batches(), u64::MAX)?;
+    let read_block = |height: u64| {
+        if !(1..=ledger.height()).contains(&height) {
+            return Ok(None);
+        }
+        let record = files.blocks.records.read(height - 1)?;
+        Ok(ExecutedBlock::decode(&log.read_entries(height, height + 1, 0)?[0], &record).ok())
+    };
+    if !snapshot.has_fingerprint() {
+        files.verify_last_items(read_block)?;
+    }
+    // The headers stay, so that the indexer reports a difference that a rewritten block caused.
+    if !snapshot.has_fingerprint() && !files.activity.matches_blocks(height, read_block)? {
+        tracing::warn!("the activity index is of another history; building it again");
+        let lengths = layout.lengths.without_activity();
+        files = Files::open(disk, genesis.regions().len(), &lengths, owner)?;
+        files.discard_resolved_holds(&ledger.get_first_unresolved_channel_batches(), u64::MAX)?;
+    }
+    if !snapshot.has_fingerprint()
+        && ledger.administration().has_resumed_local_writes
+        && has_possible_loss_after_resumption(height, &files, log)?
+    {
+        snapshot.ledger.stop_local_writes();
+    }
     Ok((snapshot, files, index))
+}
+
+/// Returns whether execution up to `height` ends the last [`AdminAction::ResumeLocalWrites`]. Release
+/// 0.2 never did, so its snapshot would otherwise differ from the state that the log gives.
+fn has_possible_loss_after_resumption(
+    height: u64,
+    files: &Files,
+    log: &LogReader,
+) -> io::Result<bool> {
+    let is_resumption = |request: &Request| matches!(request, Request::Administer(it) if it.action == AdminAction::ResumeLocalWrites);
+    for index in (1..=height).rev() {
+        let entry = &log.read_entries(index, index + 1, 0)?[0];
+        if decode_block(entry)?.requests.iter().any(is_resumption) {
+            let executed = ExecutedBlock::decode(entry, &files.blocks.records.read(index - 1)?)?;
+            let mut events = executed.block.requests.iter().zip(&executed.record.results.outcomes);
+            if events.any(|(it, outcome)| is_resumption(it) && *outcome == Outcome::Settled) {
+                return Ok(false);
+            }
+        }
+        if may_follow_loss(log.get_term(index - 1)?, entry) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Returns whether the last block of `ledger` has the same time in `files` and in `log`. Other
+/// events at the same time are a rewritten block, which a rebuild must not adopt.
+fn is_last_header_from_log(ledger: &Ledger, files: &Files, log: &LogReader) -> io::Result<bool> {
+    let read_time_ms = |height: u64| match height.checked_sub(1) {
+        Some(index) => Ok(BlockRecord::decode(&files.blocks.records.read(index)?)?.header.time_ms),
+        None => io::Result::Ok(0),
+    };
+    let height = ledger.height();
+    if height == 0 {
+        return Ok(true);
+    }
+    let block = decode_block(&log.read_entries(height, height + 1, 0)?[0])?;
+    let time_ms = read_time_ms(height - 1)?.max(block.time_ms);
+    Ok([read_time_ms(height)?, ledger.time_ms()] == [time_ms; 2])
 }
 
 /// The flag makes a start after a crash remove the rest.
 fn remove_derived(disk: &dyn Disk, health: &Health) -> io::Result<()> {
     health.update_identity(|identity| identity.needs_rebuild = true)?;
-    remove_files(disk, |name| name.starts_with(DERIVED_PREFIX) || is_snapshot_name(name))?;
+    remove_files(disk, |name| is_derived_name(name) || is_snapshot_name(name))?;
     disk.sync_directory()?;
     health.update_identity(|identity| identity.needs_rebuild = false)
 }

@@ -1,13 +1,15 @@
 //! The wiring of the actors.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
+use zledger_merkle::hash_leaf;
 use zledger_mirror::{Mirror, MirrorConfig};
 use zledger_storage::Disk;
-use zledger_types::{Genesis, Signer};
+use zledger_types::{Genesis, MemberSet, Now, Signer};
 
+use crate::cluster_id::ClusterId;
 use crate::consensus_actor::clock::RegionClock;
 use crate::context::Context;
 use crate::history::History;
@@ -15,9 +17,10 @@ use crate::keys::SigningKeys;
 use crate::limiter::Limiter;
 use crate::peer_versions::PeerVersions;
 use crate::recovery::{StoredState, Suspension, recover_state};
+use crate::sync_monitor::SyncMonitor;
 use crate::{
-    CallActor, ConsensusActor, Executor, GatewayActor, Health, LogActor, Maintenance, MirrorActor,
-    Ports, Preallocation, Service, Settings,
+    CallActor, ConsensusActor, Executor, GatewayActor, Health, KeyDirectory, LogActor, Maintenance,
+    MirrorActor, Ports, Preallocation, Service, Settings,
 };
 
 /// What a replica starts from.
@@ -30,8 +33,12 @@ pub struct ReplicaConfig {
     pub settings: Settings,
     /// The formatted data directory.
     pub disk: Arc<dyn Disk>,
+    /// Holds a second commit index, which shows a rollback of `disk`.
+    pub key_directory: KeyDirectory,
     /// The last value passed to [`Ports::store_marker`], if it survived.
     pub watermark: Option<Vec<u8>>,
+    /// The region's last member set that the host recorded outside the data directory.
+    pub recorded_set: Option<MemberSet>,
     /// Random for each start.
     pub incarnation: u64,
 }
@@ -61,43 +68,62 @@ impl<P: Ports> Replica<P> {
         let (state, suspension) = recover_state(&config, &health)?;
         let StoredState { disk, writer, log, ledger, base_height, files, index, consensus } = state;
         let suspension_reason = suspension.as_ref().map(Suspension::describe_wait);
+        let repair_commit_index = suspension.as_ref().and_then(Suspension::get_commit_index);
         let repair = suspension.and_then(Suspension::into_repair);
+        let cluster_id = ClusterId::load(&*config.disk);
         let ReplicaConfig { genesis, signer, settings, incarnation, .. } = config;
         let mirror_config = MirrorConfig {
             genesis: genesis.clone(),
             region: signer.region,
             replica: signer.replica,
-            mirror_replica_count: settings
-                .mirror_replica_count
-                .min(genesis.get_replica_count(signer.region)),
+            directory_id: hash_leaf(&health.get_identity().index_secret),
         };
-        let (mirror, mirror_reader) = Mirror::open(mirror_config, disk.clone())?;
+        let (mirror, mirror_reader) = Mirror::open(mirror_config, disk.clone());
         let (secret, cache_weight) =
             (health.get_identity().index_secret, settings.block_cache_weight);
         let voters = ledger.get_view().membership.get_current().list_voters().collect();
-        let clock = RegionClock::new(genesis.regions().len(), signer.replica, voters, ports.now());
+        let mut clock =
+            RegionClock::new(genesis.regions().len(), signer.replica, voters, ports.now());
+        clock.load_record(&*disk, &ports, config.watermark.is_some());
         let context = Arc::new(Context {
             clock: Mutex::new(clock),
             executed_time_ms: ledger.time_ms().into(),
             signing_point_at_ms: 0.into(),
+            log_syncs: SyncMonitor::default(),
             incarnation,
             health: health.clone(),
             is_suspended: suspension_reason.is_some(),
+            repair_commit_index,
+            peers_lacking_gap: Mutex::default(),
             suspension_reason: Mutex::new(suspension_reason),
             recovered_height: log.get_last_index(),
             confirmed_height: 0.into(),
+            are_accounts_confirmed: (ledger.height() == 0).into(),
             limiter: Arc::new(Limiter::new(&ledger)),
-            history: History::new(log, files, index, &secret, cache_weight, ledger.get_view()),
+            history: History::new(
+                genesis.clone(),
+                log,
+                files,
+                index,
+                &secret,
+                cache_weight,
+                ledger.get_view(),
+            ),
             genesis,
             keys: SigningKeys::new(signer.clone()),
             heard_replicas: Mutex::default(),
+            cluster_id,
+            is_removed: false.into(),
+            is_endorsement_overdue: false.into(),
             peer_versions: PeerVersions::new(signer.replica),
             signer,
             settings,
             mirror: mirror_reader,
             consensus_status: Mutex::new(consensus.get_status()),
+            joined_commit_index: OnceLock::new(),
             head_verdict: Mutex::default(),
             is_waiting_for_regions: false.into(),
+            is_waiting_for_time: false.into(),
             round_trips_ms: Mutex::default(),
             arrival_count: Mutex::default(),
             executed_head: Mutex::default(),
@@ -109,10 +135,11 @@ impl<P: Ports> Replica<P> {
             is_writing_snapshot: false.into(),
             is_maintaining_index: false.into(),
             is_updating_mirror: false.into(),
+            uncopied_origins: Mutex::new(mirror.list_uncopied_origins(Now::default())),
         });
         Ok(Self {
             consensus_actor: ConsensusActor::new(context.clone(), consensus, incarnation),
-            log: LogActor::new(writer, health.clone()),
+            log: LogActor::new(writer, context.clone()),
             preallocation: Preallocation::new(context.clone()),
             executor: Executor::new(context.clone(), ledger),
             gateway: GatewayActor::new(context.clone(), incarnation),

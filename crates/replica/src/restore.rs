@@ -4,19 +4,17 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use zledger_consensus::{Configuration, DiskOrigin, Entry, HardState, LogSource};
-use zledger_storage::{Disk, Log, LogOptions, LogReader};
+pub use zledger_consensus::is_restored_between;
+use zledger_consensus::{
+    Configuration, DiskOrigin, Entry, HardState, LogSource, Resumption, TERMS_PER_RESTORE,
+};
+use zledger_storage::{Disk, Log, LogOptions};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{Block, ProtocolVersion, RegionView, Request, Signer};
 
 use crate::consensus_actor::Leadership;
 use crate::identity::Identity;
 use crate::message::find_entry_version;
-
-/// A region's restore raises its term to the next multiple of this, which elections never reach.
-/// The terms in the log therefore show where it was restored. New entries also cannot be mistaken
-/// for the lost ones at the same heights, which a backup or a forgotten disk may still hold.
-const TERMS_PER_RESTORE: u64 = 1 << 44;
 
 /// Consecutive entries of a region's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -49,35 +47,66 @@ pub fn create_restore_entry(last: &Entry, serial: u32, requests: Vec<Request>) -
 
 /// Returns whether `entry` is one that [`create_restore_entry`] returns for `last`.
 pub fn is_restore_entry(entry: &Entry, last: &Entry) -> bool {
-    entry.index == last.index + 1 && entry.term / TERMS_PER_RESTORE > last.term / TERMS_PER_RESTORE
+    entry.index == last.index + 1 && is_restored_between(last.term, entry.term)
 }
 
-/// Returns the height of the last restore's entry, or 0 if a checkpoint in `view` covers it.
+/// Returns the height of the last entry before which the region may have lost blocks: that of a
+/// restore, or of an election without a proven quorum. Returns 0 if a checkpoint in `view` covers
+/// it. `log` must have the entries up to `leadership.start_height`.
 pub(crate) fn find_restore_height(
-    log: &LogReader,
+    log: &impl LogSource,
     leadership: Leadership,
     view: &RegionView,
 ) -> io::Result<u64> {
-    let first_term = leadership.term / TERMS_PER_RESTORE * TERMS_PER_RESTORE;
-    if first_term == 0 {
-        return Ok(0);
-    }
     let checkpoint = view.global.latest_checkpoint.as_ref();
     let covered_height = checkpoint.map_or(0, |it| it.cut.get_height(view.membership.region));
-    // The leader's own entries may not be stored yet.
-    let last_height = view.height.min(log.get_last_index());
-    let mut heights = covered_height.min(last_height)..=last_height;
-    if log.get_term(*heights.start())? >= first_term {
-        return Ok(0);
+    find_loss_height(log, covered_height, leadership.start_height)
+}
+
+/// Like [`find_restore_height`], among the entries above `covered_height` and up to `last_height`.
+pub(crate) fn find_loss_height(
+    log: &impl LogSource,
+    covered_height: u64,
+    mut last_height: u64,
+) -> io::Result<u64> {
+    while last_height > covered_height {
+        let first_height = find_term_start(log, covered_height, last_height)?;
+        if first_height == covered_height {
+            break;
+        }
+        // A leader appends the mark right after the empty entry of its term.
+        if first_height < last_height {
+            let second = &log.read_entries(first_height + 1, first_height + 2, u64::MAX)?[0];
+            if Resumption::from_entry(second) == Some(Resumption::Unconfirmed) {
+                return Ok(if has_payload_below(log, first_height)? { second.index } else { 0 });
+            }
+        }
+        last_height = first_height - 1;
+        if is_restored_between(log.get_term(last_height)?, log.get_term(first_height)?) {
+            return Ok(first_height);
+        }
     }
-    while heights.start() + 1 < *heights.end() {
-        let middle = heights.start().midpoint(*heights.end());
-        heights = match log.get_term(middle)? < first_term {
-            true => middle..=*heights.end(),
-            false => *heights.start()..=middle,
-        };
+    Ok(0)
+}
+
+/// It is false for the elections at a region's creation, which are never proven.
+fn has_payload_below(log: &impl LogSource, end_height: u64) -> io::Result<bool> {
+    for height in 1..end_height {
+        if !log.read_entries(height, height + 1, u64::MAX)?[0].payload.is_empty() {
+            return Ok(true);
+        }
     }
-    Ok(*heights.end())
+    Ok(false)
+}
+
+/// Returns the lowest height in `low..=high` that has the term of `high`.
+fn find_term_start(log: &impl LogSource, mut low: u64, mut high: u64) -> io::Result<u64> {
+    let term = log.get_term(high)?;
+    while low < high {
+        let middle = low.midpoint(high);
+        if log.get_term(middle)? < term { low = middle + 1 } else { high = middle }
+    }
+    Ok(low)
 }
 
 /// Writes the log `pages`, which are committed up to `commit_index`, to the empty directory `disk`.

@@ -2,9 +2,12 @@
 //!
 //! Damage in rarely read history would otherwise accumulate until no replica has an intact copy.
 //! Checksums cannot show a deliberate rewrite, so every block is also hashed again and compared
-//! with the header chain, whose end the replica has compared with a certified head.
+//! with the header chain, whose end the replica has compared with a certified head. The
+//! other derived files are compared with those blocks, or with a root that the head covers.
 
+mod derivation;
 mod position;
+mod replay;
 
 use std::collections::VecDeque;
 use std::io;
@@ -21,9 +24,12 @@ use zledger_storage::{Disk, ScrubCursor, SnapshotReader, verify_header};
 use zledger_types::Hash;
 use zledger_types::encoding::Format;
 
+use self::derivation::{Derivation, KeyScan};
 use self::position::{load_position, remove_position, store_position};
+use self::replay::Replay;
+use crate::activity::ActivityVerifier;
 use crate::context::Context;
-use crate::history::{ExecutedBlock, HashedFile, create_rewritten_block_error};
+use crate::history::{ExecutedBlock, HashedFile, History, create_rewritten_block_error};
 
 /// The least cost of reading one small item, in bytes of the scrub's budget.
 const ITEM_COST_BYTES: u64 = 512;
@@ -32,20 +38,19 @@ const BLOCK_COST_BYTES: u64 = 2048;
 const EVENT_COST_BYTES: u64 = 64;
 /// One step ends once it has read this much.
 const STEP_BYTES: u64 = 64 << 10;
-/// The position is stored each time this much has been verified.
-const POSITION_INTERVAL_BYTES: u64 = 1 << 20;
 /// One read of the log returns at most this many entries, and about `STEP_BYTES`.
 const MAX_BATCH_ENTRIES: u64 = 1024;
 /// The parcels, checkpoints or resolutions that one read of a file returns.
 const BATCH_ITEM_COUNT: u64 = 16;
 
-/// What one pass verifies, in order.
+/// What one pass verifies. [`Scrub::begin_next_stage`] has the order.
 #[derive(Serialize, Deserialize)]
 enum Stage {
     Log(ScrubCursor),
     Blocks {
         end_height: u64,
         chain: Chain,
+        derivation: Box<Derivation>,
         /// The blocks after `chain` that were read ahead.
         #[serde(skip)]
         blocks: VecDeque<StoredBlock>,
@@ -60,6 +65,8 @@ enum Stage {
     Snapshot(#[serde(skip)] Option<Vec<SnapshotReader>>),
     Mirror(MirrorCursor),
     Headers,
+    Keys(KeyScan),
+    Activity(Box<ActivityVerifier>),
 }
 
 /// What the log and the derived files hold for one block.
@@ -80,20 +87,18 @@ struct Chain {
 
 pub(crate) struct Scrub {
     stage: Stage,
+    replay: Option<Replay>,
     /// Whether the last step failed. A file can be renamed or removed during one attempt.
     has_failed: bool,
     /// Whether the pass began in an earlier process.
     is_resumed: bool,
-    /// The bytes verified in this pass and process, and their count when the position was stored.
-    verified_bytes: u64,
-    stored_at_bytes: u64,
     /// The height of the latest snapshot, or 0 if there is no intact one.
     pub snapshot_height: u64,
 }
 
 impl Scrub {
-    pub fn new(disk: &dyn Disk, snapshot_height: u64) -> Self {
-        let position = load_position(disk);
+    pub fn new(disk: &dyn Disk, history: &History) -> Self {
+        let position = load_position(disk, &history.files.blocks.tree);
         let is_resumed = position.is_some();
         let stage = match position {
             // The start has just verified the snapshot, by loading it.
@@ -102,16 +107,29 @@ impl Scrub {
         };
         Self {
             stage,
+            replay: None,
             has_failed: false,
             is_resumed,
-            verified_bytes: 0,
-            stored_at_bytes: 0,
-            snapshot_height,
+            snapshot_height: history.get_height(),
         }
     }
 
     /// Returns the number of bytes verified, or `None` if the scrub should pause.
     pub fn run_step(&mut self, context: &Context, disk: &Arc<dyn Disk>) -> io::Result<Option<u64>> {
+        let costs = [self.step_replay(context)?, self.step_pass(context, disk)?];
+        Ok(costs.into_iter().flatten().reduce(u64::saturating_add))
+    }
+
+    fn step_replay(&mut self, context: &Context) -> io::Result<Option<u64>> {
+        if let Some(sample) = context.health.unconfirmed_sample.lock().take() {
+            self.replay = Some(Replay::new(sample, context));
+        }
+        let cost = self.replay.as_mut().map_or(Ok(None), |replay| replay.run_step(context))?;
+        self.replay.take_if(|_| cost.is_none());
+        Ok(cost)
+    }
+
+    fn step_pass(&mut self, context: &Context, disk: &Arc<dyn Disk>) -> io::Result<Option<u64>> {
         let mut byte_count = 0;
         while byte_count < STEP_BYTES {
             let result = self.verify_next(context, disk);
@@ -123,6 +141,7 @@ impl Scrub {
                 // An error such as a lack of file descriptors says nothing about the data.
                 Err(error) if has_failed_before => {
                     tracing::warn!(%error, "the scrub pauses");
+                    context.health.record_read_error(&error);
                     return Ok(None);
                 }
                 Err(_) => return Ok(Some(STEP_BYTES)),
@@ -131,12 +150,8 @@ impl Scrub {
                 Ok(None) => return Ok(self.finish_pass(context, &**disk).then_some(byte_count)),
             }
         }
-        self.verified_bytes += byte_count;
-        if self.verified_bytes >= self.stored_at_bytes + POSITION_INTERVAL_BYTES {
-            self.stored_at_bytes = self.verified_bytes;
-            // A full disk must not stop the scrub.
-            _ = store_position(&**disk, &self.stage);
-        }
+        // A full disk must not stop the scrub.
+        _ = store_position(&**disk, &self.stage);
         Ok(Some(byte_count))
     }
 
@@ -144,10 +159,7 @@ impl Scrub {
     /// have happened to the files while the replica was down.
     fn finish_pass(&mut self, context: &Context, disk: &dyn Disk) -> bool {
         context.health.scrub_pass_count.fetch_add(1, Ordering::Relaxed);
-        if self.is_resumed || self.stored_at_bytes > 0 {
-            _ = remove_position(disk);
-        }
-        (self.verified_bytes, self.stored_at_bytes) = (0, 0);
+        _ = remove_position(disk);
         std::mem::take(&mut self.is_resumed)
     }
 
@@ -162,10 +174,14 @@ impl Scrub {
                 Stage::Blocks {
                     end_height: get_stored_height(context),
                     chain,
+                    derivation: Box::new(Derivation::new(context)),
                     blocks: VecDeque::new(),
                 }
             }
-            Stage::Blocks { .. } => {
+            Stage::Blocks { ref chain, ref derivation, .. } => {
+                Stage::Keys(derivation.start_key_scan(chain.headers.size()))
+            }
+            Stage::Keys(_) => {
                 let hashed = history.files.list_channel_batch_and_checkpoint_files();
                 let resolutions = history.files.peers.iter().map(|peer| peer.resolutions.len());
                 let lengths = hashed.map(|file| file.records.len()).chain(resolutions);
@@ -174,7 +190,8 @@ impl Scrub {
                     end_index: lengths.fold(history.files.activity.get_max_item_count(), u64::max),
                 }
             }
-            Stage::Items { .. } => Stage::Index(ScrubCursor::default()),
+            Stage::Items { .. } => Stage::Activity(Box::new(ActivityVerifier::new(history))),
+            Stage::Activity(_) => Stage::Index(ScrubCursor::default()),
             Stage::Index(_) => Stage::Snapshot(None),
             Stage::Snapshot(_) => Stage::Mirror(MirrorCursor::default()),
             Stage::Mirror(_) => Stage::Headers,
@@ -188,7 +205,7 @@ impl Scrub {
         let history = &context.history;
         match &mut self.stage {
             Stage::Log(cursor) => history.log.verify_next(cursor),
-            Stage::Blocks { end_height, chain, blocks } => {
+            Stage::Blocks { end_height, chain, derivation, blocks } => {
                 if blocks.is_empty() {
                     // After a restart, the blocks above the snapshot may not be executed again yet.
                     let first = chain.headers.size() + 1;
@@ -198,8 +215,11 @@ impl Scrub {
                 }
                 let Some(block) = blocks.pop_front() else { return Ok(None) };
                 // The second attempt reads the files again.
-                verify_next_block(chain, &block).map(Some).inspect_err(|_| blocks.clear())
+                let result = verify_next_block(history, chain, derivation, &block);
+                result.map(Some).inspect_err(|_| blocks.clear())
             }
+            Stage::Keys(scan) => scan.verify_next(history),
+            Stage::Activity(verifier) => verifier.verify_next(history),
             Stage::Items { item_index, end_index } if *item_index < *end_index => {
                 let indexes = *item_index..(*item_index + BATCH_ITEM_COUNT).min(*end_index);
                 let byte_count = verify_items(context, indexes.clone())?;
@@ -220,11 +240,8 @@ impl Scrub {
                     result => result,
                 }
             }
-            Stage::Mirror(cursor) => match context.mirror.verify_next(cursor) {
-                // The mirror discards and rebuilds the layer by itself.
-                Err(error) => context.health.count_corruption(error.to_string()).map(|()| None),
-                result => result,
-            },
+            // The mirror reports, discards and rebuilds a damaged layer by itself.
+            Stage::Mirror(cursor) => Ok(context.mirror.verify_next(cursor).unwrap_or(None)),
             Stage::Headers => {
                 context.health.repair_identity()?;
                 history.files.names.iter().try_for_each(|name| verify_header(&**disk, name))?;
@@ -241,7 +258,7 @@ fn get_stored_height(context: &Context) -> u64 {
 
 /// Returns the first blocks of `heights`, with about `STEP_BYTES` of payload, in a few reads.
 fn read_stored_blocks(context: &Context, heights: Range<u64>) -> io::Result<VecDeque<StoredBlock>> {
-    let HashedFile { records, tree } = &context.history.files.blocks;
+    let HashedFile { records, tree, .. } = &context.history.files.blocks;
     let entries = context.history.log.read_entries(heights.start, heights.end, STEP_BYTES)?;
     if entries.is_empty() {
         return Ok(VecDeque::new());
@@ -255,15 +272,18 @@ fn read_stored_blocks(context: &Context, heights: Range<u64>) -> io::Result<VecD
     Ok(blocks.collect())
 }
 
-fn verify_next_block(chain: &mut Chain, stored_block: &StoredBlock) -> io::Result<u64> {
+fn verify_next_block(
+    history: &History,
+    chain: &mut Chain,
+    derivation: &mut Derivation,
+    stored_block: &StoredBlock,
+) -> io::Result<u64> {
     let index = chain.headers.size();
     let stored = ExecutedBlock::decode(&stored_block.entry, &stored_block.record)?;
     stored.get_tree()?;
-    let (block, header) = (&stored.block, &stored.record.header);
-    let time_ms = chain.time_ms.max(block.time_ms);
-    if (header.previous, header.time_ms, header.is_signing_point)
-        != (chain.last_hash, time_ms, block.is_signing_point)
-    {
+    stored.verify_time_and_seal(chain.time_ms)?;
+    let header = &stored.record.header;
+    if header.previous != chain.last_hash {
         return Err(create_rewritten_block_error(
             index + 1,
             "its header does not continue the chain",
@@ -278,23 +298,18 @@ fn verify_next_block(chain: &mut Chain, stored_block: &StoredBlock) -> io::Resul
             "its header is not in the header tree",
         ));
     }
-    *chain = Chain { headers, last_hash, time_ms };
+    *derivation = derivation.add_block(history, &stored)?;
+    *chain = Chain { headers, last_hash, time_ms: header.time_ms };
     Ok(BLOCK_COST_BYTES + EVENT_COST_BYTES * stored.get_weight() as u64)
 }
 
 fn verify_items(context: &Context, indexes: Range<u64>) -> io::Result<u64> {
     let (files, mut byte_count) = (&context.history.files, 0);
     let limit_indexes = |length: u64| indexes.start.min(length)..indexes.end.min(length);
-    for HashedFile { records, tree } in files.list_channel_batch_and_checkpoint_files() {
-        let Range { start, end } = limit_indexes(records.len());
-        tree.read_nodes(start..end)?;
-        byte_count += ITEM_COST_BYTES * (end - start);
+    for file in files.list_channel_batch_and_checkpoint_files() {
+        let Range { start, end } = limit_indexes(file.records.len());
         // Resolved hold parcels are discarded, by the thread that runs the scrub.
-        let retained = start.max(records.get_first_index())..end;
-        if !retained.is_empty() {
-            let records = records.read_range(retained)?;
-            byte_count += records.iter().map(|record| record.len() as u64).sum::<u64>();
-        }
+        byte_count += ITEM_COST_BYTES * (end - start) + file.verify_items(start..end)?;
     }
     for peer in &files.peers {
         peer.resolutions.verify_items(limit_indexes(peer.resolutions.len()))?;

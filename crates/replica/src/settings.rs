@@ -24,12 +24,9 @@ pub struct Settings {
     pub link: LinkSettings,
     /// The provisioned bandwidth of the link to each region, by its name, where it is known.
     pub link_bandwidths_mbit: BTreeMap<String, u32>,
-    /// The number of replicas that hold mirrors of the other regions.
-    pub mirror_replica_count: u8,
     /// How many undetected disk rollbacks a region survives at once.
     pub tolerated_rollbacks: u8,
-    /// How long a region without a proven quorum waits for its other voters, and then for the
-    /// other regions.
+    /// How long a region without a proven quorum waits for the other regions.
     pub recovery_wait_ms: u64,
     /// The work between snapshots under a steady load, in units of one transfer. Half the number
     /// of accounts in the last delta is added.
@@ -58,7 +55,6 @@ impl Default for Settings {
             reserves_log_space: false,
             link: LinkSettings::default(),
             link_bandwidths_mbit: BTreeMap::new(),
-            mirror_replica_count: 3,
             tolerated_rollbacks: 1,
             recovery_wait_ms: 10_000,
             snapshot_interval: 2_000_000,

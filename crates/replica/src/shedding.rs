@@ -7,7 +7,7 @@
 use zledger_types::Account;
 
 use crate::gateway_actor::RoutedMessage;
-use crate::{CallInput, Effect, GatewayInput, MirrorInput};
+use crate::{CallInput, Effect, ExecutorInput, GatewayInput, MirrorInput};
 
 /// An estimate of the memory of a view, a head or a proof.
 const RECORD_BYTES: usize = 4 << 10;
@@ -25,16 +25,19 @@ pub enum SheddingClass {
     MirrorMessages,
     /// Calls from other replicas and regions, and their results.
     CallMessages,
+    /// Queries for the digest of all accounts, and their replies.
+    AccountMessages,
 }
 
 impl SheddingClass {
     /// All classes, indexed by `SheddingClass as usize`.
-    pub const ALL: [Self; 5] = [
+    pub const ALL: [Self; 6] = [
         Self::GatewayViews,
         Self::GatewayMessages,
         Self::MirrorSigningPoints,
         Self::MirrorMessages,
         Self::CallMessages,
+        Self::AccountMessages,
     ];
 
     /// The most that the queued inputs of one class may occupy.
@@ -56,13 +59,14 @@ impl Effect {
             Self::Gateway(GatewayInput::Route(..) | GatewayInput::SigningPoint(_)) => {
                 (GatewayMessages, RECORD_BYTES)
             }
-            Self::Mirror(MirrorInput::SigningPoint(changes, _)) => {
+            Self::Mirror(MirrorInput::SigningPoint(changes, ..)) => {
                 (MirrorSigningPoints, RECORD_BYTES + changes.accounts.len() * size_of::<Account>())
             }
             Self::Mirror(
                 MirrorInput::ReplicaMessage(_, payload) | MirrorInput::RegionMessage(_, payload),
             ) => (MirrorMessages, payload.len()),
             Self::Call(CallInput::Message(_)) => (CallMessages, RECORD_BYTES),
+            Self::Executor(ExecutorInput::Accounts(..)) => (AccountMessages, RECORD_BYTES),
             _ => return None,
         })
     }

@@ -10,11 +10,11 @@ use std::sync::atomic::Ordering;
 
 use zledger_state::{Ledger, Snapshot};
 use zledger_storage::{Disk, SnapshotReader, SnapshotWriter};
-use zledger_types::Genesis;
 use zledger_types::encoding::Format;
+use zledger_types::{Genesis, Hash};
 
 use crate::context::Context;
-use crate::history::{History, SnapshotLayout};
+use crate::history::{Files, History, SnapshotLayout};
 use crate::snapshot_schedule::is_delta_too_large;
 
 /// One step writes chunks until it has this much.
@@ -124,7 +124,12 @@ impl PendingSnapshot {
     pub fn publish(self, history: &History) -> io::Result<u64> {
         history.files.sync()?;
         history.files.activity.sync()?;
-        self.writer.finish()?;
+        let Position { layout, first_unresolved_channel_batches, .. } = &self.position;
+        let trailer = [
+            history.files.read_header_hash(self.position.height)?.0,
+            history.files.compute_fingerprint(&layout.lengths, first_unresolved_channel_batches)?.0,
+        ];
+        self.writer.finish_with_trailer(Some(trailer.as_flattened()))?;
         tracing::info!(height = self.position.height, "wrote a snapshot");
         Ok(self.base_height)
     }
@@ -135,6 +140,38 @@ pub(crate) struct LoadedSnapshot {
     pub ledger: Ledger,
     pub layout: SnapshotLayout,
     pub base_height: u64,
+    /// The trailers of the base and of any delta. A trailer is the hash of the last header, and the
+    /// fingerprint of the derived files. A snapshot of release 0.1 or 0.2 has none.
+    trailers: Vec<Option<Vec<u8>>>,
+}
+
+impl LoadedSnapshot {
+    /// Returns the substitute for a missing snapshot. `ledger` has height 0.
+    pub fn from_empty_ledger(ledger: Ledger) -> Self {
+        Self { ledger, layout: SnapshotLayout::default(), base_height: 0, trailers: Vec::new() }
+    }
+
+    /// Returns whether [`Self::matches_files`] has a fingerprint of the derived files to compare.
+    pub fn has_fingerprint(&self) -> bool {
+        matches!(self.trailers.last(), Some(Some(_)))
+    }
+
+    /// Returns whether the base, the delta and `files` are all of one history.
+    pub fn matches_files(&self, files: &Files) -> io::Result<bool> {
+        for (trailer, height) in self.trailers.iter().zip([self.base_height, self.ledger.height()])
+        {
+            if let Some(trailer) = trailer
+                && !trailer.starts_with(&files.read_header_hash(height)?.0)
+            {
+                return Ok(false);
+            }
+        }
+        let Some(Some(trailer)) = self.trailers.last() else { return Ok(true) };
+        let first_unresolved_channel_batches = self.ledger.get_first_unresolved_channel_batches();
+        let Hash(fingerprint) =
+            files.compute_fingerprint(&self.layout.lengths, &first_unresolved_channel_batches)?;
+        Ok(trailer.ends_with(&fingerprint))
+    }
 }
 
 /// Returns `None` if there is no snapshot.
@@ -144,15 +181,20 @@ pub(crate) fn load_latest_snapshot(
 ) -> io::Result<Option<LoadedSnapshot>> {
     let Some(mut latest) = SnapshotReader::open_latest(disk.clone())? else { return Ok(None) };
     let layout = read_layout(&mut latest)?;
-    let (base, delta) = match latest.open_base(&**disk)? {
+    let (mut base, mut delta) = match latest.open_base(&**disk)? {
         Some(mut base) => read_layout(&mut base).map(|_| (base, Some(latest)))?,
         None => (latest, None),
     };
     let base_height = base.height();
-    let list_chunks =
-        |mut reader: SnapshotReader| std::iter::from_fn(move || reader.read_chunk().transpose());
-    let ledger = Ledger::load_snapshot(genesis.clone(), list_chunks(base), delta.map(list_chunks))?;
-    Ok(Some(LoadedSnapshot { ledger, layout, base_height }))
+    let (base_chunks, delta_chunks) = (list_chunks(&mut base), delta.as_mut().map(list_chunks));
+    let ledger = Ledger::load_snapshot(genesis.clone(), base_chunks, delta_chunks)?;
+    let trailers = [base].into_iter().chain(delta).map(|mut reader| reader.read_trailer());
+    let trailers = trailers.collect::<io::Result<_>>()?;
+    Ok(Some(LoadedSnapshot { ledger, layout, base_height, trailers }))
+}
+
+fn list_chunks(reader: &mut SnapshotReader) -> impl Iterator<Item = io::Result<Vec<u8>>> {
+    std::iter::from_fn(|| reader.read_chunk().transpose())
 }
 
 fn read_layout(reader: &mut SnapshotReader) -> io::Result<SnapshotLayout> {

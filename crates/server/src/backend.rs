@@ -6,11 +6,12 @@ use std::sync::Arc;
 use zledger_http::{Backend, Reply};
 use zledger_replica::{Ports, Service};
 use zledger_types::{
-    Account, AccountId, Acknowledgement, Administration, AuditTree, BankId, BankReport,
-    CertifiedHead, CredentialId, Cut, Enrollment, FeedPage, Hash, HeaderProof, HostStatus,
-    Membership, Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode,
-    RegionId, RegionSettings, RemoteAccount, ReplicaStatus, Request, ServiceError, SignedTreeHead,
-    StatementCursor, StatementPage, StatementQuery, TransferId, TransferRecord,
+    Account, AccountId, Acknowledgement, AdminAction, Administration, AuditTree, BankId,
+    BankReport, CertifiedHead, CredentialId, Cut, Enrollment, FeedPage, Hash, HeaderProof,
+    HostStatus, Membership, PaymentLookup, PaymentRecords, Position, Precondition, PrefixProof,
+    PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode, RegionId, RegionSettings,
+    RemoteAccount, ReplicaStatus, Request, ServiceError, SignedTreeHead, StatementCursor,
+    StatementPage, StatementQuery, TransferId, TransferRecord,
 };
 
 use crate::HostMonitor;
@@ -36,6 +37,14 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         self.service.get_unix_ms()
     }
 
+    fn get_wall_clock_ms(&self) -> u64 {
+        self.service.get_wall_clock_ms()
+    }
+
+    fn check_clock(&self) -> impl Reply<()> {
+        self.service.check_clock()
+    }
+
     fn get_leader(&self) -> Option<u8> {
         self.service.get_leader()
     }
@@ -52,6 +61,10 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         self.service.read_settings()
     }
 
+    fn read_command(&self, id: TransferId) -> impl Reply<Option<AdminAction>> {
+        self.service.read_command(id)
+    }
+
     fn submit(
         &self,
         credential: CredentialId,
@@ -59,6 +72,27 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         mode: ReceiptMode,
     ) -> impl Reply<Acknowledgement> {
         self.service.submit(credential, requests, mode)
+    }
+
+    fn submit_conditionally(
+        &self,
+        credential: CredentialId,
+        requests: Vec<Request>,
+        precondition: Precondition,
+    ) -> impl Reply<Acknowledgement> {
+        self.service.submit_conditionally(credential, requests, ReceiptMode::Shared, precondition)
+    }
+
+    fn find_payments(&self, bank: BankId, lookup: PaymentLookup) -> impl Reply<PaymentRecords> {
+        self.service.find_payments(bank, lookup)
+    }
+
+    fn find_remotely_used_ids(
+        &self,
+        bank: BankId,
+        ids: Vec<TransferId>,
+    ) -> impl Reply<Vec<TransferId>> {
+        self.service.find_remotely_used_ids(bank, ids)
     }
 
     fn read_accounts(&self, ids: Vec<AccountId>) -> impl Reply<Vec<Option<Account>>> {

@@ -1,13 +1,13 @@
 //! The data directory.
 
 use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
 use zledger_config::{Access, ServerConfig, create_directory};
-use zledger_replica::DiskOrigin;
+use zledger_replica::{DiskOrigin, KeyDirectory};
 use zledger_storage::{Disk, FileSystemDisk};
 
 use crate::{disk_failure, load_identity};
@@ -37,5 +37,26 @@ pub(crate) fn restrict_directory(directory: &Path) -> anyhow::Result<()> {
 pub(crate) fn open_disk(config: &ServerConfig) -> anyhow::Result<Arc<dyn Disk>> {
     disk_failure::check_disk_failure(config)?;
     let disk = FileSystemDisk::new(&config.data_directory)?;
+    match disk.supports_direct_writes("identity") {
+        Ok(true) => tracing::info!("the log and snapshots are written with direct I/O"),
+        Ok(false) => tracing::warn!(
+            "the log and snapshots are written through the page cache, which delays syncs. Direct \
+             I/O needs Linux 6.1, and a file system that accepts it for sectors of 512 bytes"
+        ),
+        // Opening the replica reports or repairs that file.
+        Err(_) => {}
+    }
     Ok(Arc::new(disk.with_failure_handler(disk_failure::create_failure_handler(config))))
+}
+
+/// Opens the directory of the signing key, which several replicas may share.
+pub(crate) fn open_key_directory(config: &ServerConfig) -> KeyDirectory {
+    let path = config.signing_key.with_file_name(".");
+    let [key_device, data_device] =
+        [&path, &config.data_directory].map(|path| fs::metadata(path).ok().map(|it| it.dev()));
+    let disk = match FileSystemDisk::open_shared(path) {
+        Ok(disk) => Ok(Arc::new(disk) as Arc<dyn Disk>),
+        Err(error) => Err(error.to_string()),
+    };
+    KeyDirectory { disk, is_on_data_volume: key_device == data_device }
 }

@@ -3,8 +3,11 @@
 //! instead the dialler's advertised address or empty, so that a replica that does not know the
 //! dialler yet can answer it. A message above the protocol version of the handshake is not sent.
 //!
-//! From protocol version 2 on, the dialler's second frame is its [`ReplicaProof`], and the acceptor
-//! answers with its own once it has accepted that.
+//! The dialler's second frame is its [`ReplicaProof`], and the acceptor answers with its own once
+//! it has accepted that. A removed replica gets that answer too before the connection is closed,
+//! and so learns of its removal.
+//!
+//! An empty frame precedes one with the addresses that other replicas have announced to the dialler.
 //!
 //! [`ReplicaProof`]: zledger_types::ReplicaProof
 
@@ -16,10 +19,12 @@ use std::time::Duration;
 
 use rustix::net::sockopt;
 use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{AlertDescription, CertificateError};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
-use tokio::time::{sleep, timeout};
+use tokio::time::error::Elapsed;
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::{TlsConnector, client};
 use zledger_config::{ServerConfig, get_replica_server_name, identify_replica};
 use zledger_http::{HandshakeListener, PendingConnection};
@@ -43,6 +48,11 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 /// A replica that is not yet added is refused for as long as it waits.
 const REFUSAL_DELAY: Duration = Duration::from_millis(250);
+/// A replica that was seen running counts as running for this long, because a restart closes its
+/// port. One whose disk is full restarts repeatedly.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(10);
+/// A proxy whose replica is down closes a connection within this time.
+pub(crate) const PROXY_CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Ends a connection whose peer vanished, instead of backing off for minutes.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// On an idle connection, Linux checks [`SILENCE_TIMEOUT`] only when the next keep-alive probe is
@@ -51,6 +61,8 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// An encoded message.
 type Frame = Queued<Vec<u8>>;
+/// A dialled connection after its handshake.
+type Connection = (client::TlsStream<TcpStream>, ProtocolVersion, PeerIdentity);
 
 /// Replaces `frame` with the next frame of `stream`. It is public for fuzzers.
 #[doc(hidden)]
@@ -76,14 +88,17 @@ struct PeerIdentity {
     region: RegionId,
     replica: u8,
     certificate: CertificateDer<'static>,
-    /// Empty in protocol version 1.
     proof: Vec<u8>,
 }
 
 impl PeerIdentity {
+    fn find_listing(&self, authenticator: &Authenticator) -> Listing {
+        authenticator.find_listing((self.region, self.replica), &self.certificate, &self.proof)
+    }
+
     fn check_listing(&self, authenticator: &Authenticator) -> io::Result<()> {
-        let Self { region, replica, certificate, proof } = self;
-        match authenticator.find_listing((*region, *replica), certificate, proof) {
+        let replica = self.replica;
+        match self.find_listing(authenticator) {
             Listing::Current => Ok(()),
             Listing::Retired | Listing::Unlisted => Err(io::Error::new(
                 io::ErrorKind::PermissionDenied,
@@ -99,10 +114,16 @@ impl PeerIdentity {
         mut directory: watch::Receiver<PeerDirectory>,
         authenticator: &Authenticator,
     ) -> io::Result<Infallible> {
+        // The timer is monotonic, so that a jump of the clock closes no connection.
+        let validity = zledger_config::compute_remaining_validity(&self.certificate);
+        let mut expiry = std::pin::pin!(sleep(validity));
         loop {
             directory.borrow_and_update().check_not_retired(self.replica)?;
             self.check_listing(authenticator)?;
-            directory.changed().await.map_err(io::Error::other)?;
+            tokio::select! {
+                result = directory.changed() => result.map_err(io::Error::other)?,
+                () = &mut expiry => return Err(io::Error::other("the peer's certificate has expired")),
+            }
         }
     }
 }
@@ -132,6 +153,12 @@ struct Dialer {
     server_name: ServerName<'static>,
     connector: TlsConnector,
     frames: mpsc::UnboundedReceiver<Frame>,
+    /// The last value of [`NodeInput::PeerListening`].
+    is_listening: bool,
+    /// The last value of [`NodeInput::PeerOutdated`].
+    is_outdated: bool,
+    /// When a connection last showed that the replica runs.
+    last_seen_time: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -163,8 +190,7 @@ impl PeerNetwork {
         let (mut client_tls, mut server_tls) =
             (config.load_client_tls()?, config.load_server_tls()?);
         // rustls selects the server's first name that the client offers.
-        server_tls.alpn_protocols =
-            ProtocolVersion::list_supported().map(format_alpn_name).collect();
+        server_tls.alpn_protocols = list_peer_versions().map(format_alpn_name).collect();
         client_tls.alpn_protocols = server_tls.alpn_protocols.clone();
         let connector = TlsConnector::from(Arc::new(client_tls));
         let (mut dialers, mut queues) = (Vec::new(), Vec::new());
@@ -185,6 +211,9 @@ impl PeerNetwork {
                     server_name,
                     connector: connector.clone(),
                     frames,
+                    is_listening: false,
+                    is_outdated: false,
+                    last_seen_time: None,
                 });
             }
         }
@@ -215,12 +244,16 @@ impl Dialer {
     async fn run(mut self, ports: ServerPorts) {
         let mut has_logged_refusal = false;
         loop {
-            let address = self.wait_for_address().await;
+            let address = self.wait_for_address(&ports).await;
             let mut delay = RECONNECT_DELAY;
-            match timeout(HANDSHAKE_TIMEOUT, self.connect(address)).await {
+            let result = self.dial_replica(address, &ports).await;
+            self.report_outdated(matches!(&result, Ok(Err(it)) if is_outdated_peer(it)), &ports);
+            match result {
+                Ok(Err(_)) if self.is_outdated => delay = REFUSAL_DELAY,
                 Ok(Ok((stream, version, peer))) => {
                     has_logged_refusal = false;
                     self.serve_connection(stream, version, &peer, &ports).await;
+                    self.last_seen_time = Some(Instant::now());
                 }
                 Ok(Err(error)) if error.kind() == io::ErrorKind::PermissionDenied => {
                     if !std::mem::replace(&mut has_logged_refusal, true) {
@@ -228,11 +261,62 @@ impl Dialer {
                     }
                     delay = REFUSAL_DELAY;
                 }
-                _ => {}
+                Ok(Err(_)) => {
+                    if self.last_seen_time.is_none_or(|time| time.elapsed() >= RESTART_TIMEOUT) {
+                        self.report_listening(false, &ports);
+                    }
+                }
+                // The replica is starting or paused.
+                Err(_) => {}
             }
             while self.frames.try_recv().is_ok() {}
-            let is_removed = self.directory.borrow().is_removed(self.own_replica);
+            let is_removed = self.directory.borrow().is_removed(self.own_replica)
+                || self
+                    .authenticator
+                    .get_announced_sets()
+                    .is_retired(self.region, self.own_replica);
             sleep(if is_removed { HANDSHAKE_TIMEOUT } else { delay }).await;
+        }
+    }
+
+    fn report_listening(&mut self, is_listening: bool, ports: &ServerPorts) {
+        if std::mem::replace(&mut self.is_listening, is_listening) != is_listening {
+            ports.send(ConsensusInput::PeerListening(self.replica, is_listening));
+        }
+    }
+
+    fn report_outdated(&mut self, is_outdated: bool, ports: &ServerPorts) {
+        if std::mem::replace(&mut self.is_outdated, is_outdated) != is_outdated {
+            ports.send(ConsensusInput::PeerOutdated(self.replica, is_outdated));
+            if is_outdated {
+                let step = ProtocolVersion::OUTDATED_PEER_STEP;
+                tracing::warn!(self.replica, "the replica runs a release before 0.3: {step}");
+            }
+        }
+    }
+
+    /// The outer error is the timeout of the handshake, after the port has accepted the connection.
+    async fn dial_replica(
+        &mut self,
+        address: SocketAddr,
+        ports: &ServerPorts,
+    ) -> Result<io::Result<Connection>, Elapsed> {
+        let stream = timeout(HANDSHAKE_TIMEOUT, TcpStream::connect(address)).await;
+        match stream.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            Ok(stream) => {
+                self.report_listening(true, ports);
+                let start_time = Instant::now();
+                let result = timeout(HANDSHAKE_TIMEOUT, self.complete_handshake(stream)).await;
+                if let Ok(Err(error)) = &result
+                    && !is_from_running_replica(error, start_time.elapsed())
+                {
+                    return result;
+                }
+                self.last_seen_time = Some(Instant::now());
+                result
+            }
+            // The caller must not take it for a refused key.
+            Err(error) => Ok(Err(io::Error::other(error))),
         }
     }
 
@@ -256,11 +340,12 @@ impl Dialer {
     }
 
     /// Drops the messages for the replica while it has no address.
-    async fn wait_for_address(&mut self) -> SocketAddr {
+    async fn wait_for_address(&mut self, ports: &ServerPorts) -> SocketAddr {
         loop {
             if let Some(address) = self.directory.borrow_and_update().get_address(self.replica) {
                 return address;
             }
+            self.report_listening(false, ports);
             tokio::select! {
                 Ok(()) = self.directory.changed() => {}
                 Some(_) = self.frames.recv() => {}
@@ -269,26 +354,21 @@ impl Dialer {
         }
     }
 
-    async fn connect(
-        &self,
-        address: SocketAddr,
-    ) -> io::Result<(client::TlsStream<TcpStream>, ProtocolVersion, PeerIdentity)> {
-        let stream = TcpStream::connect(address).await?;
+    async fn complete_handshake(&self, stream: TcpStream) -> io::Result<Connection> {
         configure_socket(&stream)?;
         let mut stream = self.connector.connect(self.server_name.clone(), stream).await?;
         let (version, certificate) = read_handshake(stream.get_ref().1)?;
         let Self { region, replica, .. } = *self;
         let mut peer = PeerIdentity { region, replica, certificate, proof: Vec::new() };
         write_frame(&mut stream, self.announcement.as_bytes()).await?;
-        if version >= ProtocolVersion::V2 {
-            write_frame(&mut stream, &self.authenticator.create_proof()).await?;
-            stream.flush().await?;
-            read_frame(&mut stream, &mut peer.proof).await.map_err(|error| {
-                let cause = "the peer closed the connection, as it does unless its region lists \
+        write_frame(&mut stream, &self.authenticator.create_proof(None)).await?;
+        stream.flush().await?;
+        read_frame(&mut stream, &mut peer.proof).await.map_err(|error| {
+            let cause = "the peer closed the connection, as it does unless its region lists \
                              this replica's signing key";
-                io::Error::new(io::ErrorKind::PermissionDenied, format!("{cause}: {error}"))
-            })?;
-        }
+            io::Error::new(io::ErrorKind::PermissionDenied, format!("{cause}: {error}"))
+        })?;
+        self.authenticator.add_announced_sets(&peer.proof);
         peer.check_listing(&self.authenticator)?;
         stream.flush().await.map(|()| (stream, version, peer))
     }
@@ -299,9 +379,19 @@ impl Dialer {
         version: ProtocolVersion,
     ) -> io::Result<Infallible> {
         let (mut stream, mut frames) = (BufWriter::with_capacity(BUFFER_BYTES, stream), Vec::new());
+        let mut relayed = String::new();
+        self.directory.mark_changed();
         loop {
             tokio::select! {
                 biased;
+                Ok(()) = self.directory.changed() => {
+                    let announcements = self.directory.borrow().format_announcements();
+                    if announcements != relayed {
+                        write_frame(&mut stream, &[]).await?;
+                        write_frame(&mut stream, announcements.as_bytes()).await?;
+                        relayed = announcements;
+                    }
+                }
                 _ = self.frames.recv_many(&mut frames, 256) => {}
                 // The peer sends nothing, so a read ends only with the connection.
                 read = stream.read_u8() => return read.and(Err(io::ErrorKind::InvalidData.into())),
@@ -343,23 +433,24 @@ impl Acceptor {
     ) -> io::Result<Infallible> {
         configure_socket(&pending.stream)?;
         let stream = pending.complete_handshake(self.tls.clone()).await?;
-        let (version, certificate) = read_handshake(stream.get_ref().1)?;
+        let (_, certificate) = read_handshake(stream.get_ref().1)?;
         let (region, replica) = match identify_replica(&self.genesis, &certificate) {
             Some((region, replica)) if region == self.region.0 => (self.region, replica),
             _ => return Err(io::Error::other("the certificate names no replica of this region")),
         };
-        self.directory.borrow().check_not_retired(replica)?;
+        let check_not_retired = || self.directory.borrow().check_not_retired(replica);
         let mut peer = PeerIdentity { region, replica, certificate, proof: Vec::new() };
         let (mut stream, mut frame) = (BufReader::with_capacity(BUFFER_BYTES, stream), Vec::new());
         let exchange_proofs = async {
             read_frame(&mut stream, &mut frame).await?;
-            if version < ProtocolVersion::V2 {
-                return peer.check_listing(&self.authenticator);
-            }
             read_frame(&mut stream, &mut peer.proof).await?;
-            peer.check_listing(&self.authenticator)?;
-            write_frame(&mut stream, &self.authenticator.create_proof()).await?;
-            stream.flush().await
+            if check_not_retired().is_ok()
+                || peer.find_listing(&self.authenticator) != Listing::Retired
+            {
+                peer.check_listing(&self.authenticator)?;
+            }
+            write_frame(&mut stream, &self.authenticator.create_proof(None)).await?;
+            stream.flush().await.and_then(|()| check_not_retired())
         };
         timeout(HANDSHAKE_TIMEOUT, exchange_proofs).await??;
         let receive_frames = async {
@@ -368,6 +459,12 @@ impl Acceptor {
                 .send_if_modified(|directory| directory.record_announcement(replica, address));
             loop {
                 read_frame(&mut stream, &mut frame).await?;
+                if frame.is_empty() {
+                    read_frame(&mut stream, &mut frame).await?;
+                    let text = str::from_utf8(&frame).map_err(io::Error::other)?;
+                    self.directory.send_if_modified(|it| it.record_relayed_announcements(text));
+                    continue;
+                }
                 match PeerMessage::decode(&frame)?.into_input(replica) {
                     input @ Effect::ConsensusActor(_) => {
                         let charge = self.budgets[usize::from(replica)].charge(frame.len()).await;
@@ -388,6 +485,25 @@ impl Acceptor {
     }
 }
 
+/// Returns whether a handshake that failed with `error` after `duration` shows that the dialled
+/// replica runs. A proxy also accepts connections, and another replica may have taken over the address.
+fn is_from_running_replica(error: &io::Error, duration: Duration) -> bool {
+    match error.get_ref().and_then(|cause| cause.downcast_ref::<rustls::Error>()) {
+        Some(rustls::Error::InvalidCertificate(cause)) => !matches!(
+            cause,
+            CertificateError::NotValidForName | CertificateError::NotValidForNameContext { .. }
+        ),
+        _ if is_outdated_peer(error) => true,
+        _ => error.kind() == io::ErrorKind::PermissionDenied || duration >= PROXY_CLOSE_TIMEOUT,
+    }
+}
+
+/// Returns whether a handshake failed with `error` because the peer has none of the ALPN names.
+fn is_outdated_peer(error: &io::Error) -> bool {
+    let expected = rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol);
+    error.get_ref().and_then(|cause| cause.downcast_ref()) == Some(&expected)
+}
+
 /// The rotation of the leader's key must not look like its failure.
 fn report_disconnection(replica: u8, cause: &io::Error, ports: &ServerPorts) {
     if cause.kind() != io::ErrorKind::PermissionDenied {
@@ -399,11 +515,17 @@ fn report_disconnection(replica: u8, cause: &io::Error, ports: &ServerPorts) {
 fn read_handshake(
     state: &rustls::CommonState,
 ) -> io::Result<(ProtocolVersion, CertificateDer<'static>)> {
-    let version = ProtocolVersion::list_supported()
-        .find(|&version| state.alpn_protocol() == Some(&format_alpn_name(version)));
+    let version = list_peer_versions()
+        .find(|&version| state.alpn_protocol() == Some(&format_alpn_name(version)))
+        .ok_or_else(|| io::Error::other("the peer selected no protocol version"))?;
     let certificate = state.peer_certificates().and_then(<[_]>::first).cloned();
     let certificate = certificate.ok_or_else(|| io::Error::other("the peer has no certificate"))?;
-    Ok((version.unwrap_or(ProtocolVersion::V1), certificate))
+    Ok((version, certificate))
+}
+
+/// Iterates over the versions that a handshake can select, from the highest.
+fn list_peer_versions() -> impl Iterator<Item = ProtocolVersion> {
+    ProtocolVersion::list_supported().filter(|&version| version >= ProtocolVersion::MIN_PEER)
 }
 
 /// Protocol version 1 was released under the name `zledger-peer/2`.
@@ -424,6 +546,26 @@ fn configure_socket(stream: &TcpStream) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_proxy_or_another_server_does_not_count_as_the_running_replica() {
+        let create_error = |cause| {
+            io::Error::new(io::ErrorKind::InvalidData, rustls::Error::InvalidCertificate(cause))
+        };
+        let version_alert = rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol);
+        for (error, duration, expected) in [
+            (create_error(CertificateError::Expired), Duration::ZERO, true),
+            (create_error(CertificateError::UnknownIssuer), Duration::ZERO, true),
+            (create_error(CertificateError::NotValidForName), PROXY_CLOSE_TIMEOUT, false),
+            (io::ErrorKind::PermissionDenied.into(), Duration::ZERO, true),
+            (io::Error::other(version_alert), Duration::ZERO, true),
+            (io::ErrorKind::UnexpectedEof.into(), Duration::ZERO, false),
+            (io::ErrorKind::ConnectionReset.into(), Duration::ZERO, false),
+            (io::ErrorKind::ConnectionReset.into(), PROXY_CLOSE_TIMEOUT, true),
+        ] {
+            assert_eq!(is_from_running_replica(&error, duration), expected, "{error} {duration:?}");
+        }
+    }
 
     #[tokio::test]
     async fn idle_connection_is_probed_repeatedly_within_the_silence_timeout() {

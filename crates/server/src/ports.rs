@@ -7,14 +7,15 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use std::{io, thread};
 
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::mpsc::{
     UnboundedReceiver as Receiver, UnboundedSender as Sender, unbounded_channel,
 };
 use zledger_replica::{
     CallInput, ConsensusInput, Effect, ExecutorInput, GatewayInput, MirrorInput, Ports,
-    SheddingClass, SnapshotJob, WriteBatch,
+    Reachability, SheddingClass, SnapshotJob, WriteBatch,
 };
-use zledger_types::Now;
+use zledger_types::{Now, RegionId};
 use zledger_wan::Wan;
 
 use crate::peers::PeerQueue;
@@ -68,7 +69,8 @@ pub(crate) fn create_queues() -> (Senders, Receivers) {
 }
 
 struct Shared {
-    start: Instant,
+    /// The uptime at which the monotonic time is 0.
+    start: Duration,
     senders: Senders,
     /// By replica index.
     peers: Vec<PeerQueue>,
@@ -89,7 +91,7 @@ impl ServerPorts {
         watermark: WatermarkFile,
     ) -> Self {
         let budgets = SheddingClass::ALL.map(|_| Budget::new(SheddingClass::MAX_QUEUED_BYTES));
-        Self(Arc::new(Shared { start: Instant::now(), senders, peers, wan, watermark, budgets }))
+        Self(Arc::new(Shared { start: read_uptime(), senders, peers, wan, watermark, budgets }))
     }
 
     /// A send fails only if the receiving thread has failed, which ends the process.
@@ -113,16 +115,32 @@ impl ServerPorts {
     }
 
     pub fn to_instant(&self, monotonic_us: u64) -> Instant {
-        self.0.start + Duration::from_micros(monotonic_us)
+        let due_uptime = self.0.start + Duration::from_micros(monotonic_us);
+        let delay = due_uptime.saturating_sub(read_uptime());
+        Instant::now() + delay
     }
+}
+
+/// Reads `CLOCK_BOOTTIME`. Unlike an [`Instant`], it counts a suspension of the operating system, which
+/// would otherwise look like a step of the wall clock.
+fn read_uptime() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::Boottime)).unwrap_or_default()
 }
 
 impl Ports for ServerPorts {
     fn now(&self) -> Now {
         Now {
-            monotonic_us: self.0.start.elapsed().as_micros() as u64,
+            monotonic_us: read_uptime().saturating_sub(self.0.start).as_micros() as u64,
             unix_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         }
+    }
+
+    fn get_uptime_ms(&self) -> u64 {
+        read_uptime().as_millis() as u64
+    }
+
+    fn get_boot_id(&self) -> u32 {
+        self.0.watermark.get_short_boot_id()
     }
 
     fn send(&self, effect: impl Into<Effect>) {
@@ -138,6 +156,18 @@ impl Ports for ServerPorts {
 
     fn store_watermark(&self, watermark: &[u8]) -> io::Result<()> {
         self.0.watermark.store(watermark)
+    }
+
+    fn probe_region(&self, region: RegionId) {
+        self.0.wan.probe_region(region.0);
+    }
+
+    fn get_reachability(&self, region: RegionId) -> Reachability {
+        match self.0.wan.get_reachability(region.0) {
+            zledger_wan::Reachability::None => Reachability::None,
+            zledger_wan::Reachability::Inactive => Reachability::Follower,
+            zledger_wan::Reachability::Active => Reachability::Leader,
+        }
     }
 
     fn run_blocking<T>(&self, work: impl FnOnce() -> T) -> T {

@@ -14,14 +14,14 @@ use tokio::sync::{oneshot, watch};
 use zledger_config::{ServerConfig, identify_client};
 use zledger_http::{ServeOptions, WRITE_TIMEOUT};
 use zledger_replica::{Recovery, Replica, ReplicaConfig, Service, Settings};
-use zledger_storage::Disk;
-use zledger_types::{Genesis, Membership, Signer};
+use zledger_storage::{Disk, is_read_error};
+use zledger_types::{Genesis, MemberSet, Membership, Signer};
 use zledger_wan::Wan;
 
 use crate::authenticator::Authenticator;
-use crate::directory::{open_disk, restrict_directory};
+use crate::directory::{open_disk, open_key_directory, restrict_directory};
 use crate::members::{KeyFile, MemberFollower, PeerDirectory};
-use crate::peers::PeerNetwork;
+use crate::peers::{PROXY_CLOSE_TIMEOUT, PeerNetwork};
 use crate::ports::{Receivers, ServerPorts, create_queues};
 use crate::shutdown::{ApiServer, shut_down};
 use crate::threads::{Failure, start_actors};
@@ -30,10 +30,14 @@ use crate::{HostMonitor, ServiceBackend, attestation, load_identity, wan};
 
 /// Bounds the rate of restarts if a failure repeats.
 const RESTART_DELAY: Duration = Duration::from_millis(100);
+const READ_ERROR_DELAY: Duration = Duration::from_secs(1);
 /// A replica whose disk was full restarts once this much is free: room for a few log segments.
 const RESTART_AVAILABLE_BYTES: u64 = 128 << 20;
 /// It also restarts after this many delays, because a start frees unfinished and unlinked files.
 const MAX_RESTART_DELAY_COUNT: u32 = 100;
+/// It first waits this long with `peer_address` open, or restored peers would take it for a proxy
+/// whose replica is down. A write can lack space although the file system reports free bytes.
+const MIN_FULL_DISK_DELAY: Duration = PROXY_CLOSE_TIMEOUT.saturating_mul(2);
 
 /// Why [`run_replica`] returned. Its threads keep running until the process ends or is replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +56,9 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
     // A missing directory then gets the same instructions as an empty one.
     _ = std::fs::create_dir(&config.data_directory);
     let process = Process { config, genesis, signer, disk: open_disk(config)? };
+    // Opening a replica can take minutes, in which restored peers must not take it to be down.
+    let peer_listener = bind_peer_listener(config.peer_address)
+        .with_context(|| format!("cannot listen on peer_address {}", config.peer_address))?;
     let (watermark_file, watermark) =
         WatermarkFile::open(&config.runtime_directory, &process.signer)?;
     crate::scheduling::set_core_split(config.shared_host);
@@ -61,11 +68,15 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
 
     let transports = process.create_transports(watermark_file)?;
     let host = HostMonitor::new(config, transports.wan.clone())?;
-    let replica = match process.open_replica(watermark, transports.ports.clone()) {
+    let record = zledger_config::ListingRecord::load(config, &process.genesis)?;
+    let recorded_set = record.get_surviving_sets().last().map(|it| it.set.clone());
+    let replica = match process.open_replica(watermark, recorded_set, transports.ports.clone()) {
         Ok(replica) => replica,
         Err(failure) => return runtime.block_on(process.prepare_restart(failure)),
     };
-    let (service, failures) = process.start_replica(replica, transports, &runtime)?;
+    // A failure ends the node's thread, but `peer_listener` must stay open until the restart.
+    let (service, failures) =
+        process.start_replica(replica, transports, peer_listener.try_clone()?, &runtime)?;
     let result = runtime.block_on(process.serve_api(service, host, failures));
     // Everything acknowledged is durable, so there is nothing to wait for.
     runtime.shutdown_background();
@@ -114,6 +125,7 @@ impl Process<'_> {
     fn open_replica(
         &self,
         watermark: Option<Vec<u8>>,
+        recorded_set: Option<MemberSet>,
         ports: ServerPorts,
     ) -> Result<Replica<ServerPorts>, Failure> {
         let config = ReplicaConfig {
@@ -121,11 +133,18 @@ impl Process<'_> {
             signer: self.signer.clone(),
             settings: build_settings(self.config),
             disk: self.disk.clone(),
+            key_directory: open_key_directory(self.config),
             watermark,
+            recorded_set,
             incarnation: rand::random(),
         };
         Replica::open(config, ports).map_err(|error| {
             let recovery = match Recovery::choose(&error) {
+                // The device fails reads of what the start has just written, perhaps only for now.
+                Recovery::Reopen if is_read_error(&error) => {
+                    std::thread::sleep(READ_ERROR_DELAY);
+                    Recovery::Reopen
+                }
                 // A start repairs whatever damage it can, so another one helps only with more space.
                 Recovery::Reopen => Recovery::Stop,
                 recovery => recovery,
@@ -140,6 +159,7 @@ impl Process<'_> {
         &self,
         replica: Replica<ServerPorts>,
         transports: Transports,
+        peer_listener: std::net::TcpListener,
         runtime: &Runtime,
     ) -> anyhow::Result<(Service<ServerPorts>, UnboundedReceiver<Failure>)> {
         let Transports { ports, receivers, peers, peer_network, wan, authenticator } = transports;
@@ -156,8 +176,6 @@ impl Process<'_> {
         };
         follower.start(runtime);
         crate::memory::start_monitor(replica.service.clone())?;
-        let peer_listener = std::net::TcpListener::bind(config.peer_address)
-            .with_context(|| format!("cannot listen on peer_address {}", config.peer_address))?;
         let (service, failures) =
             start_actors(replica, receivers, peer_network, peer_listener, &ports)?;
         if let Err(error) =
@@ -217,16 +235,25 @@ impl Process<'_> {
             return Err(error);
         }
         tracing::warn!(?recovery, "the replica restarts: {error:#}");
-        for _ in 0..MAX_RESTART_DELAY_COUNT {
+        for delay_count in 1..=MAX_RESTART_DELAY_COUNT {
             tokio::time::sleep(RESTART_DELAY).await;
             if recovery == Recovery::Reopen
-                || self.disk.get_available_bytes()? >= RESTART_AVAILABLE_BYTES
+                || (RESTART_DELAY * delay_count >= MIN_FULL_DISK_DELAY
+                    && self.disk.get_available_bytes()? >= RESTART_AVAILABLE_BYTES)
             {
                 break;
             }
         }
         Ok(Exit::Restart)
     }
+}
+
+fn bind_peer_listener(address: std::net::SocketAddr) -> io::Result<std::net::TcpListener> {
+    /// Until the replica is open, each peer leaves a connection in the backlog every 5 s.
+    const BACKLOG: i32 = 8192;
+    let listener = std::net::TcpListener::bind(address)?;
+    rustix::net::listen(&listener, BACKLOG)?;
+    Ok(listener)
 }
 
 fn bind_api_listener(address: std::net::SocketAddr) -> io::Result<TcpListener> {

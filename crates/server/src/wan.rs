@@ -1,6 +1,7 @@
 //! The adapter between the gateway and the QUIC transport.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use tokio::runtime::Runtime;
@@ -53,6 +54,7 @@ pub(crate) fn start(
         region: signer.region.0,
         replica: signer.replica,
         authenticator: Some(authenticator),
+        min_version: ProtocolVersion::MIN_PEER.0,
         max_version: ProtocolVersion::LATEST.0,
         peers: peers.collect::<anyhow::Result<_>>()?,
         client_tls: config.load_client_tls()?,
@@ -76,7 +78,19 @@ pub(crate) fn start(
 
 impl Authenticate for Authenticator {
     fn create_proof(&self) -> Vec<u8> {
-        Self::create_proof(self)
+        Self::create_proof(self, None)
+    }
+
+    fn create_announcement(&self, region: u8) -> Vec<u8> {
+        Self::create_proof(self, Some(RegionId(region)))
+    }
+
+    fn handle_announcement(&self, proof: &[u8]) {
+        self.add_announced_sets(proof);
+    }
+
+    fn get_remaining_validity(&self, certificate: &[u8]) -> Duration {
+        zledger_config::compute_remaining_validity(certificate)
     }
 
     fn check_proof(

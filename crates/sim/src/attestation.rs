@@ -1,7 +1,7 @@
-//! An operator who attests intact disks, in regions that may be too small to recover without that.
+//! An operator who attests intact disks, in regions that cannot recover without that.
 //!
-//! With a damaged disk and a power loss, 2 or 3 voters are no quorum. Larger regions, and those
-//! whose members do not change, get no attestation and must recover by themselves.
+//! With a damaged disk and a power loss, 2 or 3 voters are no quorum. Nor is a region of any size
+//! that lacks both a voter and a proven majority. All others must recover by themselves.
 
 use zledger_consensus::RecoveryState;
 use zledger_replica::KeyStore;
@@ -15,9 +15,19 @@ const MAX_ATTESTED_VOTER_COUNT: u8 = 3;
 
 impl World {
     /// Attests each intact, unproven disk whose replica knows no leader, if `region` has a damaged
-    /// disk.
+    /// disk or waits for a retired voter.
     pub fn attest_intact_disks(&mut self, region: RegionId) {
+        let voters = self.list_voters(region);
+        let live = Vec::from_iter(voters.iter().filter(|&&it| !self.machines[it].is_retired));
+        let recovered_count = live
+            .iter()
+            .filter(|&&&it| self.machines[it].recovery_state == RecoveryState::Recovered)
+            .count();
+        if live.len() < voters.len() && 2 * recovered_count < voters.len() {
+            live.into_iter().for_each(|&address| self.attest_intact_disk(address));
+        }
         if !self.scenario.changes_members
+            || self.scenario.omits_small_region_attestation
             || self.scenario.min_voter_count > MAX_ATTESTED_VOTER_COUNT
         {
             return;
@@ -36,8 +46,11 @@ impl World {
     fn attest_intact_disk(&self, address: Address) {
         let machine = &self.machines[address];
         let Some(service) = machine.process.as_ref().map(|it| &it.replica.service) else { return };
-        let is_intact =
-            machine.recovery_state == RecoveryState::Unverified && machine.disk_fault.is_none();
+        // A restart before the first commit withdraws an attestation, even of a replica that has led.
+        let may_be_withdrawn = machine.recovery_state == RecoveryState::Recovered
+            && machine.attested_height.get().is_some();
+        let is_intact = (machine.recovery_state == RecoveryState::Unverified || may_be_withdrawn)
+            && machine.disk_fault.is_none();
         if !is_intact || service.get_leader().is_some() {
             return;
         }
@@ -48,6 +61,9 @@ impl World {
         let statement = DiskStatement { region, incarnation, time_ms: 0, reason };
         // A replica that is already proven refuses.
         let is_accepted = service.attest_disk(DiskAttestation::new(statement, &signer)).is_ok();
+        if is_accepted {
+            machine.attested_height.set(Some(service.get_status().height));
+        }
         self.coverage.count_if(is_accepted, Counter::Attestation);
     }
 }

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use zledger_consensus::Entry;
 use zledger_replica::decode_block;
 use zledger_types::{
-    AdminAction, AdminRequest, ClockStatus, Command, Control, MemberSet, ReceiptMode, RegionId,
-    Request, TimeSource, TransferId, get_unix_ms,
+    AdminAction, AdminRequest, ClockStatus, Command, Control, MemberSet, ProtocolVersion,
+    ReceiptMode, RegionId, ReplicaStatus, Request, TimeSource, TransferId, get_unix_ms,
 };
 
 use crate::check::{Verdict, require};
@@ -14,7 +14,6 @@ use crate::client::{Job, Operation};
 use crate::coverage::Counter;
 use crate::machine::Address;
 use crate::scenario::{HOUR_US, SECOND_US};
-use crate::upgrade::UpgradePlan;
 use crate::world::{START_UNIX_MS, World};
 
 /// The promised bound on how far a recorded time passes a majority's.
@@ -69,6 +68,29 @@ impl World {
         addresses.into_iter().for_each(|address| self.set_clock_offset(address, 0));
     }
 
+    pub fn has_stepped_clocks(&self) -> bool {
+        !self.clocks.past_offsets.is_empty()
+    }
+
+    /// Returns whether the channel's next parcel can have a deadline that stepped clocks keep the
+    /// leader of `to` from judging.
+    pub fn is_waiting_for_time(&self, from: RegionId, to: RegionId) -> bool {
+        let has_undecidable_deadline = |status: &ReplicaStatus| {
+            let ClockStatus { unix_ms, ledger_lead_ms, bounds, source, .. } = status.clock;
+            let ledger_ms =
+                if ledger_lead_ms > MAX_LEAD_MS as u64 { unix_ms + ledger_lead_ms } else { 0 };
+            let (earliest_ms, latest_ms) =
+                bounds.map_or((unix_ms, 0), |it| (it.earliest_ms, it.latest_ms));
+            // A paused ledger time can be before the lower bound.
+            let earliest_ms = if source == TimeSource::None { 0 } else { earliest_ms };
+            let mut deadlines_ms = self.checker.list_next_deadlines_ms(from, to);
+            status.leader == Some(status.replica)
+                && deadlines_ms.any(|it| (earliest_ms..latest_ms.max(ledger_ms)).contains(&it))
+        };
+        self.has_stepped_clocks()
+            && self.list_replicas(to).any(|it| self.is_true_on(&[it], has_undecidable_deadline))
+    }
+
     fn set_clock_offset(&mut self, address: Address, offset_ms: i64) {
         tracing::info!(%address, offset_ms, "setting a clock");
         let previous_ms = std::mem::replace(&mut self.machines[address].clock_offset_ms, offset_ms);
@@ -77,7 +99,7 @@ impl World {
 
     /// Resets the time of `region` in the midst of the faults, whatever its clocks show.
     pub fn send_time_reset(&mut self, region: RegionId) {
-        if self.scenario.upgrade_plan == UpgradePlan::None {
+        if self.genesis.protocol_version() > ProtocolVersion::V1 {
             let operation = self.create_time_reset();
             self.start_job(Job { region, replica: None, operation, is_required: false });
         }
@@ -92,10 +114,8 @@ impl World {
         let Ok(block) = decode_block(entry) else { return Ok(()) };
         let lead_ms = self.measure_lead_ms(block.time_ms);
         let majority_ms = self.find_majority_offset_ms(region);
-        // Machines of the older release send no samples, so nothing bounds a leader among them.
-        let is_bounded = self.scenario.upgrade_plan == UpgradePlan::None;
         require!(
-            !is_bounded || block.time_ms == 0 || lead_ms <= majority_ms + MAX_LEAD_MS,
+            block.time_ms == 0 || lead_ms <= majority_ms + MAX_LEAD_MS,
             Time,
             "block {} of region {region} is {lead_ms} ms ahead, and a majority's clocks only \
              {majority_ms} ms",
@@ -120,12 +140,17 @@ impl World {
         if self.clocks.past_offsets.is_empty() {
             return self.wait_for_current_times();
         }
-        if self.scenario.upgrade_plan == UpgradePlan::Partial {
-            return Ok(());
-        }
         self.correct_clocks();
+        // Without other regions to ask, a correction is confirmed only after a whole liveness timeout.
+        let (addresses, end_us) = (self.list_live_addresses(), self.now_us + 30 * SECOND_US);
+        let is_confirmed =
+            |world: &Self| world.is_true_on(&addresses, |it| it.clock.bounds.is_none());
         self.run_until(self.now_us + SAMPLE_LIFETIME_US)?;
-        let addresses = self.list_live_addresses();
+        self.wait_until("a step has aged", |world| is_confirmed(world) || world.now_us >= end_us)?;
+        self.wait_until("every hold that waited for the time is resolved", |world| {
+            world.checker.count_open_holds(|_, _| true) == 0
+        })?;
+        self.wait_until("every time is confirmed", is_confirmed)?;
         self.wait_until("every clock agrees", |world| {
             world.is_true_on(&addresses, |status| {
                 let ClockStatus { skew_ms, region_skew_ms, sampled_region_count, .. } =
@@ -148,7 +173,23 @@ impl World {
         }
         self.wait_for_replies("the times are reset")?;
         self.wait_for_current_times()?;
+        self.require_local_deadlines()?;
         if self.scenario.region_count >= 3 { self.check_outvoting() } else { Ok(()) }
+    }
+
+    /// Requires each region to decide a local transfer whose deadline is the current time.
+    fn require_local_deadlines(&mut self) -> Verdict {
+        for region in self.genesis.region_ids() {
+            let mut transfer = self.draw_transfer(region);
+            while transfer.credit_account.region() != region {
+                transfer = self.draw_transfer(region);
+            }
+            transfer.deadline_ms = Some(START_UNIX_MS + self.now_us / 1000);
+            let operation =
+                Operation::Submit(vec![Request::Transfer(transfer)], ReceiptMode::Individual);
+            self.require_operation(region, None, operation);
+        }
+        self.wait_for_replies("every region decides a local deadline")
     }
 
     /// Steps all clocks of one region forward while its links work, which must move no time.

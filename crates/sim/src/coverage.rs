@@ -26,20 +26,28 @@ define_counters! {
     PowerLossDuringWrite: "The power failed between two disk operations of one step.",
     RegionPowerLoss: "All machines of a region lost power.",
     DiskError: "A replica stopped on a failed sync or a full disk.",
+    DestroyedSector: "A power loss destroyed a physical sector with unsynced writes.",
     LogBitFlip: "A bit of the log or the identity was flipped.",
     DerivedBitFlip: "A bit of a snapshot, index, mirror or other derived file was flipped.",
     RestartAfterCorruption: "A replica restarted to repair damage.",
     LogRepairMessage: "A replica asked for, or supplied, entries of a damaged log.",
     DiskRestore: "A replica restarted with an old copy of its disk.",
-    UndetectedRestore: "It did so without a marker that shows the rollback.",
+    UndetectedRestore: "It did so without a marker or a commit index that shows the rollback.",
     RollbackElection: "A restored disk and stale replicas were a majority by themselves.",
     DoubleRollback: "A region rebooted with two restored disks and a stale minority.",
+    RegionRollback: "Every replica of a region rebooted with an old data directory.",
+    ReadErrors: "Every read of some replicas' data directories failed for a while.",
+    KeyDiskError: "The directory of a replica's signing key failed for a while.",
     Attestation: "The operator attested a disk.",
     RegionRestore: "A region lost every disk, and was restored from a backup.",
     GlobalWriteLost: "That backup lacked a global vote or entry.",
     DiskWipe: "A replica restarted with an empty disk.",
     Pause: "A process was paused.",
     ActorStall: "One actor was stalled while the others ran.",
+    FileSync: "A file or a directory was synced.",
+    SlowDisk: "The syncs of some machines took 0.1 to 4 s.",
+    Starvation: "Some processes ran for 5% of the time.",
+    SlowReplicaPhase: "A region had to keep, replace and elect its leader beside those two faults.",
     InputShed: "An input was dropped, as at a full queue.",
     MinorityClocksAhead: "The clocks of a minority of a region stepped forward.",
     MinorityClocksBehind: "They stepped backward.",
@@ -150,6 +158,10 @@ impl Coverage {
         if is_reached {
             self.count(counter);
         }
+    }
+
+    pub fn get_count(&self, counter: Counter) -> u64 {
+        self.0[counter as usize].load(Ordering::Relaxed)
     }
 
     pub fn get_counts(&self) -> Counts {

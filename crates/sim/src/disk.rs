@@ -10,7 +10,7 @@ use zledger_storage::{Disk, File, MemoryDisk};
 
 use crate::coverage::{Counter, Coverage};
 
-const LOG_PREFIX: &str = "log-";
+pub(crate) const LOG_PREFIX: &str = "log-";
 const IDENTITY_PREFIX: &str = "identity";
 const SNAPSHOT_PREFIX: &str = "snapshot";
 const INDEX_RUN_PREFIX: &str = "derived-ids.run-";
@@ -36,8 +36,8 @@ pub(crate) struct ObservedDisk {
 impl ObservedDisk {
     fn wrap_file(&self, name: &str, file: Arc<dyn File>) -> Arc<dyn File> {
         let deferred_sync = self.deferred_sync.clone().filter(|_| name.starts_with(LOG_PREFIX));
-        let read_coverage = (name == BLOCK_RECORDS_NAME).then(|| self.coverage.clone());
-        Arc::new(ObservedFile { file, deferred_sync, read_coverage })
+        let (coverage, has_block_records) = (self.coverage.clone(), name == BLOCK_RECORDS_NAME);
+        Arc::new(ObservedFile { file, deferred_sync, coverage, has_block_records })
     }
 }
 
@@ -68,6 +68,7 @@ impl Disk for ObservedDisk {
     }
 
     fn sync_directory(&self) -> io::Result<()> {
+        self.coverage.count(Counter::FileSync);
         self.disk.sync_directory()
     }
 
@@ -80,14 +81,13 @@ impl Disk for ObservedDisk {
 struct ObservedFile {
     file: Arc<dyn File>,
     deferred_sync: Option<DeferredSync>,
-    read_coverage: Option<Coverage>,
+    coverage: Coverage,
+    has_block_records: bool,
 }
 
 impl File for ObservedFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        if let Some(coverage) = &self.read_coverage {
-            coverage.count_if(offset > 0, Counter::EvictedBlockRead);
-        }
+        self.coverage.count_if(self.has_block_records && offset > 0, Counter::EvictedBlockRead);
         self.file.read_at(offset, buffer)
     }
 
@@ -99,6 +99,7 @@ impl File for ObservedFile {
     }
 
     fn sync(&self) -> io::Result<()> {
+        self.coverage.count(Counter::FileSync);
         let due = match &self.deferred_sync {
             Some(deferred) => deferred.lock().replace(self.file.clone()),
             None => Some(self.file.clone()),

@@ -4,12 +4,12 @@ use std::io;
 
 use zledger_consensus::{QuorumRule, RecoveryState, Tally};
 use zledger_replica::DiskOrigin;
-use zledger_storage::{Disk, Fault};
+use zledger_storage::{Disk, Fault, find_stream_end};
 use zledger_types::RegionId;
 
 use crate::InjectedBug;
 use crate::coverage::Counter;
-use crate::disk::is_derived;
+use crate::disk::{LOG_PREFIX, is_derived};
 use crate::faults::FaultStep;
 use crate::machine::Address;
 use crate::scenario::{MILLISECOND_US, SECOND_US};
@@ -22,10 +22,12 @@ impl World {
             let is_losing_power = self.is_losing_power(address);
             let machine = &mut self.machines[address];
             let status = machine.process.as_ref().map(|it| it.replica.service.get_status());
-            if status.is_some_and(|status| status.waiting_for.is_none())
+            if let Some(status) = status.filter(|status| status.waiting_for.is_none())
                 && !is_losing_power
                 && !machine.has_corrupt_log
+                && machine.disk_fault != Some(Fault::FailReads)
             {
+                machine.attested_height.get_mut().take_if(|height| status.height > *height);
                 machine.recovery_state = RecoveryState::Recovered;
             }
         }
@@ -33,7 +35,7 @@ impl World {
 
     /// Returns whether the region, with `targets` lowered to `trust`, has at most as many damaged
     /// disks as it could survive if none of them were detected. Unless its members change, it must
-    /// also remain a quorum without an attestation.
+    /// also remain a quorum by [`QuorumRule`].
     pub fn is_tolerable(&self, targets: &[Address], recovery_state: RecoveryState) -> bool {
         let get_recovery_state = |address| {
             let limit =
@@ -43,6 +45,16 @@ impl World {
         let (region, tolerated_rollbacks) =
             (targets[0].region, self.scenario.settings.tolerated_rollbacks);
         if self.scenario.changes_members && self.is_safety_phase() {
+            if self.scenario.omits_small_region_attestation {
+                // The worst set that may be in effect is the smallest, with the least trusted replicas.
+                let voter_count = self.scenario.min_voter_count;
+                let mut trusts: Vec<_> =
+                    self.list_replicas(region).map(get_recovery_state).collect();
+                trusts.sort_unstable();
+                let tally: Tally = trusts.into_iter().take(voter_count.into()).collect();
+                return tally.data_lost_count <= tolerated_rollbacks
+                    && QuorumRule::new(voter_count, tolerated_rollbacks).is_quorum(tally);
+            }
             // Any set may be in effect. The smallest needs an intact disk, which can be attested.
             let tally: Tally = self.list_replicas(region).map(get_recovery_state).collect();
             return tally.data_lost_count
@@ -83,6 +95,37 @@ impl World {
         }
     }
 
+    pub fn inject_key_disk_error(&mut self, address: Address, until_us: u64) {
+        let fault =
+            self.random.choose_item(&[Fault::FailAfter(0), Fault::FailSync, Fault::FailReads]);
+        let machine = &mut self.machines[address];
+        machine.key_disk.set_fault(Some(fault));
+        (machine.has_key_disk_fault, machine.has_reported_fault) = (true, true);
+        self.coverage.count(Counter::KeyDiskError);
+        self.schedule_event(until_us, Event::Fault(FaultStep::ClearDiskError(address)));
+    }
+
+    /// Any number of replicas may be affected. Those that the region does not need give up their
+    /// data, so each counts as behind until it is ready again.
+    pub fn inject_read_errors(&mut self, targets: &[Address], until_us: u64) {
+        let region = targets[0].region;
+        let is_recovered =
+            |address| self.machines[address].recovery_state == RecoveryState::Recovered;
+        if !self.are_disks_intact(region) || !self.list_replicas(region).all(is_recovered) {
+            return;
+        }
+        self.coverage.count(Counter::ReadErrors);
+        for &address in targets {
+            let machine = &mut self.machines[address];
+            machine.set_disk_fault(Some(Fault::FailReads));
+            (machine.recovery_state, machine.has_reported_fault) = (RecoveryState::DataLost, true);
+            self.schedule_event(until_us, Event::Fault(FaultStep::ClearDiskError(address)));
+        }
+        if self.random.draw_bool(0.5) {
+            self.restart_processes(targets);
+        }
+    }
+
     /// Without a restart, only the scrub or a read of old data finds the damage.
     pub fn corrupt_disk(&mut self, address: Address) {
         for _ in 0..self.random.draw_uniform(1..=6) {
@@ -109,6 +152,9 @@ impl World {
         let mut bytes = vec![0; file.get_length()? as usize];
         file.read_at(0, &mut bytes)?;
         // Most of a log segment is preallocated space.
+        if name.starts_with(LOG_PREFIX) {
+            bytes.truncate(find_stream_end(&bytes));
+        }
         let Some(last_offset) = bytes.iter().rposition(|&byte| byte != 0) else { return Ok(()) };
         let offset = self.random.draw_index(last_offset + 1);
         tracing::info!(name, offset, "flipping bits");
@@ -154,14 +200,20 @@ impl World {
             return false;
         };
         tracing::info!(%address, "restored a disk");
+        let restores_marker = self.injected.bug == Some(InjectedBug::VoteWithRestoredDisk);
+        let restores_key_disk = restores_marker || self.random.draw_bool(0.5);
         let machine = &mut self.machines[address];
         machine.disk = backup.disk;
-        if self.injected.bug == Some(InjectedBug::VoteWithRestoredDisk) {
+        if restores_marker {
             machine.ports.0.watermark.replace(backup.watermark);
         }
+        match restores_key_disk {
+            true => (machine.key_disk, machine.has_key_disk_fault) = (backup.key_disk, true),
+            false => machine.has_reported_fault = true,
+        }
         self.coverage.count(Counter::DiskRestore);
-        self.coverage
-            .count_if(machine.ports.0.watermark.borrow().is_none(), Counter::UndetectedRestore);
+        let is_undetected = restores_key_disk && machine.ports.0.watermark.borrow().is_none();
+        self.coverage.count_if(is_undetected, Counter::UndetectedRestore);
         true
     }
 

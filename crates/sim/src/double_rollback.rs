@@ -1,9 +1,10 @@
 //! Two restored disks and a reboot of their region, which the quorum rule alone does not survive.
 //!
-//! Only the wait for all voters protects the region then. So every replica starts within that wait,
-//! and the region has no other fault until both disks have rejoined.
+//! Only the wait for all voters protects the region then. The region has no other fault until both
+//! disks have rejoined.
 
 use zledger_consensus::RecoveryState;
+use zledger_storage::MemoryDisk;
 use zledger_types::RegionId;
 
 use crate::coverage::Counter;
@@ -51,8 +52,8 @@ impl World {
         self.coverage.count(Counter::DoubleRollback);
         let replicas = Vec::from_iter(self.list_replicas(region));
         self.cut_paths(&replicas, &replicas, self.now_us);
-        let half_wait_us = self.scenario.settings.recovery_wait_ms * MILLISECOND_US / 2;
-        let max_delay_us = self.random.choose_item(&[100 * MILLISECOND_US, half_wait_us]);
+        let long_delay_us = 2 * self.scenario.settings.recovery_wait_ms * MILLISECOND_US;
+        let max_delay_us = self.random.choose_item(&[100 * MILLISECOND_US, long_delay_us]);
         for address in replicas {
             self.cut_power(address);
             let delay_us = self.random.draw_uniform(0..=max_delay_us);
@@ -61,6 +62,8 @@ impl World {
         for (address, disk) in restored.into_iter().zip([first, second]) {
             let machine = &mut self.machines[address];
             (machine.disk, machine.recovery_state) = (disk, RecoveryState::DataLost);
+            // Whole machines are restored, so no commit index shows the rollback.
+            (machine.key_disk, machine.has_key_disk_fault) = (MemoryDisk::new(), true);
         }
     }
 
@@ -73,7 +76,7 @@ impl World {
         data_lost_count > self.scenario.settings.tolerated_rollbacks.into()
     }
 
-    fn are_disks_intact(&self, region: RegionId) -> bool {
+    pub fn are_disks_intact(&self, region: RegionId) -> bool {
         self.list_replicas(region).map(|address| &self.machines[address]).all(|machine| {
             machine.recovery_state != RecoveryState::DataLost
                 && machine.disk_fault.is_none()

@@ -22,10 +22,13 @@ pub(crate) enum FaultKind {
     PowerLoss,
     RegionPowerLoss,
     DiskError,
+    KeyDiskError,
+    ReadErrors,
     BitFlip,
     Restore,
     RollbackElection,
     DoubleRollback,
+    RegionRollback,
     Wipe,
     Pause,
     Stall,
@@ -38,6 +41,8 @@ pub(crate) enum FaultKind {
     CutLink,
     IsolateRegion,
     Hover,
+    SlowDisks,
+    Starvation,
 }
 
 impl FaultKind {
@@ -47,10 +52,13 @@ impl FaultKind {
         (Self::PowerLoss, 4),
         (Self::RegionPowerLoss, 2),
         (Self::DiskError, 2),
+        (Self::KeyDiskError, 1),
+        (Self::ReadErrors, 2),
         (Self::BitFlip, 4),
         (Self::Restore, 3),
         (Self::RollbackElection, 2),
         (Self::DoubleRollback, 3),
+        (Self::RegionRollback, 2),
         (Self::Wipe, 2),
         (Self::Pause, 3),
         (Self::Stall, 4),
@@ -80,6 +88,8 @@ pub(crate) enum FaultStep {
     /// Restores the first replica, and leaves it alone with the others, which are stale.
     ElectWithRollback(Address, Vec<Address>),
     RestoreTwoDisks([Address; 2]),
+    RollBackRegion(RegionId),
+    RemountRegion(RegionId),
     RestoreRegion(RestoreStep),
     BeginOutage,
     /// Sends an operator's command about members, and schedules the next.
@@ -116,6 +126,8 @@ impl World {
                 self.elect_with_rollback(address, &stale)
             }
             FaultStep::RestoreTwoDisks(restored) => self.restore_two_disks(restored),
+            FaultStep::RollBackRegion(region) => self.roll_back_region(region),
+            FaultStep::RemountRegion(region) => self.remount_region(region),
             FaultStep::AdministerMembers => self.administer_members(),
             FaultStep::Upgrade => self.continue_upgrade(),
             FaultStep::RestoreRegion(step) => self.run_restore_step(step),
@@ -184,6 +196,11 @@ impl World {
                 self.coverage.count_if(is_injected, Counter::RegionPowerLoss);
             }
             FaultKind::DiskError => self.inject_disk_error(address, until_us),
+            FaultKind::KeyDiskError => self.inject_key_disk_error(address, until_us),
+            FaultKind::ReadErrors => {
+                let targets = self.draw_subset(address);
+                self.inject_read_errors(&targets, until_us);
+            }
             FaultKind::BitFlip => self.corrupt_disk(address),
             FaultKind::Restore => {
                 self.machines[address].save_backup();
@@ -191,8 +208,18 @@ impl World {
             }
             FaultKind::RollbackElection => self.prepare_rollback_election(region),
             FaultKind::DoubleRollback => self.prepare_double_rollback(region),
+            FaultKind::RegionRollback => self.prepare_region_rollback(region, until_us),
             FaultKind::Wipe => self.wipe_disk(address),
             FaultKind::Pause | FaultKind::Stall => self.suspend_process(kind, address, until_us),
+            FaultKind::SlowDisks => {
+                let (targets, sync_us) = (self.draw_subset(address), self.draw_sync_us());
+                let until_us = self.scenario.safety_end_us.min(until_us + 2 * sync_us);
+                self.slow_down_disks(&targets, sync_us, until_us);
+            }
+            FaultKind::Starvation => {
+                let targets = self.draw_subset(address);
+                self.starve_processes(&targets, until_us);
+            }
             FaultKind::Shedding => {
                 let class = self.random.choose_item(&SheddingClass::ALL);
                 if let Some(process) = &mut self.machines[address].process {

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use zledger_consensus::Resumption;
 use zledger_replica::{ConsensusInput, Effect, ExecutorInput, GatewayInput};
 use zledger_types::{
     Command, Control, OutcomeBatch, Reason, Refusal, RegionId, RegionView, Transfer,
@@ -15,6 +16,8 @@ use crate::machine::Address;
 use crate::world::World;
 
 const REFUND_TIMEOUT_MS: u64 = 2000;
+/// The terms that [`PlantedBug::VoteWithRestoredRegion`] skips: too few to mark a restore.
+pub(crate) const HIDDEN_RESTORE_TERM_COUNT: u64 = 1 << 24;
 
 /// A deliberate defect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -27,7 +30,7 @@ pub enum InjectedBug {
     RefundOnTimer,
     /// The marker is restored with the disk, so a replica that has forgotten entries votes.
     VoteWithRestoredDisk,
-    /// A region's restore leaves no trace in its terms, so it votes in the global consensus at once.
+    /// A region's restore leaves no trace in its log, so it votes in the global consensus at once.
     VoteWithRestoredRegion,
     /// A replica reads its own state without confirming that it is current.
     StaleRead,
@@ -67,6 +70,15 @@ impl World {
                 Effect::ConsensusActor(ConsensusInput::Propose(leadership, command)),
             ) => {
                 self.repeat_delivery(address.region, leadership.term, command);
+            }
+            (InjectedBug::VoteWithRestoredRegion, Effect::Log(batch)) => {
+                for entry in &mut batch.entries {
+                    if entry.term >= HIDDEN_RESTORE_TERM_COUNT
+                        && Resumption::from_entry(entry) == Some(Resumption::Unconfirmed)
+                    {
+                        entry.context.clear();
+                    }
+                }
             }
             (
                 InjectedBug::InconsistentCut,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::{fmt, io};
 
 use zledger_consensus::RecoveryState;
-use zledger_replica::{DiskOrigin, Recovery, ReplicaConfig, format_directory};
+use zledger_replica::{DiskOrigin, KeyDirectory, Recovery, ReplicaConfig, format_directory};
 use zledger_storage::{Disk, Fault, MemoryDisk};
 use zledger_types::{Now, RegionId, Signer};
 
@@ -31,9 +31,10 @@ impl fmt::Display for Address {
     }
 }
 
-/// A copy of a machine's disk, and its marker at that time.
+/// A copy of a machine's disks, and its marker at that time.
 pub(crate) struct Backup {
     pub disk: MemoryDisk,
+    pub key_disk: MemoryDisk,
     pub watermark: Option<Vec<u8>>,
 }
 
@@ -41,14 +42,29 @@ pub(crate) struct Machine {
     pub signer: Arc<Signer>,
     pub keys: MemoryKeyStore,
     pub disk: MemoryDisk,
+    /// The directory of the signing key, which has a second commit index.
+    pub key_disk: MemoryDisk,
+    /// Whether that directory has ever failed, or was rolled back.
+    pub has_key_disk_fault: bool,
     /// The injected fault. [`Fault::FailAfter`] ends in a power loss or a kill.
     pub disk_fault: Option<Fault>,
     /// Whether any file, or one that is not derived, has ever had a bit flipped.
     pub has_flipped_bit: bool,
     pub has_corrupt_log: bool,
+    /// Whether a power loss has ever destroyed a sector. The log then still has every synced batch.
+    has_destroyed_sector: bool,
+    /// Whether reads or the key's directory have ever failed, or the data directory was rolled back
+    /// without that one. The replica reports each.
+    pub has_reported_fault: bool,
+    /// The executed height at the operator's last attestation, until the replica is ready above it.
+    pub attested_height: std::cell::Cell<Option<u64>>,
     pub backup: Option<Backup>,
     /// A copy of the disk that is restored together with another machine's.
     pub double_rollback_disk: Option<MemoryDisk>,
+    /// A copy that is restored together with every other machine's, unless the power fails first.
+    pub old_disk: Option<MemoryDisk>,
+    /// The current data directory while that copy is mounted.
+    pub unmounted_disk: Option<MemoryDisk>,
     /// The true state of the disk, which the replica itself may not know.
     pub recovery_state: RecoveryState,
     /// Whether the machine stays down until the permanent faults end.
@@ -56,6 +72,7 @@ pub(crate) struct Machine {
     /// Whether the operator has asked for its removal, which may be committed at any later time.
     pub may_be_removed: bool,
     pub clock_offset_ms: i64,
+    booted_at_us: u64,
     pub ports: VirtualPorts,
     pub process: Option<Process>,
 }
@@ -66,15 +83,23 @@ impl Machine {
             keys: MemoryKeyStore::new(signer.key.clone()),
             signer: Arc::new(signer),
             disk: MemoryDisk::new(),
+            key_disk: MemoryDisk::new(),
+            has_reported_fault: false,
             disk_fault: None,
             has_flipped_bit: false,
+            has_destroyed_sector: false,
+            attested_height: None.into(),
             has_corrupt_log: false,
             backup: None,
             double_rollback_disk: None,
+            old_disk: None,
+            unmounted_disk: None,
+            has_key_disk_fault: false,
             recovery_state: RecoveryState::Unverified,
             is_retired: false,
             may_be_removed: false,
             clock_offset_ms: 0,
+            booted_at_us: 0,
             ports: VirtualPorts::default(),
             process: None,
         };
@@ -84,6 +109,7 @@ impl Machine {
 
     pub fn format_disk(&mut self, origin: DiskOrigin, index_secret: [u8; 16]) {
         self.disk = MemoryDisk::new();
+        self.attested_height.set(None);
         let disk: Arc<dyn Disk> = Arc::new(self.disk.clone());
         format_directory(&disk, &self.signer, origin, index_secret).expect("the disk is empty");
     }
@@ -91,6 +117,13 @@ impl Machine {
     pub fn set_disk_fault(&mut self, fault: Option<Fault>) {
         self.disk_fault = fault;
         self.disk.set_fault(fault);
+        if fault.is_none() {
+            self.key_disk.set_fault(None);
+        }
+    }
+
+    pub fn has_damaged_file(&self) -> bool {
+        self.has_flipped_bit || self.has_destroyed_sector || self.has_reported_fault
     }
 
     pub fn has_failed_process(&self) -> bool {
@@ -99,13 +132,18 @@ impl Machine {
 
     pub fn save_backup(&mut self) {
         let watermark = self.ports.0.watermark.borrow().clone();
-        self.backup = Some(Backup { disk: self.disk.deep_copy(), watermark });
+        self.backup = Some(Backup {
+            disk: self.disk.deep_copy(),
+            key_disk: self.key_disk.deep_copy(),
+            watermark,
+        });
     }
 
     pub fn set_clocks(&self, now_us: u64) {
         let started_at_us = self.process.as_ref().map_or(now_us, |process| process.started_at_us);
         let unix_ms = (START_UNIX_MS + now_us / 1000).saturating_add_signed(self.clock_offset_ms);
         self.ports.0.now.set(Now { monotonic_us: now_us - started_at_us, unix_ms });
+        self.ports.0.uptime_ms.set((now_us - self.booted_at_us) / 1000);
     }
 }
 
@@ -137,6 +175,8 @@ impl World {
             genesis: self.genesis.clone(),
             signer: machine.signer.clone(),
             settings: self.scenario.settings.clone(),
+            recorded_set: None,
+            key_directory: KeyDirectory::new(machine.key_disk.clone()),
             disk: Arc::new(ObservedDisk {
                 disk: machine.disk.clone(),
                 coverage: self.coverage.clone(),
@@ -176,8 +216,21 @@ impl World {
         self.coverage.count(Counter::PowerLoss);
         let machine = &mut self.machines[address];
         machine.set_disk_fault(None);
-        machine.disk.crash(self.random.draw_u64());
+        let seed = self.random.draw_u64();
+        // With one sector of each file, no log loses both a batch and its copy.
+        if seed.is_multiple_of(8) && machine.disk.destroy_unsynced_sectors(seed, 1) > 0 {
+            self.coverage.count(Counter::DestroyedSector);
+            machine.has_destroyed_sector = true;
+        }
+        machine.disk.crash(seed);
+        if seed.is_multiple_of(8) {
+            machine.key_disk.destroy_unsynced_sectors(seed, 1);
+        }
+        machine.key_disk.crash(seed);
+        machine.old_disk = None;
         machine.ports.0.watermark.take();
+        machine.booted_at_us = self.now_us;
+        machine.ports.0.reboot_count.update(|it| it + 1);
         machine.recovery_state = machine.recovery_state.min(RecoveryState::Unverified);
     }
 
@@ -209,7 +262,7 @@ impl World {
             }
             _ if machine.has_failed_process() => {}
             Some(_) => self.coverage.count(Counter::DiskError),
-            None if machine.has_flipped_bit && recovery == Some(Recovery::Reopen) => {
+            None if machine.has_damaged_file() && recovery == Some(Recovery::Reopen) => {
                 self.coverage.count(Counter::RestartAfterCorruption);
             }
             None => fail!(Stability, "replica {address} stopped: {error}"),

@@ -53,6 +53,7 @@ impl Arguments {
             has_exact_timers: self.exact_timers,
             max_event_count: self.max_events,
             changes_members: self.change_members,
+            omits_small_region_attestation: false,
             injected_bug: self.plant,
             is_verbose: self.verbose,
         }

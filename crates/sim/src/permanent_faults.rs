@@ -52,7 +52,8 @@ impl World {
         addresses
     }
 
-    /// Returns the regions that reach a majority of regions, directly or through a relay.
+    /// Returns the regions that reach a majority of regions, directly or through a relay. Unless
+    /// they are all regions, that majority must not depend on one that may have lost a vote.
     pub fn list_connected_regions(&self) -> Vec<RegionId> {
         let regions = || self.genesis.region_ids();
         let is_reachable = |from, to| {
@@ -61,7 +62,12 @@ impl World {
         let has_majority = |&from: &_| {
             2 * regions().filter(|&to| is_reachable(from, to)).count() > regions().count()
         };
-        regions().filter(has_majority).collect()
+        let connected: Vec<_> = regions().filter(has_majority).collect();
+        let voter_count =
+            connected.iter().filter(|&&it| !self.checker.may_have_lost_vote(it)).count();
+        let has_quorum =
+            connected.len() == regions().count() || 2 * voter_count > regions().count();
+        if has_quorum { connected } else { Vec::new() }
     }
 
     /// Kills as many random replicas as the others can do without.

@@ -48,6 +48,9 @@ impl World {
             self.wait_for_replies("every region activates the protocol version")?;
             self.run_recovery()?;
         }
+        if self.check_slow_replicas()? {
+            self.run_recovery()?;
+        }
         self.recover_time()
     }
 
@@ -87,7 +90,7 @@ impl World {
         }
         self.wait_for_replies("the operator's commands are answered")?;
         for region in self.genesis.region_ids() {
-            let requests = vec![Request::Transfer(self.draw_transfer(region))];
+            let requests = vec![self.draw_required_transfer(region)];
             self.require_operation(
                 region,
                 None,
@@ -110,13 +113,15 @@ impl World {
             world.is_true_on(&addresses, |status| status.waiting_for.is_none())
         })?;
         for &Address { region, replica } in &addresses {
-            let requests = vec![Request::Transfer(self.draw_transfer(region))];
+            let requests = vec![self.draw_required_transfer(region)];
             let operation = Operation::Submit(requests, ReceiptMode::Individual);
             self.require_operation(region, Some(replica), operation);
         }
         self.wait_for_replies("every replica accepts a write")?;
         self.wait_until("every hold on a working link is resolved", |world| {
-            world.checker.count_open_holds(|from, to| world.is_link_up(from, to)) == 0
+            let is_due =
+                |from, to| world.is_link_up(from, to) && !world.is_waiting_for_time(from, to);
+            world.checker.count_open_holds(is_due) == 0
         })?;
         let regions = self.list_connected_regions();
         let members: Vec<_> =
@@ -129,6 +134,14 @@ impl World {
             self.start_audit(&regions, &addresses);
         }
         self.wait_for_replies("the final reads and proofs succeed")
+    }
+
+    /// Omits a local deadline once clocks have stepped, since it can then be undecidable at any time.
+    fn draw_required_transfer(&mut self, region: RegionId) -> Request {
+        let mut transfer = self.draw_transfer(region);
+        let is_local = transfer.credit_account.region() == region;
+        transfer.deadline_ms.take_if(|_| is_local && self.has_stepped_clocks());
+        Request::Transfer(transfer)
     }
 
     /// Reads local and remote accounts on every replica, and reads and proves some transfers.
@@ -178,9 +191,18 @@ impl World {
     }
 
     pub fn wait_until(&mut self, condition: &str, is_met: impl Fn(&Self) -> bool) -> Verdict {
+        self.wait_within(LIVENESS_TIMEOUT_US, condition, is_met)
+    }
+
+    pub fn wait_within(
+        &mut self,
+        timeout_us: u64,
+        condition: &str,
+        is_met: impl Fn(&Self) -> bool,
+    ) -> Verdict {
         let start_us = self.now_us;
         while !is_met(self) {
-            if self.now_us >= start_us + LIVENESS_TIMEOUT_US {
+            if self.now_us >= start_us + timeout_us {
                 let lines: String = self.list_processes().map(describe_process).collect();
                 fail!(Liveness, "timed out waiting until {condition}{lines}");
             }

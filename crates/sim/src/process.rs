@@ -43,6 +43,8 @@ impl Thread {
 #[derive(Default)]
 pub(crate) struct Environment {
     pub now: Cell<Now>,
+    pub uptime_ms: Cell<u64>,
+    pub reboot_count: Cell<u32>,
     /// The effects of the current step.
     pub effects: RefCell<Vec<Effect>>,
     pub watermark: RefCell<Option<Vec<u8>>>,
@@ -54,6 +56,14 @@ pub(crate) struct VirtualPorts(pub Rc<Environment>);
 impl Ports for VirtualPorts {
     fn now(&self) -> Now {
         self.0.now.get()
+    }
+
+    fn get_uptime_ms(&self) -> u64 {
+        self.0.uptime_ms.get()
+    }
+
+    fn get_boot_id(&self) -> u32 {
+        self.0.reboot_count.get() + 1
     }
 
     fn send(&self, effect: impl Into<Effect>) {
@@ -76,6 +86,8 @@ pub(crate) struct ThreadState {
     /// The time of the next step. An event for any other time is obsolete.
     pub due_us: Option<u64>,
     pub stalled_until_us: u64,
+    /// The effects of the last step, while it waits for a slow disk.
+    pub effects_after_sync: Option<Vec<Effect>>,
     pub has_failed: bool,
 }
 

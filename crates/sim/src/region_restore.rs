@@ -7,13 +7,14 @@
 use std::sync::Arc;
 
 use zledger_consensus::{Entry, RecoveryState};
-use zledger_replica::{RestoreScope, create_restore_entry, restore_directory};
+use zledger_replica::{RestoreScope, create_restore_entry, remove_host_record, restore_directory};
 use zledger_storage::{Disk, MemoryDisk};
 use zledger_types::{Control, RegionId};
 
 use crate::InjectedBug;
 use crate::coverage::Counter;
 use crate::faults::FaultStep;
+use crate::injected::HIDDEN_RESTORE_TERM_COUNT;
 use crate::scenario::{MILLISECOND_US, SECOND_US};
 use crate::world::{Event, World};
 
@@ -93,7 +94,7 @@ impl World {
         let last = entries.last().expect("the backup has a seal");
         let (commit_index, mut entry) = (last.index, create_restore_entry(last, 0, Vec::new()));
         if self.injected.bug == Some(InjectedBug::VoteWithRestoredRegion) {
-            entry.term = last.term + (1 << 24);
+            entry.term = last.term + HIDDEN_RESTORE_TERM_COUNT;
         }
         tracing::info!(%region, commit_index, "restored a region");
         entries.push(entry);
@@ -107,7 +108,10 @@ impl World {
             let machine = &mut self.machines[address];
             (machine.disk, machine.recovery_state) = (MemoryDisk::new(), RecoveryState::Unverified);
             (machine.backup, machine.double_rollback_disk) = (None, None);
+            machine.unmounted_disk = None;
             (machine.has_corrupt_log, machine.is_retired) = (false, true);
+            remove_host_record(&machine.key_disk, &machine.signer)
+                .expect("a power cut ends faults");
             let disk: Arc<dyn Disk> = Arc::new(machine.disk.clone());
             let (pages, secret) = (std::iter::once(Ok(entries.to_vec())), self.random.draw_bytes());
             restore_directory(

@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use zledger_replica::Settings;
 use zledger_storage::{IndexOptions, LogOptions};
-use zledger_types::LinkSettings;
+use zledger_types::{LinkSettings, ProtocolVersion};
 
 use crate::InjectedBug;
 use crate::faults::FaultKind;
 use crate::random::Random;
-use crate::upgrade::UpgradePlan;
+use crate::upgrade::{UpgradePlan, choose_initial_version};
 
 pub(crate) const MILLISECOND_US: u64 = 1000;
 pub(crate) const SECOND_US: u64 = 1000 * MILLISECOND_US;
@@ -50,6 +50,8 @@ pub struct Options {
     pub max_event_count: Option<u64>,
     /// Whether replicas, keys and leaders are changed. By default, every third seed does so.
     pub changes_members: Option<bool>,
+    /// Limits the disk faults of small regions to those that need no attestation, and gives none.
+    pub omits_small_region_attestation: bool,
     /// A bug that the checker is expected to find.
     pub injected_bug: Option<InjectedBug>,
     /// Prints the faults and the replicas' logs.
@@ -64,7 +66,10 @@ pub(crate) struct Scenario {
     pub changes_members: bool,
     /// The operator never shrinks a region below this. Larger regions tolerate more disk faults.
     pub min_voter_count: u8,
+    pub omits_small_region_attestation: bool,
     pub upgrade_plan: UpgradePlan,
+    /// The version of the trust root.
+    pub initial_version: ProtocolVersion,
     pub settings: Settings,
     /// The end of the safety phase.
     pub safety_end_us: u64,
@@ -108,13 +113,16 @@ impl Scenario {
             .map(|&(kind, weight)| (kind, weight * random.choose_item(&[0, 0, 1, 3])))
             .collect();
         fault_weights.push((FaultKind::Stall, 1));
+        fault_weights.extend(crate::slow_replicas::list_fault_weights(seed));
 
         Self {
             region_count,
             replica_count,
             changes_members: options.changes_members.unwrap_or(seed % 3 == 2),
             min_voter_count: choose_min_voter_count(seed, replica_count),
+            omits_small_region_attestation: options.omits_small_region_attestation,
             upgrade_plan: UpgradePlan::choose(seed),
+            initial_version: choose_initial_version(seed),
             settings: generate_settings(random),
             safety_end_us: active_us + outage_length_us,
             outage_us: (!outage_us.is_empty()).then_some(outage_us),
@@ -169,10 +177,12 @@ fn generate_settings(random: &mut Random) -> Settings {
         link.max_buffered_count = random.choose_item(&[40, 1_000_000, 1_000_000]);
     }
     let initial_segment_bytes = random.draw_logarithmic(4 << 10..=64 << 10);
+    let election_timeout_ms = random.choose_item(&[150, 300, 300]);
+    // Without this draw, every recorded seed would name another scenario.
+    random.choose_item(&[(); 5]);
     Settings {
-        election_timeout_ms: random.choose_item(&[150, 300, 300]),
+        election_timeout_ms,
         link,
-        mirror_replica_count: random.choose_item(&[1, 2, 3, 3, 3]),
         snapshot_interval: random.draw_logarithmic(200..=4000),
         block_cache_weight: random.draw_logarithmic(1..=2000) as usize,
         background_bytes_per_second: random.draw_logarithmic(64 << 10..=16 << 20),

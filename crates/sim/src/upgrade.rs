@@ -1,6 +1,6 @@
-//! A rolling upgrade from protocol version 1, in the midst of the faults.
+//! A rolling upgrade from the previous release, in the midst of the faults.
 //!
-//! A machine of the older release runs the same code, but its handshakes offer only version 1, so
+//! A machine of the older release runs the same code, but its handshakes offer only version 3, so
 //! it neither sends nor receives a later message. The operator is careless: it downgrades machines
 //! again, and asks for the activation at any time.
 
@@ -22,7 +22,7 @@ use crate::machine::Address;
 use crate::scenario::{MILLISECOND_US, SECOND_US};
 use crate::world::{Event, World};
 
-const OLD_VERSION: ProtocolVersion = ProtocolVersion::V1;
+const OLD_VERSION: ProtocolVersion = ProtocolVersion::V3;
 const NEW_VERSION: ProtocolVersion = ProtocolVersion::LATEST;
 
 /// How far a run's upgrade goes.
@@ -44,9 +44,16 @@ impl UpgradePlan {
             _ => Self::None,
         }
     }
+}
 
-    pub fn get_initial_version(self) -> ProtocolVersion {
-        if self == Self::None { NEW_VERSION } else { OLD_VERSION }
+/// Returns the version of the trust root. A ledger can reach the previous release without any
+/// activation, so a third of the complete upgrades start below its version.
+pub(crate) fn choose_initial_version(seed: u64) -> ProtocolVersion {
+    match (UpgradePlan::choose(seed), seed / 8 % 6) {
+        (UpgradePlan::None, _) => NEW_VERSION,
+        (UpgradePlan::Complete, 0) => ProtocolVersion::V1,
+        (UpgradePlan::Complete, 3) => ProtocolVersion::V2,
+        _ => OLD_VERSION,
     }
 }
 
@@ -68,9 +75,10 @@ struct UpgradedMachine {
 impl World {
     /// Returns the highest version of the release that is installed at `address`.
     pub fn get_installed_version(&self, address: Address) -> ProtocolVersion {
-        let is_upgraded = self.upgrade.is_finished
+        let is_upgraded = self.scenario.upgrade_plan == UpgradePlan::None
+            || self.upgrade.is_finished
             || self.upgrade.upgraded.contains_key(&(address.region, address.replica));
-        if is_upgraded { NEW_VERSION } else { self.scenario.upgrade_plan.get_initial_version() }
+        if is_upgraded { NEW_VERSION } else { OLD_VERSION }
     }
 
     /// Returns the version that a handshake between two machines selects.
@@ -83,8 +91,10 @@ impl World {
         for peer in self.list_replicas(address.region) {
             let is_open = [address, peer].iter().all(|&it| self.machines[it].process.is_some());
             let version = is_open.then(|| self.get_common_version(address, peer));
-            self.route_effect(address, ConsensusInput::PeerVersion(peer.replica, version).into());
-            self.route_effect(peer, ConsensusInput::PeerVersion(address.replica, version).into());
+            for (local, remote) in [(address, peer.replica), (peer, address.replica)] {
+                self.route_effect(local, ConsensusInput::PeerVersion(remote, version).into());
+                self.route_effect(local, ConsensusInput::PeerListening(remote, is_open).into());
+            }
         }
     }
 
@@ -134,7 +144,9 @@ impl World {
 
     /// Checks that no machine stores, and no region originates, what its version lacks.
     pub fn check_versions(&mut self, address: Address, effect: &Effect) -> Verdict {
-        let is_new = |entry: &&Entry| ProtocolVersion::of_encoding(&entry.payload) > OLD_VERSION;
+        let initial_version = self.scenario.initial_version;
+        let is_new =
+            |entry: &&Entry| ProtocolVersion::of_encoding(&entry.payload) > initial_version;
         match effect {
             _ if self.scenario.upgrade_plan == UpgradePlan::None => {}
             Effect::Log(batch) if batch.entries.iter().any(|entry| is_new(&entry)) => {
@@ -167,7 +179,8 @@ impl World {
             return Ok(());
         }
         let block = Block::decode(&entry.payload).expect("the checker has decoded the entry");
-        let is_new = |request: &&Request| request.get_version() > OLD_VERSION;
+        let initial_version = self.scenario.initial_version;
+        let is_new = |request: &&Request| request.get_version() > initial_version;
         let is_activation = |request: &Request| {
             matches!(request, Request::Administer(request)
                 if request.action == AdminAction::ActivateProtocolVersion(NEW_VERSION))
@@ -179,7 +192,7 @@ impl World {
             return Ok(());
         }
         let is_allowed = |command: &Command| {
-            matches!(command, Command::DeliverHolds(..)) || command.get_version() == OLD_VERSION
+            matches!(command, Command::DeliverHolds(..)) || command.get_version() <= initial_version
         };
         require!(
             first_new_request.is_none() && block.commands.iter().all(is_allowed),

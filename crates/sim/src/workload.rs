@@ -96,8 +96,15 @@ impl World {
 
     pub fn start_job(&mut self, job: Job) {
         let random_replica = self.random.draw_index(self.list_replicas(job.region).count()) as u8;
-        let address =
+        let mut address =
             Address { region: job.region, replica: job.replica.unwrap_or(random_replica) };
+        // Most machines may have been removed, and a required job must find a member in time.
+        if job.is_required && job.replica.is_none() {
+            let voters = self.list_voters(job.region);
+            if !voters.contains(&address) && self.random.draw_bool(0.5) {
+                address = self.random.choose_item(&voters);
+            }
+        }
         let Some(process) = &mut self.machines[address].process else {
             return self.retry_job(job);
         };
@@ -136,7 +143,7 @@ impl World {
         let link = (transfer.debit_account.region(), transfer.credit_account.region());
         let open_count = self.checker.count_open_holds(|from, to| (from, to) == link);
         // A region has one bank, whose share is half of the outbox.
-        !self.is_link_up(link.0, link.1)
+        (!self.is_link_up(link.0, link.1) || self.is_waiting_for_time(link.0, link.1))
             && 2 * (open_count + 1) > self.scenario.settings.link.max_buffered_count
     }
 

@@ -26,6 +26,7 @@ use crate::machine::{Address, Machine, Machines};
 use crate::process::Thread;
 use crate::random::Random;
 use crate::scenario::{MILLISECOND_US, Scenario};
+use crate::slow_replicas::Throttles;
 use crate::upgrade::UpgradeState;
 use crate::wan::{Wan, WanEvent};
 use crate::workload::{Workload, get_bank};
@@ -67,6 +68,7 @@ pub(crate) struct World {
     pub injected: Injected,
     pub clocks: ClockHistory,
     pub upgrade: UpgradeState,
+    pub throttles: Throttles,
     budget: Budget,
     events: EventQueue<Event>,
     trace_hash: u64,
@@ -89,6 +91,7 @@ impl World {
             clocks: ClockHistory::default(),
             injected: Injected::new(options.injected_bug),
             upgrade: UpgradeState::default(),
+            throttles: Throttles::default(),
             budget: Budget::new(&scenario, options.max_event_count),
             events: EventQueue::default(),
             trace_hash: 0,
@@ -212,8 +215,9 @@ impl World {
 
     pub fn check_warnings(&self, address: Address) -> Verdict {
         let machine = &self.machines[address];
-        let is_expected =
-            machine.disk_fault.is_some() || machine.has_flipped_bit || machine.has_failed_process();
+        let is_expected = machine.disk_fault.is_some()
+            || machine.has_damaged_file()
+            || machine.has_failed_process();
         let is_distrust = |line: &String| DISTRUST_WORDS.iter().any(|word| line.contains(word));
         match logs::take_warnings().into_iter().find(is_distrust) {
             Some(line) if !is_expected => {
@@ -261,30 +265,39 @@ impl World {
         if state.due_us.take_if(|due_us| *due_us == now_us).is_none() || state.has_failed {
             return Ok(());
         }
-        let resume_us = state.stalled_until_us.max(process.paused_until_us);
+        let resume_us = (state.stalled_until_us.max(process.paused_until_us))
+            .max(self.throttles.get_resume_us(address, now_us));
         if resume_us > now_us {
             let delay_us = self.random.draw_uniform(0..=self.scenario.actor_delay_us);
             self.schedule_step(address, thread, resume_us + delay_us);
             return Ok(());
         }
+        if let Some(effects) = state.effects_after_sync.take() {
+            self.wake_thread(address, thread);
+            return self.emit_effects(address, effects);
+        }
         // A thread may poll after any prefix of its queue.
         let queued_count = state.inputs.len();
         let is_partial = queued_count > 1 && self.random.draw_bool(0.2);
         let count = if is_partial { self.random.draw_index(queued_count) } else { queued_count };
+        let previous_sync_count = self.coverage.get_count(Counter::FileSync);
         let result = process.run_step(thread, count, &machine.ports);
+        let sync_count = self.coverage.get_count(Counter::FileSync) - previous_sync_count;
 
         let wake_us = result.map(|time_us| time_us.map(|it| process.started_at_us + it));
         let replies = std::mem::take(&mut process.clients.completed);
         let is_client_woken = process.clients.take_wake_flag();
-        let effects = machine.ports.0.effects.take();
-        self.record_trace((address, thread, effects.len()));
-        for effect in effects {
-            self.observe_effect(address, &effect)?;
-            self.check_versions(address, &effect)?;
-            self.trigger_fault(address, &effect);
-            let effect = self.intercept_effect(address, effect);
-            self.route_effect(address, effect);
+        let mut effects = machine.ports.0.effects.take();
+        let sync_end_us = self.throttles.get_sync_end_us(address, sync_count, now_us);
+        // In the server, a request's sync blocks only that request.
+        if sync_end_us > now_us && thread != Thread::Service && wake_us.is_ok() {
+            let state = &mut process.threads[thread as usize];
+            state.stalled_until_us = sync_end_us;
+            state.effects_after_sync = Some(std::mem::take(&mut effects));
+            self.schedule_step(address, thread, sync_end_us);
         }
+        self.record_trace((address, thread, effects.len()));
+        self.emit_effects(address, effects)?;
         replies.into_iter().try_for_each(|(job, at, reply)| self.finish_job(job, at, &reply))?;
         self.check_warnings(address)?;
         if is_client_woken {
@@ -295,6 +308,17 @@ impl World {
             Ok(_) if is_partial => self.wake_thread(address, thread),
             Ok(Some(wake_us)) => self.set_timer(address, thread, wake_us),
             Ok(None) => {}
+        }
+        Ok(())
+    }
+
+    fn emit_effects(&mut self, address: Address, effects: Vec<Effect>) -> Verdict {
+        for effect in effects {
+            self.observe_effect(address, &effect)?;
+            self.check_versions(address, &effect)?;
+            self.trigger_fault(address, &effect);
+            let effect = self.intercept_effect(address, effect);
+            self.route_effect(address, effect);
         }
         Ok(())
     }
@@ -324,7 +348,7 @@ impl World {
                 self.budget.charge_message(self.now_us, region, *to)?;
             }
             Effect::Gateway(GatewayInput::Head(head, ..)) => checker.check_head(head)?,
-            Effect::Mirror(MirrorInput::SigningPoint(changes, _)) => {
+            Effect::Mirror(MirrorInput::SigningPoint(changes, ..)) => {
                 checker.check_changes(region, changes)?;
             }
             Effect::Peer((_, PeerMessage::Repair(_))) => coverage.count(Counter::LogRepairMessage),
@@ -374,7 +398,7 @@ fn create_cluster(scenario: &Scenario, random: &mut Random) -> (Arc<Genesis>, Ma
         banks: vec![get_bank(region)],
         replica_keys: keys.iter().map(PublicKey::from).collect(),
     });
-    let version = scenario.upgrade_plan.get_initial_version();
+    let version = scenario.initial_version;
     let genesis = Genesis::with_protocol_version(regions.collect(), version)
         .expect("the size is within the limits");
     let machines = genesis.region_ids().zip(keys).map(|(region, keys)| {

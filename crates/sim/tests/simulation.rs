@@ -28,6 +28,33 @@ fn fixed_seeds_pass_and_reach_every_counter() {
 }
 
 #[test]
+fn proof_that_is_requested_during_a_restart_finds_its_transfer() {
+    assert_eq!(run_simulation(5_400_237, &Options::default()).violation, None);
+}
+
+#[test]
+fn restored_region_of_the_older_release_elects_a_leader_beside_a_voter_that_is_behind() {
+    let options = Options { size: Some((2, 5)), ..Options::default() };
+    assert_eq!(run_simulation(7079, &options).violation, None);
+}
+
+#[test]
+fn small_regions_recover_from_damage_or_power_loss_without_an_attestation() {
+    for replica_count in [2, 3] {
+        let options = Options {
+            size: Some((2, replica_count)),
+            changes_members: Some(true),
+            omits_small_region_attestation: true,
+            ..Options::default()
+        };
+        let _ = run_seeds(0..24, &options, 2, |report| {
+            assert_eq!(report.violation, None, "seed {}, {replica_count} replicas", report.seed);
+            ControlFlow::<()>::Continue(())
+        });
+    }
+}
+
+#[test]
 fn seed_replays_exactly() {
     let options = Options::default();
     let mut trace_hashes = Vec::new();

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use siphasher::sip128::SipHasher13;
 use zledger_types::{Account, AccountId, AccountStatus, BankId, Currency};
 
 use crate::index::{AccountIndex, RowIndex, prefetch_words};
@@ -74,6 +75,12 @@ impl Row {
         self.packed = others | u64::from(code) << CURRENCY_BITS;
     }
 
+    /// Replicas compare sums of this value, so it is part of the protocol.
+    fn compute_digest(&self) -> u128 {
+        let words = [self.id.to_bits(), self.available, self.held, self.attributes().into()];
+        SipHasher13::new().hash(words.map(u64::to_le_bytes).as_flattened()).as_u128()
+    }
+
     pub fn to_account(self) -> Account {
         let Self { id, available, held, .. } = self;
         Account { id, currency: self.currency(), status: self.status(), available, held }
@@ -92,6 +99,8 @@ pub(crate) struct Accounts {
     signing_point_height: u64,
     /// The rows whose stamp is above `sealed_height`.
     changed: Vec<RowIndex>,
+    /// The wrapping sum of the digests of all rows but the `changed` ones.
+    digest: u128,
 }
 
 impl Accounts {
@@ -104,6 +113,7 @@ impl Accounts {
         }
         Self {
             bank_row_counts,
+            digest: pages.iter().flatten().map(Row::compute_digest).fold(0, u128::wrapping_add),
             index: AccountIndex::build(row_count, pages.iter().flatten().map(|row| row.id)),
             pages: pages.into_iter().map(Page::Owned).collect(),
             row_count,
@@ -158,6 +168,7 @@ impl Accounts {
         let row = self.pages[position / PAGE_SIZE].modify_row(position % PAGE_SIZE);
         if row.changed_height() <= self.signing_point_height {
             self.changed.push(index);
+            self.digest = self.digest.wrapping_sub(row.compute_digest());
         }
         row.packed = self.height << ATTRIBUTE_BITS | row.packed & ATTRIBUTE_MASK;
         row
@@ -181,6 +192,8 @@ impl Accounts {
     pub fn signing_point(&mut self) -> Vec<Account> {
         self.signing_point_height = self.height;
         let changed = std::mem::take(&mut self.changed);
+        let digests = changed.iter().map(|&index| self.get(index).compute_digest());
+        self.digest = digests.fold(self.digest, u128::wrapping_add);
         changed.into_iter().map(|index| self.get(index).to_account()).collect()
     }
 
@@ -191,6 +204,12 @@ impl Accounts {
 }
 
 impl crate::Ledger {
+    /// Returns a digest of every account's id, balances, currency and status. It covers all
+    /// accounts only after a sealed block.
+    pub fn get_accounts_digest(&self) -> u128 {
+        self.balances.accounts.digest
+    }
+
     /// Returns the number of `bank`'s accounts, closed ones included.
     pub fn get_bank_account_count(&self, bank: BankId) -> u64 {
         self.balances.accounts.bank_row_counts[usize::from(bank.0)]

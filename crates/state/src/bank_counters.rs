@@ -4,7 +4,7 @@
 //! row's oldest open hold without reading the whole backlog, the row keeps a bounded list of
 //! *spans*: ranges of sequence numbers that start and end with one of its holds, and that together
 //! contain all of them. Holds end in order, so the oldest open one is in the first span that does
-//! not end below the channel's cursor.
+//! not end below the channel's cursor. Behind a skipped hold, it can be in a later span.
 
 use std::collections::VecDeque;
 
@@ -119,8 +119,9 @@ impl BankCounters {
 }
 
 impl CounterRow {
-    /// Returns the span that contains the row's oldest open hold.
+    /// Returns the first span that can contain the row's oldest open hold, if it has one.
     pub fn find_open_span(&self, resolved_count: u64) -> Option<Span> {
+        self.count_open_holds().filter(|&count| count > 0)?;
         let index = self.spans.partition_point(|span| span.last_sequence < resolved_count);
         self.spans.get(index).copied()
     }

@@ -6,8 +6,8 @@ use std::io;
 
 use zledger_types::encoding::Format;
 use zledger_types::{
-    BankFlows, BankId, BankReport, Currency, HoldBatch, OldestHold, OutgoingCursors, RegionId,
-    Stream,
+    BankFlows, BankId, BankReport, ClosureState, Currency, HoldBatch, OldestHold, OutgoingCursors,
+    RegionId, Stream,
 };
 
 use crate::bank_counters::BankCounters;
@@ -26,7 +26,8 @@ pub(crate) struct ChannelState<'a> {
     pub destination: RegionId,
     pub counters: &'a BankCounters,
     pub cursors: OutgoingCursors,
-    /// The index of the parcel that contains sequence number `cursors.resolved_count`.
+    pub closure: &'a ClosureState,
+    /// The index of the parcel that contains the oldest open hold.
     pub resolving_index: u64,
     /// The parcel that is not in the outbox yet, and its index.
     pub open_channel_batch: (u64, &'a HoldBatch),
@@ -36,6 +37,7 @@ pub(crate) struct ChannelState<'a> {
 struct ChannelDraft {
     destination: RegionId,
     cursors: OutgoingCursors,
+    closure: ClosureState,
     rows: BTreeMap<(BankId, Currency), BankFlows>,
     /// For each row with an open hold, the index of a parcel at or before the oldest.
     searches: Vec<(u64, (BankId, Currency))>,
@@ -83,24 +85,21 @@ impl ChannelDraft {
             ..
         } = state;
         let (mut rows, mut searches) = (BTreeMap::new(), Vec::new());
+        let closure = state.closure.clone();
+        let resolved_prefix = closure.get_resolved_prefix(cursors.resolved_count);
         for (bank, row) in state.counters.list_rows(bank) {
             let (currency, sent, released) = (row.currency, row.sent, row.released);
             let (refunds, oldest_hold) = (row.refunds.clone(), None);
             let flows =
                 BankFlows { destination, bank, currency, sent, released, refunds, oldest_hold };
             rows.insert((bank, currency), flows);
-            if let Some(span) = row.find_open_span(cursors.resolved_count) {
+            if let Some(span) = row.find_open_span(resolved_prefix) {
                 searches
                     .push((span.channel_batch_index.max(state.resolving_index), (bank, currency)));
             }
         }
-        Self {
-            destination,
-            cursors,
-            rows,
-            searches,
-            open_channel_batch: (open_index, channel_batch.clone()),
-        }
+        let open_channel_batch = (open_index, channel_batch.clone());
+        Self { destination, cursors, closure, rows, searches, open_channel_batch }
     }
 
     /// Reads each parcel at most once. Every skipped parcel precedes the search of each row that
@@ -132,14 +131,15 @@ impl ChannelDraft {
     }
 
     fn assign_holds(&mut self, channel_batch: &HoldBatch) {
-        let resolved_count =
-            self.cursors.resolved_count.saturating_sub(channel_batch.first_sequence);
-        for transfer in channel_batch.transfers.iter().skip(resolved_count as usize) {
+        for (index, transfer) in channel_batch.transfers.iter().enumerate() {
+            let sequence = channel_batch.first_sequence + index as u64;
             let key = (transfer.debit_account.bank(), transfer.currency);
-            if let Some(row) = self.rows.get_mut(&key) {
+            if !self.closure.is_resolved(sequence, self.cursors.resolved_count)
+                && let Some(row) = self.rows.get_mut(&key)
+            {
                 row.oldest_hold.get_or_insert_with(|| OldestHold {
                     transfer: transfer.clone(),
-                    time_ms: channel_batch.time_ms,
+                    time_ms: channel_batch.get_time_ms(index),
                 });
             }
         }

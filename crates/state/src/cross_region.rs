@@ -7,7 +7,7 @@ use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::{
     Administration, CertifiedHead, Checkpoint, Control, Cut, Genesis, GlobalEntry, GlobalState,
-    Membership, RegionId,
+    Head, Membership, ProtocolVersion, RegionId,
 };
 
 use crate::channel::Channel;
@@ -45,6 +45,25 @@ impl CrossRegionState {
         self.channels.get_mut(peer.index()).filter(|_| peer != self.region)
     }
 
+    /// Returns whether only a final head can end the holds for `peer`, and none of its holds is
+    /// decided any more. Before version 3, deliveries continue after an alarm about this region.
+    pub fn is_channel_final(&self, peer: RegionId) -> bool {
+        self.administration.protocol_version >= ProtocolVersion::V3
+            && (self.has_alarm(peer) || self.has_alarm(self.region))
+    }
+
+    pub fn has_alarm(&self, region: RegionId) -> bool {
+        self.channels.get(region.index()).is_some_and(|it| it.view.alarm.is_some())
+    }
+
+    /// Returns the channel with the region of `head`, and how many of its holds that has decided,
+    /// if both regions have stopped the channel.
+    pub fn get_final_channel(&mut self, head: &Head) -> Option<(&mut Channel, u64)> {
+        let count =
+            head.find_final_count(self.region).filter(|_| self.is_channel_final(head.region));
+        self.get_channel(head.region).zip(count)
+    }
+
     /// Applies `control`, and appends the checkpoints that it commits to `checkpoints`. Returns
     /// `None`, and changes nothing, if it names no peer region or a global entry that is not
     /// stored. A panic would stop every replica at this block, also after each restart.
@@ -73,6 +92,14 @@ impl CrossRegionState {
             }
             Control::RecordMemberSet(endorsed) => {
                 Arc::make_mut(&mut self.membership).record_set(endorsed)?
+            }
+            Control::RecordFinalHead(certified) => {
+                self.get_final_channel(&certified.head)?.0.closure.has_peer_closed = true;
+            }
+            &Control::CountDownDrainLimits(elapsed_ms) => {
+                let get_count = |source: RegionId| self.channels[source.index()].view.decided_count;
+                Arc::make_mut(&mut self.administration)
+                    .count_down_drain_limits(elapsed_ms, get_count);
             }
             Control::RaiseAlarm(alarm) => {
                 let channel = self.channels.get_mut(alarm.region.index())?;

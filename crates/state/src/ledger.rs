@@ -9,8 +9,8 @@ use zledger_merkle::{Frontier, MemoryTree};
 use zledger_types::encoding::Format;
 use zledger_types::{
     Account, AccountChanges, AccountId, AdminContext, AdminRequest, Administration, Block,
-    BlockHeader, Checkpoint, Command, Genesis, Hash, Head, Outcome, Reason, RegionId, RegionView,
-    Request, Transfer,
+    BlockHeader, Checkpoint, Command, Genesis, Hash, Head, Outcome, ProtocolVersion, Reason,
+    RegionId, RegionView, Request, Transfer,
 };
 
 use crate::accounts::Accounts;
@@ -129,6 +129,11 @@ impl Ledger {
         &self.cross_region.administration
     }
 
+    /// Clears [`Administration::has_resumed_local_writes`].
+    pub fn stop_local_writes(&mut self) {
+        Arc::make_mut(&mut self.cross_region.administration).has_resumed_local_writes = false;
+    }
+
     /// Returns, for each region, the index of the first hold parcel that is still needed.
     pub fn get_first_unresolved_channel_batches(&self) -> Vec<u64> {
         self.cross_region.channels.iter().map(Channel::resolving_index).collect()
@@ -219,12 +224,13 @@ impl Ledger {
     }
 
     fn hold(&mut self, transfer: &Transfer, outbox: &mut impl Outbox) -> io::Result<Outcome> {
+        let version = self.cross_region.administration.protocol_version;
         let Some(channel) = self.cross_region.get_channel(transfer.credit_account.region()) else {
             return Ok(Outcome::Rejected(Reason::AccountNotFound));
         };
         Ok(match self.balances.hold(transfer) {
             Ok(()) => Outcome::Held {
-                sequence: channel.send(transfer, self.chain.get_unix_ms(), outbox)?,
+                sequence: channel.send(transfer, self.chain.get_unix_ms(), version, outbox)?,
             },
             Err(reason) => Outcome::Rejected(reason),
         })
@@ -238,6 +244,24 @@ impl Ledger {
     ) -> io::Result<CommandResult> {
         let (balances, cross_region) = (&mut self.balances, &mut self.cross_region);
         let result = match command {
+            Command::DeliverHolds(peer, _) | Command::DeliverOutcomes(peer, _)
+                if cross_region.is_channel_final(*peer) =>
+            {
+                None
+            }
+            Command::DeliverFinalOutcomes(certified, channel_batch, skipped_count) => {
+                // A region that lost history may have given the numbers to other transfers before.
+                let has_unique_numbers = !cross_region.has_alarm(cross_region.region);
+                cross_region.get_final_channel(&certified.head).map(|(channel, count)| {
+                    let count = has_unique_numbers.then_some(count);
+                    channel.deliver_final_outcomes(
+                        (certified, channel_batch, *skipped_count),
+                        count,
+                        balances,
+                        outbox,
+                    )
+                })
+            }
             Command::DeliverHolds(peer, channel_batch) => {
                 (cross_region.get_channel(*peer)).map(|channel| {
                     channel.deliver_holds(channel_batch, self.chain.get_unix_ms(), balances, outbox)
@@ -253,10 +277,11 @@ impl Ledger {
 
     fn signing_point(&mut self, outbox: &mut impl Outbox) -> io::Result<SigningPoint> {
         let version = self.cross_region.administration.protocol_version;
-        self.cross_region
-            .channels
-            .iter_mut()
-            .try_for_each(|channel| channel.signing_point(version, outbox))?;
+        for peer in self.genesis.region_ids() {
+            let keeps_unsendable =
+                version >= ProtocolVersion::V2 && !self.cross_region.is_channel_final(peer);
+            self.cross_region.channels[peer.index()].signing_point(keeps_unsendable, outbox)?;
+        }
         let (height, accounts) = (self.height(), self.balances.accounts.signing_point());
         let previous_height = std::mem::replace(&mut self.chain.signing_point_height, height);
         if !accounts.is_empty() {

@@ -14,6 +14,7 @@ mod bank_counters;
 mod bank_report;
 mod channel;
 mod cross_region;
+mod fingerprint;
 mod index;
 mod ledger;
 mod outbox;
@@ -24,7 +25,8 @@ mod snapshot;
 
 pub use accounts::FrozenAccounts;
 pub use bank_report::BankReportDraft;
+pub use fingerprint::TreeHeads;
 pub use ledger::{Execution, Ledger, SigningPoint};
-pub use outbox::{MemoryOutbox, Outbox};
+pub use outbox::{MemoryOutbox, OpenHolds, Outbox};
 pub use results::{BlockResults, CommandResult};
 pub use snapshot::Snapshot;

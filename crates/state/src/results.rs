@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::{MemoryTree, hash_leaf};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Block, Command, Event, HoldBatch, Outcome, OutcomeBatch, Refusal, RegionId, Transfer,
+    Block, Command, Control, Event, HoldBatch, Outcome, OutcomeBatch, Refusal, RegionId, Transfer,
 };
 
 /// What execution adds to a [`Block`].
@@ -94,6 +94,13 @@ fn visit_command_events<'a>(
         }
         (Command::DeliverOutcomes(peer, channel_batch), CommandResult::Resolved(refunded)) => {
             visit_resolutions(*peer, channel_batch, refunded, visit);
+        }
+        (
+            Command::DeliverFinalOutcomes(certified, channel_batch, _),
+            CommandResult::Resolved(refunded),
+        ) => {
+            visit(Event::Control(Cow::Owned(Control::RecordFinalHead(certified.clone()))));
+            visit_resolutions(certified.head.region, channel_batch, refunded, visit);
         }
         (Command::Control(control), CommandResult::Applied) => {
             visit(Event::Control(Cow::Borrowed(control)));

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{AccountId, Currency, Genesis, ProtocolVersion, Totals};
+use zledger_types::{AccountId, ClosureState, Currency, Genesis, ProtocolVersion, Totals};
 
 use crate::Ledger;
 use crate::accounts::{Accounts, PAGE_SIZE, Row};
@@ -44,6 +44,40 @@ impl Format for Summary {
 
     fn get_version(&self) -> ProtocolVersion {
         self.cross_region.administration.protocol_version
+    }
+}
+
+/// Replaces a [`Summary`] once any channel has a [`ClosureState`].
+#[derive(Serialize, Deserialize)]
+struct ClosureSummary(Summary, Vec<ClosureState>);
+
+impl Format for ClosureSummary {
+    const TAG: Tag = Tag::ClosureSnapshot;
+
+    fn get_version(&self) -> ProtocolVersion {
+        self.0.get_version()
+    }
+}
+
+impl Summary {
+    fn encode_chunk(self) -> Vec<u8> {
+        let closures =
+            Vec::from_iter(self.cross_region.channels.iter().map(|it| it.closure.clone()));
+        match closures.iter().all(|it| *it == ClosureState::default()) {
+            true => self.encode(),
+            false => ClosureSummary(self, closures).encode(),
+        }
+    }
+
+    fn decode_chunk(chunk: &[u8]) -> io::Result<Self> {
+        if chunk.first() != Some(&(ClosureSummary::TAG as u8)) {
+            return Ok(Self::decode(chunk)?);
+        }
+        let ClosureSummary(mut summary, closures) = ClosureSummary::decode(chunk)?;
+        for (channel, closure) in summary.cross_region.channels.iter_mut().zip(closures) {
+            channel.closure = closure;
+        }
+        Ok(summary)
     }
 }
 
@@ -123,7 +157,8 @@ impl Snapshot {
     /// If the balances do not add up to the totals.
     pub fn encode_chunks(self, base_height: u64) -> Vec<Vec<u8>> {
         let summary = Summary { base_height, ..self.summary };
-        let (mut chunks, mut sums) = (vec![summary.encode()], BalanceSums::default());
+        let totals = summary.totals.clone();
+        let (mut chunks, mut sums) = (vec![summary.encode_chunk()], BalanceSums::default());
         let (mut pages, mut chunk) =
             (self.pages.into_iter().map(FrozenPage::into_rows), AccountChunk(Vec::new()));
         let mut buffer = Vec::new();
@@ -145,7 +180,7 @@ impl Snapshot {
             buffer.clear();
             chunk.0.clear();
         }
-        assert!(sums.matches(&summary.totals), "the balances differ from the totals");
+        assert!(sums.matches(&totals), "the balances differ from the totals");
         chunks
     }
 }
@@ -216,7 +251,7 @@ fn open_layer<I: Iterator<Item = io::Result<Vec<u8>>>>(
     mut chunks: I,
     expected_base_height: u64,
 ) -> io::Result<Summary> {
-    let summary = Summary::decode(&read_chunk(&mut chunks)?)?;
+    let summary = Summary::decode_chunk(&read_chunk(&mut chunks)?)?;
     if summary.base_height != expected_base_height {
         let actual = summary.base_height;
         let message =
@@ -295,5 +330,21 @@ impl BalanceSums {
                 actual == (expected.available.into(), expected.held.into())
             })
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zledger_types::encoding::FormatSamples;
+
+    use super::*;
+
+    #[test]
+    fn released_variants_are_unchanged() {
+        FormatSamples::default()
+            .add_local::<Summary>()
+            .add_local::<ClosureSummary>()
+            .add_local::<AccountChunk>()
+            .assert_compatible("state.txt");
     }
 }

@@ -181,7 +181,7 @@ fn measure_log_reads() -> io::Result<()> {
 
 fn measure_record_file() -> io::Result<()> {
     let (_directory, disk) = create_disk()?;
-    let records = RecordFile::open(disk, "records", 0)?;
+    let records = RecordFile::open(disk, "records", 0, 1)?;
     let mut latencies = Vec::new();
     run_with_background(
         Duration::from_secs(1),
@@ -214,7 +214,9 @@ fn measure_index() -> io::Result<()> {
             Ok(())
         })?;
         let start = Instant::now();
-        if maintainer.run_step()? || start.elapsed() > Duration::from_micros(100) {
+        if maintainer.run_step(|height| Ok(Some(height)))?
+            || start.elapsed() > Duration::from_micros(100)
+        {
             steps.push(start.elapsed());
         }
     }
@@ -226,7 +228,7 @@ fn measure_index() -> io::Result<()> {
     println!("{} runs, {bytes_per_entry:.1} B per entry", disk.list()?.len() - 1);
     measure_lookups("cached filters", &index, &keys)?;
     index.request_flush(BLOCK_COUNT);
-    while maintainer.run_step()? {}
+    while maintainer.run_step(|height| Ok(Some(height)))? {}
     let options = IndexOptions { filter_cache_bytes: 0, ..IndexOptions::default() };
     measure_lookups("no filter cache", &Index::open(disk, "ids", options)?, &keys)
 }

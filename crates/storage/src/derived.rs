@@ -6,6 +6,10 @@
 //!
 //! The files do not record their own length. The caller stores a synced length in its snapshot and
 //! passes it to `open`, which discards the rest, so there is no torn tail to detect.
+//!
+//! The caller also decides at `open` whether a file is its own. The header then gets the caller's
+//! `owner` tag, which every read from the disk compares. A file that another directory's has since
+//! overwritten is thus corrupt, although its checksums are valid.
 
 mod array_file;
 mod block_file;

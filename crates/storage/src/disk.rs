@@ -3,6 +3,8 @@
 //! The storage code assumes only what [`MemoryDisk::crash`] models:
 //!
 //! - A write to one 512-byte sector is atomic. Unsynced sectors persist in any order or not at all.
+//! - A power loss can destroy a 4 KiB physical sector with unsynced writes, but no other. See
+//!   [`MemoryDisk::destroy_unsynced_sectors`].
 //! - A file's contents and length are durable after [`File::sync`].
 //! - A creation, rename or removal is atomic, and durable after [`Disk::sync_directory`].
 
@@ -18,8 +20,12 @@ use std::sync::Arc;
 pub use file_system::FileSystemDisk;
 pub use memory::{Fault, MemoryDisk};
 
+use crate::error::is_damage;
+
 /// The unit of atomic writes, in bytes.
 pub(crate) const SECTOR_SIZE: usize = 512;
+/// The unit that a device rewrites to change one sector, in bytes.
+pub(crate) const PHYSICAL_SECTOR_SIZE: usize = 4096;
 
 /// A flat directory of files. A name is one path component.
 pub trait Disk: Send + Sync + Debug {
@@ -74,9 +80,36 @@ pub trait File: Send + Sync + Debug {
     /// would delay the log's syncs. Writes are still durable only after [`Self::sync`].
     fn bypass_cache(&self) {}
 
+    /// Hints that this handle's reads load only the requested pages. The kernel's read-ahead can be
+    /// several MiB, which the log's syncs would wait for.
+    fn disable_read_ahead(&self) {}
+
+    /// Starts to load `range` into the cache.
+    fn prefetch_range(&self, _range: Range<u64>) {}
+
     /// Frees the space of `range` if the file system can. Its contents become unspecified.
     fn deallocate(&self, _range: Range<u64>) -> io::Result<()> {
         Ok(())
+    }
+}
+
+/// Opens a small file, for the caller to overwrite. Creates it durably if it is missing or any part
+/// is unreadable, because a device cannot change a part of an unreadable sector.
+pub fn open_for_overwrite(disk: &dyn Disk, name: &str) -> io::Result<Arc<dyn File>> {
+    let verify_readable = |file: Arc<dyn File>| {
+        let (length, mut sector) = (file.get_length()?, [0; PHYSICAL_SECTOR_SIZE]);
+        for offset in (0..length).step_by(sector.len()) {
+            let byte_count = (length - offset).min(sector.len() as u64) as usize;
+            file.read_at(offset, &mut sector[..byte_count])?;
+        }
+        Ok(file)
+    };
+    match disk.open(name).and_then(verify_readable) {
+        Err(error) if is_damage(&error) => {
+            let file = disk.create(name)?;
+            disk.sync_directory().map(|()| file)
+        }
+        result => result,
     }
 }
 

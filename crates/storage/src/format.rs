@@ -56,13 +56,30 @@ pub(crate) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     postcard::from_bytes_exact(bytes).ok()
 }
 
+pub(crate) fn encode_header(magic: Magic, parameters: [u64; 2]) -> Vec<u8> {
+    let parameters = parameters.map(u64::to_le_bytes);
+    let version = FORMAT_VERSION.to_le_bytes();
+    let mut header =
+        [&magic[..], &version, parameters.as_flattened(), &[0; CHECKSUM_SIZE]].concat();
+    store_checksum([0, 0], &mut header);
+    header
+}
+
 /// Checks that the file `name` exists and has an intact header.
 pub fn verify_header(disk: &dyn Disk, name: &str) -> io::Result<()> {
     StoredFile::open_unverified(disk, name)?.read_block(0, HEADER_SIZE as usize, [0, 0]).map(drop)
 }
 
+/// Removes a file whose contents are no longer needed, so that its absence is no damage.
+pub(crate) fn remove_obsolete_file(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    match disk.remove(name) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
+
 /// A file that starts with a header, and its name for error messages.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct StoredFile {
     name: String,
     file: Arc<dyn File>,
@@ -76,14 +93,13 @@ impl StoredFile {
         magic: Magic,
         parameters: [u64; 2],
     ) -> io::Result<Self> {
-        let parameters = parameters.map(u64::to_le_bytes);
-        let version = FORMAT_VERSION.to_le_bytes();
-        let mut header =
-            [&magic[..], &version, parameters.as_flattened(), &[0; CHECKSUM_SIZE]].concat();
-        store_checksum([0, 0], &mut header);
-        let file = disk.create(name)?;
-        file.write_at(0, &header)?;
-        Ok(Self { name: name.to_owned(), file })
+        let file = Self { name: name.to_owned(), file: disk.create(name)? };
+        file.write_header(magic, parameters).map(|()| file)
+    }
+
+    /// Replaces the header, which lies within one sector and so changes atomically.
+    pub fn write_header(&self, magic: Magic, parameters: [u64; 2]) -> io::Result<()> {
+        self.file.write_at(0, &encode_header(magic, parameters))
     }
 
     /// Opens a file that must exist, without reading its header.
@@ -98,19 +114,30 @@ impl StoredFile {
     /// Opens a file that must exist, and returns it with the parameters of its header.
     pub fn open(disk: &dyn Disk, name: &str, magic: Magic) -> io::Result<(Self, [u64; 2])> {
         let file = Self::open_unverified(disk, name)?;
-        let header = file.read_block(0, HEADER_SIZE as usize, [0, 0])?;
+        file.read_header(magic).map(|parameters| (file, parameters))
+    }
+
+    /// Verifies the header, and returns its parameters.
+    pub fn read_header(&self, magic: Magic) -> io::Result<[u64; 2]> {
+        let header = self.read_block(0, HEADER_SIZE as usize, [0, 0])?;
         if header[..8] != magic {
             let (actual, expected) = (header[..8].escape_ascii(), magic.escape_ascii());
             return Err(
-                file.create_corruption_error(0, format!("magic {actual}, expected {expected}"))
+                self.create_corruption_error(0, format!("magic {actual}, expected {expected}"))
             );
         }
         let version = u32::from_le_bytes(get_array(&header, 8));
         if version != FORMAT_VERSION {
+            let name = &self.name;
             let message = format!("{name} has format version {version}, expected {FORMAT_VERSION}");
             return Err(io::Error::new(io::ErrorKind::Unsupported, message));
         }
-        Ok((file, [12, 20].map(|offset| u64::from_le_bytes(get_array(&header, offset)))))
+        Ok([12, 20].map(|offset| u64::from_le_bytes(get_array(&header, offset))))
+    }
+
+    /// Replaces the handle with one that `wrap` derives from it.
+    pub fn map_file(self, wrap: impl FnOnce(Arc<dyn File>) -> Arc<dyn File>) -> Self {
+        Self { name: self.name, file: wrap(self.file) }
     }
 
     pub fn get_name(&self) -> &str {
@@ -143,6 +170,13 @@ impl StoredFile {
     /// Reads `size` bytes that end with a checksum, and returns them without it.
     pub fn read_block(&self, offset: u64, size: usize, position: Position) -> io::Result<Vec<u8>> {
         self.verify_block(offset, self.read_bytes(offset, size)?, position)
+    }
+
+    /// Reads the block from `offset` to the end of the file, or returns `None` if the file ends
+    /// there. Releases 0.1 and 0.2 neither write nor read such a trailer.
+    pub fn read_trailer(&self, offset: u64, position: Position) -> io::Result<Option<Vec<u8>>> {
+        let size = self.get_length()?.saturating_sub(offset) as usize;
+        (size > 0).then(|| self.read_block(offset, size, position)).transpose()
     }
 
     /// Verifies and removes the checksum of `block`, which was read from `offset`.

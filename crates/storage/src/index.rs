@@ -5,6 +5,10 @@
 //! writes full memtables as sorted immutable [runs](run), merges runs of similar size, and records
 //! the current runs in the [manifest](manifest).
 //!
+//! A missing entry is not an error, so a valid file of another index would give wrong answers.
+//! The manifest therefore has a fingerprint of each run, and one of all durable entries, which the
+//! caller supplies and must compare with its own data after [`Index::open`].
+//!
 //! # Invariant
 //!
 //! Each entry is in exactly one memtable or run of the current [`Version`]. A version is replaced
@@ -23,11 +27,13 @@ mod version;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 
 pub use maintainer::IndexMaintainer;
+pub use manifest::is_index_file_name;
 
 use crate::error::{FailureLatch, create_input_error};
 use crate::{Disk, ScrubCursor};
@@ -42,6 +48,8 @@ type Pair = (u64, u64);
 
 const PAGE_SIZE: usize = 4096;
 const SCRUB_PAGE_COUNT: u64 = 16;
+/// The pairs that one call of [`Index::scan_pairs`] reports, on average.
+const SCAN_PAIR_COUNT: u64 = 16 << 10;
 const MAX_MEMTABLE_ENTRIES: usize = 1 << 28;
 /// [`Index::is_backlogged`] holds from this many pending flushes.
 const BACKLOG_FLUSH_COUNT: usize = 3;
@@ -113,6 +121,8 @@ struct Shared {
     ingest: Mutex<Ingest>,
     jobs: Mutex<Jobs>,
     failure: FailureLatch,
+    discarded_height: u64,
+    binds_pages: AtomicBool,
 }
 
 /// The state of the insert path.
@@ -126,6 +136,7 @@ struct Ingest {
     /// All entries up to this height were inserted.
     inserted_height: u64,
     durable_height: u64,
+    durable_fingerprint: u64,
 }
 
 /// An immutable memtable, and the durable height after it is written.
@@ -148,6 +159,7 @@ impl Index {
             preallocated_memtable: Some(Memtable::new(options.memtable_entries)),
             inserted_height: height,
             durable_height: height,
+            durable_fingerprint: manifest.fingerprint,
             ..Ingest::default()
         };
         let shared = Shared {
@@ -158,6 +170,8 @@ impl Index {
             ingest: Mutex::new(ingest),
             jobs: Mutex::new(Jobs::new(manifest.next_run_id)),
             failure: FailureLatch::default(),
+            discarded_height: manifest.discarded_height,
+            binds_pages: false.into(),
         };
         Ok(Self { shared: Arc::new(shared) })
     }
@@ -165,6 +179,22 @@ impl Index {
     /// Returns the height up to which all entries survive a crash.
     pub fn get_durable_height(&self) -> u64 {
         self.shared.ingest.lock().durable_height
+    }
+
+    /// Returns the fingerprint that the maintainer was given for the durable height, or 0.
+    pub fn get_durable_fingerprint(&self) -> u64 {
+        self.shared.ingest.lock().durable_fingerprint
+    }
+
+    /// Returns the height up to which an index without fingerprints was discarded, or 0.
+    pub fn get_discarded_height(&self) -> u64 {
+        self.shared.discarded_height
+    }
+
+    /// Makes the checksum of each page of later runs cover the run's fingerprint, so that a single
+    /// page of another run is detected too. Releases 0.1 and 0.2 cannot read such runs.
+    pub fn bind_pages(&self) {
+        self.shared.binds_pages.store(true, Ordering::Relaxed);
     }
 
     /// Inserts all key-value pairs of `height`, unless that height is durable already. Does no I/O.
@@ -194,12 +224,18 @@ impl Index {
 
     /// Calls `on_match` with the position in `keys` and the value of each match, in no particular
     /// order. Sees every insert that returned before the call.
-    pub fn lookup_batch(
+    pub fn lookup_batch(&self, keys: &[u64], on_match: impl FnMut(usize, u64)) -> io::Result<()> {
+        self.lookup_batch_with_limit(keys, usize::MAX, on_match)
+    }
+
+    /// Like [`Self::lookup_batch`], but reads and reports only `limit` arbitrary values of a key.
+    pub fn lookup_batch_with_limit(
         &self,
         keys: &[u64],
+        limit: usize,
         mut on_match: impl FnMut(usize, u64),
     ) -> io::Result<()> {
-        self.shared.version.load().lookup_keys(keys, &mut on_match)
+        self.shared.version.load().lookup_keys(keys, limit, &mut on_match)
     }
 
     /// Declares that all entries up to `height` were inserted. The durable height reaches it once
@@ -242,7 +278,7 @@ impl Index {
     pub fn verify_next(&self, cursor: &mut ScrubCursor) -> io::Result<Option<u64>> {
         let Shared { disk, name, version, .. } = &*self.shared;
         let version = version.load_full();
-        let runs = version.runs.iter().map(|cached| &cached.run);
+        let runs = version.runs.iter().map(|cached| cached.run.descriptor);
         let Some(run) = runs.filter(|run| run.id >= cursor.file_id).min_by_key(|run| run.id) else {
             if !version.runs.is_empty() {
                 Manifest::verify(&**disk, name)?;
@@ -253,9 +289,28 @@ impl Index {
         // After a restart, a stored cursor's id can belong to a shorter run.
         let start = start.min(run.page_count);
         let end = run.page_count.min(start + SCRUB_PAGE_COUNT);
-        Run::open(&**disk, name, (run.id, run.page_count))?.verify_pages(start..end)?;
+        Run::open(&**disk, name, run)?.verify_pages(start..end)?;
         cursor.advance(run.id, end, run.page_count);
         Ok(Some((end - start) * PAGE_SIZE as u64))
+    }
+
+    /// Calls `on_pair` with the durable pairs in a range of keys that starts at `first_key`, and fails
+    /// unless a lookup would find each. Merges between two calls change no result. Returns the number
+    /// of bytes read, and the first key after the range.
+    pub fn scan_pairs(
+        &self,
+        first_key: u64,
+        mut on_pair: impl FnMut(u64, u64),
+    ) -> io::Result<(u64, Option<u64>)> {
+        let version = self.shared.version.load_full();
+        let pair_counts = version.runs.iter().map(|cached| cached.run.pair_count);
+        let step_count = pair_counts.sum::<u64>() / SCAN_PAIR_COUNT + 1;
+        let last_key = first_key.saturating_add(u64::MAX / step_count);
+        let mut page_count = 0;
+        for cached in &version.runs {
+            page_count += cached.run.scan_pairs(first_key..=last_key, &mut on_pair)?;
+        }
+        Ok((page_count * PAGE_SIZE as u64, last_key.checked_add(1)))
     }
 
     /// Returns the handle for the index's background work.

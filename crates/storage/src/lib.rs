@@ -25,11 +25,16 @@ mod scrub;
 mod snapshot;
 
 pub use derived::{ArrayFile, RecordFile, TreeFile};
-pub use disk::{Disk, Fault, File, FileSystemDisk, MemoryDisk};
+pub use disk::{Disk, Fault, File, FileSystemDisk, MemoryDisk, open_for_overwrite};
+pub use error::{is_damage, is_read_error};
 pub use format::verify_header;
-pub use index::{Index, IndexMaintainer, IndexOptions};
+pub use index::{Index, IndexMaintainer, IndexOptions, is_index_file_name};
 pub use log::{
-    Log, LogOptions, LogReader, LogRepair, LogWriter, Preallocator, RepairStep, Salvage,
+    Log, LogOptions, LogReader, LogRepair, LogWriter, Preallocator, RepairStep, Salvage, TermEnds,
+    find_stream_end,
 };
 pub use scrub::ScrubCursor;
-pub use snapshot::{SnapshotReader, SnapshotWriter, is_snapshot_name, is_unfinished_snapshot_name};
+pub use snapshot::{
+    SnapshotReader, SnapshotWriter, find_latest_snapshot_height, is_snapshot_name,
+    is_unfinished_snapshot_name,
+};

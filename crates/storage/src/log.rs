@@ -3,19 +3,21 @@
 //! The log is a sequence of segment files. A segment is a stream of [records](record) stored in
 //! self-describing [sectors](sector), and is physically append-only: replacing a suffix appends
 //! entries whose indexes repeat. A batch is its entries and a commit record with the hard state,
-//! and costs one write and one sync. The batch that fills a segment also carries the segment's
-//! seal, which holds its sparse [index](layout), so changing segments adds no sync.
+//! and costs one sync, which also covers its [copy](tail_copy). The batch that fills a segment also
+//! carries the segment's seal, which holds its sparse [index](layout).
 //!
 //! # Invariants
 //!
 //! - Only the last batch can be torn, because a batch is written after the previous one is synced.
-//! - Every sector after the end of the stream is zero. [Recovery](recovery) restores this durably
-//!   before the first append, so the remains of a torn batch can never join a later one.
+//! - No sector after the end of the stream has a payload. [Recovery](recovery) restores this
+//!   durably before the first append, so the remains of a torn batch can never join a later one.
+//! - A physical sector with acknowledged bytes is written only while those have a durable copy.
 //! - A segment is sealed only after its successor exists durably, so a missing last segment is
 //!   detected.
 
 mod damaged_stream;
 mod layout;
+mod patch;
 mod preallocator;
 mod reader;
 mod record;
@@ -24,6 +26,8 @@ mod repair;
 mod salvage;
 mod sector;
 mod segment;
+mod tail_copy;
+mod unconfirmed;
 mod writer;
 
 use std::io;
@@ -33,6 +37,8 @@ pub use preallocator::Preallocator;
 pub use reader::LogReader;
 pub use repair::{LogRepair, RepairStep};
 pub use salvage::Salvage;
+pub use sector::find_stream_end;
+pub use unconfirmed::TermEnds;
 pub use writer::LogWriter;
 
 use crate::Disk;
@@ -97,6 +103,14 @@ impl Log {
         Segment::create(&**disk, 0, SECTOR_SIZE as u64).map(drop)
     }
 
+    /// Returns whether `disk` has a file with the name of a segment, intact or not.
+    pub fn has_segments(disk: &dyn Disk) -> io::Result<bool> {
+        let is_segment = |name: &String| {
+            SegmentName::parse(name).or_else(|| repair::parse_damaged_name(name)).is_some()
+        };
+        Ok(disk.list()?.iter().any(is_segment))
+    }
+
     /// Opens the log and truncates a torn tail. Everything that remains is durable.
     ///
     /// Fails with [`io::ErrorKind::NotFound`] if the directory has no log, and with
@@ -112,8 +126,10 @@ impl Log {
         options: LogOptions,
     ) -> io::Result<(LogWriter, LogReader)> {
         options.validate()?;
-        let (state, hard_state) = recovery::recover_log(&*disk, &options)?;
+        let (state, writer_state) = recovery::recover_log(&*disk, &options)?;
         let reader = LogReader::new(disk.clone(), options, state);
-        Ok((LogWriter::new(disk, reader.clone(), hard_state)?, reader))
+        let mut writer = LogWriter::new(disk, reader.clone(), writer_state);
+        writer.seal_overfull_segment()?;
+        Ok((writer, reader))
     }
 }

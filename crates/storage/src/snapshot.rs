@@ -7,7 +7,10 @@ use std::sync::Arc;
 
 use crate::Disk;
 use crate::error::{FailureLatch, create_input_error};
-use crate::format::{CHECKSUM_SIZE, HEADER_SIZE, Magic, StoredFile, compute_checksum, get_array};
+use crate::format::{
+    CHECKSUM_SIZE, HEADER_SIZE, Magic, StoredFile, compute_checksum, get_array,
+    remove_obsolete_file,
+};
 
 const MAGIC: Magic = *b"ZLSNAPSH";
 const NAME_PREFIX: &str = "snapshot-";
@@ -22,12 +25,17 @@ const SYNC_INTERVAL_BYTES: usize = 256 << 10;
 
 /// Returns whether `name` is that of a snapshot, finished or not.
 pub fn is_snapshot_name(name: &str) -> bool {
-    name.starts_with(NAME_PREFIX) || is_unfinished_snapshot_name(name)
+    parse_name(name).is_some() || is_unfinished_snapshot_name(name)
 }
 
 /// Returns whether `name` is that of the file that a [`SnapshotWriter`] has not published.
 pub fn is_unfinished_snapshot_name(name: &str) -> bool {
     name == TEMPORARY_NAME
+}
+
+/// Returns the greatest height of a finished snapshot, without reading it.
+pub fn find_latest_snapshot_height(disk: &dyn Disk) -> io::Result<Option<u64>> {
+    Ok(list_heights(disk)?.into_iter().max())
 }
 
 /// Writes one snapshot. A directory has at most one writer at a time.
@@ -73,14 +81,22 @@ impl SnapshotWriter {
     }
 
     /// Makes the snapshot durable and visible, then removes the earlier ones but its base.
-    pub fn finish(mut self) -> io::Result<()> {
+    pub fn finish(self) -> io::Result<()> {
+        self.finish_with_trailer(None)
+    }
+
+    /// Like [`Self::finish`], and stores `trailer` for [`SnapshotReader::read_trailer`].
+    pub fn finish_with_trailer(mut self, trailer: Option<&[u8]>) -> io::Result<()> {
         self.append_block(&END_MARKER.to_le_bytes());
+        if let Some(trailer) = trailer {
+            self.append_block(trailer);
+        }
         self.flush_buffer()?;
         self.file.publish_as(&*self.disk, format_name(self.height))?;
         list_heights(&*self.disk)?
             .into_iter()
             .filter(|&height| height < self.height && height != self.base_height)
-            .try_for_each(|height| self.disk.remove(&format_name(height)))
+            .try_for_each(|height| remove_obsolete_file(&*self.disk, &format_name(height)))
     }
 
     fn append_block(&mut self, data: &[u8]) {
@@ -116,7 +132,7 @@ impl SnapshotReader {
     pub fn open_latest(disk: Arc<dyn Disk>) -> io::Result<Option<Self>> {
         // A process may have crashed between the rename and the directory sync.
         disk.sync_directory()?;
-        list_heights(&*disk)?.into_iter().max().map(|height| Self::open(&*disk, height)).transpose()
+        find_latest_snapshot_height(&*disk)?.map(|height| Self::open(&*disk, height)).transpose()
     }
 
     /// Opens the base of a delta. Returns `None` if this snapshot is complete.
@@ -153,13 +169,24 @@ impl SnapshotReader {
         self.offset = offset + size as u64;
         Ok(Some(chunk))
     }
+
+    /// Skips the remaining chunks, and returns the trailer if the snapshot has one.
+    pub fn read_trailer(&mut self) -> io::Result<Option<Vec<u8>>> {
+        while self.read_chunk()?.is_some() {}
+        let offset = self.offset + PREFIX_SIZE as u64;
+        self.file.read_trailer(offset, [self.height, offset])
+    }
 }
 
 fn format_name(height: u64) -> String {
     format!("{NAME_PREFIX}{height:020}")
 }
 
+fn parse_name(name: &str) -> Option<u64> {
+    name.strip_prefix(NAME_PREFIX)?.parse().ok().filter(|&height| format_name(height) == name)
+}
+
 fn list_heights(disk: &dyn Disk) -> io::Result<Vec<u64>> {
     let names = disk.list()?;
-    Ok(names.iter().filter_map(|name| name.strip_prefix(NAME_PREFIX)?.parse().ok()).collect())
+    Ok(names.iter().filter_map(|name| parse_name(name)).collect())
 }

@@ -20,6 +20,7 @@ use tokio::net::{UnixListener, UnixStream};
 use crate::options::ReplicaName;
 use crate::relay::LinkConditions;
 use crate::status::Isolation;
+use crate::throttle::Throttle;
 
 const SOCKET_NAME: &str = "control.sock";
 const PROTOCOL_VERSION: u32 = 1;
@@ -62,6 +63,7 @@ pub(crate) enum Request {
     SetIsolation { replica: ReplicaName, isolation: Option<Isolation> },
     ApplyAction { replica: ReplicaName, action: ReplicaAction },
     WaitUntilReady { replica: ReplicaName },
+    SetThrottle { replica: ReplicaName, throttle: Throttle },
 }
 
 #[derive(Serialize, Deserialize)]

@@ -10,6 +10,7 @@ use crate::control::{self, ReplicaAction, Request};
 use crate::options::ReplicaName;
 use crate::relay::LinkConditions;
 use crate::status::{ClusterStatus, Isolation};
+use crate::throttle::Throttle;
 
 /// Injects faults into a running cluster and observes it, from any process.
 ///
@@ -120,6 +121,11 @@ impl Controller {
     /// Undoes [`Self::isolate`].
     pub async fn rejoin(&self, replica: &ReplicaName) -> Result<()> {
         self.send_request(Request::SetIsolation { replica: replica.clone(), isolation: None }).await
+    }
+
+    /// Replaces the limits on the replica's disk and CPU time.
+    pub async fn set_throttle(&self, replica: &ReplicaName, throttle: Throttle) -> Result<()> {
+        self.send_request(Request::SetThrottle { replica: replica.clone(), throttle }).await
     }
 
     /// Waits until the replica's `/readyz` answers 200. It fails if the process ends first.

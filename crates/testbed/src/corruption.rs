@@ -5,9 +5,10 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use zledger_storage::find_stream_end;
+
 use crate::disk::ignore_not_found;
 
-const SECTOR_BYTES: u64 = 512;
 /// One more than the largest number of replicas in a region, plus a margin at the end.
 const POSITION_COUNT: u64 = 11;
 
@@ -21,15 +22,16 @@ pub(crate) fn corrupt_directory(directory: &Path, replica_index: u8) -> io::Resu
     for prefix in ["derived-blocks", "snapshot-", "log-"] {
         if let Some(name) = names.iter().find(|name| name.to_string_lossy().starts_with(prefix)) {
             // A running replica renames and removes files.
-            ignore_not_found(flip_bits(&directory.join(name), replica_index))?;
+            ignore_not_found(flip_bits(&directory.join(name), prefix == "log-", replica_index))?;
         }
     }
     Ok(())
 }
 
-fn flip_bits(path: &Path, replica_index: u8) -> io::Result<()> {
+fn flip_bits(path: &Path, is_log: bool, replica_index: u8) -> io::Result<()> {
     let file = File::options().read(true).write(true).open(path)?;
-    let length = measure_written_bytes(&file)?;
+    let length =
+        if is_log { find_stream_end(&fs::read(path)?) as u64 } else { file.metadata()?.len() };
     let offset = length * (u64::from(replica_index) + 1) / POSITION_COUNT;
     let mut byte = [0];
     if offset < length {
@@ -37,17 +39,4 @@ fn flip_bits(path: &Path, replica_index: u8) -> io::Result<()> {
         file.write_all_at(&[byte[0] ^ 0x11], offset)?;
     }
     Ok(())
-}
-
-/// Returns the length without the preallocated sectors of zeros at the end.
-fn measure_written_bytes(file: &File) -> io::Result<u64> {
-    let (mut length, mut sector) = (file.metadata()?.len(), [0; SECTOR_BYTES as usize]);
-    while let Some(offset) = length.checked_sub(SECTOR_BYTES) {
-        file.read_exact_at(&mut sector, offset)?;
-        if sector.iter().any(|&byte| byte != 0) {
-            break;
-        }
-        length = offset;
-    }
-    Ok(length)
 }

@@ -36,6 +36,7 @@ mod runtime_directory;
 mod status;
 mod supervisor;
 mod tamper;
+mod throttle;
 
 pub use cluster::Cluster;
 pub use control::ReplicaAction;
@@ -47,3 +48,4 @@ pub use options::{
 };
 pub use status::{ClusterStatus, Isolation, LinkStatus, ProcessState, ReplicaExit, ReplicaStatus};
 pub use tamper::{Alteration, Rewrite, Tampering};
+pub use throttle::Throttle;

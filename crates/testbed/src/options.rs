@@ -30,6 +30,9 @@ pub struct ClusterOptions {
     /// [`Controller::isolate`](crate::Controller::isolate) requires. It is off by default because
     /// it adds a hop to every replication message.
     pub peer_proxies: bool,
+    /// Preloads a library into the replicas, which [`Throttle::sync_delay_ms`](crate::Throttle) requires.
+    /// It is off by default because it needs a C compiler, and reads a file at every sync.
+    pub sync_delays: bool,
     /// The replicas' thresholds for link modes.
     pub link_settings: LinkSettings,
     /// The network threads of each replica. `None` derives it from the number of cores.
@@ -57,6 +60,7 @@ impl ClusterOptions {
             links: Vec::new(),
             base_port: None,
             peer_proxies: false,
+            sync_delays: false,
             link_settings: LinkSettings::default(),
             worker_threads: None,
             election_timeout_ms: None,

@@ -62,6 +62,17 @@ impl ReplicaProcess {
         }
     }
 
+    pub(crate) fn extend_environment(&mut self, variables: [(OsString, OsString); 2]) {
+        self.environment.extend(variables);
+    }
+
+    /// Stops or continues a process whose state is `Running`, and keeps that state.
+    pub(crate) fn set_scheduled(&self, is_scheduled: bool) -> io::Result<()> {
+        let child = self.child.as_ref().filter(|_| self.state == ProcessState::Running);
+        let signal = if is_scheduled { Signal::CONT } else { Signal::STOP };
+        child.map_or(Ok(()), |child| child.send_signal(signal))
+    }
+
     pub(crate) fn observe_state(&mut self) -> Result<Observation> {
         self.refresh_state()?;
         Ok(Observation {

@@ -8,7 +8,7 @@ use futures_util::StreamExt;
 use futures_util::future::try_join_all;
 use futures_util::stream::FuturesUnordered;
 use serde_json::{Value, json};
-use tokio::sync::{Mutex, oneshot};
+use tokio::sync::{Mutex, oneshot, watch};
 use zledger_config::layout::{CA_CERTIFICATE_FILE, get_client_credential};
 
 use crate::control::{ControlConnection, ControlListener, ReplicaAction, Request};
@@ -25,6 +25,7 @@ use crate::readiness::ReadinessProbe;
 use crate::replica_config::{ConfigWriter, load_previous_base_port};
 use crate::runtime_directory::RuntimeDirectory;
 use crate::status::{ClusterStatus, Isolation, ProcessState, ReplicaStatus};
+use crate::throttle::{SyncDelays, Throttle};
 
 /// Long enough for every replica of a large resumed cluster to load its snapshot on a few cores.
 const STARTUP_TIMEOUT: Duration = Duration::from_mins(10);
@@ -70,7 +71,8 @@ async fn run_cluster(options: ClusterOptions, on_serving: impl FnOnce()) -> Resu
     tokio::try_join!(
         wait_until_serving,
         supervisor.serve_requests(),
-        supervisor.monitor_replicas()
+        supervisor.monitor_replicas(),
+        try_join_all(supervisor.replicas.iter().map(Replica::limit_cpu_time))
     )?;
     Ok(())
 }
@@ -83,6 +85,7 @@ struct Supervisor {
     probe: ReadinessProbe,
     links: Links,
     proxies: Option<PeerProxies>,
+    sync_delays: Option<SyncDelays>,
     listener: ControlListener,
     _runtime_directory: RuntimeDirectory,
     ports: PortRange,
@@ -94,6 +97,25 @@ struct Replica {
     api_address: SocketAddr,
     /// Held for a whole action, so that the actions on one replica never interleave.
     process: Mutex<ReplicaProcess>,
+    throttle: watch::Sender<Throttle>,
+}
+
+impl Replica {
+    /// Returns only if a signal fails.
+    async fn limit_cpu_time(&self) -> Result<()> {
+        let mut throttle = self.throttle.subscribe();
+        loop {
+            let duty_cycle = throttle.borrow_and_update().get_duty_cycle();
+            let Some([run_time, stop_time]) = duty_cycle else {
+                throttle.changed().await?;
+                continue;
+            };
+            for (duration, is_scheduled) in [(run_time, false), (stop_time, true)] {
+                tokio::time::sleep(duration).await;
+                self.process.lock().await.set_scheduled(is_scheduled)?;
+            }
+        }
+    }
 }
 
 impl Supervisor {
@@ -144,6 +166,7 @@ impl Supervisor {
         let (root, topology) = (&options.directory, &options.topology);
         let names = topology.list_replicas();
         let proxies = options.peer_proxies.then(|| PeerProxies::new(names.len()));
+        let sync_delays = options.sync_delays.then(|| SyncDelays::build(root)).transpose()?;
         let runtime_directory = RuntimeDirectory::create()?;
         let writer = ConfigWriter {
             options,
@@ -157,9 +180,13 @@ impl Supervisor {
             writer.write_config(&name).await?;
             let api_address =
                 ports.get_api_address(topology.find_region(&name.region)?, name.index);
-            let process =
+            let mut process =
                 ReplicaProcess::new(name.clone(), options, ReplicaPaths::new(root, &name));
-            replicas.push(Replica { name, api_address, process: Mutex::new(process) });
+            if let Some(sync_delays) = &sync_delays {
+                process.extend_environment(sync_delays.list_environment(&name));
+            }
+            let throttle = watch::Sender::new(Throttle::NONE);
+            replicas.push(Replica { name, api_address, process: Mutex::new(process), throttle });
         }
         let operator = get_client_credential(root, "operator");
         Ok(Self {
@@ -171,6 +198,7 @@ impl Supervisor {
             )?),
             links,
             proxies,
+            sync_delays,
             listener: ControlListener::bind(root)?,
             _runtime_directory: runtime_directory,
             ports,
@@ -293,6 +321,9 @@ impl Supervisor {
             Request::SetIsolation { replica, isolation } => {
                 self.set_isolation(&replica, isolation)?
             }
+            Request::SetThrottle { replica, throttle } => {
+                self.set_throttle(self.get_replica(&replica)?, throttle).await?
+            }
             Request::ApplyAction { replica, action } => {
                 self.get_replica(&replica)?.process.lock().await.apply_action(action).await?;
             }
@@ -349,6 +380,20 @@ impl Supervisor {
                 "isolation requires a cluster started with --peer-proxies"
             ),
         }
+        Ok(())
+    }
+
+    async fn set_throttle(&self, replica: &Replica, throttle: Throttle) -> Result<()> {
+        throttle.validate()?;
+        let pid = replica.process.lock().await.observe_state()?.pid;
+        match &self.sync_delays {
+            Some(delays) => delays.set_delay(&replica.name, pid, throttle.sync_delay_ms)?,
+            None => ensure!(
+                throttle.sync_delay_ms == 0,
+                "sync_delay_ms requires a cluster that `zledger bench` starts for the scenario"
+            ),
+        }
+        replica.throttle.send_replace(throttle);
         Ok(())
     }
 

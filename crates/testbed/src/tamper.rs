@@ -89,8 +89,8 @@ impl Controller {
     }
 
     /// Restores every replica of `region` from the copy that [`Self::save_disk`] made, as after a
-    /// reboot: all stop before any starts, and their markers are gone. Nothing in the region then
-    /// knows of the later history.
+    /// reboot from images of the machines: all stop before any starts, and their markers and the
+    /// commit indexes beside their keys are gone. Nothing in the region then knows of the later history.
     pub async fn restore_region(&self, region: &str) -> Result<()> {
         let topology = self.get_status().await?.topology;
         topology.find_region(region)?;
@@ -104,9 +104,11 @@ impl Controller {
         }
         self.apply_to_all(&replicas, ReplicaAction::Kill).await?;
         for name in &replicas {
-            let directory = ServerConfig::load(&get_paths(name).config)?.runtime_directory;
-            disk::reset_directory(&directory)
+            let config = ServerConfig::load(&get_paths(name).config)?;
+            let directory = &config.runtime_directory;
+            disk::reset_directory(directory)
                 .with_context(|| format!("cannot empty {}", directory.display()))?;
+            remove_commit_indexes(&config.signing_key.with_file_name("."))?;
         }
         self.apply_to_all(&replicas, ReplicaAction::RestoreDisk).await
     }
@@ -114,6 +116,13 @@ impl Controller {
     async fn apply_to_all(&self, replicas: &[ReplicaName], action: ReplicaAction) -> Result<()> {
         try_join_all(replicas.iter().map(|name| self.apply_action(name, action))).await.map(drop)
     }
+}
+
+/// Removes the second commit index from the directory of a replica's signing key.
+fn remove_commit_indexes(key_directory: &Path) -> Result<()> {
+    let disk = FileSystemDisk::open_shared(key_directory)?;
+    let mut names = disk.list()?.into_iter().filter(|name| name.starts_with("commit-index-"));
+    Ok(names.try_for_each(|name| disk.remove(&name))?)
 }
 
 fn rewrite_logs(directories: &[PathBuf], tampering: Tampering) -> Result<Rewrite> {

@@ -4,14 +4,18 @@
 //! which makes a retry safe, and its event has a receipt and names the operator. Each region
 //! records its own commands, so a region that is cut off can still be administered.
 
+mod drain;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::drain::{DrainCountdown, DrainLimit};
 use crate::{
-    CredentialId, Credentials, Directory, DirectoryChange, Genesis, InitialCredential,
-    IssuedCredential, LedgerTime, LinkSettings, ProtocolVersion, Reason, RegionId, TransferId,
+    BankId, CredentialId, Credentials, DebitScope, Directory, DirectoryChange, Genesis,
+    InitialCredential, IssuedCredential, LedgerTime, LinkSettings, ProtocolVersion, Reason,
+    RegionId, TransferId,
 };
 
 /// An operator's command to one region.
@@ -83,6 +87,11 @@ impl AdminAction {
     /// Returns the lowest version that has the action.
     pub fn get_version(&self) -> ProtocolVersion {
         match self {
+            Self::ChangeDirectory(changes)
+                if changes.iter().any(|it| matches!(it, DirectoryChange::SetDebitScope(..))) =>
+            {
+                ProtocolVersion::V4
+            }
             Self::SetLinkSettings(_)
             | Self::LimitDrain { .. }
             | Self::ResumeDrain(_)
@@ -129,23 +138,6 @@ impl AdminAction {
     }
 }
 
-/// A limit on the rate at which one region's transfers are credited or refused.
-///
-/// A channel is ordered, so new transfers wait behind the backlog and count toward the limit. It
-/// expires, so that a forgotten pause cannot strand them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DrainLimit {
-    /// 0 if the drain is paused.
-    pub transfers_per_second: u32,
-    /// The Unix time from which the limit no longer applies.
-    pub expires_at_ms: u64,
-}
-
-impl DrainLimit {
-    /// The longest duration of one limit.
-    pub const MAX_DURATION_MS: u64 = 24 * 3600 * 1000;
-}
-
 /// The part of a region's replicated state that [`AdminAction`]s change.
 ///
 /// The fields after `protocol_version` are stored only from version 2 on, and so must keep their
@@ -157,7 +149,7 @@ pub struct Administration {
     pub changed_height: u64,
     /// If present, it overrides each replica's configuration file.
     pub link: Option<LinkSettings>,
-    /// By sending region. Use [`Self::get_drain_limit`], which omits the expired ones.
+    /// By sending region, before version 4. Use [`Self::get_drain_limit`], which omits the expired ones.
     pub drain_limits: BTreeMap<RegionId, DrainLimit>,
     /// The client credentials that were issued or revoked.
     pub credentials: Credentials,
@@ -172,8 +164,16 @@ pub struct Administration {
     pub listing_height: Option<u64>,
     /// The limits on each bank's writes that differ from the defaults.
     pub bank_limits: crate::BankLimits,
-    /// Whether the region accepts local writes despite an alarm about its own history.
+    /// Whether the region accepts local writes despite an alarm about its own history. A replica
+    /// clears it at a restore, and at an election without a proven quorum. No event shows those, so
+    /// only admission may depend on it, and never an outcome.
     pub has_resumed_local_writes: bool,
+    /// Stored from version 4 on. Use [`Self::get_debit_scope`].
+    #[serde(skip)]
+    pub debit_scopes: BTreeMap<BankId, DebitScope>,
+    /// Replaces `drain_limits` from version 4 on.
+    #[serde(skip)]
+    pub drain_countdowns: BTreeMap<RegionId, DrainCountdown>,
 }
 
 /// The block in which a command is executed.
@@ -238,12 +238,12 @@ impl Administration {
             AdminAction::ResetTime => {
                 require(self.time_epoch < LedgerTime::MAX_REGION_EPOCH, Reason::InvalidCommand)?;
                 next.time_epoch += 1;
-                next.drain_limits.clear();
+                next.remove_drain_limits(|_| true);
             }
             AdminAction::SetLimits(change) => next.bank_limits.apply(change)?,
             AdminAction::ResumeDrain(source) => {
                 let sources = context.list_sources(*source)?;
-                next.drain_limits.retain(|peer, _| !sources.contains(peer));
+                next.remove_drain_limits(|peer| sources.contains(peer));
             }
             AdminAction::IssueCredential { credential, record, replaces } => {
                 next.credentials.issue(*credential, record)?;
@@ -266,12 +266,18 @@ impl Administration {
                 let mut directory = Arc::unwrap_or_clone(self.get_directory(context.genesis));
                 changes.iter().try_for_each(|change| directory.apply(context.genesis, change))?;
                 next.directory = Some(Arc::new(directory));
+                for change in changes {
+                    if let DirectoryChange::SetDebitScope(bank, scope) = *change {
+                        next.debit_scopes.insert(bank, scope);
+                    }
+                }
             }
             &AdminAction::ActivateProtocolVersion(version) => {
                 require(version >= self.protocol_version, Reason::InvalidCommand)?;
                 next.protocol_version = version;
             }
         }
+        next.start_drain_countdowns(context.time_ms);
         Ok(next)
     }
 
@@ -280,9 +286,11 @@ impl Administration {
         self.directory.clone().unwrap_or_else(|| Arc::new(Directory::new(genesis)))
     }
 
-    /// Returns the limit that applies to transfers from `source` at the Unix time `time_ms`.
-    pub fn get_drain_limit(&self, source: RegionId, time_ms: u64) -> Option<DrainLimit> {
-        self.drain_limits.get(&source).copied().filter(|limit| time_ms < limit.expires_at_ms)
+    /// Returns the scope of `bank`. Before version 4, a replica of release 0.3 debits any region.
+    pub fn get_debit_scope(&self, bank: BankId) -> DebitScope {
+        let is_restricted = self.protocol_version >= ProtocolVersion::V4;
+        let default = if is_restricted { DebitScope::Home } else { DebitScope::Any };
+        self.debit_scopes.get(&bank).copied().unwrap_or(default)
     }
 }
 

@@ -1,7 +1,8 @@
 //! The stored layouts of [`Administration`], which is nested in snapshots and replay states.
 //!
 //! At protocol version 1 it has the layout that release 0.1 reads. From version 2 on, a marker
-//! takes the position of that layout's first field, and all fields follow.
+//! takes the position of that layout's first field, and all fields follow. Version 4 has another
+//! marker, and appends the fields that the derived layout skips.
 
 use std::fmt;
 
@@ -12,6 +13,7 @@ use crate::{Administration, ProtocolVersion};
 
 /// No chain reaches this height.
 const VERSION_2_MARKER: u64 = u64::MAX;
+const VERSION_4_MARKER: u64 = u64::MAX - 1;
 
 /// The derived layout.
 struct AllFields<T>(T);
@@ -30,6 +32,10 @@ impl<'de> Deserialize<'de> for AllFields<Administration> {
 
 impl Serialize for Administration {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if self.protocol_version >= ProtocolVersion::V4 {
+            let fields = (AllFields(self), &self.debit_scopes, &self.drain_countdowns);
+            return (VERSION_4_MARKER, fields).serialize(serializer);
+        }
         if self.protocol_version > ProtocolVersion::V1 {
             return (VERSION_2_MARKER, AllFields(self)).serialize(serializer);
         }
@@ -56,6 +62,11 @@ impl<'de> Visitor<'de> for LayoutVisitor {
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Administration, A::Error> {
         let create_error = |length| de::Error::invalid_length(length, &self);
         let changed_height = parts.next_element()?.ok_or_else(|| create_error(0))?;
+        if changed_height == VERSION_4_MARKER {
+            let (AllFields(administration), debit_scopes, drain_countdowns) =
+                parts.next_element()?.ok_or_else(|| create_error(1))?;
+            return Ok(Administration { debit_scopes, drain_countdowns, ..administration });
+        }
         if changed_height == VERSION_2_MARKER {
             let AllFields(administration) = parts.next_element()?.ok_or_else(|| create_error(1))?;
             return Ok(administration);
@@ -71,5 +82,23 @@ impl<'de> Visitor<'de> for LayoutVisitor {
             directory,
             ..defaults
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{BankId, DebitScope};
+
+    #[test]
+    fn version_4_stores_debit_scopes() {
+        let administration = Administration {
+            protocol_version: ProtocolVersion::V4,
+            debit_scopes: [(BankId(1), DebitScope::HomeChecked)].into(),
+            ..Administration::default()
+        };
+        let mut bytes = Vec::new();
+        postcard::to_extend(&administration, &mut bytes).unwrap();
+        assert_eq!(postcard::from_bytes_exact::<Administration>(&bytes).unwrap(), administration);
     }
 }

@@ -44,6 +44,10 @@ pub enum Command {
     DeliverOutcomes(RegionId, OutcomeBatch),
     /// Changes state other than balances.
     Control(Control),
+    /// Releases or refunds the next holds of a stopped channel, by the destination's
+    /// [final](crate::Head::find_final_count) head. The parcel is no leaf of a stream. It follows
+    /// the given number of holds, which stay open for good.
+    DeliverFinalOutcomes(Arc<CertifiedHead>, OutcomeBatch, u64),
 }
 
 impl Command {
@@ -53,6 +57,7 @@ impl Command {
             Self::DeliverHolds(_, channel_batch) => channel_batch.get_version(),
             Self::DeliverOutcomes(_, channel_batch) => channel_batch.get_version(),
             Self::Control(control) => control.get_version(),
+            Self::DeliverFinalOutcomes(..) => ProtocolVersion::V3,
         }
     }
 
@@ -60,7 +65,8 @@ impl Command {
     pub fn get_weight(&self) -> usize {
         match self {
             Self::DeliverHolds(_, channel_batch) => channel_batch.transfers.len(),
-            Self::DeliverOutcomes(_, channel_batch) => channel_batch.count as usize,
+            Self::DeliverOutcomes(_, channel_batch)
+            | Self::DeliverFinalOutcomes(_, channel_batch, _) => channel_batch.count as usize,
             Self::Control(Control::WriteGlobalLog { entries, .. }) => 1 + 64 * entries.len(),
             Self::Control(_) => 1,
         }
@@ -105,6 +111,11 @@ pub enum Control {
     SetGlobalBase(crate::GlobalBase),
     /// Records the next member set of another region, or the endorsement of this region's.
     RecordMemberSet(Arc<crate::EndorsedMemberSet>),
+    /// The first event of a [`Command::DeliverFinalOutcomes`]. As a command, it sets
+    /// [`ClosureState::has_peer_closed`](crate::ClosureState::has_peer_closed).
+    RecordFinalHead(Arc<CertifiedHead>),
+    /// Shortens every drain limit by the milliseconds that the leader's monotonic clock has counted.
+    CountDownDrainLimits(u32),
 }
 
 impl Control {
@@ -120,6 +131,8 @@ impl Control {
             | Self::RecordAttestation(_)
             | Self::SetGlobalBase(_)
             | Self::RecordMemberSet(_) => ProtocolVersion::V1,
+            Self::RecordFinalHead(_) => ProtocolVersion::V3,
+            Self::CountDownDrainLimits(_) => ProtocolVersion::V4,
         }
     }
 }

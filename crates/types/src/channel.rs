@@ -5,7 +5,10 @@
 //! parcels. From protocol version 2 on, a seal leaves a parcel of holds open while its link
 //! may not send it, so an outage stores full parcels however slowly its holds arrive.
 
+mod layout;
+
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -27,7 +30,7 @@ pub enum Stream {
 }
 
 /// Consecutive holds for one destination.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct HoldBatch {
     /// The sequence number of the first transfer.
     pub first_sequence: u64,
@@ -35,12 +38,83 @@ pub struct HoldBatch {
     pub time_ms: u64,
     /// From 1 to [`MAX_PARCEL_SIZE`] transfers.
     pub transfers: Vec<Transfer>,
+    /// Each transfer whose block time differs from its predecessor's, in increasing order of index.
+    /// Before protocol version 3, none is recorded.
+    pub time_changes: Vec<TimeChange>,
+}
+
+/// The block time of a parcel's transfers from `index` up to the next change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeChange {
+    /// An index in the parcel's `transfers`.
+    pub index: u8,
+    /// The distance from the parcel's `time_ms`. It can be negative after a time reset.
+    pub offset_ms: i64,
 }
 
 impl HoldBatch {
-    /// Returns whether the parcel has a valid size, and only transfers between these regions.
+    /// Appends a hold of a block at `time_ms`, by the rules of `version`.
+    ///
+    /// # Panics
+    /// If the parcel is full.
+    pub fn push_hold(&mut self, transfer: &Transfer, time_ms: u64, version: ProtocolVersion) {
+        let index = u8::try_from(self.transfers.len()).expect("a full parcel is closed");
+        if index == 0 {
+            self.time_ms = time_ms;
+        } else if version >= ProtocolVersion::V3 && time_ms != self.get_time_ms(index.into()) {
+            let offset_ms = time_ms.wrapping_sub(self.time_ms) as i64;
+            self.time_changes.push(TimeChange { index, offset_ms });
+        }
+        self.transfers.push(transfer.clone());
+    }
+
+    /// Turns the parcel into its empty successor.
+    pub fn start_next(&mut self) {
+        self.first_sequence += self.transfers.len() as u64;
+        self.transfers.clear();
+        self.time_changes.clear();
+    }
+
+    /// Returns the recorded time of the transfer at `index`.
+    pub fn get_time_ms(&self, index: usize) -> u64 {
+        let count = self.time_changes.partition_point(|it| usize::from(it.index) <= index);
+        let offset_ms = self.time_changes[..count].last().map_or(0, |it| it.offset_ms);
+        self.time_ms.saturating_add_signed(offset_ms)
+    }
+
+    /// Returns the holds with `sequences`, which the parcels at `indexes` must contain.
+    pub fn read_holds<B: AsRef<[u8]>>(
+        sequences: Range<u64>,
+        mut indexes: Range<u64>,
+        read_channel_batch: impl Fn(u64) -> io::Result<B>,
+    ) -> io::Result<Vec<Transfer>> {
+        let read = |index| io::Result::Ok(Self::decode(read_channel_batch(index)?.as_ref())?);
+        while indexes.start + 1 < indexes.end {
+            let middle = indexes.start.midpoint(indexes.end);
+            match read(middle)?.first_sequence <= sequences.start {
+                true => indexes.start = middle,
+                false => indexes.end = middle,
+            }
+        }
+        let (mut holds, mut index) = (Vec::new(), indexes.start);
+        while sequences.start + (holds.len() as u64) < sequences.end {
+            let channel_batch = read(index)?;
+            let numbered = (channel_batch.first_sequence..).zip(channel_batch.transfers);
+            holds.extend(numbered.filter(|it| sequences.contains(&it.0)).map(|it| it.1));
+            index += 1;
+        }
+        Ok(holds)
+    }
+
+    /// Returns whether the parcel has a valid size, time changes that are ordered and in range, and
+    /// only transfers between these regions.
     pub fn is_valid(&self, source: RegionId, destination: RegionId) -> bool {
         (1..=MAX_CHANNEL_BATCH_SIZE).contains(&self.transfers.len())
+            && self.time_changes.is_sorted_by(|a, b| a.index < b.index)
+            && self
+                .time_changes
+                .last()
+                .is_none_or(|it| usize::from(it.index) < self.transfers.len())
             && self.transfers.iter().all(|transfer| {
                 transfer.debit_account.region() == source
                     && transfer.credit_account.region() == destination
@@ -52,7 +126,10 @@ impl Format for HoldBatch {
     const TAG: Tag = Tag::HoldBatch;
 
     fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::find_highest(self.transfers.iter().map(Transfer::get_version))
+        let layout = (!self.time_changes.is_empty()).then_some(ProtocolVersion::V3);
+        ProtocolVersion::find_highest(
+            self.transfers.iter().map(Transfer::get_version).chain(layout),
+        )
     }
 }
 
@@ -68,6 +145,12 @@ pub struct OutcomeBatch {
 }
 
 impl OutcomeBatch {
+    /// Returns the outcomes of `count` holds that a stopped channel never delivered.
+    pub fn refuse_undecided(first_sequence: u64, count: u32) -> Self {
+        let refusals = (0..count).map(|offset| Refusal { offset, reason: Reason::ChannelStopped });
+        Self { first_sequence, count, refusals: refusals.collect() }
+    }
+
     /// Returns the sequence number after that of the last hold.
     pub fn get_end(&self) -> u64 {
         self.first_sequence.saturating_add(self.count.into())
@@ -150,7 +233,7 @@ pub struct ChannelSummary {
     pub outcomes: TreeHead,
     /// The number of holds for the peer, and so the next sequence number.
     pub sent_count: u64,
-    /// The number of those that were released or refunded.
+    /// The number of those before the first that is neither released nor refunded.
     pub resolved_count: u64,
     /// The number of the peer's holds that were credited or refused.
     pub decided_count: u64,
@@ -175,6 +258,13 @@ impl ChannelSummary {
             Stream::Holds => self.sent_count,
             Stream::Outcomes => self.decided_count,
         }
+    }
+
+    /// Returns the number of releases and refunds. It exceeds `resolved_count` only if a stopped
+    /// channel has [skipped](crate::ClosureState::skipped) holds.
+    pub fn count_endings(&self) -> u64 {
+        let counts = self.flows.values().flat_map(|it| [it.released.count, it.refunded.count]);
+        counts.fold(0, u64::saturating_add)
     }
 
     /// Returns whether no tree, counter or tally shrinks from this summary to `later`.

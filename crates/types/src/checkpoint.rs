@@ -53,7 +53,8 @@ pub struct Reconciliation {
     pub totals: BTreeMap<Currency, GlobalTotals>,
     /// Every corridor that has carried a transfer.
     pub corridors: Vec<Corridor>,
-    /// The regions that `totals` and `corridors` omit. See [`Cut::reconcile`].
+    /// The regions that `totals` omit. `corridors` has none from them, and has those to them as
+    /// the sources know them. See [`Cut::reconcile`].
     pub excluded_regions: Vec<RegionId>,
 }
 
@@ -139,8 +140,8 @@ impl Cut {
                 return Err(CutError::Shape { region });
             }
             check_held(head)?;
-            for peer in excluded {
-                add_external_flows(&head.channels[peer.index()], &mut balances);
+            for &peer in excluded {
+                add_external_flows(head, peer, &mut balances);
             }
             for (currency, regional) in &head.totals {
                 let totals = balances.totals.entry(*currency).or_default();
@@ -203,16 +204,23 @@ fn check_held(head: &Head) -> Result<(), CutError> {
     currency.map_or(Ok(()), |currency| Err(CutError::Held { region: head.region, currency }))
 }
 
-/// Books a channel with an excluded region from the other `side` alone. Money that came from the
+/// Books a channel with an excluded region from the other one's `head` alone. Money that came from the
 /// excluded region counts as issued, and money that it credited counts as redeemed.
-fn add_external_flows(side: &ChannelSummary, balances: &mut Reconciliation) {
-    for (&currency, flows) in &side.flows {
+fn add_external_flows(head: &Head, excluded: RegionId, balances: &mut Reconciliation) {
+    for (&currency, flows) in &head.channels[excluded.index()].flows {
         let totals = balances.totals.entry(currency).or_default();
-        // `check_held` has verified that this does not underflow.
-        let open_amount = flows.sent.amount - flows.released.amount - flows.refunded.amount;
+        let (sent, credited, refunded) = (flows.sent, flows.released, flows.refunded);
+        let open = sent.checked_sub(credited).and_then(|it| it.checked_sub(refunded));
+        let open = open.expect("`check_held` has verified the tallies");
         totals.issued = totals.issued.saturating_add(flows.credited.amount);
         totals.redeemed = totals.redeemed.saturating_add(flows.released.amount);
-        totals.in_flight = totals.in_flight.saturating_add(open_amount);
+        totals.in_flight = totals.in_flight.saturating_add(open.amount);
+        if sent != Tally::default() {
+            let (source, destination) = (head.region, excluded);
+            let corridor =
+                Corridor { source, destination, currency, sent, credited, refunded, open };
+            balances.corridors.push(corridor);
+        }
     }
 }
 

@@ -19,6 +19,8 @@ use crate::{Administration, BankId, Hash, Principal, Reason};
 
 /// The largest length of [`IssuedCredential::holder`] in bytes.
 pub const MAX_HOLDER_BYTES: usize = 140;
+/// The [`IssuedCredential::holder`] of an [`InitialCredential`].
+pub const INITIAL_HOLDER: &str = "initial";
 /// The largest number of credentials that a region records.
 pub const MAX_CREDENTIAL_COUNT: usize = 65_536;
 
@@ -193,7 +195,8 @@ impl Credentials {
     pub(crate) fn add_initial(&mut self, credentials: &[InitialCredential]) -> Result<(), Reason> {
         for &InitialCredential { id, principal, expires_at_ms } in credentials {
             self.check_principal(CredentialId(id.0), principal)?;
-            let record = IssuedCredential { principal, holder: "initial".into(), expires_at_ms };
+            let record =
+                IssuedCredential { principal, holder: INITIAL_HOLDER.into(), expires_at_ms };
             self.issued.entry(CredentialId(id.0)).or_insert(record);
         }
         require(self.issued.len() <= MAX_CREDENTIAL_COUNT, Reason::InvalidCommand)

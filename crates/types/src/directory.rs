@@ -45,6 +45,20 @@ pub enum DirectoryChange {
     SetSettlementAccount(AccountId, Currency),
     /// Removes the bank's default for the currency.
     RemoveSettlementAccount(BankId, Currency),
+    /// Sets the bank's entry in [`Administration::debit_scopes`](crate::Administration::debit_scopes),
+    /// from version 4.
+    SetDebitScope(BankId, DebitScope),
+}
+
+/// The regions in which a bank's ISO 20022 payments are debited. Ids are unique only per region.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DebitScope {
+    /// Its home region.
+    Home,
+    /// Its home region, once every other region has confirmed that it lacks the payment.
+    HomeChecked,
+    /// Any region. Only a flagged payment needs that confirmation.
+    Any,
 }
 
 impl Directory {
@@ -134,6 +148,9 @@ impl Directory {
             DirectoryChange::RemoveSettlementAccount(bank, currency) => {
                 self.get_home_region(bank).ok_or(Reason::BankNotFound)?;
                 self.settlement_numbers.remove(&(bank, currency));
+            }
+            DirectoryChange::SetDebitScope(bank, _) => {
+                self.get_home_region(bank).ok_or(Reason::BankNotFound)?;
             }
         }
         Ok(())

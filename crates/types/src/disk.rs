@@ -112,4 +112,9 @@ pub struct StorageStatus {
     pub damage_age_ms: Option<u64>,
     /// Present if the replica is quarantined.
     pub quarantine: Option<Quarantine>,
+    /// Whether a rollback of the data directory's volume would include the signing key's directory,
+    /// and so the commit index there that detects it.
+    pub is_key_on_data_volume: bool,
+    /// Why that commit index cannot be written.
+    pub commit_record_error: Option<String>,
 }

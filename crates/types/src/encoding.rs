@@ -3,10 +3,15 @@
 //! The tag separates the domains of hashes and signatures, so that bytes of one format are never
 //! valid in another. The version is the lowest [`ProtocolVersion`] that can represent the value.
 
+mod released;
+mod sample;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use zledger_merkle::{Hash, hash_leaf};
 
+#[doc(hidden)]
+pub use self::released::FormatSamples;
 use crate::ProtocolVersion;
 
 /// The first byte of every encoded value.
@@ -50,6 +55,8 @@ pub enum Tag {
     BlockPage = 38,
     CheckpointPage = 39,
     ReplayState = 40,
+    FinalHead = 42,
+    ClosureSnapshot = 47,
     MemberSet = 70,
     EndorsedMemberSet = 71,
     Applicant = 72,

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Format, Tag};
-use crate::{Control, Outcome, ProtocolVersion, Reason, RegionId, Request, Transfer};
+use crate::{AccountId, Control, Outcome, ProtocolVersion, Reason, RegionId, Request, Transfer};
 
 /// A command together with its result. It borrows from its block where it can.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,8 +54,9 @@ impl Format for Event<'_> {
     fn get_version(&self) -> ProtocolVersion {
         match self {
             Self::Request { request, .. } => request.get_version(),
-            Self::Decision { transfer, .. } | Self::Refund { transfer, .. } => {
-                transfer.get_version()
+            Self::Decision { transfer, .. } => transfer.get_version(),
+            Self::Refund { transfer, reason, .. } => {
+                transfer.get_version().max(reason.get_version())
             }
             Self::Release { .. } => ProtocolVersion::V1,
             Self::Control(control) => control.get_version(),
@@ -73,6 +74,24 @@ impl Event<'_> {
             },
             Self::Decision { transfer, .. } | Self::Refund { transfer, .. } => Some(transfer),
             Self::Release { .. } | Self::Control(_) => None,
+        }
+    }
+
+    /// Returns whether this is a request or a decision on an account that `region` does not hold.
+    /// No honest region records one, and its signature says nothing about that account.
+    pub fn is_foreign_to(&self, region: RegionId) -> bool {
+        let is_foreign = |account: AccountId| account.region() != region;
+        match self {
+            Self::Request { request, .. } => match request.as_ref() {
+                Request::Transfer(transfer) => is_foreign(transfer.debit_account),
+                Request::OpenAccount(account, _) => is_foreign(*account),
+                Request::ChangeAccount(change) => is_foreign(change.account),
+                Request::Issue(change) | Request::Redeem(change) => is_foreign(change.account),
+                Request::IssueBulk(bulk) => bulk.items.iter().any(|it| is_foreign(it.0)),
+                Request::Administer(_) => false,
+            },
+            Self::Decision { transfer, .. } => is_foreign(transfer.credit_account),
+            Self::Refund { .. } | Self::Release { .. } | Self::Control(_) => false,
         }
     }
 

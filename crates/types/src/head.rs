@@ -62,6 +62,14 @@ impl Head {
         }
     }
 
+    /// Returns the number of decided holds of `source`, if the head is *final* for it: an alarm has
+    /// stopped their channel, so at protocol version 3 no later block decides another hold.
+    pub fn find_final_count(&self, source: RegionId) -> Option<u64> {
+        let (own, side) =
+            (self.channels.get(self.region.index())?, self.channels.get(source.index())?);
+        (own.is_stopped || side.is_stopped).then_some(side.decided_count)
+    }
+
     /// Returns whether the head has one channel per region, and accounts for all of its region's
     /// money. Any consistent cut of such heads conserves money.
     pub fn is_valid(&self, region_count: usize) -> bool {

@@ -19,6 +19,7 @@ mod checkpoint;
 mod credential;
 mod directory;
 mod disk;
+mod drain_timer;
 pub mod encoding;
 mod event;
 mod genesis;
@@ -30,6 +31,8 @@ mod members;
 mod membership;
 mod money;
 mod note;
+mod payment_key;
+mod performance;
 mod proof;
 mod receipt;
 mod reference;
@@ -56,6 +59,7 @@ pub use disk::{
     DiskAttestation, DiskStatement, MAX_ATTESTATION_REASON_BYTES, Quarantine, QuarantineKind,
     StorageStatus,
 };
+pub use drain_timer::*;
 pub use event::*;
 pub use genesis::*;
 pub use head::*;
@@ -66,10 +70,12 @@ pub use members::*;
 pub use membership::*;
 pub use money::*;
 pub use note::*;
+pub use payment_key::*;
+pub use performance::*;
 pub use proof::*;
 pub use receipt::*;
 pub use reference::{MAX_PAYMENT_ID_LENGTH, MAX_TRANSFER_BYTES};
-pub use reference::{PaymentDetails, PaymentType, Reference};
+pub use reference::{PaymentDetails, PaymentOrigin, PaymentSummary, PaymentType, Reference};
 pub use replica_proof::{Listing, ReplicaProof};
 pub use reply::*;
 pub use request::*;

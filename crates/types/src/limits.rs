@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 use crate::admin::require;
 use crate::{BankId, Reason};
 
+/// Starts the reference of a transfer that an import records as a note. Its rejection is intended,
+/// so it does not count toward [`Limit::RejectionBurst`].
+pub const IMPORT_MARKER_PREFIX: &str = "zledger import marker, not a payment; ";
+
 /// A limit on one bank's writes to one region. A write is a transfer or any other item of a batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Limit {

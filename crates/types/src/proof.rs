@@ -5,9 +5,10 @@
 //! the source by the destination's outcome stream, and the destination by the source's counters.
 
 use serde::{Deserialize, Serialize};
+use zledger_merkle::verify_range;
 
 use crate::encoding::{Format, Tag};
-use crate::{BlockHeader, Checkpoint, Event, Hash, OutcomeBatch, ProtocolVersion};
+use crate::{BlockHeader, Checkpoint, Event, Hash, OutcomeBatch, ProtocolVersion, TreeHead};
 
 /// Proves a transfer's events against the root of the first `checkpoint.number` checkpoints.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +45,33 @@ pub struct EventProof {
     pub header: BlockHeader,
     /// The audit path of `header` in the head's `blocks`.
     pub header_path: Vec<Hash>,
+}
+
+/// Proves consecutive events of one block against a head of its region.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EventRangeProof {
+    /// The events.
+    pub events: Vec<Event<'static>>,
+    /// The index of `events[0]` in the block.
+    pub first_index: u32,
+    /// The range proof of `events` in `header.events`.
+    pub event_hashes: Vec<Hash>,
+    /// The header of the block.
+    pub header: BlockHeader,
+    /// The range proof of `header` in the head's `blocks`.
+    pub header_hashes: Vec<Hash>,
+}
+
+impl EventRangeProof {
+    /// Returns whether the header tree `blocks` commits to the events.
+    pub fn is_included_in(&self, blocks: &TreeHead) -> bool {
+        let Self { events, first_index, event_hashes, header, header_hashes } = self;
+        let leaves: Vec<_> = events.iter().map(Event::compute_hash).collect();
+        verify_range(&leaves, (*first_index).into(), event_hashes, &header.events).is_ok()
+            && header.height.checked_sub(1).is_some_and(|index| {
+                verify_range(&[header.compute_hash()], index, header_hashes, blocks).is_ok()
+            })
+    }
 }
 
 /// Proves the destination's decision on a hold against its outcome stream for the source.

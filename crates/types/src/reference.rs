@@ -18,7 +18,7 @@ use crate::{MAX_REFERENCE_BYTES, ProtocolVersion, TransferId};
 /// The largest number of characters in an ISO 20022 id.
 pub const MAX_PAYMENT_ID_LENGTH: usize = 35;
 /// An upper bound of the encoding of a transfer: three ids of 4-byte characters, and the rest.
-pub const MAX_TRANSFER_BYTES: usize = 3 * 4 * MAX_PAYMENT_ID_LENGTH + 108;
+pub const MAX_TRANSFER_BYTES: usize = 3 * 4 * MAX_PAYMENT_ID_LENGTH + 126;
 /// Release 0.1 shortened `EndToEndId` at a character boundary, so a longer summary may lack its end.
 const MAX_COMPLETE_SUMMARY_BYTES: usize = MAX_REFERENCE_BYTES - 4;
 
@@ -34,7 +34,7 @@ pub enum Reference {
 }
 
 /// The type of a payment message. It scopes ids, because a cover payment has its pacs.008's UETR.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum PaymentType {
     /// A pacs.008.
     Customer,
@@ -59,6 +59,36 @@ pub struct PaymentDetails {
     pub digest: [u8; 8],
     /// The four-character reason code, if the payment was rejected for its message.
     pub rejection_code: Option<String>,
+    /// From version 3. Release 0.3 omitted it where the ids alone identified the payment. It selects
+    /// the variant of the encoding.
+    #[serde(skip)]
+    pub origin: Option<PaymentOrigin>,
+    /// Present if the payment is kept as a summary.
+    #[serde(skip)]
+    pub summary: Option<PaymentSummary>,
+}
+
+/// What the chain keeps of the message in which a payment first arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PaymentOrigin {
+    /// A digest of the type and `MsgId`.
+    pub message_digest: [u8; 8],
+    /// A digest of the type and the transaction, without its ids and its date.
+    pub content_digest: [u8; 8],
+    /// `IntrBkSttlmDt`, in days since 1970-01-01.
+    pub settlement_day: Option<u32>,
+    /// Whether the message was flagged as a possible duplicate, so that its original may follow.
+    pub is_flagged: bool,
+    /// 0, except in a record of release 0.3 without UETR and `TxId`: the number of such payments with
+    /// this `EndToEndId` in the message.
+    pub sibling_count: u16,
+}
+
+/// The parts of a payment that only its summary has.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PaymentSummary {
+    /// `EndToEndId`, or its start if release 0.1 has shortened it.
+    pub end_to_end_prefix: String,
 }
 
 impl PaymentType {
@@ -87,6 +117,7 @@ impl Reference {
     pub fn get_version(&self) -> ProtocolVersion {
         match self {
             Self::Text(_) => ProtocolVersion::V1,
+            Self::Payment(payment) if payment.origin.is_some() => ProtocolVersion::V3,
             Self::Payment(_) | Self::Literal(_) => ProtocolVersion::V2,
         }
     }
@@ -140,11 +171,12 @@ impl PaymentDetails {
     }
 
     /// Returns `None` unless `text` is exactly what a payment with the transfer `id` can have.
-    fn parse_summary(id: TransferId, text: &str) -> Option<Self> {
+    pub fn parse_summary(id: TransferId, text: &str) -> Option<Self> {
         let (end_to_end_id, fields) = text.strip_suffix(']')?.rsplit_once(" [")?;
         let (type_name, fields) = fields.split_once(' ')?;
         let find_field = |key| fields.split(' ').find_map(|field| field.strip_prefix(key));
         let uetr = find_field("uetr=").and_then(|uetr| uetr.parse::<Uuid>().ok());
+        let summary = PaymentSummary { end_to_end_prefix: end_to_end_id.to_owned() };
         let mut payment = Self {
             payment_type: PaymentType::ALL.into_iter().find(|it| it.as_str() == type_name)?,
             digest: u64::from_str_radix(find_field("digest=")?, 16).ok()?.to_be_bytes(),
@@ -153,6 +185,8 @@ impl PaymentDetails {
             transaction_id: None,
             uetr: uetr.map(Uuid::into_bytes),
             rejection_code: find_field("rejected=").filter(|it| it.len() == 4).map(str::to_owned),
+            origin: None,
+            summary: Some(summary),
         };
         let has_own_id = match (payment.payment_type, payment.uetr) {
             (PaymentType::Customer, Some(uetr)) => uetr == id.0,
@@ -178,6 +212,7 @@ enum Encoding<Text, Payment> {
     Text(Text),
     Payment(Payment),
     Literal(Text),
+    PaymentWithOrigin(Payment, PaymentOrigin),
 }
 
 pub(crate) fn serialize<S: Serializer>(
@@ -187,7 +222,10 @@ pub(crate) fn serialize<S: Serializer>(
     match reference.as_deref() {
         None => Encoding::None,
         Some(Reference::Text(text)) => Encoding::Text(text),
-        Some(Reference::Payment(payment)) => Encoding::Payment(payment),
+        Some(Reference::Payment(payment)) => match payment.origin {
+            None => Encoding::Payment(payment),
+            Some(origin) => Encoding::PaymentWithOrigin(payment, origin),
+        },
         Some(Reference::Literal(text)) => Encoding::Literal(text),
     }
     .serialize(serializer)
@@ -201,6 +239,10 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
         Encoding::Text(text) => Reference::Text(text),
         Encoding::Payment(payment) => Reference::Payment(payment),
         Encoding::Literal(text) => Reference::Literal(text),
+        Encoding::PaymentWithOrigin(mut payment, origin) => {
+            payment.origin = Some(origin);
+            Reference::Payment(payment)
+        }
     })))
 }
 
@@ -252,6 +294,14 @@ mod tests {
             uetr: Some([1; 16]),
             digest: [2; 8],
             rejection_code: Some("AC02".to_owned()),
+            origin: Some(PaymentOrigin {
+                message_digest: [3; 8],
+                content_digest: [4; 8],
+                settlement_day: Some(u32::MAX),
+                is_flagged: true,
+                sibling_count: u16::MAX,
+            }),
+            summary: None,
         };
         let length = encode_transfer(Some(Reference::Payment(payment.into()))).len();
         assert!(length <= MAX_TRANSFER_BYTES, "{length}");

@@ -16,7 +16,9 @@ use crate::{
 };
 
 /// A replica has two keys during a rotation.
-const MAX_SIGNATURE_COUNT: usize = 2;
+const MAX_KEY_COUNT: usize = 2;
+/// Includes the recorded signatures of erased keys. A verifier of 0.2.0 checks only the first two.
+const MAX_SIGNATURE_COUNT: usize = 8;
 
 /// The signed value.
 #[derive(Serialize)]
@@ -44,7 +46,7 @@ impl Format for CertificateClaim {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaProof {
     signatures: Vec<ReplicaSignature>,
-    /// The region's sets from number 1 on.
+    /// The region's sets from number 1 on. Those of the recipient's region may follow.
     sets: Vec<Arc<EndorsedMemberSet>>,
 }
 
@@ -70,15 +72,21 @@ pub enum Listing {
 impl ReplicaProof {
     /// Signs the DER-encoded `certificate` with each of one replica's `signers`, oldest first.
     pub fn new(signers: &[Signer], certificate: &[u8], sets: Vec<Arc<EndorsedMemberSet>>) -> Self {
-        let sign = |signer: &Signer| {
-            signer.sign(CertificateClaim::compute_digest(
-                signer.region,
-                signer.replica,
-                certificate,
-            ))
-        };
-        let newest = &signers[signers.len().saturating_sub(MAX_SIGNATURE_COUNT)..];
-        Self { signatures: newest.iter().map(sign).collect(), sets }
+        let newest = &signers[signers.len().saturating_sub(MAX_KEY_COUNT)..];
+        let signatures = newest.iter().map(|signer| Self::sign_certificate(signer, certificate));
+        Self { signatures: signatures.collect(), sets }
+    }
+
+    /// Returns the signature of `signer` in a proof for `certificate`.
+    pub fn sign_certificate(signer: &Signer, certificate: &[u8]) -> ReplicaSignature {
+        signer.sign(CertificateClaim::compute_digest(signer.region, signer.replica, certificate))
+    }
+
+    /// Adds an earlier result of [`Self::sign_certificate`] if the proof lacks it and has room.
+    pub fn with_signature(mut self, signature: Option<ReplicaSignature>) -> Self {
+        self.signatures.extend(signature.filter(|it| !self.signatures.contains(it)));
+        self.signatures.truncate(MAX_SIGNATURE_COUNT);
+        self
     }
 
     /// Returns what the proof shows about the holder of `certificate`, which names `replica` of
@@ -118,7 +126,7 @@ impl ReplicaProof {
     }
 
     /// Adds the sets up to the first that is invalid or conflicts with `history`.
-    fn extend_history(&self, mut history: MemberHistory) -> MemberHistory {
+    pub fn extend_history(&self, mut history: MemberHistory) -> MemberHistory {
         _ = self.sets.iter().try_for_each(|set| history.insert(set).map(drop));
         history
     }

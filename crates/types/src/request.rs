@@ -248,9 +248,16 @@ pub enum Reason {
     IdentifierInUse,
     /// The bank's home region, which holds its settlement accounts, is another one.
     HomeRegionMismatch,
+    /// An alarm stopped the channel before the destination decided on the hold.
+    ChannelStopped,
 }
 
 impl Reason {
+    /// Returns the lowest version that has the reason.
+    pub fn get_version(self) -> ProtocolVersion {
+        if self == Self::ChannelStopped { ProtocolVersion::V3 } else { ProtocolVersion::V1 }
+    }
+
     /// The name that the API publishes.
     pub fn as_str(self) -> &'static str {
         match self {
@@ -269,6 +276,7 @@ impl Reason {
             Self::BankNotFound => "bank_not_found",
             Self::IdentifierInUse => "identifier_in_use",
             Self::HomeRegionMismatch => "home_region_mismatch",
+            Self::ChannelStopped => "channel_stopped",
         }
     }
 }

@@ -1,9 +1,12 @@
 //! The time input of sans-IO code.
 
+use serde::{Deserialize, Serialize};
+
 /// A reading of both clocks, which the driver passes in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
-    /// Microseconds since an arbitrary start. It never decreases, and drives all timeouts.
+    /// Microseconds since an arbitrary start. It never decreases, counts a suspension of the
+    /// operating system, and drives all timeouts.
     pub monotonic_us: u64,
     /// Unix time, which may jump. It is only recorded, or compared with recorded times.
     pub unix_ms: u64,
@@ -56,17 +59,29 @@ pub fn get_unix_ms(time_ms: u64) -> u64 {
 pub const CLOCK_TOLERANCE_MS: u64 = 1000;
 
 /// Where a replica's estimate of its region's time comes from.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TimeSource {
     /// The clocks of a majority of the region's voters agree.
     #[default]
     Majority,
-    /// They agree, but are ahead of those of a majority of the regions, whose time is used instead.
+    /// They agree, but are ahead of a time that other regions confirm, which is used instead.
     OtherRegions,
-    /// Too many voters run protocol version 1, which has no clock samples.
-    Minority,
     /// No majority agrees, so ledger time is paused.
     None,
+}
+
+/// The Unix times between which the true time lies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimeBounds {
+    /// A time that has passed, or 0. Unless the time is paused, a block may have it.
+    pub earliest_ms: u64,
+    /// A deadline from this time on has not passed.
+    pub latest_ms: u64,
+}
+
+impl TimeBounds {
+    /// Contains every ledger time.
+    pub const UNKNOWN: Self = Self { earliest_ms: 0, latest_ms: LedgerTime::MAX_UNIX_MS };
 }
 
 /// What one replica knows about the clocks. A skew is positive if its subject is ahead.
@@ -76,6 +91,10 @@ pub struct ClockStatus {
     pub unix_ms: u64,
     /// The basis of `unix_ms`.
     pub source: TimeSource,
+    /// Present while the time is paused or unconfirmed. An outcome must then hold at both bounds.
+    pub bounds: Option<TimeBounds>,
+    /// What `unix_ms` would be if a step of the clocks needed no confirmation.
+    pub wall_clock_ms: u64,
     /// The replica's clock minus the median of the voters' clocks, if a majority is sampled.
     pub skew_ms: Option<i64>,
     /// That median minus the time of the other regions, if any is sampled.

@@ -5,7 +5,8 @@
 //! 1. A value's version byte is the lowest version that can represent it, so what an earlier
 //!    release wrote keeps its bytes and its hash.
 //! 2. Peers agree on a version in their handshake, and no message above it is sent. An entry that a
-//!    replica cannot decode therefore never reaches its log.
+//!    replica cannot decode therefore never reaches its log. A handshake below
+//!    [`ProtocolVersion::MIN_PEER`] fails.
 //! 3. A region records nothing new of its own, and executes by the old rules, until an operator's
 //!    [`AdminAction::ActivateProtocolVersion`](crate::AdminAction::ActivateProtocolVersion).
 
@@ -23,8 +24,17 @@ impl ProtocolVersion {
     pub const V1: Self = Self(1);
     /// The version of release 0.2.
     pub const V2: Self = Self(2);
+    /// The version of release 0.3.
+    pub const V3: Self = Self(3);
+    /// The version of release 0.4.
+    pub const V4: Self = Self(4);
     /// The highest version that this build supports.
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V4;
+    /// The lowest version that a peer's release must support. Stored data can have any version.
+    pub const MIN_PEER: Self = Self::V3;
+    /// What an operator does about a peer below [`Self::MIN_PEER`].
+    pub const OUTDATED_PEER_STEP: &str = "upgrade every replica to release 0.3 first, or stop the \
+        region and start all its replicas with this release (docs/upgrading.md)";
 
     /// Returns whether this build can read and execute the version.
     pub fn is_supported(self) -> bool {

@@ -1,13 +1,14 @@
 //! The part of a region's replicated state that concerns other regions.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Administration, Alarm, BankId, CertifiedHead, Checkpoint, Currency, Cut, Flows, GlobalEntry,
-    LinkMode, LinkState, Membership, RegionId,
+    Head, LinkMode, LinkState, Membership, RegionId,
 };
 
 /// A copy of the cross-region state after one block.
@@ -45,9 +46,43 @@ impl RegionView {
         known
     }
 
+    /// Returns the head of each other region that its restore must not lose. A final head replaces
+    /// even a higher one, which is then of a chain that has not survived.
+    pub fn collect_required_heads(&self) -> Cut {
+        let heads = self.channels.iter().zip(self.collect_known_heads().0);
+        Cut(heads.map(|(channel, known)| channel.closure.final_head.clone().or(known)).collect())
+    }
+
+    /// Returns this region's head in its latest checkpoint.
+    pub fn get_checkpointed_head(&self) -> Option<&Head> {
+        self.global.latest_checkpoint.as_ref()?.cut.get_head(self.membership.region)
+    }
+
+    /// Returns whether the hold `sequence` for `destination` was released or refunded.
+    pub fn is_resolved(&self, destination: RegionId, sequence: u64) -> bool {
+        let resolved_count = self.peers[destination.index()].resolved_count;
+        self.channels[destination.index()].closure.is_resolved(sequence, resolved_count)
+    }
+
+    /// Returns whether `source` is known to have refunded its hold `sequence`, which this region
+    /// has refused.
+    pub fn is_refusal_refunded(&self, source: RegionId, sequence: u64) -> bool {
+        let side = self.foreign_heads.get_channel(source, self.membership.region);
+        side.is_some_and(|side| sequence < side.resolved_count)
+            || self.channels[source.index()].closure.has_peer_closed
+    }
+
     /// Returns whether any link is replaying the backlog of an outage.
     pub fn is_reconciling(&self) -> bool {
-        self.peers.iter().any(|peer| peer.link.mode == LinkMode::Reconciling)
+        self.list_reconciling_peers().next().is_some()
+    }
+
+    /// Returns the peers of those links. A link that an alarm has stopped replays nothing.
+    pub fn list_reconciling_peers(&self) -> impl Iterator<Item = &PeerView> {
+        let is_stopped = self.peers[self.membership.region.index()].alarm.is_some();
+        self.peers.iter().filter(move |peer| {
+            peer.link.mode == LinkMode::Reconciling && peer.alarm.is_none() && !is_stopped
+        })
     }
 }
 
@@ -66,7 +101,7 @@ pub struct PeerView {
     pub delivered_hold_batches: u64,
     /// The number of the peer's outcome parcels that were delivered.
     pub delivered_outcome_batches: u64,
-    /// The time of the parcel that contains the oldest unresolved hold.
+    /// The time that its parcel records for the oldest unresolved hold.
     pub oldest_held_time_ms: Option<u64>,
     /// The peer's highest head whose consistency with the earlier anchors was proven.
     pub recorded_head: Option<Arc<CertifiedHead>>,
@@ -85,8 +120,47 @@ pub struct ChannelView {
     pub resolving_index: u64,
     /// The number of holds in closed parcels.
     pub closed_count: u64,
+    /// The number of those parcels.
+    pub closed_parcel_count: u64,
     /// The number of unresolved holds of each bank that has any.
     pub buffered_counts: Vec<(BankId, u64)>,
+    /// The default until an alarm stops the channels.
+    pub closure: ClosureState,
+}
+
+/// What the closure of the stopped channels with one other region has recorded.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClosureState {
+    /// The sequence numbers of the holds that stay open for good, although a later one has ended.
+    /// The ranges are increasing and not empty. All other holds end in order.
+    pub skipped: Vec<Range<u64>>,
+    /// Whether the peer has stated that it holds no transfer that this region has refused.
+    pub has_peer_closed: bool,
+    /// The peer's last final head by which this region ended holds, which is of the surviving chain.
+    /// The head that sets `has_peer_closed` can be of any chain.
+    pub final_head: Option<Arc<CertifiedHead>>,
+}
+
+impl ClosureState {
+    /// Returns the sequence number after the last of the channel's `resolved_count` ended holds.
+    pub fn get_cursor(&self, resolved_count: u64) -> u64 {
+        resolved_count + self.skipped.iter().map(|it| it.end - it.start).sum::<u64>()
+    }
+
+    /// Returns the number of holds before the first open one.
+    pub fn get_resolved_prefix(&self, resolved_count: u64) -> u64 {
+        self.skipped.first().map_or(resolved_count, |it| it.start)
+    }
+
+    /// Returns whether the hold `sequence` is among the channel's `resolved_count` ended holds.
+    pub fn is_resolved(&self, sequence: u64, resolved_count: u64) -> bool {
+        sequence < self.get_cursor(resolved_count) && !self.is_skipped(sequence)
+    }
+
+    /// Returns whether [`Self::skipped`] has the hold `sequence`.
+    pub fn is_skipped(&self, sequence: u64) -> bool {
+        self.skipped.iter().any(|it| it.contains(&sequence))
+    }
 }
 
 impl ChannelView {
@@ -133,5 +207,28 @@ impl GlobalState {
     /// Returns the number of the latest checkpoint, or 0.
     pub fn get_checkpoint_number(&self) -> u64 {
         self.latest_checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.number)
+    }
+}
+
+impl PeerView {
+    /// Returns the number of the peer's known holds for `own_region` that are undecided.
+    pub fn count_incoming(&self, own_region: RegionId) -> u64 {
+        let channel =
+            self.recorded_head.as_ref().and_then(|it| it.head.channels.get(own_region.index()));
+        channel.map_or(0, |channel| channel.sent_count.saturating_sub(self.decided_count))
+    }
+
+    /// Returns the number of unresolved holds for the peer.
+    pub fn count_outgoing(&self) -> u64 {
+        self.sent_count.saturating_sub(self.resolved_count)
+    }
+
+    /// Returns the cursor of the direction with the larger backlog. Live traffic in the other
+    /// direction is no progress of the replay.
+    pub fn get_replay_cursor(&self, own_region: RegionId) -> u64 {
+        match self.count_incoming(own_region) > self.count_outgoing() {
+            true => self.decided_count,
+            false => self.resolved_count,
+        }
     }
 }

@@ -21,6 +21,8 @@ pub struct WanConfig {
     pub region: u8,
     /// This replica's index in its region.
     pub replica: u8,
+    /// The lowest version of a session.
+    pub min_version: u8,
     /// The highest version of the owner's messages. A session has the highest that both ends have.
     pub max_version: u8,
     /// All other regions.

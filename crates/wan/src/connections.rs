@@ -1,17 +1,49 @@
 //! Dials or accepts the three connections of a session in parallel, and checks the peer's identity.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use quinn::crypto::rustls::HandshakeData;
 use quinn::{Connecting, Connection, ConnectionId, Incoming};
 use rustls::pki_types::CertificateDer;
 
 use crate::PeerReplica;
-use crate::endpoint::{ALPN_PREFIX, Peer};
+use crate::endpoint::{ALPN_PREFIX, Peer, SILENCE_TIMEOUT};
 use crate::error::SessionError;
 
 /// The control connection, the dialler's bulk connection and the acceptor's, in this order.
 pub(crate) const CONNECTION_COUNT: usize = 3;
+/// The index of a connection that belongs to no session, but [tests the path](crate::reachability).
+pub(crate) const REACHABILITY_INDEX: usize = CONNECTION_COUNT;
+
+/// Starts the nonce of a [`AttemptKind::Long`] attempt.
+const LONG_ATTEMPT_PREFIX: [u8; 8] = [0; 8];
+
+/// How long both ends wait for an attempt.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum AttemptKind {
+    /// Frequent, so that a session begins soon after an outage.
+    Short,
+    /// Rare, for a link whose round trip exceeds the idle timeout of a short one.
+    Long,
+}
+
+impl AttemptKind {
+    pub const ALL: [Self; 2] = [Self::Short, Self::Long];
+
+    /// Returns how long a connection may receive nothing. It bounds the round trip.
+    pub fn get_idle_timeout(self) -> Duration {
+        match self {
+            Self::Short => SILENCE_TIMEOUT,
+            Self::Long => Duration::from_secs(30),
+        }
+    }
+
+    /// Leaves time for the 2.5 round trips of an attempt.
+    pub fn get_timeout(self) -> Duration {
+        self.get_idle_timeout() * 10 / 3
+    }
+}
 
 /// Identifies one attempt to establish a session.
 #[derive(Clone, Copy, Debug, Eq, Hash, PartialEq)]
@@ -22,6 +54,32 @@ pub(crate) struct AttemptId {
 }
 
 impl AttemptId {
+    pub fn generate(peer: &Peer, kind: AttemptKind) -> Self {
+        let mut nonce: [u8; 16] = rand::random();
+        if kind == AttemptKind::Long {
+            nonce[..LONG_ATTEMPT_PREFIX.len()].copy_from_slice(&LONG_ATTEMPT_PREFIX);
+        }
+        Self { region: peer.local_region, nonce }
+    }
+
+    pub fn get_kind(self) -> AttemptKind {
+        match self.nonce.starts_with(&LONG_ATTEMPT_PREFIX) {
+            true => AttemptKind::Long,
+            false => AttemptKind::Short,
+        }
+    }
+
+    pub fn start_connection(
+        self,
+        peer: &Peer,
+        index: usize,
+        target: &PeerReplica,
+    ) -> Result<Connecting, quinn::ConnectError> {
+        let mut config = peer.client_configs[self.get_kind() as usize].clone();
+        config.initial_dst_cid_provider(Arc::new(move || self.encode(index)));
+        peer.endpoint.connect_with(config, target.address, &target.server_name)
+    }
+
     /// Returns the initial QUIC connection id of the attempt's connection number `index`.
     ///
     /// The acceptor reads it before the handshake, when it must choose a congestion controller.
@@ -32,7 +90,7 @@ impl AttemptId {
     pub fn decode(connection_id: &[u8]) -> Option<(Self, usize)> {
         let (&[region, index], nonce) = connection_id.split_first_chunk()?;
         let id = Self { region, nonce: nonce.try_into().ok()? };
-        (usize::from(index) < CONNECTION_COUNT).then_some((id, index.into()))
+        (usize::from(index) <= REACHABILITY_INDEX).then_some((id, index.into()))
     }
 }
 
@@ -51,13 +109,11 @@ impl Connections {
         peer: &Peer,
         replica: u8,
         target: &PeerReplica,
+        kind: AttemptKind,
     ) -> Result<Self, SessionError> {
-        let id = AttemptId { region: peer.local_region, nonce: rand::random() };
-        let [first, second, third] = std::array::from_fn(|index| {
-            let mut config = peer.client_config.clone();
-            config.initial_dst_cid_provider(Arc::new(move || id.encode(index)));
-            peer.endpoint.connect_with(config, target.address, &target.server_name)
-        });
+        let id = AttemptId::generate(peer, kind);
+        let [first, second, third] =
+            std::array::from_fn(|index| id.start_connection(peer, index, target));
         let connections = complete_handshakes([first?, second?, third?]).await?;
         let (remote_replica, certificate) = verify_identity(peer, &connections, Some(replica))?;
         let [control, outbound_bulk, inbound_bulk] = connections;
@@ -67,9 +123,10 @@ impl Connections {
     pub async fn accept(
         peer: &Peer,
         incoming: [Incoming; CONNECTION_COUNT],
+        kind: AttemptKind,
     ) -> Result<Self, SessionError> {
-        let [first, second, third] =
-            incoming.map(|incoming| incoming.accept_with(peer.server_config.clone()));
+        let config = &peer.server_configs[kind as usize];
+        let [first, second, third] = incoming.map(|incoming| incoming.accept_with(config.clone()));
         let connections = complete_handshakes([first?, second?, third?]).await?;
         let (remote_replica, certificate) = verify_identity(peer, &connections, None)?;
         let [control, inbound_bulk, outbound_bulk] = connections;
@@ -95,13 +152,14 @@ async fn complete_handshakes(
 
 /// Returns the replica of the peer region that `connections` lead to, and its certificate. All must
 /// have the same one, because only the control connection carries the proof for it.
-fn verify_identity(
+pub(crate) fn verify_identity(
     peer: &Peer,
-    connections: &[Connection; CONNECTION_COUNT],
+    connections: &[Connection],
     expected_replica: Option<u8>,
 ) -> Result<(u8, CertificateDer<'static>), SessionError> {
-    let [first, others @ ..] = connections.each_ref().map(get_certificate);
-    let certificate = first.filter(|first| others.iter().all(|it| it.as_ref() == Some(first)));
+    let mut certificates = connections.iter().map(get_certificate);
+    let first = certificates.next().flatten();
+    let certificate = first.filter(|first| certificates.all(|it| it.as_ref() == Some(first)));
     match (certificate.as_ref().and_then(|it| (peer.identify)(it)), certificate) {
         (Some((region, replica)), Some(certificate))
             if region == peer.region && expected_replica.is_none_or(|it| it == replica) =>

@@ -15,6 +15,7 @@ use quinn::{
 use tokio::sync::{Semaphore, watch};
 
 use crate::congestion::RateControllerFactory;
+use crate::connections::AttemptKind;
 use crate::proof::PeerIdentity;
 use crate::{Authenticate, Identify, RegionDirectory, Standing, StartError, WanConfig};
 
@@ -27,7 +28,7 @@ pub(crate) const MAX_DATAGRAM_BYTES: u16 = 1400;
 const DATAGRAM_STEP_BYTES: u16 = 50;
 /// Loss can resemble a lowered MTU. The search then repeats after this delay.
 const BLACK_HOLE_COOLDOWN: Duration = Duration::from_secs(1);
-/// A session or an attempt ends after receiving nothing for this long.
+/// A session or a short attempt ends after receiving nothing for this long.
 pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Every connection sends at least this often, so it notices the end of an outage promptly.
 pub(crate) const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(100);
@@ -50,17 +51,17 @@ pub(crate) struct Peer {
     pub identify: Identify,
     pub authenticator: Option<Arc<dyn Authenticate>>,
     pub endpoint: Endpoint,
-    pub client_config: ClientConfig,
-    pub server_config: Arc<ServerConfig>,
+    /// Both are indexed by [`AttemptKind`].
+    pub client_configs: [ClientConfig; 2],
+    pub server_configs: [Arc<ServerConfig>; 2],
     /// What remains of [`MAX_UNCONSUMED_BYTES`](crate::MAX_UNCONSUMED_BYTES), across sessions.
     pub delivery_budget: Arc<Semaphore>,
 }
 
 impl Peer {
-    /// Returns what follows this end's hello in a session of `version`.
-    pub fn create_proof(&self, version: Option<u8>) -> Vec<u8> {
-        let authenticator = self.authenticator.as_ref().filter(|_| version >= Some(2));
-        authenticator.map_or_else(Vec::new, |it| it.create_proof())
+    /// Returns what follows this end's hello.
+    pub fn create_proof(&self) -> Vec<u8> {
+        self.authenticator.as_ref().map_or_else(Vec::new, |it| it.create_proof())
     }
 
     pub fn find_standing(&self, identity: &PeerIdentity) -> Standing {
@@ -79,7 +80,8 @@ impl Peer {
 
 pub(crate) fn bind_endpoints(mut config: WanConfig) -> Result<(Endpoint, Vec<Peer>), StartError> {
     // rustls selects the server's first name that the client offers.
-    let names = (1..=config.max_version).rev().map(|version| format!("{ALPN_PREFIX}{version}"));
+    let versions = config.min_version..=config.max_version;
+    let names = versions.rev().map(|version| format!("{ALPN_PREFIX}{version}"));
     config.server_tls.alpn_protocols = names.map(String::into_bytes).collect();
     config.client_tls.alpn_protocols = config.server_tls.alpn_protocols.clone();
     let client_config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(config.client_tls)?));
@@ -90,10 +92,8 @@ pub(crate) fn bind_endpoints(mut config: WanConfig) -> Result<(Endpoint, Vec<Pee
         .map_err(|source| StartError::Bind { address: config.listen, source })?;
 
     let peers = config.peers.into_iter().map(|peer| {
-        let transport = Arc::new(create_transport_config(peer.bandwidth_mbit));
-        let (mut client_config, mut server_config) = (client_config.clone(), server_config.clone());
-        client_config.transport_config(transport.clone());
-        server_config.transport_config(transport);
+        let transports = AttemptKind::ALL
+            .map(|kind| Arc::new(create_transport_config(peer.bandwidth_mbit, kind)));
         Peer {
             local_region: config.region,
             local_replica: config.replica,
@@ -106,8 +106,10 @@ pub(crate) fn bind_endpoints(mut config: WanConfig) -> Result<(Endpoint, Vec<Pee
             identify: config.identify.clone(),
             authenticator: config.authenticator.clone(),
             endpoint: endpoint.clone(),
-            client_config,
-            server_config: Arc::new(server_config),
+            client_configs: (transports.clone())
+                .map(|transport| client_config.clone().transport_config(transport).clone()),
+            server_configs: transports
+                .map(|transport| server_config.clone().transport_config(transport).clone().into()),
             delivery_budget: Arc::new(Semaphore::new(crate::MAX_UNCONSUMED_BYTES)),
         }
     });
@@ -124,7 +126,7 @@ fn create_endpoint(address: SocketAddr, server_config: ServerConfig) -> io::Resu
     Endpoint::new(EndpointConfig::default(), Some(server_config), socket, runtime)
 }
 
-fn create_transport_config(bandwidth_mbit: u32) -> TransportConfig {
+fn create_transport_config(bandwidth_mbit: u32, kind: AttemptKind) -> TransportConfig {
     let controller_factory: Arc<dyn ControllerFactory + Send + Sync> = match bandwidth_mbit {
         0 => Arc::new(BbrConfig::default()),
         _ => Arc::new(RateControllerFactory { bandwidth_mbit }),
@@ -143,7 +145,7 @@ fn create_transport_config(bandwidth_mbit: u32) -> TransportConfig {
         .ack_frequency_config(Some(acknowledgements))
         .congestion_controller_factory(controller_factory)
         .mtu_discovery_config(Some(mtu_discovery))
-        .max_idle_timeout(Some(SILENCE_TIMEOUT.try_into().expect("3 s is a valid idle timeout")))
+        .max_idle_timeout(Some(kind.get_idle_timeout().try_into().expect("it is below 2^62 ms")))
         .keep_alive_interval(Some(KEEP_ALIVE_INTERVAL))
         .max_concurrent_bidi_streams(1u32.into())
         .max_concurrent_uni_streams(INITIAL_STREAM_LIMIT.into())

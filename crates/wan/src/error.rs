@@ -44,7 +44,12 @@ pub(crate) enum SessionError {
     #[error(transparent)]
     Connect(#[from] quinn::ConnectError),
     #[error(transparent)]
-    Connection(#[from] quinn::ConnectionError),
+    Connection(quinn::ConnectionError),
+    #[error(
+        "the peer has no protocol version in common with this release; upgrade a region of a \
+         release before 0.3 (docs/upgrading.md)"
+    )]
+    NoCommonVersion,
     #[error("cannot write a stream: {0}")]
     Write(#[from] quinn::WriteError),
     #[error("cannot finish a stream: {0}")]
@@ -74,10 +79,27 @@ pub(crate) enum SessionError {
     Unconsumed,
     #[error("the peer did not respond in time")]
     Timeout,
+    #[error("the peer's certificate has expired")]
+    Expired,
     #[error("a newer session replaced this one")]
     Replaced,
     #[error("the endpoint was deactivated")]
     Deactivated,
+}
+
+impl From<quinn::ConnectionError> for SessionError {
+    fn from(error: quinn::ConnectionError) -> Self {
+        let code = match &error {
+            quinn::ConnectionError::ConnectionClosed(close) => close.error_code,
+            quinn::ConnectionError::TransportError(error) => error.code,
+            _ => return Self::Connection(error),
+        };
+        let alert = rustls::AlertDescription::NoApplicationProtocol;
+        match code == quinn::TransportErrorCode::crypto(alert.into()) {
+            true => Self::NoCommonVersion,
+            false => Self::Connection(error),
+        }
+    }
 }
 
 impl SessionError {
@@ -93,8 +115,10 @@ impl SessionError {
             ),
             Self::Connection(TransportError(_))
             | Self::Connect(_)
+            | Self::NoCommonVersion
             | Self::Identity { .. }
             | Self::Unlisted(_)
+            | Self::Expired
             | Self::Protocol(_)
             | Self::MessageTooLarge(_)
             | Self::Unconsumed

@@ -2,7 +2,7 @@
 //!
 //! Both ends dial, repeatedly, so several attempts usually succeed at once. The end with the lower
 //! region index is the *selector*. On every attempt, the other end sends a [`Hello`]. The selector
-//! answers with its own on the attempt that it adopts, and closes the rest. From version 2 on, the
+//! answers with its own on the attempt that it adopts, and closes the rest. The
 //! sender's [proof](crate::Authenticate) follows each hello on its stream.
 
 use bytes::Buf;
@@ -14,7 +14,7 @@ use crate::error::SessionError;
 use crate::proof::PeerIdentity;
 
 /// Room for a few thousand member sets.
-const MAX_PROOF_BYTES: usize = 4 << 20;
+pub(crate) const MAX_PROOF_BYTES: usize = 4 << 20;
 
 /// One end's description of itself.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
@@ -83,7 +83,7 @@ impl Candidate {
             (Some(send_stream), receive_stream)
         } else {
             let (send_stream, receive_stream) = connections.control.open_bi().await?;
-            local.write(peer.create_proof(connections.get_version()), send_stream).await?;
+            local.write(peer.create_proof(), send_stream).await?;
             (None, receive_stream)
         };
         let (remote, proof) = Hello::read(receive_stream).await?;

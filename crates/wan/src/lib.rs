@@ -32,6 +32,7 @@ mod link;
 mod listener;
 mod priority_class;
 mod proof;
+mod reachability;
 mod session;
 
 use std::collections::BTreeMap;
@@ -47,6 +48,8 @@ pub use handshake::reencode_hello;
 use link::{Link, LinkHandle};
 pub use priority_class::{MAX_MESSAGE_BYTES, PriorityClass, reassemble_messages};
 pub use proof::{Authenticate, Standing};
+use reachability::Prober;
+pub use reachability::Reachability;
 
 /// What the transport reports to its owner.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -130,6 +133,7 @@ pub struct Wan {
     /// The term while active.
     activation: watch::Sender<Option<u64>>,
     links: Arc<BTreeMap<u8, LinkHandle>>,
+    probers: Arc<BTreeMap<u8, Arc<Prober>>>,
     directories: Arc<BTreeMap<u8, watch::Sender<RegionDirectory>>>,
 }
 
@@ -147,19 +151,27 @@ impl Wan {
         let on_event: EventHandler = Arc::new(on_event);
         let activation = watch::Sender::new(None);
         let mut links = BTreeMap::new();
+        let mut probers = BTreeMap::new();
         let mut acceptors = BTreeMap::new();
         let directories =
             Arc::new(peers.iter().map(|it| (it.region, it.directory.clone())).collect());
         for peer in peers {
-            let region = peer.region;
+            let (region, peer) = (peer.region, Arc::new(peer));
+            probers.insert(region, Arc::new(Prober::new(peer.clone(), runtime.clone())));
             let (acceptor, incoming) = mpsc::channel(listener::MAX_QUEUED_ATTEMPTS);
             let (link, handle) = Link::new(peer, incoming, on_event.clone());
             runtime.spawn(link.run(activation.subscribe()));
-            links.insert(region, handle);
-            acceptors.insert(region, acceptor);
+            links.insert(region, handle.clone());
+            acceptors.insert(region, (handle, acceptor));
         }
-        runtime.spawn(listener::run_listener(endpoint, acceptors, activation.subscribe()));
-        Ok(Self { activation, links: Arc::new(links), directories })
+        let probers = Arc::new(probers);
+        runtime.spawn(listener::run_listener(
+            endpoint,
+            acceptors,
+            probers.clone(),
+            activation.subscribe(),
+        ));
+        Ok(Self { activation, links: Arc::new(links), probers, directories })
     }
 
     /// Starts to connect as the leader of `term`. A different term ends the current sessions.
@@ -203,6 +215,24 @@ impl Wan {
     /// Returns the state of each link, ordered by region.
     pub fn get_statistics(&self) -> Vec<LinkStatistics> {
         self.links.iter().map(|(region, link)| link.get_statistics(*region)).collect()
+    }
+
+    /// Starts a handshake with one replica of `region`, unless one began in about the last second.
+    /// The endpoint need not be active.
+    pub fn probe_region(&self, region: u8) {
+        if let Some(prober) = self.probers.get(&region) {
+            prober.clone().dial_next();
+        }
+    }
+
+    /// Returns what the session with `region` shows, or else the last 6 s of [`Self::probe_region`].
+    pub fn get_reachability(&self, region: u8) -> Reachability {
+        match self.links.get(&region).and_then(|link| link.get_statistics(region).session) {
+            Some(_) => Reachability::Active,
+            None => {
+                self.probers.get(&region).map_or(Reachability::None, |it| it.get_reachability())
+            }
+        }
     }
 
     fn set_activation(&self, term: Option<u64>) {

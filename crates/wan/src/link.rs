@@ -11,7 +11,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::{MissedTickBehavior, timeout};
 
-use crate::connections::Connections;
+use crate::connections::{AttemptKind, Connections};
 use crate::endpoint::Peer;
 use crate::error::SessionError;
 use crate::handshake::{Candidate, Hello};
@@ -24,10 +24,13 @@ use crate::{EventHandler, LinkStatistics, PriorityClass, Standing, WanEvent};
 const DIAL_INTERVAL: Duration = Duration::from_millis(100);
 /// All other replicas are dialled at every fourth interval.
 const INTERVALS_PER_SWEEP: u64 = 4;
-/// Leaves time for the 2.5 round trips of an attempt on the slowest usable link.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Every replica gets an [`AttemptKind::Long`] attempt in each such period without a session. They
+/// take turns, because the queue of a narrow link would drop all but the first of a burst.
+const LONG_DIAL_INTERVAL: Duration = Duration::from_secs(10);
 /// At the end of an outage, every pending attempt arrives at once. Each costs three TLS handshakes.
 const MAX_ACCEPTED_ATTEMPTS: usize = 8;
+/// On a slow link, short attempts that their dialler has given up would displace every long one.
+const RESERVED_LONG_ATTEMPTS: usize = 4;
 /// A timer that is later than this shows that the runtime is short of CPU.
 const MAX_TIMER_LATENESS: Duration = Duration::from_millis(20);
 /// Dialling then pauses for this multiple of the lateness, and at most for [`MAX_DIAL_PAUSE`].
@@ -35,6 +38,49 @@ const DIAL_PAUSE_FACTOR: u32 = 20;
 const MAX_DIAL_PAUSE: Duration = Duration::from_secs(2);
 /// A remote leader without a session dials each replica five times within this period.
 const DIALLED_WINDOW: Duration = Duration::from_secs(2);
+/// Dialling backs off once the peer's attempts have arrived in this many seconds without a session.
+const BACKOFF_THRESHOLD_SECONDS: u32 = 5;
+/// Short attempts then go only to the last known leader, at every such number of intervals.
+const INTERVALS_PER_BACKOFF_DIAL: u64 = 16;
+/// The backoff ends when no attempt has arrived for this long. It spans two long attempts.
+const BACKOFF_EXPIRY: Duration = Duration::from_secs(25);
+
+/// When the peer's attempts arrived. If they keep arriving and no session begins, the link is not
+/// cut, and the attempts themselves may be saturating it.
+#[derive(Debug, Default)]
+struct AttemptArrivals {
+    last_arrival: Option<Instant>,
+    /// The seconds that had an arrival since a session began or ended, and the start of the latest.
+    second_count: u32,
+    second_start: Option<Instant>,
+}
+
+impl AttemptArrivals {
+    fn record_arrival(&mut self, now: Instant) {
+        if !self.has_arrival_within(BACKOFF_EXPIRY, now) {
+            self.second_count = 0;
+        }
+        if self.second_start.is_none_or(|start| now - start >= Duration::from_secs(1)) {
+            (self.second_count, self.second_start) =
+                (self.second_count.saturating_add(1), Some(now));
+        }
+        self.last_arrival = Some(now);
+    }
+
+    fn has_arrival_within(&self, window: Duration, now: Instant) -> bool {
+        self.last_arrival.is_some_and(|arrival| now - arrival < window)
+    }
+
+    fn requires_backoff(&self, now: Instant) -> bool {
+        self.second_count >= BACKOFF_THRESHOLD_SECONDS
+            && self.has_arrival_within(BACKOFF_EXPIRY, now)
+    }
+
+    /// A peer that backs off too dials less often than [`DIALLED_WINDOW`].
+    fn is_dialled(&self, now: Instant) -> bool {
+        self.has_arrival_within(DIALLED_WINDOW, now) || self.requires_backoff(now)
+    }
+}
 
 #[derive(Debug, Default)]
 struct SharedState {
@@ -42,7 +88,7 @@ struct SharedState {
     /// See [`Link::is_peer_retired`].
     is_peer_retired: bool,
     session_count: u64,
-    last_incoming_attempt: Option<Instant>,
+    arrivals: AttemptArrivals,
 }
 
 /// The part of a link that other threads use.
@@ -60,12 +106,16 @@ impl LinkHandle {
         }
     }
 
+    /// Records one connection of an attempt. On a saturated link, all three seldom arrive.
+    pub fn record_arrival(&self) {
+        self.0.lock().arrivals.record_arrival(Instant::now());
+    }
+
     pub fn get_statistics(&self, region: u8) -> LinkStatistics {
         let state = self.0.lock();
         let session = state.session.as_ref().filter(|_| !state.is_peer_retired);
         let session = session.map(SessionHandle::get_statistics);
-        let is_dialled =
-            state.last_incoming_attempt.is_some_and(|it| it.elapsed() < DIALLED_WINDOW);
+        let is_dialled = state.arrivals.is_dialled(Instant::now());
         LinkStatistics { region, session_count: state.session_count, is_dialled, session }
     }
 }
@@ -83,6 +133,8 @@ pub(crate) struct Link {
     /// See [`Hello::epoch`].
     epoch: u64,
     elapsed_dial_intervals: u64,
+    next_long_dial: Instant,
+    long_dial_count: usize,
     last_leader: Option<u8>,
     /// Keeps a persistent misconfiguration from being logged at every attempt.
     has_logged_failure: bool,
@@ -90,13 +142,13 @@ pub(crate) struct Link {
 
 impl Link {
     pub fn new(
-        peer: Peer,
+        peer: Arc<Peer>,
         incoming: mpsc::Receiver<IncomingAttempt>,
         on_event: EventHandler,
     ) -> (Self, LinkHandle) {
         let handle = LinkHandle::default();
         let link = Self {
-            peer: Arc::new(peer),
+            peer,
             handle: handle.clone(),
             on_event,
             incoming,
@@ -106,6 +158,8 @@ impl Link {
             accepted_attempts: JoinSet::new(),
             epoch: rand::random(),
             elapsed_dial_intervals: 0,
+            next_long_dial: Instant::now(),
+            long_dial_count: 0,
             last_leader: None,
             has_logged_failure: false,
         };
@@ -161,36 +215,53 @@ impl Link {
     }
 
     fn dial_replicas(&mut self, term: u64) {
-        let is_sweep = self.elapsed_dial_intervals.is_multiple_of(INTERVALS_PER_SWEEP);
+        let now = Instant::now();
+        if self.elapsed_dial_intervals == 0 {
+            self.next_long_dial = now + LONG_DIAL_INTERVAL / 2;
+        }
+        let is_due = |period| self.elapsed_dial_intervals.is_multiple_of(period);
+        let (is_sweep, is_leader_due) = match self.handle.0.lock().arrivals.requires_backoff(now) {
+            true => (false, is_due(INTERVALS_PER_BACKOFF_DIAL)),
+            false => (is_due(INTERVALS_PER_SWEEP), true),
+        };
         self.elapsed_dial_intervals += 1;
         let replicas = self.peer.directory.borrow().replicas.clone();
-        for (replica, target) in replicas {
-            if is_sweep || self.last_leader == Some(replica) {
+        let mut long_index = None;
+        if now >= self.next_long_dial && !replicas.is_empty() {
+            self.next_long_dial = now + LONG_DIAL_INTERVAL / replicas.len() as u32;
+            long_index = Some(self.long_dial_count % replicas.len());
+            self.long_dial_count += 1;
+        }
+        for (index, (replica, target)) in replicas.into_iter().enumerate() {
+            let is_long = long_index == Some(index);
+            if is_long || is_sweep || is_leader_due && self.last_leader == Some(replica) {
+                let kind = if is_long { AttemptKind::Long } else { AttemptKind::Short };
                 let peer = self.peer.clone();
                 let connect =
-                    async move { Connections::dial_region(&peer, replica, &target).await };
-                self.dialled_attempts.spawn(self.create_attempt(term, connect));
+                    async move { Connections::dial_region(&peer, replica, &target, kind).await };
+                self.dialled_attempts.spawn(self.create_attempt(term, kind, connect));
             }
         }
     }
 
-    fn accept_attempt(&mut self, term: u64, incoming: IncomingAttempt) {
-        self.handle.0.lock().last_incoming_attempt = Some(Instant::now());
-        if self.accepted_attempts.len() < MAX_ACCEPTED_ATTEMPTS {
+    fn accept_attempt(&mut self, term: u64, (kind, incoming): IncomingAttempt) {
+        let reserved_count = if kind == AttemptKind::Long { RESERVED_LONG_ATTEMPTS } else { 0 };
+        if self.accepted_attempts.len() < MAX_ACCEPTED_ATTEMPTS + reserved_count {
             let peer = self.peer.clone();
-            let connect = async move { Connections::accept(&peer, incoming).await };
-            self.accepted_attempts.spawn(self.create_attempt(term, connect));
+            let connect = async move { Connections::accept(&peer, incoming, kind).await };
+            self.accepted_attempts.spawn(self.create_attempt(term, kind, connect));
         }
     }
 
     fn create_attempt<F: Future<Output = Result<Connections, SessionError>>>(
         &self,
         term: u64,
+        kind: AttemptKind,
         connect: F,
     ) -> impl Future<Output = Result<Candidate, SessionError>> + use<F> {
         let (peer, hello) = (self.peer.clone(), self.create_hello(term));
         let attempt = async move { Candidate::exchange_hellos(&peer, connect.await?, hello).await };
-        async { timeout(ATTEMPT_TIMEOUT, attempt).await.unwrap_or(Err(SessionError::Timeout)) }
+        async move { timeout(kind.get_timeout(), attempt).await.unwrap_or(Err(SessionError::Timeout)) }
     }
 
     /// Returns the hello of the session's peer, unless that replica is retired.
@@ -262,6 +333,7 @@ impl Link {
             let mut state = self.handle.0.lock();
             (state.session, state.is_peer_retired) = (Some(handle), is_retired);
             state.session_count += 1;
+            state.arrivals.second_count = 0;
         }
         (self.on_event)(match is_retired {
             true => WanEvent::RetiredConnected { region },
@@ -289,6 +361,7 @@ impl Link {
         self.accepted_attempts = JoinSet::new();
         self.epoch = rand::random();
         self.elapsed_dial_intervals = 0;
+        self.handle.0.lock().arrivals.second_count = 0;
     }
 }
 
@@ -313,5 +386,20 @@ mod tests {
             let delay = compute_dial_delay(Duration::from_millis(lateness_ms));
             assert_eq!(delay, Duration::from_millis(expected_ms));
         }
+    }
+
+    #[test]
+    fn only_lasting_arrivals_cause_a_backoff() {
+        let (mut arrivals, start) = (AttemptArrivals::default(), Instant::now());
+        let get_time = |ms| start + Duration::from_millis(ms);
+        (0..40).for_each(|index| arrivals.record_arrival(get_time(index * 100)));
+        assert!(!arrivals.requires_backoff(get_time(4000)));
+        assert!(!arrivals.is_dialled(get_time(6000)));
+        arrivals.record_arrival(get_time(6000));
+        assert!(arrivals.requires_backoff(get_time(30_000)));
+        assert!(arrivals.is_dialled(get_time(30_000)));
+        assert!(!arrivals.requires_backoff(get_time(31_000)));
+        arrivals.record_arrival(get_time(31_000));
+        assert!(!arrivals.requires_backoff(get_time(31_000)));
     }
 }

@@ -3,19 +3,21 @@
 //! Dropping an [`Incoming`] refuses it, at no cost for TLS.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Instant;
 
 use quinn::{Endpoint, Incoming};
 use tokio::sync::{mpsc, watch};
 
-use crate::connections::{AttemptId, CONNECTION_COUNT};
-use crate::endpoint::SILENCE_TIMEOUT;
+use crate::connections::{AttemptId, AttemptKind, CONNECTION_COUNT, REACHABILITY_INDEX};
+use crate::link::LinkHandle;
+use crate::reachability::Prober;
 
 /// Complete attempts that may wait for their link's task.
 pub(crate) const MAX_QUEUED_ATTEMPTS: usize = 64;
 const MAX_PARTIAL_ATTEMPTS: usize = 256;
 
-pub(crate) type IncomingAttempt = [Incoming; CONNECTION_COUNT];
+pub(crate) type IncomingAttempt = (AttemptKind, [Incoming; CONNECTION_COUNT]);
 
 struct PartialAttempt {
     id: AttemptId,
@@ -26,7 +28,8 @@ struct PartialAttempt {
 /// Runs until the last [`Wan`](crate::Wan) handle is dropped.
 pub(crate) async fn run_listener(
     endpoint: Endpoint,
-    acceptors: BTreeMap<u8, mpsc::Sender<IncomingAttempt>>,
+    acceptors: BTreeMap<u8, (LinkHandle, mpsc::Sender<IncomingAttempt>)>,
+    probers: Arc<BTreeMap<u8, Arc<Prober>>>,
     mut activation: watch::Receiver<Option<u64>>,
 ) {
     let mut partial_attempts = VecDeque::new();
@@ -37,13 +40,18 @@ pub(crate) async fn run_listener(
                 Err(_) => return,
             },
             Some(incoming) = endpoint.accept() => {
-                if activation.borrow().is_some()
-                    && let Some((id, index)) = AttemptId::decode(&incoming.orig_dst_cid())
-                    && let Some(acceptor) = acceptors.get(&id.region)
-                    && let Some(attempt) = add_connection(&mut partial_attempts, id, index, incoming)
-                {
-                    // A full queue refuses the attempt, and the dialler makes another.
-                    let _ = acceptor.try_send(attempt);
+                let Some((id, index)) = AttemptId::decode(&incoming.orig_dst_cid()) else { continue };
+                let is_active = activation.borrow().is_some();
+                if index == REACHABILITY_INDEX {
+                    if let Some(prober) = probers.get(&id.region) {
+                        prober.clone().accept_connection(incoming, is_active);
+                    }
+                } else if is_active && let Some((link, acceptor)) = acceptors.get(&id.region) {
+                    link.record_arrival();
+                    if let Some(attempt) = add_connection(&mut partial_attempts, id, index, incoming) {
+                        // A full queue refuses the attempt, and the dialler makes another.
+                        let _ = acceptor.try_send(attempt);
+                    }
                 }
             }
         }
@@ -57,7 +65,7 @@ fn add_connection(
     index: usize,
     incoming: Incoming,
 ) -> Option<IncomingAttempt> {
-    attempts.retain(|attempt| attempt.start.elapsed() < SILENCE_TIMEOUT);
+    attempts.retain(|attempt| attempt.start.elapsed() < attempt.id.get_kind().get_idle_timeout());
     if attempts.len() == MAX_PARTIAL_ATTEMPTS {
         attempts.pop_front();
     }
@@ -71,5 +79,5 @@ fn add_connection(
         return None;
     }
     let [first, second, third] = attempts.remove(position)?.connections;
-    Some([first?, second?, third?])
+    Some((id.get_kind(), [first?, second?, third?]))
 }

@@ -95,7 +95,14 @@ impl Session {
         let Candidate { connections, remote, identity, confirmation } = candidate;
         let mut tasks = JoinSet::new();
         if let Some(stream) = confirmation {
-            tasks.spawn(local.write(peer.create_proof(connections.get_version()), stream));
+            tasks.spawn(local.write(peer.create_proof(), stream));
+        }
+        if let Some(authenticator) = &peer.authenticator {
+            let validity = authenticator.get_remaining_validity(&identity.certificate);
+            tasks.spawn(async move {
+                tokio::time::sleep(validity).await;
+                Err(SessionError::Expired)
+            });
         }
         let queued_bytes = Arc::<QueuedBytes>::default();
         let outboxes = PriorityClass::ALL.map(|priority_class| {
@@ -133,6 +140,9 @@ impl Session {
         };
         let mut probe_timer = tokio::time::interval(PROBE_INTERVAL);
         probe_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        // The other end may start only once it has this end's hello. QUIC sends a lost one again
+        // after up to three round trips, and the answer takes another.
+        let last_heard = Instant::now() + connections.control.rtt() * 4;
         let session = Self {
             remote,
             identity,
@@ -145,7 +155,7 @@ impl Session {
             delivery_budget: peer.delivery_budget.clone(),
             probe_timer,
             start: Instant::now(),
-            last_heard: Instant::now(),
+            last_heard,
         };
         (session, handle)
     }

@@ -161,6 +161,28 @@ async fn probe_replies_count_at_a_long_round_trip() {
 }
 
 #[tokio::test]
+async fn session_begins_at_a_round_trip_above_the_silence_timeout() {
+    let network = Network::new(2, create_conditions(8000.0, 0.0));
+    let [first, mut second] = connect_leaders(&network).await;
+    first.send(PriorityClass::Bulk, "hold");
+    assert_eq!(receive_message(&mut second).await, (PriorityClass::Bulk, "hold".into()));
+}
+
+#[tokio::test]
+async fn dialling_backs_off_while_attempts_arrive_and_none_completes() {
+    let network = Network::new(7, create_conditions(10_000.0, 0.0));
+    let _leaders = [0, 1].map(|region| Leader::start(network.create_config((region, 1)), 5));
+    let count_datagrams =
+        || -> u64 { network.relay.get_statistics().iter().map(|it| it.forwarded_datagrams).sum() };
+    // Arrivals begin after 5 s, the backoff after 10 s, and the relay delays the rest by 8 s.
+    sleep(Duration::from_secs(22)).await;
+    let start_count = count_datagrams();
+    sleep(Duration::from_secs(4)).await;
+    let count = count_datagrams() - start_count;
+    assert!(count < 1100, "{count} datagrams were sent in 4 s");
+}
+
+#[tokio::test]
 async fn background_yields_to_bulk() {
     let network = create_network();
     let [first, mut second] = connect_leaders(&network).await;

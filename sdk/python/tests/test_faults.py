@@ -1,5 +1,6 @@
 """Retries, timeouts and unknown outcomes while replicas fail."""
 
+import json
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -9,7 +10,7 @@ from pathlib import Path
 import pytest
 from local_cluster import LocalCluster, build_transfer, run_zledger, wait_until
 
-from zledger import Client, Outcome, OutcomeUnknownError, Status, UnavailableError
+from zledger import Client, Config, Outcome, OutcomeUnknownError, Status, UnavailableError
 
 
 def test_no_request_fails_while_leaders_are_killed_and_paused(
@@ -83,6 +84,29 @@ def test_write_that_reached_no_replica_is_unavailable(cluster: LocalCluster) -> 
         pinned.send_transfer(build_transfer("sg:1:1", "sg:1:2", "1"))
 
 
+def test_region_that_has_long_had_no_leader_refuses_definitely(cluster: LocalCluster) -> None:
+    payer, payee = cluster.open_account("sg", 1, "10"), cluster.open_account("sg", 1)
+    bank, survivor = cluster.create_client("bank-1"), cluster.wait_for_leader("sg")
+    config = cluster.load_pinned_config("bank-1", "sg", survivor)
+    with Client(config) as pinned, ExitStack() as faults:
+        for index, _ in enumerate(Config.load(cluster.directory, "bank-1").regions["sg"]):
+            if index != survivor:
+                faults.enter_context(cluster.inject_fault("kill", "restart", "sg", index))
+
+        def has_no_leader() -> bool:
+            status = json.loads(run_zledger("status", "--json", "--cluster", cluster.directory))
+            return status["summaries"]["sg"]["leader"] is None
+
+        wait_until("the leader steps down", has_no_leader)
+        # The read lasts longer than a replica waits for an election.
+        with pytest.raises(UnavailableError):
+            pinned.with_timeout(4).get_account(payer)
+        with pytest.raises(UnavailableError):
+            bank.with_timeout(10).send_transfer(build_transfer(payer, payee, "1"))
+    cluster.wait_for_leader("sg")
+    assert bank.get_account(payee).available == 0
+
+
 def test_receipts_are_verified_across_a_key_rotation(cluster: LocalCluster, tmp_path: Path) -> None:
     payer, payee = cluster.open_account("fra", 3, "10"), cluster.open_account("fra", 3)
     receipt_path = tmp_path / "receipts.jsonl"
@@ -100,3 +124,21 @@ def test_receipts_are_verified_across_a_key_rotation(cluster: LocalCluster, tmp_
     ]
     verdict = run_zledger("audit", "verify-receipt", receipt_path, *map(str, trust_options))
     assert "verified results: 2;" in verdict
+
+
+def test_keys_that_another_region_reports_are_saved(cluster: LocalCluster, tmp_path: Path) -> None:
+    receipt_path = tmp_path / "receipts.jsonl"
+    bank = cluster.create_client("bank-3", receipt_path)
+
+    def list_sets(region: str) -> set[str]:
+        output = run_zledger("admin", "--cluster", cluster.directory, "members", region, "--json")
+        return set(json.loads(output)["sets"])
+
+    bank.open_account("fra:3:900001", "EUR")
+    run_zledger("admin", "--cluster", cluster.directory, "rotate-key", "fra", "--timeout=60")
+    wait_until("sg knows the sets of fra", lambda: list_sets("sg") >= list_sets("fra"))
+    bank.open_account("sg:3:900001", "EUR")
+    bank.open_account("fra:3:900002", "EUR")
+    trust_root = cluster.directory / "trust-root.json"
+    verdict = run_zledger("audit", "verify-receipt", receipt_path, "--trust-root", trust_root)
+    assert "verified results: 3;" in verdict

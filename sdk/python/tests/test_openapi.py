@@ -1,17 +1,23 @@
 """schemathesis compares a running cluster with its own OpenAPI description, in each role."""
 
+import json
 import os
+import ssl
 import subprocess
 import sys
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
+from urllib.request import urlopen
 
 import pytest
 from local_cluster import LocalCluster, build_transfer, run_cluster
+from pydantic import BaseModel
 
-from zledger import Config
+from zledger import Config, models, reports
+from zledger.events import REASONS
 
 CREDENTIALS = ("bank-1", "treasury", "operator", "auditor")
 SEED = os.environ.get("ZLEDGER_SCHEMATHESIS_SEED", "1")
@@ -19,6 +25,27 @@ EXAMPLE_COUNT = os.environ.get("ZLEDGER_SCHEMATHESIS_EXAMPLES", "15")
 TIMEOUT_SECONDS = 900
 # The statuses with which the API refuses a request. A list with too many items gets 413.
 CONFIGURATION = "checks.negative_data_rejection.expected-statuses = [400, 403, 404, 405, 413]"
+
+# The schemas of the models that have another name.
+SCHEMA_NAMES = {"BatchReply": "BatchReply_String", "Outcome": "Outcome_String"}
+# What the SDK omits on purpose: constants, what the signed sets say, and a filter that it lacks.
+OMITTED_PROPERTIES = {
+    "Problem": {"title", "type"},
+    "MemberSets": {"members", "region"},
+    "StatementPage": {"direction"},
+}
+# The SDK sends no administration command, and no receipt has a refund.
+REASONS_WITHOUT_RECEIPT = (
+    "invalid_command",
+    "credential_revoked",
+    "self_revocation",
+    "role_mismatch",
+    "bank_not_found",
+    "identifier_in_use",
+    "home_region_mismatch",
+    "channel_stopped",
+    "unknown",
+)
 
 Run = Future[subprocess.CompletedProcess[str]]
 
@@ -74,3 +101,37 @@ def test_api_matches_its_description(runs: dict[str, Run], credential: str) -> N
     result = runs[credential].result()
     sys.stdout.write(result.stdout + result.stderr)
     assert result.returncode == 0
+
+
+@pytest.fixture(scope="module")
+def schemas(cluster: LocalCluster) -> dict[str, Any]:
+    config = Config.load(cluster.directory, "bank-1")
+    context = ssl.create_default_context(cafile=config.ca_certificate)
+    context.load_cert_chain(config.certificate, config.key)
+    address = config.regions["sg"][0].removeprefix("https://")
+    with urlopen(f"https://{address}/openapi.json", context=context) as reply:
+        return dict(json.load(reply)["components"]["schemas"])
+
+
+def list_properties(schemas: dict[str, Any], schema: dict[str, Any]) -> set[str]:
+    if "$ref" in schema:
+        return list_properties(schemas, schemas[schema["$ref"].rpartition("/")[2]])
+    parts = (list_properties(schemas, part) for part in schema.get("allOf", ()))
+    return set(schema.get("properties", ())).union(*parts)
+
+
+def test_models_have_the_properties_of_their_schemas(schemas: dict[str, Any]) -> None:
+    _, failed_item = schemas["BatchReply_String"]["properties"]["results"]["items"]["oneOf"]
+    schemas = schemas | {"FailedItem": failed_item}
+    differences = {}
+    for name, model in (vars(models) | vars(reports)).items():
+        if isinstance(model, type) and issubclass(model, BaseModel) and model.model_fields:
+            fields = {field.alias or key for key, field in model.model_fields.items()}
+            schema = schemas[SCHEMA_NAMES.get(name, name)]
+            differences[name] = fields ^ list_properties(schemas, schema)
+    assert {name: names for name, names in differences.items() if names} == OMITTED_PROPERTIES
+
+
+def test_receipts_can_have_each_reason_of_a_request_or_decision(schemas: dict[str, Any]) -> None:
+    assert schemas["Reason"]["enum"] == [*REASONS, *REASONS_WITHOUT_RECEIPT]
+    assert schemas["OutcomeStatus"]["enum"] == list(models.Status)

@@ -5,6 +5,7 @@ from datetime import UTC, datetime, timedelta, timezone
 from decimal import Decimal
 from pathlib import Path
 from uuid import uuid4
+from zoneinfo import ZoneInfo
 
 import pytest
 from local_cluster import LocalCluster, build_transfer, run_zledger, wait_until
@@ -164,3 +165,16 @@ def test_iso20022_message_settles_once(cluster: LocalCluster) -> None:
     assert (miscounted.group_status, miscounted.group_reason) == ("RJCT", "AM18")
     with pytest.raises(RefusedError, match="FF01"):
         bank.submit_iso20022("sg", b"<Document>")
+
+
+def test_receipt_matches_any_representation_of_the_request(cluster: LocalCluster) -> None:
+    payer, payee = cluster.open_account("sg", 1, "10"), cluster.open_account("sg", 1)
+    bank = cluster.create_client("bank-1")
+    # Daylight saving time repeats this hour, so the value equals no time of another zone.
+    deadline = datetime(2037, 10, 25, 2, 30, tzinfo=ZoneInfo("Europe/Berlin"))
+    fields = dict(build_transfer(payer, payee, "1")) | {"deadline": deadline, "reference": ""}
+    request = TransferRequest.model_validate(fields)
+    assert bank.send_transfer(request).status is Status.SETTLED
+    assert bank.send_transfers([request])[0].id == str(request.id)
+    outcome = bank.change_account(payer, "freeze", str(uuid4()).upper())  # type: ignore[arg-type]
+    assert outcome.status is Status.SETTLED

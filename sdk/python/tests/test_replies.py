@@ -1,5 +1,6 @@
 """A genuine reply to another request is an error, on every route."""
 
+import json
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
@@ -88,3 +89,23 @@ def test_reply_below_min_checkpoint_is_an_error(cluster: LocalCluster, tmp_path:
             lambda: client.get_account("sg:1:404404", region="fra"),
             lambda: later_client.get_account("sg:1:404404", region="fra"),
         )
+
+
+def test_invalid_member_set_is_not_saved(cluster: LocalCluster, tmp_path: Path) -> None:
+    execute_call = Transport.execute_call
+
+    def add_invalid_set(transport: Transport, call: Call, timeout: float) -> bytes:
+        body = execute_call(transport, call, timeout)
+        is_target = call.path == "/v1/member-sets"
+        return json.dumps(json.loads(body) | {"sets": ["AAAA"]}).encode() if is_target else body
+
+    config, path = Config.load(cluster.directory, "bank-1"), tmp_path / "receipts"
+    with (
+        Client(config, timeout=TIMEOUT_SECONDS, receipt_file=path) as client,
+        pytest.MonkeyPatch.context() as patch,
+    ):
+        patch.setattr(Transport, "execute_call", add_invalid_set)
+        patch.setattr("zledger.client.MEMBER_SET_REFRESH_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
+        with pytest.raises(OutcomeUnknownError):
+            client.send_transfer(build_transfer("sg:1:404404", "sg:1:404405", "1"))
+    assert list(tmp_path.iterdir()) == [path]

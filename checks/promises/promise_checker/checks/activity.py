@@ -1,7 +1,5 @@
 """Feeds, statements and the banks' reconciliation rows state exactly what the chain records."""
 
-import json
-import re
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from itertools import accumulate, pairwise
@@ -139,23 +137,13 @@ def _tally(entries: list[Entry], currency: str) -> Json:
 def check_repeatable_statements(history: History, _: Model, findings: Findings) -> None:
     """Once a statement is closed, every replica returns the same reply to the same request."""
     first_pulls: dict[str, Exchange] = {}
-    upgrade_end = history.find_activation()[0]
     for statement in list_statements(history):
         exchange = statement.exchange
         if (first := first_pulls.get(exchange.path)) and first.end < exchange.start:
             subject = "same replica" if first.replica == exchange.replica else "other replica"
-            replies = [exchange.reply, first.reply]
-            if first.start < upgrade_end:
-                replies = list(map(_remove_parsed_summaries, replies))
-            findings.expect_true(subject, replies[0] == replies[1], exchange, first)
+            findings.expect_true(subject, exchange.reply == first.reply, exchange, first)
         elif statement.is_closed:
             first_pulls.setdefault(exchange.path, exchange)
-
-
-def _remove_parsed_summaries(reply: Json) -> str:
-    """Return a statement without the `iso20022` fields that release 0.1 does not render."""
-    text = reply if isinstance(reply, str) else json.dumps(reply, separators=(",", ":"))
-    return re.sub(r'(?<=\]"),"iso20022":\{[^}]*\}', "", text)
 
 
 def check_statement_coverage(history: History, _: Model, findings: Findings) -> None:

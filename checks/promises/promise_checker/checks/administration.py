@@ -3,7 +3,7 @@
 import json
 from collections import Counter
 
-from promise_checker.formats import LATEST_VERSION, Position, decode_receipt
+from promise_checker.formats import Position, decode_receipt
 from promise_checker.history import ADMIN_COMMAND_PATH, SETTINGS_PATH, History, get_position
 from promise_checker.model import Model
 from promise_checker.record import Exchange, Json
@@ -86,15 +86,19 @@ def _apply_replacements(history: History, region: str, voters: list[int]) -> lis
 
 
 def check_protocol_versions(history: History, _: Model, findings: Findings) -> None:
-    """No receipt has the latest version before its activation, which every replica then keeps."""
+    """No receipt has a version before its activation, which every replica then keeps."""
     start, end = history.find_activation()
+    final_version = history.get_final_version()
+    max_early_version = min(history.record.trust_root["version"], final_version - 1)
     for exchange, receipt in history.receipts:
         if exchange.end < start:
-            findings.expect_true("early receipt", receipt.version < LATEST_VERSION, exchange)
+            findings.expect_true("early receipt", receipt.version <= max_early_version, exchange)
+        else:
+            findings.expect_true("late receipt", receipt.version <= final_version, exchange)
     for exchange in history.exchanges:
         if exchange.path == SETTINGS_PATH and exchange.status == 200 and exchange.start > end:
             version = exchange.reply["protocol_version"]
-            findings.expect_equal("active version", version, LATEST_VERSION, exchange)
+            findings.expect_equal("active version", version, final_version, exchange)
 
 
 def check_audits(history: History, model: Model, findings: Findings) -> None:

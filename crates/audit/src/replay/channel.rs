@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    ChannelSummary, Currency, Flows, Head, HoldBatch, MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, Reason,
-    Refusal, RegionId, Transfer,
+    ChannelSummary, Currency, Flows, Head, HoldBatch, MAX_CHANNEL_BATCH_SIZE, OutcomeBatch,
+    ProtocolVersion, Reason, Refusal, RegionId, Transfer,
 };
 
 use super::spill::ChannelSpill;
@@ -18,17 +18,22 @@ use super::{Fault, require_rule};
 pub struct Channel {
     pub sent_count: u64,
     pub resolved_count: u64,
+    /// The number of holds that stay open before an ended one, and the first of them.
+    skipped: Option<(u64, u64)>,
     pub decided_count: u64,
     pub is_stopped: bool,
     /// While the link is autonomous, the number of holds that it may send.
     pub send_limit: Option<u64>,
+    /// The `decided_count` of the peer's final head, if the current block has recorded one.
+    #[serde(skip)]
+    pub final_count: Option<u64>,
     flows: BTreeMap<Currency, Flows>,
     recorded_head: RecordedHead,
     hold_tree: Frontier,
     outcome_tree: Frontier,
     open_holds: HoldBatch,
     open_decisions: Vec<(Transfer, Option<Reason>)>,
-    /// The rest of the parcel that contains the oldest open hold.
+    /// The rest of the parcel that contains the hold at the cursor.
     oldest_holds: VecDeque<Transfer>,
     /// The offset of the next parcel in the file of holds.
     hold_offset: u64,
@@ -57,13 +62,14 @@ impl Channel {
         &mut self,
         transfer: &Transfer,
         time_ms: u64,
+        version: ProtocolVersion,
         spill: &mut ChannelSpill,
     ) -> io::Result<u64> {
         let sequence = self.sent_count;
         if self.open_holds.transfers.is_empty() {
-            (self.open_holds.first_sequence, self.open_holds.time_ms) = (sequence, time_ms);
+            self.open_holds.first_sequence = sequence;
         }
-        self.open_holds.transfers.push(transfer.clone());
+        self.open_holds.push_hold(transfer, time_ms, version);
         self.flows.entry(transfer.currency).or_default().sent.record(transfer.amount);
         self.sent_count += 1;
         if self.open_holds.transfers.len() == MAX_CHANNEL_BATCH_SIZE {
@@ -79,12 +85,8 @@ impl Channel {
         refusal: Option<Reason>,
         spill: &mut ChannelSpill,
     ) -> Result<(), Fault> {
-        self.check_delivery(
-            "decision",
-            sequence,
-            self.decided_count,
-            self.recorded_head.sent_count,
-        )?;
+        let is_covered = self.is_anchored(sequence, self.recorded_head.sent_count);
+        check_delivery("decision", sequence, self.decided_count, is_covered)?;
         let flows = self.flows.entry(transfer.currency).or_default();
         refusal.map_or(&mut flows.credited, |_| &mut flows.refused).record(transfer.amount);
         self.open_decisions.push((transfer.clone(), refusal));
@@ -95,24 +97,28 @@ impl Channel {
         Ok(())
     }
 
-    /// Releases the oldest open hold, or refunds it for `refusal`, and returns its transfer.
+    /// Releases the next hold, or refunds it for `refusal`, and returns its transfer. A final head
+    /// lets it skip holds. Its count bounds the decided ones if the region `has_unique_numbers`.
     pub fn end_hold(
         &mut self,
         sequence: u64,
         refusal: Option<Reason>,
+        has_unique_numbers: bool,
         spill: &mut ChannelSpill,
     ) -> Result<Transfer, Fault> {
-        self.check_delivery(
-            "ending",
-            sequence,
-            self.resolved_count,
-            self.recorded_head.decided_count,
-        )?;
-        if self.oldest_holds.is_empty() && self.hold_offset < spill.holds.get_length() {
-            self.oldest_holds = spill.holds.read_value(&mut self.hold_offset)?;
+        while self.final_count.is_some() && self.get_cursor() < sequence {
+            self.take_hold(sequence, spill)?;
+            self.skipped.get_or_insert((0, self.resolved_count)).0 += 1;
         }
-        let transfer = (self.oldest_holds.pop_front())
-            .ok_or_else(|| Fault::Rule(format!("hold {sequence} ends before it was sent")))?;
+        let is_covered = self.final_count.is_some()
+            || self.is_anchored(sequence, self.recorded_head.decided_count);
+        check_delivery("ending", sequence, self.get_cursor(), is_covered)?;
+        let is_undecided = self.final_count.is_some_and(|count| sequence >= count);
+        let is_consistent = is_undecided == (refusal == Some(Reason::ChannelStopped));
+        require_rule(is_consistent || !has_unique_numbers, || {
+            format!("the ending of hold {sequence} contradicts the peer's count of decided holds")
+        })?;
+        let transfer = self.take_hold(sequence, spill)?;
         let flows = self.flows.entry(transfer.currency).or_default();
         refusal.map_or(&mut flows.released, |_| &mut flows.refunded).record(transfer.amount);
         if let Some(reason) = refusal {
@@ -141,33 +147,34 @@ impl Channel {
             holds: self.hold_tree.head(),
             outcomes: self.outcome_tree.head(),
             sent_count: self.sent_count,
-            resolved_count: self.resolved_count,
+            resolved_count: self.skipped.map_or(self.resolved_count, |(_, first)| first),
             decided_count: self.decided_count,
             flows: self.flows.clone(),
             is_stopped: self.is_stopped,
         }
     }
 
-    /// Consuming each number exactly at the cursor is what gives a hold at most one of each step.
-    fn check_delivery(
-        &self,
-        step: &str,
-        sequence: u64,
-        cursor: u64,
-        limit: u64,
-    ) -> Result<(), Fault> {
-        require_rule(sequence == cursor, || {
-            format!("the {step} is for hold {sequence}; expected {cursor}")
-        })?;
-        require_rule(sequence < limit && !self.is_stopped, || {
-            format!("the {step} of hold {sequence} is not covered by a head of a trusted peer")
-        })
+    fn get_cursor(&self) -> u64 {
+        self.resolved_count + self.skipped.map_or(0, |(count, _)| count)
+    }
+
+    /// Returns the hold at the cursor, for the ending of the hold `sequence`.
+    fn take_hold(&mut self, sequence: u64, spill: &mut ChannelSpill) -> Result<Transfer, Fault> {
+        if self.oldest_holds.is_empty() && self.hold_offset < spill.holds.get_length() {
+            self.oldest_holds = spill.holds.read_value(&mut self.hold_offset)?;
+        }
+        (self.oldest_holds.pop_front())
+            .ok_or_else(|| Fault::Rule(format!("hold {sequence} ends before it was sent")))
+    }
+
+    fn is_anchored(&self, sequence: u64, anchor_count: u64) -> bool {
+        sequence < anchor_count && !self.is_stopped
     }
 
     fn close_holds(&mut self, spill: &mut ChannelSpill) -> io::Result<()> {
         self.hold_tree.push(self.open_holds.compute_hash());
         spill.holds.append_value(&self.open_holds.transfers)?;
-        self.open_holds.transfers.clear();
+        self.open_holds.start_next();
         Ok(())
     }
 
@@ -182,4 +189,14 @@ impl Channel {
         self.open_decisions.clear();
         Ok(())
     }
+}
+
+/// Consuming each number exactly at the cursor is what gives a hold at most one of each step.
+fn check_delivery(step: &str, sequence: u64, cursor: u64, is_covered: bool) -> Result<(), Fault> {
+    require_rule(sequence == cursor, || {
+        format!("the {step} is for hold {sequence}; expected {cursor}")
+    })?;
+    require_rule(is_covered, || {
+        format!("the {step} of hold {sequence} is not covered by a head of a trusted peer")
+    })
 }

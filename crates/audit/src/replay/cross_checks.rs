@@ -1,22 +1,27 @@
-//! The checks that compare regions, once each has passed by itself.
+//! The checks that compare the regions whose blocks have passed by themselves.
 //!
 //! Heads come first. Once all regions agree on each other's certified heads, a transfer that
 //! differs between two of them is the fault of the one that received it.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use serde::Serialize;
+use zledger_merkle::Frontier;
+use zledger_types::encoding::Format;
 use zledger_types::{
     AuditTree, CertifiedHead, Checkpoint, Genesis, Reason, RegionId, Transfer, TreeHead,
 };
 
 use super::forks::prove_fork;
 use super::region::RegionReplay;
-use crate::checkpoints::CheckpointChain;
+use crate::checkpoints::{CheckpointChain, HeadFaults};
+use crate::export::StartStatements;
+use crate::finding::merge_finding;
 use crate::readable::get_region_name;
 use crate::record_file::flatten_lists;
-use crate::{Evidence, Failure, Finding, FindingKind, SignedCommitment};
+use crate::{Evidence, Failure, Finding, FindingKind, Manifest, SignedCommitment};
 
 /// The transfers from one region to another: `sent = released + refunded + open`.
 #[derive(Clone, Debug, Serialize)]
@@ -39,39 +44,178 @@ pub struct ChannelReport {
 
 pub struct CrossChecks<'a> {
     pub genesis: &'a Genesis,
+    pub manifest: &'a Manifest,
+    pub starts: StartStatements,
+    /// The regions whose blocks have passed by themselves.
     pub regions: &'a [RegionReplay],
+    /// The regions with two chains of member sets, of which `genesis` has one.
+    pub forked_regions: BTreeSet<RegionId>,
 }
 
 impl CrossChecks<'_> {
-    /// Checks the alarms and the heads of other regions that `recorder` recorded.
-    pub fn check_records(&self, recorder: RegionId) -> Result<(), Failure> {
-        let replay = &self.regions[recorder.index()];
-        if let Some(alarm) = replay.state.machine.alarms.first() {
-            let finding = Finding::from_evidence(self.genesis, &Evidence::Alarm(alarm.clone()))
-                .or_else(|| Finding::from_unproven_alarm(self.genesis, recorder, alarm));
-            let cause = "it recorded an alarm that proves nothing";
-            return Err(finding.map_or_else(
-                || self.report_fault(recorder, FindingKind::RuleViolation, cause),
-                Into::into,
-            ));
+    pub fn list_replayed(&self) -> impl Iterator<Item = RegionId> {
+        self.regions.iter().map(|it| it.state.machine.region)
+    }
+
+    /// Returns whether `region` was replayed up to the same export as the others.
+    pub fn is_current(&self, region: RegionId) -> bool {
+        self.find_replay(region).is_some() && !self.manifest.is_omitted(region)
+    }
+
+    /// Describes what is not checked of a `region` that is accused or not current.
+    pub fn describe_unchecked(&self, region: RegionId) -> String {
+        let name = get_region_name(self.genesis, region);
+        match self.find_replay(region).map(|it| it.state.export.height) {
+            None => format!("the blocks, heads and channels of {name}"),
+            Some(height) if !self.is_current(region) => {
+                format!("the blocks and heads of {name} above height {height}, and its channels")
+            }
+            Some(_) if self.forked_regions.contains(&region) => {
+                format!("the heads and channels of {name}")
+            }
+            Some(_) => format!("the channels of {name}"),
         }
-        replay.spill.recorded_heads.read_values().try_for_each(|record| {
-            let (height, certified) = record?;
-            self.check_head(recorder, height, &certified)
+    }
+
+    /// Returns a finding for each alarm that `recorder` recorded.
+    pub fn check_alarms(&self, recorder: RegionId) -> impl Iterator<Item = Finding> {
+        let alarms = self.get_replay(recorder).state.machine.alarms.iter();
+        // Evidence with the keys of the other side of a fork cannot be verified.
+        alarms.filter(|it| !self.forked_regions.contains(&it.region)).map(move |alarm| {
+            let cause = "it recorded an alarm that proves nothing";
+            Finding::from_evidence(self.genesis, &Evidence::Alarm(alarm.clone()))
+                .or_else(|| Finding::from_unproven_alarm(self.genesis, recorder, alarm))
+                .unwrap_or_else(|| {
+                    Finding::new(self.genesis, recorder, FindingKind::RuleViolation, cause)
+                })
         })
     }
 
-    /// Checks every checkpoint, and returns the tree of them.
-    pub fn check_checkpoints(&self) -> Result<TreeHead, Failure> {
-        let files = self.regions.iter().map(|replay| &replay.spill.checkpoints);
+    /// Checks the heads of other regions that `recorder` recorded, and adds to `findings`.
+    pub fn check_records(&self, recorder: RegionId, findings: &mut Vec<Finding>) -> io::Result<()> {
+        self.get_replay(recorder).spill.recorded_heads.read_values().try_for_each(|record| {
+            let (height, certified) = record?;
+            self.check_new_head(recorder, height, &certified, findings)
+        })
+    }
+
+    /// Checks every checkpoint of `regions`, and returns the tree of them. A fault of a head goes
+    /// to `findings`, and does not end the check.
+    pub fn check_checkpoints(
+        &self,
+        regions: &[RegionId],
+        findings: &mut Vec<Finding>,
+    ) -> Result<TreeHead, Failure> {
+        let mut head_faults = HeadFaults::new();
+        let result = self.follow_checkpoints(regions, findings, &mut head_faults);
+        for (region, finding) in head_faults {
+            // The keys of a region that is not current may be unknown.
+            let is_certain = self.is_current(region) || finding.evidence.is_some();
+            if is_certain && !self.is_accused(region, findings) {
+                merge_finding(findings, finding);
+            }
+        }
+        result
+    }
+
+    /// Removes the region from a rollback that rests on nothing but the manifest's `start_height`s.
+    /// A part of an earlier export looks the same.
+    pub fn withdraw_unproven_rollback(&self, finding: &mut Finding) -> io::Result<()> {
+        let region = finding.region.as_deref().and_then(|it| self.genesis.find_region(it));
+        if let Some(replay) = region.and_then(|it| self.find_replay(it))
+            && finding.kind == FindingKind::Rollback
+            && finding.evidence.is_none()
+        {
+            *finding = self.find_proven_rollback(replay)?.unwrap_or_else(|| {
+                let name = &replay.state.export.region;
+                let detail = format!(
+                    "the export of {name} may be older than the others, because no signature \
+                     shows their order; export again. {}",
+                    finding.detail
+                );
+                Finding::unattributed(FindingKind::Rollback, detail)
+            });
+        }
+        Ok(())
+    }
+
+    /// Returns a rollback of `origin` whose head was recorded before `origin` signed its statement.
+    /// Only the order with that recorder matters; an omitted region's copy has no provable order.
+    fn find_proven_rollback(&self, origin: &RegionReplay) -> io::Result<Option<Finding>> {
+        let region = origin.state.machine.region;
+        for recorder in self.regions {
+            if !self.is_signed_after_start(origin, recorder)? {
+                continue;
+            }
+            let checkpoints = recorder.spill.checkpoints.read_values::<(u64, Checkpoint)>();
+            let checkpoint_heads = checkpoints.filter_map(|record| {
+                let get_head = |(height, checkpoint): (u64, Checkpoint)| {
+                    Some((height, checkpoint.cut.0.get(region.index())?.clone()?))
+                };
+                record.map(get_head).transpose()
+            });
+            for record in recorder.spill.recorded_heads.read_values().chain(checkpoint_heads) {
+                let (height, certified) = record?;
+                if certified.head.region == region
+                    && certified.head.height() > origin.state.export.height
+                    && let Some(finding) =
+                        self.check_head(recorder.state.machine.region, height, &certified)?
+                    && finding.kind == FindingKind::Rollback
+                {
+                    return Ok(Some(finding));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns whether the nonce of the statement of `origin` is a hash over the blocks of
+    /// `recorder` up to its `start_height`, which therefore existed before.
+    fn is_signed_after_start(
+        &self,
+        origin: &RegionReplay,
+        RegionReplay { state, spill, .. }: &RegionReplay,
+    ) -> io::Result<bool> {
+        if origin.statement.statement.nonce != self.starts.create_challenge().compute_hash() {
+            return Ok(false);
+        }
+        let mut headers = Frontier::default();
+        for index in 0..state.export.start_height.min(state.export.height) {
+            headers.push(spill.read_block_hashes(index)?.header);
+        }
+        Ok(self.starts.contains_tree(headers.head()))
+    }
+
+    pub fn is_accused(&self, region: RegionId, findings: &[Finding]) -> bool {
+        self.is_known(region) && findings.iter().any(|it| it.accuses_region(self.genesis, region))
+    }
+
+    fn is_known(&self, region: RegionId) -> bool {
+        region.index() < self.genesis.regions().len()
+    }
+
+    fn find_replay(&self, region: RegionId) -> Option<&RegionReplay> {
+        self.regions.iter().find(|it| it.state.machine.region == region)
+    }
+
+    fn get_replay(&self, region: RegionId) -> &RegionReplay {
+        self.find_replay(region).expect("only a replayed region is checked")
+    }
+
+    fn follow_checkpoints(
+        &self,
+        regions: &[RegionId],
+        findings: &mut Vec<Finding>,
+        head_faults: &mut HeadFaults,
+    ) -> Result<TreeHead, Failure> {
+        let files = regions.iter().map(|region| &self.get_replay(*region).spill.checkpoints);
         let mut readers: Vec<_> =
             files.map(|file| file.read_values::<(u64, Checkpoint)>()).collect();
         let mut chain = CheckpointChain::default();
         loop {
-            let copies =
-                self.genesis.region_ids().zip(&mut readers).filter_map(|(region, reader)| {
-                    Some(reader.next()?.map(|(height, checkpoint)| (region, height, checkpoint)))
-                });
+            let copies = regions.iter().zip(&mut readers).filter_map(|(&region, reader)| {
+                Some(reader.next()?.map(|(height, checkpoint)| (region, height, checkpoint)))
+            });
             let copies = copies.collect::<io::Result<Vec<_>>>()?;
             let count_equal =
                 |checkpoint: &Checkpoint| copies.iter().filter(|it| it.2 == *checkpoint).count();
@@ -84,9 +228,11 @@ impl CrossChecks<'_> {
                     .report_checkpoint_fork(checkpoint.number, *source, *other)?
                     .into());
             }
-            let new_heads = chain.append(self.genesis, *source, checkpoint.clone());
+            let new_heads = chain.append(self.genesis, *source, checkpoint.clone(), head_faults);
             for certified in new_heads.map_err(Failure::Finding)? {
-                copies.iter().try_for_each(|it| self.check_head(it.0, it.1, &certified))?;
+                copies
+                    .iter()
+                    .try_for_each(|it| self.check_new_head(it.0, it.1, &certified, findings))?;
             }
         }
     }
@@ -97,8 +243,7 @@ impl CrossChecks<'_> {
         source: RegionId,
         destination: RegionId,
     ) -> Result<ChannelReport, Failure> {
-        let (sender, receiver) =
-            (&self.regions[source.index()], &self.regions[destination.index()]);
+        let (sender, receiver) = (self.get_replay(source), self.get_replay(destination));
         let (channel, files) = (
             &sender.state.machine.channels[destination.index()],
             &sender.spill.channels[destination.index()],
@@ -144,6 +289,22 @@ impl CrossChecks<'_> {
         })
     }
 
+    /// Adds the result of [`Self::check_head`] to `findings`, unless they name the head's region.
+    fn check_new_head(
+        &self,
+        recorder: RegionId,
+        recorded_at: u64,
+        certified: &Arc<CertifiedHead>,
+        findings: &mut Vec<Finding>,
+    ) -> io::Result<()> {
+        if !self.is_accused(certified.head.region, findings)
+            && let Some(finding) = self.check_head(recorder, recorded_at, certified)?
+        {
+            merge_finding(findings, finding);
+        }
+        Ok(())
+    }
+
     /// Checks a head that `recorder` has in its block `recorded_at`. A head that replay computed
     /// too is true whoever signed it, so signatures matter only to attribute a difference.
     fn check_head(
@@ -151,24 +312,34 @@ impl CrossChecks<'_> {
         recorder: RegionId,
         recorded_at: u64,
         certified: &Arc<CertifiedHead>,
-    ) -> Result<(), Failure> {
+    ) -> io::Result<Option<Finding>> {
         let (origin, height) = (certified.head.region, certified.head.height());
-        let has_head = match self.regions.get(origin.index()) {
+        let has_head = match self.find_replay(origin) {
             Some(replay) => replay.spill.has_head(&certified.head)?,
-            None => Some(false),
+            None => None,
         };
-        if has_head == Some(true) {
-            return Ok(());
+        // The export lacks the later blocks of such a region, and may lack its keys.
+        let is_partial = self.is_known(origin) && !self.is_current(origin);
+        if has_head == Some(true) || (is_partial && has_head.is_none()) {
+            return Ok(None);
         }
         // An honest `recorder` accepts retired keys until it knows the set that retires them.
         if let Err(cause) = certified.verify_as_evidence(self.genesis) {
+            if is_partial {
+                return Ok(None);
+            }
             let detail = format!("block {recorded_at} has an uncertified head: {cause}");
-            return Err(self.report_fault(recorder, FindingKind::RuleViolation, detail));
+            return Ok(Some(Finding::new(
+                self.genesis,
+                recorder,
+                FindingKind::RuleViolation,
+                detail,
+            )));
         }
         let (kind, cause) = match has_head {
             Some(_) => (FindingKind::Fork, "its exported blocks produce another"),
-            None if recorded_at > self.regions[recorder.index()].state.export.start_height => {
-                return Ok(());
+            None if recorded_at > self.get_replay(recorder).state.export.start_height => {
+                return Ok(None);
             }
             None => (FindingKind::Rollback, "its chain ends before that"),
         };
@@ -178,9 +349,9 @@ impl CrossChecks<'_> {
         );
         // A rollback has no evidence, because the export's statement is not bound to the head.
         let (replay, commitment) =
-            (&self.regions[origin.index()], SignedCommitment::Head(certified.clone()));
+            (self.get_replay(origin), SignedCommitment::Head(certified.clone()));
         let evidence = prove_fork(self.genesis, replay, AuditTree::Blocks, commitment)?;
-        Err(Finding { evidence, ..Finding::new(self.genesis, origin, kind, detail) }.into())
+        Ok(Some(Finding { evidence, ..Finding::new(self.genesis, origin, kind, detail) }))
     }
 
     fn report_checkpoint_fork(
@@ -189,7 +360,7 @@ impl CrossChecks<'_> {
         region: RegionId,
         other: RegionId,
     ) -> io::Result<Finding> {
-        let mut replays = [region, other].map(|region| &self.regions[region.index()]);
+        let mut replays = [region, other].map(|region| self.get_replay(region));
         replays.sort_by_key(|replay| replay.statement.statement.checkpoints.size);
         let commitment = SignedCommitment::Statement(replays[0].statement);
         let evidence = prove_fork(self.genesis, replays[1], AuditTree::Checkpoints, commitment)?;

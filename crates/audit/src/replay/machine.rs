@@ -78,6 +78,7 @@ impl Machine {
                 fault => fault,
             })?;
         }
+        self.channels.iter_mut().for_each(|channel| channel.final_count = None);
         self.event_count += block.events.len() as u64;
         let head = if block.header.is_signing_point {
             self.mark_signing_point(spill)?
@@ -92,10 +93,16 @@ impl Machine {
         keeps_unsendable: bool,
         spill: &mut Spill,
     ) -> std::io::Result<()> {
-        self.channels
-            .iter_mut()
-            .zip(&mut spill.channels)
-            .try_for_each(|(it, files)| it.close_channel_batches(keeps_unsendable, files))
+        spill.channels.iter_mut().enumerate().try_for_each(|(peer, files)| {
+            let keeps_unsendable = keeps_unsendable && !self.is_channel_final(peer);
+            self.channels[peer].close_channel_batches(keeps_unsendable, files)
+        })
+    }
+
+    /// Returns whether the rules of protocol version 3 for a stopped channel apply to `peer`.
+    fn is_channel_final(&self, peer: usize) -> bool {
+        self.administration.protocol_version >= ProtocolVersion::V3
+            && (self.channels[peer].is_stopped || self.channels[self.region.index()].is_stopped)
     }
 
     fn append_header(&mut self, header: &BlockHeader) -> Result<(), Fault> {
@@ -160,6 +167,7 @@ impl Machine {
                 require_rule(transfer.credit_account.region() == self.region, || {
                     "the credit account is in another region".into()
                 })?;
+                require_rule(!self.is_channel_final(peer), || "the channel is stopped".into())?;
                 self.channels[peer].add_decision(
                     sequence,
                     transfer,
@@ -237,6 +245,7 @@ impl Machine {
             sequence: channel.add_hold(
                 transfer,
                 get_unix_ms(self.time_ms),
+                self.administration.protocol_version,
                 &mut spill.channels[peer],
             )?,
         })
@@ -250,8 +259,14 @@ impl Machine {
         spill: &mut Spill,
     ) -> Result<Transfer, Fault> {
         let peer = self.require_peer(destination)?;
+        let has_final_head = self.channels[peer].final_count.is_some();
+        require_rule(has_final_head || !self.is_channel_final(peer), || {
+            "the channel is stopped, and the block has no final head".into()
+        })?;
+        let has_unique_numbers = !(has_final_head && self.channels[self.region.index()].is_stopped);
+        let spill = &mut spill.channels[peer];
         let transfer =
-            self.channels[peer].end_hold(sequence, refusal, &mut spill.channels[peer])?;
+            self.channels[peer].end_hold(sequence, refusal, has_unique_numbers, spill)?;
         self.accounts.end_hold(&transfer, refusal.is_some());
         Ok(transfer)
     }
@@ -270,6 +285,15 @@ impl Machine {
                 for certified in dependencies.iter().chain([head]) {
                     spill.recorded_heads.append_value(&(height, certified))?;
                 }
+            }
+            Control::RecordFinalHead(certified) => {
+                let peer = self.require_peer(certified.head.region)?;
+                let final_count = certified.head.find_final_count(self.region);
+                require_rule(final_count.is_some() && self.is_channel_final(peer), || {
+                    "a final head requires that both regions have stopped the channel".into()
+                })?;
+                self.channels[peer].final_count = final_count;
+                spill.recorded_heads.append_value(&(height, certified))?;
             }
             Control::WriteGlobalLog { first_index, entries, .. } => {
                 self.global_log.write_entries(*first_index, entries)?;
@@ -298,12 +322,15 @@ impl Machine {
                 require_rule(self.membership.record_set(endorsed).is_some(), || {
                     "the member set is not the next one, or is not endorsed".into()
                 })?;
-                genesis.add_member_set(endorsed).map_err(|error| Fault::Rule(error.to_string()))?;
             }
             Control::SetLinkState(peer, state) => {
                 let peer = self.require_peer(*peer)?;
                 let is_autonomous = state.mode == LinkMode::Autonomous;
                 self.channels[peer].send_limit = is_autonomous.then_some(state.target_count);
+            }
+            &Control::CountDownDrainLimits(elapsed_ms) => {
+                let get_count = |source: RegionId| self.channels[source.index()].decided_count;
+                self.administration.count_down_drain_limits(elapsed_ms, get_count);
             }
             Control::SetGlobalBase(_) | Control::SetReadableCheckpoint(_) => {}
         }

@@ -6,21 +6,25 @@ use std::time::Instant;
 use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
+use zledger_merkle::Frontier;
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{AccountId, Genesis, ProtocolVersion, SignedTreeHead, Statement};
+use zledger_types::{AccountId, Genesis, ProtocolVersion, SignedTreeHead};
 
 use super::accounts::Account;
+use super::authenticator::{Authenticator, StateKey};
 use super::machine::Machine;
 use super::pages::read_pages;
 use super::spill::Spill;
 use super::{Fault, ReplayOptions, require_rule};
 use crate::RegionExport;
-use crate::record_file::{RecordFile, add_path, flatten_lists};
+use crate::record_file::{PREFIX_BYTES, RecordFile, add_path, flatten_lists};
 
 const STATE_FILE_NAME: &str = "state";
 const CHUNK_ACCOUNT_COUNT: usize = 16_384;
+const CODE_RECORD_BYTES: u64 = PREFIX_BYTES + 16;
 
-/// The first record of the state file. Chunks of accounts follow it.
+/// The first record of the state file. Chunks of accounts follow it, and then the file's
+/// authentication code.
 #[derive(Serialize, Deserialize)]
 pub struct RegionState {
     /// A saved state applies only to the export that it was computed from.
@@ -32,6 +36,8 @@ pub struct RegionState {
     /// Whether all checks of this region alone have passed, and the accounts were freed.
     is_complete: bool,
     spill_lengths: Vec<u64>,
+    /// See [`RegionReplay::compute_file_codes`].
+    file_codes: Vec<[u8; 16]>,
 }
 
 impl Format for RegionState {
@@ -47,39 +53,67 @@ pub struct RegionReplay {
     pub spill: Spill,
     pub statement: SignedTreeHead,
     directory: PathBuf,
+    key: StateKey,
+    /// One for each item of `state.file_codes`.
+    authenticators: Vec<Authenticator>,
 }
 
 impl RegionReplay {
-    /// Resumes from the state in `directory`, or starts at the first block.
+    /// Resumes from the state in `directory` if it was saved with `key`, from the same `blocks`,
+    /// and is intact. Otherwise it starts at the first block.
     pub fn open(
         genesis: &Genesis,
         export: &RegionExport,
         statement: SignedTreeHead,
+        blocks: &RecordFile,
         directory: PathBuf,
+        key: StateKey,
     ) -> io::Result<Self> {
-        fs::create_dir_all(&directory).map_err(|error| add_path(&directory, error))?;
-        let path = directory.join(STATE_FILE_NAME);
-        let saved = path.try_exists()?.then(|| load_state(&path)).transpose()?.flatten();
-        let state = match saved.filter(|state| state.export == *export) {
-            Some(state) => state,
-            None => {
-                _ = fs::remove_file(&path);
-                RegionState {
-                    export: export.clone(),
-                    machine: Machine::new(genesis, statement.statement.region),
-                    account_count: 0,
-                    offset: 0,
-                    is_complete: false,
-                    spill_lengths: Vec::new(),
-                }
-            }
+        let open_files = |state: RegionState| -> io::Result<Self> {
+            let mut spill = Spill::open(&directory, genesis.regions().len(), &state.spill_lengths)?;
+            let authenticators = vec![Authenticator::new(&key); spill.list_files().count() + 1];
+            Ok(Self { state, spill, statement, directory: directory.clone(), key, authenticators })
         };
-        let spill = Spill::open(&directory, genesis.regions().len(), &state.spill_lengths)?;
-        Ok(Self { state, spill, statement, directory })
+        if let Ok(Some(state)) = load_state(&directory.join(STATE_FILE_NAME), &key)
+            && state.export == *export
+            && has_only_regular_files(&directory)?
+            && let Ok(mut replay) = open_files(state)
+            && replay.compute_file_codes(blocks)? == replay.state.file_codes
+        {
+            return Ok(replay);
+        }
+        let removal =
+            fs::symlink_metadata(&directory).map_or(Ok(()), |_| fs::remove_dir_all(&directory));
+        removal.and_then(|()| fs::create_dir(&directory)).map_err(|it| add_path(&directory, it))?;
+        open_files(RegionState {
+            export: export.clone(),
+            machine: Machine::new(genesis, statement.statement.region),
+            account_count: 0,
+            offset: 0,
+            is_complete: false,
+            spill_lengths: Vec::new(),
+            file_codes: Vec::new(),
+        })
     }
 
-    /// Calls `report_bytes` with the size of each page, and stops if that breaks.
+    /// Calls `report_bytes` with the size of each page, and stops if that breaks. A [`Fault::Rule`]
+    /// is always in blocks that the statement covers.
     pub fn run(
+        &mut self,
+        genesis: &Genesis,
+        file: &RecordFile,
+        options: &ReplayOptions,
+        report_bytes: impl Fn(u64) -> ControlFlow<()>,
+    ) -> Result<(), Fault> {
+        let result = self.apply_pages(genesis, file, options, &report_bytes);
+        if let Err(Fault::Rule(_)) = result {
+            self.require_signed(&hash_headers(file, options, || report_bytes(0))?)?;
+        }
+        result?;
+        if self.state.is_complete { Ok(()) } else { self.check_end(file) }
+    }
+
+    fn apply_pages(
         &mut self,
         genesis: &Genesis,
         file: &RecordFile,
@@ -97,7 +131,7 @@ impl RegionReplay {
                 let start = std::mem::replace(&mut self.state.offset, page.end_offset);
                 let is_interrupted = report_bytes(page.end_offset - start).is_break();
                 if is_interrupted || save_time.elapsed() >= options.save_interval {
-                    self.save_state()?;
+                    self.save_state(file)?;
                     save_time = Instant::now();
                 }
                 if is_interrupted {
@@ -105,20 +139,24 @@ impl RegionReplay {
                 }
             }
             Ok(())
-        })?;
-        if self.state.is_complete { Ok(()) } else { self.check_end() }
+        })
     }
 
-    fn check_end(&mut self) -> Result<(), Fault> {
-        let (machine, Statement { blocks, checkpoints, .. }) =
-            (&mut self.state.machine, self.statement.statement);
-        if machine.headers.head() != blocks {
-            return Err(Fault::Hash(format!(
-                "the {} exported blocks are not the {} that the region signed",
-                machine.headers.size(),
-                blocks.size
-            )));
+    fn require_signed(&self, headers: &Frontier) -> Result<(), Fault> {
+        let (actual, expected) = (headers.head(), self.statement.statement.blocks);
+        if actual == expected {
+            return Ok(());
         }
+        Err(Fault::Hash(format!(
+            "the {} exported blocks are not the {} that the region signed",
+            actual.size, expected.size
+        )))
+    }
+
+    fn check_end(&mut self, file: &RecordFile) -> Result<(), Fault> {
+        self.require_signed(&self.state.machine.headers)?;
+        let (machine, checkpoints) =
+            (&mut self.state.machine, self.statement.statement.checkpoints);
         require_rule(machine.global_log.tree.head() == checkpoints, || {
             "the checkpoints that the blocks commit are not those that the region signed".into()
         })?;
@@ -134,12 +172,21 @@ impl RegionReplay {
         }
         machine.close_channel_batches(false, &mut self.spill)?;
         self.state.is_complete = true;
-        Ok(self.save_state()?)
+        Ok(self.save_state(file)?)
     }
 
-    fn save_state(&mut self) -> io::Result<()> {
+    /// Returns the codes of the spill files, which must be synced, and of the replayed `blocks`.
+    fn compute_file_codes(&mut self, blocks: &RecordFile) -> io::Result<Vec<[u8; 16]>> {
+        let files = self.spill.list_files().map(|file| (&*file, file.get_length()));
+        (files.chain([(blocks, self.state.offset)]).zip(&mut self.authenticators))
+            .map(|((file, length), authenticator)| authenticator.compute_code(file, length))
+            .collect()
+    }
+
+    fn save_state(&mut self, blocks: &RecordFile) -> io::Result<()> {
         self.state.machine.keys.close_run(&mut self.spill.keys)?;
         self.state.spill_lengths = self.spill.sync()?;
+        self.state.file_codes = self.compute_file_codes(blocks)?;
         let path = self.directory.join(STATE_FILE_NAME);
         let temporary_path = path.with_extension("new");
         let mut file = RecordFile::open_for_append(&temporary_path, 0)?;
@@ -148,21 +195,73 @@ impl RegionReplay {
         while accounts.len() > 0 {
             file.append_value(&accounts.by_ref().take(CHUNK_ACCOUNT_COUNT).collect::<Vec<_>>())?;
         }
+        let length = file.sync()?;
+        file.append(&Authenticator::new(&self.key).compute_code(&file, length)?)?;
         file.sync()?;
         fs::rename(&temporary_path, &path).map_err(|error| add_path(&path, error))
     }
 }
 
-/// Returns `None` for a state of version 1, which lacks the send limits. The replay then starts again.
-fn load_state(path: &Path) -> io::Result<Option<RegionState>> {
-    let (file, mut offset) = (RecordFile::open_for_read(path, fs::metadata(path)?.len())?, 0);
-    let record = file.read_record(&mut offset)?;
-    if ProtocolVersion::of_encoding(&record) == ProtocolVersion::V1 {
+/// Returns the tree of all headers in `file`, and verifies their events. Stops if `poll` breaks.
+fn hash_headers(
+    file: &RecordFile,
+    options: &ReplayOptions,
+    poll: impl Fn() -> ControlFlow<()>,
+) -> Result<Frontier, Fault> {
+    std::thread::scope(|scope| {
+        let mut headers = Frontier::default();
+        for page in read_pages(scope, file, 0, options.hash_thread_count.get()) {
+            page?.blocks.iter().for_each(|it| headers.push(it.header.compute_hash()));
+            if poll().is_break() {
+                return Err(Fault::Interrupted);
+            }
+        }
+        Ok(headers)
+    })
+}
+
+/// A directory that came with the export can link to files that must not be truncated.
+fn has_only_regular_files(directory: &Path) -> io::Result<bool> {
+    let mut entries = fs::read_dir(directory)?;
+    entries.try_fold(!directory.is_symlink(), |result, it| Ok(result && it?.file_type()?.is_file()))
+}
+
+/// Returns `None` unless the file was saved with `key`.
+fn load_state(path: &Path, key: &StateKey) -> io::Result<Option<RegionState>> {
+    let length = fs::metadata(path)?.len();
+    let Some(end) = length.checked_sub(CODE_RECORD_BYTES) else { return Ok(None) };
+    let (file, mut offset, mut code_offset) = (RecordFile::open_for_read(path, length)?, 0, end);
+    if file.read_record(&mut code_offset)? != Authenticator::new(key).compute_code(&file, end)? {
         return Ok(None);
     }
+    let record = file.read_record(&mut offset)?;
     let mut state = RegionState::decode(&record).map_err(|error| add_path(path, error.into()))?;
-    let accounts =
-        flatten_lists::<(AccountId, Account)>(file.read_range(offset, file.get_length()));
+    let accounts = flatten_lists::<(AccountId, Account)>(file.read_range(offset, end));
     state.machine.accounts.table = accounts.collect::<io::Result<_>>()?;
     Ok(Some(state))
+}
+
+#[cfg(test)]
+mod tests {
+    use zledger_types::encoding::FormatSamples;
+
+    use super::*;
+
+    /// The state file stores accounts without a tag.
+    #[derive(Serialize, Deserialize)]
+    struct StoredAccount(Account);
+
+    impl Format for StoredAccount {
+        const TAG: Tag = Tag::AccountChunk;
+    }
+
+    #[test]
+    fn released_variants_are_unchanged() {
+        FormatSamples::default()
+            .add_shared::<crate::Evidence>()
+            .add_shared::<crate::SignedCommitment>()
+            .add_local::<RegionState>()
+            .add_local::<StoredAccount>()
+            .assert_compatible("audit.txt");
+    }
 }

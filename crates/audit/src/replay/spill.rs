@@ -67,16 +67,17 @@ impl Spill {
         })
     }
 
-    /// Returns the lengths, in the order in which [`Self::open`] opens the files.
+    /// Returns the lengths of the files.
     pub fn sync(&mut self) -> io::Result<Vec<u64>> {
+        self.list_files().map(RecordFile::sync).collect()
+    }
+
+    /// Iterates over the files, in the order in which [`Self::open`] opens them.
+    pub fn list_files(&mut self) -> impl Iterator<Item = &mut RecordFile> {
         let Self { heads, recorded_heads, checkpoints, keys, channels } = self;
         let channels =
             channels.iter_mut().flat_map(|it| [&mut it.holds, &mut it.refunds, &mut it.decisions]);
-        [heads, recorded_heads, checkpoints, keys]
-            .into_iter()
-            .chain(channels)
-            .map(RecordFile::sync)
-            .collect()
+        [heads, recorded_heads, checkpoints, keys].into_iter().chain(channels)
     }
 
     /// Returns whether replay computed `head` at its height, or `None` if that was not exported.

@@ -1,6 +1,7 @@
 //! Checks that all replicas of one region are on one chain with its witnesses.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures_util::future::join_all;
@@ -9,7 +10,7 @@ use zledger_types::{CertifiedHead, SignedTreeHead};
 
 use crate::checkpoints::find_head_fault;
 use crate::remote::Remote;
-use crate::{Failure, SignedCommitment};
+use crate::{Failure, Finding, SignedCommitment};
 
 /// What a region showed in one round.
 pub(super) struct Observation<'a> {
@@ -18,8 +19,10 @@ pub(super) struct Observation<'a> {
     /// It contains the witnesses, and all that the other replicas showed.
     pub statement: SignedTreeHead,
     pub head: Option<Arc<CertifiedHead>>,
-    /// The number of replicas that signed a statement.
-    pub replica_count: usize,
+    /// The replicas that signed a statement. Several URLs can lead to one.
+    pub signer_indexes: BTreeSet<u8>,
+    /// Present if the region served a member set of another one that conflicts with a known set.
+    pub member_set_fork: Option<Finding>,
 }
 
 impl Observation<'_> {
@@ -29,15 +32,9 @@ impl Observation<'_> {
         head.into_iter().chain([SignedCommitment::Statement(statement)]).collect()
     }
 
-    /// Verifies the signatures again, with the member sets that all regions have supplied since.
-    /// A region that lost a set, or a host that kept a retired key, does not supply that set.
+    /// See [`Remote::check_current_key`].
     pub fn check_current_keys(&self) -> Result<(), Failure> {
-        self.list_pins(self.statement).iter().try_for_each(|commitment| {
-            commitment.verify(&self.remote.genesis).map_err(|cause| {
-                let cause = format!("its key is retired at that height: {cause}");
-                self.remote.reject_reply(commitment.describe(), cause)
-            })
-        })
+        self.list_pins(self.statement).iter().try_for_each(|it| self.remote.check_current_key(it))
     }
 }
 
@@ -60,14 +57,20 @@ pub(super) async fn observe_region<'a>(
     let shown: Vec<_> =
         statements.chain(heads.iter().cloned().map(SignedCommitment::Head)).collect();
     let signers: Vec<_> = observations.iter().map(|it| it.remote).collect();
-    let replica_count = signers.len();
+    let signer_indexes = observations.iter().map(|it| it.statement.signature.replica).collect();
     for observation in observations {
         match observation.remote.attest(&shown).await {
             Ok(statement) => {
                 // Retires old keys, and covers the heads in the checkpoints of `statement`.
-                update_member_sets(&signers).await?;
+                let member_set_fork = update_member_sets(&signers).await?;
                 let head = heads.into_iter().max_by_key(|certified| certified.head.height());
-                return Ok(Observation { statement, head, replica_count, ..observation });
+                return Ok(Observation {
+                    statement,
+                    head,
+                    signer_indexes,
+                    member_set_fork,
+                    ..observation
+                });
             }
             Err(failure @ Failure::Finding(_)) => return Err(failure),
             Err(failure) => last_failure = Some(failure),
@@ -78,9 +81,9 @@ pub(super) async fn observe_region<'a>(
 
 /// Takes the first answer of `replicas`, which is not empty. Any of them may have stopped or been
 /// removed since it signed, and the read is linearizable on each.
-async fn update_member_sets(replicas: &[&Remote]) -> Result<(), Failure> {
+async fn update_member_sets(replicas: &[&Remote]) -> Result<Option<Finding>, Failure> {
     let mut updates: FuturesUnordered<_> =
-        replicas.iter().map(|replica| replica.update_member_sets()).collect();
+        replicas.iter().map(|replica| replica.merge_member_sets()).collect();
     loop {
         match updates.next().await.expect("the last update returns") {
             Err(Failure::Incomplete(_)) if !updates.is_empty() => {}
@@ -108,5 +111,11 @@ async fn observe_replica<'a>(
     {
         return Err(finding.into());
     }
-    Ok(Observation { remote, statement, head, replica_count: 1 })
+    Ok(Observation {
+        remote,
+        statement,
+        head,
+        signer_indexes: [statement.signature.replica].into(),
+        member_set_fork: None,
+    })
 }

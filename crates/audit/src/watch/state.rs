@@ -6,19 +6,22 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
-use zledger_types::{AuditTree, Checkpoint, Genesis, Hash};
+use zledger_types::{AuditTree, Checkpoint, Genesis, Hash, SignedTreeHead};
 
 use crate::checkpoints::CheckpointChain;
 use crate::members::{add_member_sets, encode_member_sets, find_fork};
 use crate::readable::{decode_evidence, encode_base64, get_region_name};
 use crate::{Finding, SignedCommitment};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// The history that every later one must extend.
 #[derive(Clone, Debug)]
 pub struct WatchState {
     pub(super) checkpoints: CheckpointChain,
+    /// The latest value of `checkpoints` whose tree a statement has. Only that can be verified when
+    /// it is loaded, so only that is saved.
+    pub(super) signed_checkpoints: Option<(CheckpointChain, SignedTreeHead)>,
     /// The verified witnesses of each region.
     pub(super) commitments: Vec<Vec<SignedCommitment>>,
     /// Present if the file has a member set that conflicts with a known one. Nothing else is loaded.
@@ -32,6 +35,9 @@ struct StateDocument {
     ledger: Hash,
     checkpoint_tree: Frontier,
     last_checkpoint: Option<String>,
+    /// `checkpoint_tree` without `last_checkpoint`. Version 1 lacks it.
+    #[serde(default)]
+    previous_checkpoint_tree: Frontier,
     commitments: BTreeMap<String, Vec<String>>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     member_sets: Vec<String>,
@@ -41,7 +47,12 @@ impl WatchState {
     /// Returns the state of a watcher that has seen nothing.
     pub fn new(genesis: &Genesis) -> Self {
         let commitments = vec![Vec::new(); genesis.regions().len()];
-        Self { checkpoints: CheckpointChain::default(), commitments, fork: None }
+        Self {
+            checkpoints: CheckpointChain::default(),
+            signed_checkpoints: None,
+            commitments,
+            fork: None,
+        }
     }
 
     /// Reads the file at `path` and verifies its signatures, so it may be another party's.
@@ -52,16 +63,22 @@ impl WatchState {
 
     /// Replaces the file at `path` atomically.
     pub fn save(&self, path: &Path, genesis: &Genesis) -> Result<()> {
-        let commitments =
-            genesis.region_ids().zip(&self.commitments).map(|(region, commitments)| {
-                let name = get_region_name(genesis, region).to_owned();
-                (name, commitments.iter().map(encode_base64).collect())
-            });
+        let (chain, statement) = self.signed_checkpoints.clone().unzip();
+        let (chain, mut commitments) = (chain.unwrap_or_default(), self.commitments.clone());
+        if let Some(commitment) = statement.map(SignedCommitment::Statement) {
+            let pinned = &mut commitments[commitment.get_region().index()];
+            pinned.extend((!pinned.contains(&commitment)).then_some(commitment));
+        }
+        let commitments = genesis.region_ids().zip(&commitments).map(|(region, commitments)| {
+            let name = get_region_name(genesis, region).to_owned();
+            (name, commitments.iter().map(encode_base64).collect())
+        });
         let document = StateDocument {
             version: VERSION,
             ledger: genesis.id(),
-            checkpoint_tree: self.checkpoints.tree.clone(),
-            last_checkpoint: self.checkpoints.last.as_ref().map(encode_base64),
+            checkpoint_tree: chain.tree,
+            previous_checkpoint_tree: chain.previous_tree,
+            last_checkpoint: chain.last.as_ref().map(encode_base64),
             commitments: commitments.collect(),
             member_sets: encode_member_sets(genesis),
         };
@@ -76,8 +93,11 @@ impl WatchState {
     }
 
     fn verify_document(document: StateDocument, genesis: &Genesis) -> Result<Self> {
-        let StateDocument { version, ledger, checkpoint_tree: tree, .. } = document;
-        ensure!(version == VERSION, "`version` is {version}; expected {VERSION}");
+        let StateDocument { version, ledger, .. } = document;
+        ensure!(
+            (1..=VERSION).contains(&version),
+            "`version` is {version}; expected 1 to {VERSION}"
+        );
         ensure!(
             ledger == genesis.id(),
             "`ledger` is {ledger}; the trust root's id is {}",
@@ -87,21 +107,57 @@ impl WatchState {
             let fork = Finding::from_evidence(genesis, &find_fork(&error).ok_or(error)?);
             return Ok(Self { fork, ..Self::new(genesis) });
         }
-        let last =
-            document.last_checkpoint.as_deref().map(decode_evidence::<Checkpoint>).transpose()?;
-        let is_last = |last: &Checkpoint| {
-            (last.number, last.cut.0.len()) == (tree.size(), genesis.regions().len())
-        };
-        ensure!(
-            last.as_ref().map_or(tree.size() == 0, is_last),
-            "`last_checkpoint` is not the last leaf of `checkpoint_tree`"
-        );
-        let mut state = Self { checkpoints: CheckpointChain { tree, last }, ..Self::new(genesis) };
+        let mut state = Self::new(genesis);
         for base64 in document.commitments.values().flatten() {
             let commitment: SignedCommitment = decode_evidence(base64)?;
-            commitment.verify(genesis)?;
+            commitment.verify_as_evidence(genesis)?;
             state.commitments[commitment.get_region().index()].push(commitment);
         }
+        state.signed_checkpoints = state.verify_checkpoints(document)?;
+        if let Some((chain, _)) = &state.signed_checkpoints {
+            state.checkpoints = chain.clone();
+        }
         Ok(state)
+    }
+
+    /// Returns the checkpoints of `document` with the witness that signs them. Nothing proves the
+    /// last checkpoint of version 1, so the watcher then verifies all again, against its witnesses.
+    fn verify_checkpoints(
+        &self,
+        document: StateDocument,
+    ) -> Result<Option<(CheckpointChain, SignedTreeHead)>> {
+        let tree = document.checkpoint_tree.head();
+        let statements =
+            self.commitments.iter().flatten().filter_map(|commitment| match commitment {
+                SignedCommitment::Statement(it) if it.statement.checkpoints.size == tree.size => {
+                    Some(*it)
+                }
+                _ => None,
+            });
+        let statement = statements.clone().find(|it| it.statement.checkpoints == tree);
+        let is_signature_optional =
+            tree.size == 0 || (document.version == 1 && statements.count() == 0);
+        ensure!(
+            statement.is_some() || is_signature_optional,
+            "no statement in `witnesses` signs `checkpoint_tree`, whose root is {}",
+            tree.root
+        );
+        if document.version == 1 || tree.size == 0 {
+            return Ok(None);
+        }
+        let mut chain =
+            CheckpointChain { tree: document.previous_checkpoint_tree, ..Default::default() };
+        let is_last = tree.size - 1 == chain.tree.size();
+        let last = (document.last_checkpoint.filter(|_| is_last)).with_context(|| {
+            format!("`last_checkpoint` is not leaf {} of `checkpoint_tree`", tree.size)
+        })?;
+        chain.push_checkpoint(decode_evidence(&last)?);
+        let has_all_regions = |last: &Checkpoint| last.cut.0.len() == self.commitments.len();
+        ensure!(
+            chain.tree == document.checkpoint_tree
+                && chain.last.as_ref().is_none_or(has_all_regions),
+            "`last_checkpoint` is not the last leaf of `checkpoint_tree`"
+        );
+        Ok(statement.map(|statement| (chain, statement)))
     }
 }

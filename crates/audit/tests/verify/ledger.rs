@@ -50,20 +50,24 @@ pub fn create_transfer(number: u8) -> Transfer {
         amount: Amount::new(10_000).unwrap(),
         currency: "EUR".parse().unwrap(),
         reference: Some("invoice".into()),
-        deadline_ms: None,
+        deadline_ms: (number == 5).then(|| jiff::Timestamp::MAX.as_millisecond() as u64 - 99),
     }
 }
 
 pub fn render_transfer(number: u8) -> Value {
     let payee_bank = if number <= 2 { "sg:2" } else { "fra:3" };
-    json!({
+    let mut transfer = json!({
         "id": create_transfer(number).id.to_string(),
         "debit_account": format!("sg:1:{number}"),
         "credit_account": format!("{payee_bank}:{number}"),
         "amount": "100.00",
         "currency": "EUR",
         "reference": "invoice",
-    })
+    });
+    if number == 5 {
+        transfer["deadline"] = "9999-12-30T22:00:00.9Z".into();
+    }
+    transfer
 }
 
 pub fn render_position((region, height, index): Location) -> Value {

@@ -199,3 +199,10 @@ fn every_flipped_byte_of_the_evidence_fails() {
         assert!(case.verify().is_err(), "the byte at offset {offset} is not verified");
     }
 }
+
+#[test]
+fn proof_with_the_saturated_deadline_of_release_0_2_verifies() {
+    let case = Case::new(5, &[("hold", HOLD_5), ("credit", CREDIT_5)])
+        .edit_field("/transfer/deadline", jiff::Timestamp::MAX.to_string());
+    assert_eq!(json!(case.verify().unwrap().transfer), render_transfer(5));
+}

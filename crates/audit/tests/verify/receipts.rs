@@ -69,7 +69,14 @@ fn final_status_of_a_hold_is_reported_as_unverified() {
 #[test]
 fn refusal_verifies_before_the_destination_learns_of_the_refund() {
     let event = verify(&render_single(4, "held", REFUSAL_4)).unwrap().remove(0);
-    assert_eq!(event.status, OutcomeStatus::Refunded);
+    assert_eq!((event.status, event.unverified_status), (OutcomeStatus::Held, None));
+    let mut reply = render_single(4, "refunded", REFUSAL_4);
+    reply["reason"] = json!(event.reason.unwrap());
+    let event = verify(&reply).unwrap().remove(0);
+    assert_eq!(event.status, OutcomeStatus::Held);
+    assert_eq!(event.unverified_status, Some(OutcomeStatus::Refunded));
+    reply["reason"] = "channel_stopped".into();
+    assert_error(&reply, "`reason`");
     assert_error(&render_single(4, "settled", REFUSAL_4), "`status`");
     assert_error(&render_single(3, "held", CREDIT_3), "`status`");
 }
@@ -116,4 +123,17 @@ fn forged_receipts_fail() {
     receipt.first_index = 0;
     reply["receipt"] = encode_base64(&receipt).into();
     assert_error(&reply, "not in the receipt's block");
+}
+
+#[test]
+fn reply_with_the_saturated_deadline_of_release_0_2_verifies() {
+    let replace_deadline = |number, location, deadline: &str| {
+        let mut reply = render_single(number, "held", location);
+        reply["deadline"] = deadline.into();
+        reply
+    };
+    let saturated = jiff::Timestamp::MAX.to_string();
+    verify(&replace_deadline(5, HOLD_5, &saturated)).unwrap();
+    assert_error(&replace_deadline(5, HOLD_5, "9999-12-30T22:00:00.8Z"), "`deadline`");
+    assert_error(&replace_deadline(6, HOLD_6, &saturated), "`deadline`");
 }

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use zledger_audit::{
-    Cluster, Failure, Finding, ReplayOptions, WatchState, export_history, replay_export, watch_once,
+    ChainCheck, Cluster, Finding, MemberBranches, ReplayOptions, WatchState, export_history,
+    replay_export, watch_once,
 };
 
 use super::Runner;
@@ -93,12 +94,15 @@ impl Runner {
 
     async fn replay_history(&mut self) -> Result<()> {
         let (cluster, directory) = (self.audit.cluster.clone(), tempfile::tempdir()?);
-        export_history(&cluster, directory.path(), None, |_, _| {}).await?;
+        let export = export_history(&cluster, directory.path(), None, |_, _| {}).await;
+        export.findings.into_iter().for_each(|finding| self.record_finding(finding));
+        export.manifest?;
         let replay = move || {
             let options = ReplayOptions {
                 work_directory: directory.path().to_owned(),
                 hash_thread_count: NonZeroUsize::MIN,
                 save_interval: Duration::from_hours(1),
+                state_key: rand::random(),
             };
             replay_export(directory.path(), cluster.genesis(), &options, |_, _| {
                 ControlFlow::Continue(())
@@ -129,10 +133,13 @@ impl Runner {
             let receipts = (saved.verify_receipts(cluster.genesis()))
                 .with_context(|| format!("a receipt of {name} is invalid"))?;
             let saved_count = receipts.len();
-            match cluster.check_receipts(receipts).await {
-                Ok(()) => receipt_count += saved_count,
-                Err(Failure::Finding(finding)) => self.record_finding(*finding),
-                Err(failure) => omission = Some(format!("{failure:#}")),
+            let branches = MemberBranches::default();
+            let mut check = ChainCheck::new(&cluster, &branches);
+            check.check_receipts(receipts).await;
+            match (check.list_findings().pop_first(), check.require_completion()) {
+                (Some((_, finding)), _) => self.record_finding(finding),
+                (None, Ok(())) => receipt_count += saved_count,
+                (None, Err(error)) => omission = Some(format!("{error:#}")),
             }
             omissions.extend(omission.filter(|_| !self.audit.rewritten_regions.contains(&region)));
         }

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use tokio::task::JoinSet;
 use zledger_client::api::ReplicaRole;
-use zledger_testbed::{Isolation, ProcessState, ReplicaName, ReplicaStatus, Tampering};
+use zledger_testbed::{Isolation, ProcessState, ReplicaName, ReplicaStatus, Tampering, Throttle};
 
 use super::Runner;
 use super::waiting::wait_until;
@@ -30,6 +30,7 @@ pub enum Fault {
     SaveDisk,
     RestoreDisk,
     CorruptDisk,
+    Throttle(Throttle),
 }
 
 impl Fault {
@@ -45,6 +46,7 @@ impl Fault {
             | Self::Isolate
             | Self::Wipe
             | Self::CorruptDisk
+            | Self::Throttle(_)
             | Self::SaveDisk => None,
         }
     }
@@ -134,9 +136,15 @@ impl Runner {
         Ok(())
     }
 
-    /// Rejoins, resumes and restarts every replica that needs it.
+    /// Ends the throttles, and rejoins, resumes and restarts every replica that needs it.
     pub(super) async fn repair_replicas(&self) -> Result<()> {
         for replica in self.get_controller().get_status().await?.replicas {
+            let is_throttled = |(fault, name): &(Fault, ReplicaName)| {
+                matches!(fault, Fault::Throttle(_)) && *name == replica.name
+            };
+            if self.replicas.was_leader.keys().any(is_throttled) {
+                self.apply_to_replica(Fault::Throttle(Throttle::NONE), &replica.name).await?;
+            }
             for fault in [Fault::Rejoin, Fault::Resume, Fault::Restart] {
                 if self.can_apply(fault, &replica) {
                     self.apply_to_replica(fault, &replica.name).await?;
@@ -157,6 +165,7 @@ impl Runner {
             Fault::Rejoin => controller.rejoin(name).await,
             Fault::Wipe => controller.wipe(name).await,
             Fault::CorruptDisk => controller.corrupt_disk(name).await,
+            Fault::Throttle(throttle) => controller.set_throttle(name, throttle).await,
             Fault::SaveDisk => controller.save_disk(name).await,
             Fault::RestoreDisk => controller.restore_disk(name).await,
         }
@@ -171,7 +180,7 @@ impl Runner {
             Fault::Resume => replica.state == ProcessState::Paused,
             Fault::Isolate => replica.isolation.is_none(),
             Fault::Rejoin => replica.isolation.is_some(),
-            Fault::Wipe | Fault::CorruptDisk | Fault::SaveDisk => true,
+            Fault::Wipe | Fault::CorruptDisk | Fault::SaveDisk | Fault::Throttle(_) => true,
             Fault::RestoreDisk => {
                 self.replicas.was_leader.contains_key(&(Fault::SaveDisk, replica.name.clone()))
             }

@@ -110,6 +110,10 @@ impl Runner {
             Action::Kill(selection) => self.apply_fault(Fault::Kill, selection, stage).await,
             Action::Pause(selection) => self.apply_fault(Fault::Pause, selection, stage).await,
             Action::Isolate(selection) => self.apply_fault(Fault::Isolate, selection, stage).await,
+            Action::Throttle(keys) => {
+                let fault = Fault::Throttle(keys.get_throttle());
+                self.apply_fault(fault, &keys.get_selection(), stage).await
+            }
             Action::Restart(selection) => self.apply_fault(Fault::Restart, selection, stage).await,
             Action::Resume(selection) => self.apply_fault(Fault::Resume, selection, stage).await,
             Action::Rejoin(selection) => self.apply_fault(Fault::Rejoin, selection, stage).await,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Result, bail, ensure};
 use serde::Deserialize;
 use tokio::sync::Barrier;
-use zledger_testbed::Alteration;
+use zledger_testbed::{Alteration, Throttle};
 
 use super::{MAX_SECONDS, Scenario, ensure_range};
 
@@ -64,6 +64,8 @@ pub enum Action {
     Pause(ReplicaSelection),
     /// Cuts replicas off from other replicas but not from clients.
     Isolate(ReplicaSelection),
+    /// Sets the sync delay and the CPU share of replicas.
+    Throttle(ThrottleSelection),
     /// Starts killed replicas.
     Restart(ReplicaSelection),
     /// Sends SIGCONT to paused replicas.
@@ -121,6 +123,32 @@ pub struct ReplicaSelection {
     pub target: Target,
     /// How many; by default 1, or every replica for [`Target::All`].
     pub count: Option<usize>,
+}
+
+/// The keys of `throttle`. An omitted limit is removed.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ThrottleSelection {
+    region: String,
+    target: Target,
+    count: Option<usize>,
+    sync_delay_ms: Option<u64>,
+    cpu_percent: Option<u32>,
+}
+
+impl ThrottleSelection {
+    /// Returns the replicas to throttle.
+    pub fn get_selection(&self) -> ReplicaSelection {
+        ReplicaSelection { region: self.region.clone(), target: self.target, count: self.count }
+    }
+
+    /// Returns their new limits.
+    pub fn get_throttle(&self) -> Throttle {
+        Throttle {
+            sync_delay_ms: self.sync_delay_ms.unwrap_or(Throttle::NONE.sync_delay_ms),
+            cpu_percent: self.cpu_percent.unwrap_or(Throttle::NONE.cpu_percent),
+        }
+    }
 }
 
 /// The keys of `tamper`.
@@ -193,6 +221,10 @@ pub struct StepExpectations {
     pub min_autonomous_entries: Option<u64>,
     /// Upper limit on the same.
     pub max_autonomous_entries: Option<u64>,
+    /// Lower limit on the terms that get a leader.
+    pub min_leader_changes: Option<u64>,
+    /// Upper limit on the same.
+    pub max_leader_changes: Option<u64>,
     /// Limit on the age of the oldest hold, counted from the last `heal` at the earliest.
     pub max_held_age_seconds: Option<f64>,
     /// Regions that must acknowledge no write.
@@ -292,6 +324,10 @@ impl Action {
                 ensure_range("until_percent", until_percent.unwrap_or(100.0), 0.0, 100.0)?;
                 ensure_range("timeout_seconds", timeout_seconds.unwrap_or(0.0), 0.0, MAX_SECONDS)?;
                 between.iter().try_for_each(|between| scenario.find_pair(between).map(drop))
+            }
+            Self::Throttle(keys) => {
+                keys.get_throttle().validate()?;
+                keys.get_selection().validate(scenario)
             }
             Self::Tamper(tamper) => tamper.get_selection().validate(scenario),
             Self::Audit(AuditSelection { region, target, count }) => {

@@ -69,6 +69,8 @@ fn errors_name_the_cause() {
         (r#"action = "cut"; one_way = true"#, "one_way needs between"),
         (r#"action = "kill"; region = "sg"; target = 3"#, "target is 3, expected 0 to 2"),
         (r#"action = "kill"; region = "sg"; target = "boss""#, "\"follower\""),
+        (r#"action = "throttle"; region = "sg"; target = 0; cpu_percent = 0"#, "cpu_percent is 0"),
+        (r#"action = "throttle"; region = "sg"; target = 3"#, "target is 3"),
         (r#"action = "set_load"; batch = 2"#, "unknown field `batch`"),
         (r#"action = "set_load"; retry_percent = 101"#, "retry_percent is 101"),
         (r#"action = "set_load"; opening_balance = 5"#, "opening_balance cannot change"),

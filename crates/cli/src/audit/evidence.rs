@@ -1,16 +1,16 @@
 //! `zledger audit verify-evidence`.
 
-use std::io::{Read, Write};
+use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
-use zledger_audit::{EvidenceDocument, Finding};
+use zledger_audit::{EvidenceDocument, Finding, parse_document};
 use zledger_client::api;
 
-use super::{MAX_DOCUMENT_BYTES, TrustOptions, open_input};
+use super::{TrustOptions, open_input, read_document};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -23,7 +23,7 @@ pub struct Arguments {
     json: bool,
 }
 
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(untagged, expecting = "expected an evidence document or an entry of `alarms`")]
 enum Input {
     Document(EvidenceDocument),
@@ -31,12 +31,12 @@ enum Input {
 }
 
 pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding>> {
-    let genesis = arguments.trust.load_genesis(&[])?;
+    let genesis = super::load_genesis(&arguments.trust.trust_root, &arguments.trust.member_sets)?;
     let (name, input) = (arguments.file.display(), open_input(&arguments.file)?);
-    let input = serde_json::from_reader(input.take(MAX_DOCUMENT_BYTES))
+    let input = parse_document(&read_document(input)?)
         .with_context(|| format!("{name} is not an evidence file"))?;
     let document = match input {
-        Input::Document(document) => document.verify(&genesis).map(|_| document),
+        Input::Document(document) => document.verify(&genesis),
         Input::Alarm(alarm) => EvidenceDocument::from_alarm(&alarm, &genesis),
     };
     let document = document.with_context(|| format!("the evidence in {name} is invalid"))?;

@@ -5,9 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
-use zledger_audit::{Finding, export_history};
+use serde_json::json;
+use zledger_audit::{ExportReport, Finding, Manifest, RegionExport, export_history};
 
-use super::{ClusterOptions, create_progress_bar, create_runtime, report_failure, save_evidence};
+use super::{ClusterOptions, create_progress_bar, create_runtime, save_evidence};
+use crate::escape::escape_value;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -32,20 +34,28 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
         bar.set_position(block_count);
     };
     let export = export_history(&cluster, &arguments.output, arguments.replica, report_progress);
-    let result = create_runtime()?.block_on(export);
+    let ExportReport { manifest, findings } = create_runtime()?.block_on(export);
     bar.finish_and_clear();
-    match result {
-        Ok(manifest) if arguments.json => {
-            writeln!(output, "{}", serde_json::to_string(&manifest)?)?
+    save_evidence(&findings, &arguments.output.join("evidence.json"));
+    let manifest = match manifest {
+        Err(error) if findings.is_empty() => return Err(error),
+        Err(error) => {
+            eprintln!("error: {}", escape_value(&format!("{error:#}")));
+            None
         }
-        Ok(manifest) => manifest.regions.iter().try_for_each(|it| {
-            writeln!(output, "{}: {} blocks, {} bytes", it.region, it.height, it.byte_count)
-        })?,
-        Err(failure) => {
-            let findings = report_failure(failure, arguments.json, output)?;
-            save_evidence(&findings, &arguments.output.join("evidence.json"));
-            return Ok(findings);
+        Ok(manifest) => Some(manifest),
+    };
+    if arguments.json {
+        let mut document = manifest.map_or_else(|| json!({}), |it| json!(it));
+        if !findings.is_empty() {
+            document["findings"] = json!(findings);
+        }
+        writeln!(output, "{document}")?;
+    } else if let Some(Manifest { regions, omissions, .. }) = manifest {
+        for RegionExport { region, height, byte_count, .. } in regions {
+            let note = omissions.get(&region).map_or("", |_| "; a finding has ended its export");
+            writeln!(output, "{region}: {height} blocks, {byte_count} bytes{note}")?;
         }
     }
-    Ok(Vec::new())
+    Ok(findings)
 }

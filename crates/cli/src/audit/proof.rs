@@ -1,15 +1,16 @@
 //! `zledger audit verify-proof`.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use zledger_audit::{ProvenTransfer, verify_proof_document};
+use serde::Serialize;
+use zledger_audit::{ProvenTransfer, parse_document, verify_proof_document};
 use zledger_client::api::Uuid;
 use zledger_types::Hash;
 
-use super::{MAX_DOCUMENT_BYTES, open_input};
+use super::{open_input, read_document};
 
 #[derive(Args)]
 pub struct Arguments {
@@ -26,20 +27,29 @@ pub struct Arguments {
     json: bool,
 }
 
+#[derive(Serialize)]
+struct Report<'a> {
+    #[serde(flatten)]
+    proven: &'a ProvenTransfer,
+    /// What the command takes on trust, because it has no keys.
+    unchecked: [&'static str; 1],
+}
+
 fn parse_root(text: &str) -> Result<Hash, &'static str> {
     text.parse().map_err(|_| "expected 64 hexadecimal digits, as in a checkpoint's `root`")
 }
 
 pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<()> {
     let name = arguments.file.display();
-    let document = serde_json::from_reader(open_input(&arguments.file)?.take(MAX_DOCUMENT_BYTES))
+    let document = parse_document(&read_document(open_input(&arguments.file)?)?)
         .with_context(|| format!("{name} is not a proof document"))?;
     let proven = verify_proof_document(&document, arguments.root)
         .with_context(|| format!("the proof in {name} is invalid"))?;
     let (actual, expected) = (proven.transfer.id, arguments.transfer.unwrap_or(proven.transfer.id));
     ensure!(actual == expected, "the proof in {name} is of transfer {actual}; expected {expected}");
+    let report = Report { proven: &proven, unchecked: ["signatures"] };
     match arguments.json {
-        true => writeln!(output, "{}", serde_json::to_string_pretty(&proven)?)?,
+        true => writeln!(output, "{}", serde_json::to_string_pretty(&report)?)?,
         false => write_proven_transfer(output, &proven)?,
     }
     Ok(())
@@ -65,7 +75,11 @@ fn write_proven_transfer(output: &mut impl Write, proven: &ProvenTransfer) -> io
     for region in &proven.unavailable_regions {
         write_row("omitted", format!("the decision in {region}, which was unreachable"))?;
     }
+    if proven.may_omit_ending {
+        write_row("unproven", "that no release or refund followed on the stopped channel".into())?;
+    }
     write_row("checkpoint", format!("{} at {}", proven.checkpoint, proven.checkpoint_time))?;
     write_row("root", proven.root.to_string())?;
+    write_row("unchecked", "signatures: all of this holds only if you trust that root".into())?;
     write_row("ledger", proven.ledger.to_string())
 }

@@ -1,26 +1,38 @@
 //! `zledger audit verify-receipt`.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{self, BufRead, Read, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
-use tokio::runtime::Runtime;
-use zledger_audit::{AuditError, Cluster, Failure, Finding, ReplyVerifier, SavedReply};
-use zledger_iso20022::ReportSummary;
-use zledger_types::{Genesis, ReceiptError};
+use serde::Deserialize;
+use serde_json::json;
+use serde_json::value::RawValue;
+use zledger_audit::{
+    AuditError, ChainCheck, Cluster, Finding, MemberBranches, ProvenEvent, ReplyVerifier,
+    SavedReply, parse_document,
+};
+use zledger_iso20022::SavedReport;
+use zledger_types::{Genesis, ReceiptError, SignatureError};
 
 use super::{
     ConnectionOptions, MAX_DOCUMENT_BYTES, TrustOptions, create_runtime, get_evidence_path,
-    open_input, report_failure, save_evidence,
+    load_member_sets, open_input, read_document, save_evidence,
 };
+use crate::escape::escape_value;
 
 /// The chain is checked, and the lines are printed, after this many results.
-const BATCH_RESULT_COUNT: u64 = 16_384;
+const BATCH_RESULT_COUNT: usize = 16_384;
 /// Offline, a valid signature with a new key cannot be told from a forged one.
 const MEMBER_SETS_HINT: &str = "If the region's replicas or keys have changed, pass the output of \
     `zledger admin members REGION --json` with --member-sets, or pass --cluster";
+/// The same holds online for a key whose member set a restore has lost.
+const LOST_KEY_HINT: &str = "Either such a reply is forged, or a restore has lost the member set of \
+    its key. If that set was saved, pass it with --member-sets";
+const RETIRED_KEY_HINT: &str = "If the region has issued it, then it has lost the receipt's block; \
+    pass --cluster for the evidence";
 
 #[derive(Args)]
 pub struct Arguments {
@@ -42,31 +54,64 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding>> {
-    let genesis = arguments.trust.load_genesis(&list_saved_member_sets(&arguments.file)?)?;
-    let open_cluster = |path: &PathBuf| -> Result<_> {
-        let cluster = arguments.connection.open_cluster(path, Some(genesis.clone()))?;
-        Ok((cluster, create_runtime()?))
+    let (genesis, branches) =
+        (zledger_config::load_trust_root(&arguments.trust.trust_root)?, MemberBranches::default());
+    let paths = [arguments.trust.member_sets.clone(), list_saved_member_sets(&arguments.file)?];
+    load_member_sets(&paths.concat(), |sets| branches.add_member_sets(&genesis, sets))?;
+    let open_cluster = |path| arguments.connection.open_cluster(path, Some(genesis.clone()));
+    let cluster = arguments.cluster.as_deref().map(open_cluster).transpose()?;
+    let genesis = cluster.as_ref().map_or(&genesis, Cluster::genesis);
+    let scope = match cluster {
+        Some(_) => "all are in the present chain".to_owned(),
+        None => describe_known_keys(genesis),
     };
-    let chain = arguments.cluster.as_ref().map(open_cluster).transpose()?;
-    let scope = match chain {
-        Some(_) => "; all are in the present chain".to_owned(),
-        None => format!("; {}", describe_known_keys(&genesis)),
+    let (runtime, input) = (create_runtime()?, open_input(&arguments.file)?);
+    let mut chain = cluster.as_ref().map(|it| runtime.block_on(ChainCheck::start(it, &branches)));
+    let batch = Batch {
+        verifier: ReplyVerifier::new(genesis).with_branches(&branches),
+        genesis,
+        branches: &branches,
+        chain: &mut chain,
+        events: Vec::new(),
+        summary: Summary::default(),
     };
-    let update = chain
-        .as_ref()
-        .map_or(Ok(()), |(cluster, runtime)| runtime.block_on(cluster.update_member_sets()));
-    let genesis = chain.as_ref().map_or(genesis, |(cluster, _)| cluster.genesis().clone());
-    let batch = Batch { verifier: ReplyVerifier::new(&genesis), chain, lines: Vec::new() };
-    match update.and_then(|()| verify_file(arguments, batch, output)) {
-        Ok(_) if arguments.json => {}
-        Ok(count) => writeln!(output, "verified results: {count}; ledger {}{scope}", genesis.id())?,
-        Err(failure) => {
-            let findings = report_failure(failure, arguments.json, output)?;
-            save_evidence(&findings, &get_evidence_path(&arguments.evidence, &arguments.file));
-            return Ok(findings);
-        }
+    let result = runtime.block_on(verify_file(arguments, input, batch, output));
+    let result = match (result, chain.iter().try_for_each(ChainCheck::require_completion)) {
+        (Err(error), Err(unchecked)) => Err(anyhow!("{error:#}; {unchecked:#}")),
+        (result, completion) => completion.and(result),
+    };
+    let findings = chain.iter().flat_map(ChainCheck::list_findings).chain(branches.list_findings());
+    let (regions, findings): (BTreeSet<_>, Vec<_>) = findings.unzip();
+    for region in regions {
+        eprintln!("not verified: the receipts of {}", genesis.get_region_name(region));
     }
-    Ok(Vec::new())
+    match result {
+        Ok(_) if !findings.is_empty() => {}
+        Ok(Summary { result_count, unrecorded_count, is_status_report }) => {
+            if unrecorded_count > 0 {
+                eprintln!(
+                    "not verified: {unrecorded_count} results that have no record or receipt"
+                );
+            }
+            if is_status_report {
+                eprintln!("not verified: the report's message ids, time and explanations");
+            }
+            if !arguments.json {
+                writeln!(
+                    output,
+                    "verified results: {result_count}; ledger {}; {scope}",
+                    genesis.id()
+                )?;
+            }
+        }
+        Err(error) if findings.is_empty() => return Err(error),
+        Err(error) => eprintln!("error: {}", escape_value(&format!("{error:#}"))),
+    }
+    if arguments.json && !findings.is_empty() {
+        writeln!(output, "{}", json!({"findings": findings}))?;
+    }
+    save_evidence(&findings, &get_evidence_path(&arguments.evidence, &arguments.file));
+    Ok(findings)
 }
 
 /// Returns the files `REPLIES.member-sets-*.json`, which the SDK saves next to `replies_path`.
@@ -99,85 +144,180 @@ fn describe_known_keys(genesis: &Genesis) -> String {
     )
 }
 
-/// Results that are valid offline, and are printed once the chain is known to contain them.
-struct Batch<'a> {
-    verifier: ReplyVerifier<'a>,
-    chain: Option<(Cluster, Runtime)>,
-    lines: Vec<u8>,
+/// What a file contained.
+#[derive(Default)]
+struct Summary {
+    result_count: usize,
+    /// The number of batch items and transactions that failed without a record.
+    unrecorded_count: usize,
+    is_status_report: bool,
 }
 
-impl Batch<'_> {
-    /// Returns the number of results in the next reply, which is 0 at the end of `input`.
-    fn add_reply(&mut self, input: impl Read, json: bool) -> Result<u64> {
-        let deserializer = serde_json::Deserializer::from_reader(input.take(MAX_DOCUMENT_BYTES));
-        let Some(reply) = deserializer.into_iter::<SavedReply>().next() else { return Ok(0) };
-        let reply = reply.context("expected a JSON reply of up to 64 MiB")?;
-        let events = self.verifier.verify_reply(&reply).map_err(|error| {
-            match self.chain.is_none() && is_signature_error(&error) {
-                true => anyhow!("{error}. {MEMBER_SETS_HINT}"),
-                false => error.into(),
+struct Batch<'a, 'c> {
+    verifier: ReplyVerifier<'a>,
+    genesis: &'a Genesis,
+    branches: &'a MemberBranches,
+    chain: &'a mut Option<ChainCheck<'c>>,
+    /// Results that are valid offline, and are printed once the chain is known to contain them.
+    events: Vec<ProvenEvent>,
+    summary: Summary,
+}
+
+impl Batch<'_, '_> {
+    /// Returns `None` if the keys of the reply's region did not arrive, or a finding explains them.
+    async fn verify_reply(&mut self, json: &[u8]) -> Result<Option<Vec<ProvenEvent>>> {
+        let reply: SavedReply = parse_document(json).context("expected a JSON reply")?;
+        if let Some(chain) = &mut self.chain
+            && !chain.fetch_member_sets(&reply).await
+        {
+            return Ok(None);
+        }
+        let result = self.verifier.verify_reply(&reply);
+        // A region that has lost a block can have retired the key of its receipt since.
+        if let (Err(error), Some(chain)) = (&result, &mut self.chain)
+            && let AuditError::RetiredKey(_) = get_root_cause(error)
+        {
+            chain.check_receipts(self.verifier.take_new_receipts()).await;
+            if chain.has_finding_for(&reply) {
+                return Ok(None);
+            }
+        }
+        let events = result.map_err(|error| {
+            match find_offline_hint(&error).filter(|_| self.chain.is_none()) {
+                Some(hint) => anyhow!("{error}. {hint}"),
+                None => error.into(),
             }
         })?;
-        for event in &events {
-            match json {
-                true => serde_json::to_writer(&mut self.lines, event)?,
-                false => write!(self.lines, "{event}")?,
-            }
-            self.lines.push(b'\n');
-        }
-        Ok(events.len() as u64)
+        self.summary.unrecorded_count += reply.count_results() - events.len();
+        Ok(Some(events))
     }
 
-    fn flush(&mut self, output: &mut impl Write) -> Result<(), Failure> {
+    /// Adds the next reply, and returns `false` at the end of `input`.
+    async fn add_reply(&mut self, input: &mut impl BufRead) -> Result<bool> {
+        if skip_white_space(input)?.is_none() {
+            return Ok(false);
+        }
+        let mut deserializer =
+            serde_json::Deserializer::from_reader(input.take(MAX_DOCUMENT_BYTES));
+        let json = Box::<RawValue>::deserialize(&mut deserializer)
+            .context("expected a JSON reply of up to 64 MiB")?;
+        let events = self.verify_reply(json.get().as_bytes()).await?;
+        self.events.extend(events.into_iter().flatten());
+        Ok(true)
+    }
+
+    /// Adds all of `input`, which is a pacs.002.
+    async fn add_status_report(&mut self, input: impl Read) -> Result<()> {
+        let report = SavedReport::parse(&read_document(input)?).context("expected a pacs.002")?;
+        let reply = report.summary.to_batch_reply()?;
+        let Some(mut events) = self.verify_reply(json!(reply).to_string().as_bytes()).await? else {
+            return Ok(());
+        };
+        let transfers = events.iter().map(|event| event.transfer.as_ref());
+        let ids = report.check_transfers(transfers, self.genesis)?;
+        events.iter_mut().zip(ids).for_each(|(event, ids)| event.unverified_ids = ids);
+        self.summary.unrecorded_count += report.summary.transactions.len() - events.len();
+        self.events.extend(events);
+        Ok(())
+    }
+
+    /// Returns the region's name if `error` is about a signature that no key in the cluster's member
+    /// sets verifies.
+    fn find_region_of_unknown_key(&self, error: &anyhow::Error) -> Option<&str> {
+        use SignatureError::{Invalid, UnknownReplica};
+
+        self.chain.as_ref()?;
+        let AuditError::Receipt(ReceiptError::Signature(
+            Invalid { region, .. } | UnknownReplica { region, .. },
+        )) = get_root_cause(error.downcast_ref()?)
+        else {
+            return None;
+        };
+        Some(self.genesis.regions().get(region.index())?.name.as_str())
+    }
+
+    async fn flush(&mut self, json: bool, output: &mut impl Write) -> Result<()> {
         let receipts = self.verifier.take_new_receipts();
-        if let Some((cluster, runtime)) = &self.chain {
-            runtime.block_on(cluster.check_receipts(receipts))?;
+        if let Some(chain) = &mut self.chain {
+            chain.check_receipts(receipts).await;
+            self.events.retain(|event| chain.is_checked(&event.position.region));
         }
-        Ok(output.write_all(&std::mem::take(&mut self.lines))?)
+        for region in self.branches.list_findings().into_keys() {
+            let name = self.genesis.get_region_name(region);
+            self.events.retain(|event| event.position.region != name);
+        }
+        self.summary.result_count += self.events.len();
+        for event in self.events.drain(..) {
+            match json {
+                true => writeln!(output, "{}", serde_json::to_string(&event)?)?,
+                false => writeln!(output, "{event}")?,
+            }
+        }
+        Ok(())
     }
 }
 
-fn is_signature_error(error: &AuditError) -> bool {
+fn get_root_cause(error: &AuditError) -> &AuditError {
     match error {
-        AuditError::BatchResult { cause, .. } => is_signature_error(cause),
-        _ => matches!(error, AuditError::Receipt(ReceiptError::Signature(_))),
+        AuditError::BatchResult { cause, .. } => get_root_cause(cause),
+        _ => error,
     }
 }
 
-/// Returns the JSON replies in the file at `path`. A pacs.002 becomes the reply to a batch.
-fn open_replies(path: &Path) -> Result<Box<dyn BufRead>> {
-    let mut input = open_input(path)?;
-    if !input.fill_buf()?.starts_with(b"<") {
-        return Ok(input);
+fn find_offline_hint(error: &AuditError) -> Option<&'static str> {
+    match get_root_cause(error) {
+        AuditError::Receipt(ReceiptError::Signature(_)) => Some(MEMBER_SETS_HINT),
+        AuditError::RetiredKey(_) => Some(RETIRED_KEY_HINT),
+        _ => None,
     }
-    let mut report = Vec::new();
-    input.take(MAX_DOCUMENT_BYTES).read_to_end(&mut report)?;
-    let summary = ReportSummary::parse(&report).context("expected a pacs.002")?;
-    Ok(Box::new(io::Cursor::new(serde_json::to_vec(&summary.to_batch_reply()?)?)))
 }
 
-/// Returns the number of results.
-fn verify_file(
-    arguments: &Arguments,
-    mut batch: Batch,
-    output: &mut impl Write,
-) -> Result<u64, Failure> {
-    let (name, mut input) = (arguments.file.display(), open_replies(&arguments.file)?);
-    let (mut result_count, mut flushed_count) = (0, 0);
-    for number in 1_u64.. {
-        let added = batch.add_reply(&mut input, arguments.json);
-        result_count += added.as_ref().unwrap_or(&0);
-        if !matches!(added, Ok(1..)) || result_count - flushed_count >= BATCH_RESULT_COUNT {
-            batch.flush(output)?;
-            flushed_count = result_count;
+/// Returns the next other byte without consuming it, or `None` at the end of `input`.
+fn skip_white_space(input: &mut impl BufRead) -> io::Result<Option<u8>> {
+    loop {
+        let buffer = input.fill_buf()?;
+        match buffer.len() - buffer.trim_ascii_start().len() {
+            0 => return Ok(buffer.first().copied()),
+            byte_count => input.consume(byte_count),
         }
-        if added.with_context(|| format!("reply {number} in {name}"))? == 0 {
+    }
+}
+
+async fn verify_file(
+    arguments: &Arguments,
+    mut input: impl BufRead,
+    mut batch: Batch<'_, '_>,
+    output: &mut impl Write,
+) -> Result<Summary> {
+    let name = arguments.file.display();
+    let first_byte =
+        skip_white_space(&mut input)?.with_context(|| format!("{name} contains no reply"))?;
+    batch.summary.is_status_report = first_byte == b'<';
+    let mut unknown_key_count = 0_u64;
+    for number in 1_u64.. {
+        let mut has_more = match batch.summary.is_status_report {
+            true => batch.add_status_report(&mut input).await.map(|()| false),
+            false => batch.add_reply(&mut input).await,
+        };
+        if let Err(error) = &has_more
+            && let Some(region) = batch.find_region_of_unknown_key(error)
+        {
+            eprintln!("not verified: reply {number}: no known key of {region} has signed it");
+            unknown_key_count += 1;
+            has_more = Ok(!batch.summary.is_status_report);
+        }
+        // The receipts before an invalid reply can have a finding.
+        if !matches!(has_more, Ok(true)) || batch.events.len() >= BATCH_RESULT_COUNT {
+            batch.flush(arguments.json, output).await?;
+        }
+        if !has_more.with_context(|| format!("stopped at reply {number} in {name}"))? {
             break;
         }
     }
-    if result_count == 0 {
-        Err(anyhow!("{name} contains no reply").into())
-    } else {
-        Ok(result_count)
-    }
+    ensure!(
+        unknown_key_count == 0,
+        "replies in {name} whose signature no known key verifies: {unknown_key_count}. \
+        {LOST_KEY_HINT}"
+    );
+    Ok(batch.summary)
 }

@@ -6,10 +6,11 @@ use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Args;
 use serde_json::json;
 use zledger_audit::{Finding, ReplayOptions, ReplayReport, replay_export};
+use zledger_config::{Access, write_file};
 
 use super::{create_progress_bar, create_runtime, save_evidence};
 
@@ -44,6 +45,10 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
         work_directory: arguments.work_directory.as_ref().unwrap_or(&arguments.directory).clone(),
         hash_thread_count: arguments.hash_threads,
         save_interval: Duration::from_secs(arguments.save_interval),
+        state_key: load_state_key().unwrap_or_else(|error| {
+            eprintln!("warning: this replay cannot be resumed: {error:#}");
+            rand::random()
+        }),
     };
     let runtime = create_runtime()?;
     let interrupt = runtime.spawn(tokio::signal::ctrl_c());
@@ -62,10 +67,25 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
         let mut document = json!(report);
         document["seconds"] = seconds.into();
         writeln!(output, "{document}")?;
-    } else if report.findings.is_empty() {
+    } else {
         write_report(output, &report, seconds)?;
     }
     Ok(report.findings)
+}
+
+/// Returns this user's key, which is created at its first use and is never kept with an export.
+fn load_state_key() -> Result<[u8; 16]> {
+    let directory = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from);
+    let directory = (directory.filter(|it| it.is_absolute()))
+        .or_else(|| Some(std::env::home_dir()?.join(".local/state")))
+        .context("neither XDG_STATE_HOME nor HOME is set")?;
+    let path = directory.join("zledger/replay.key");
+    if let Some(key) = std::fs::read(&path).ok().and_then(|bytes| bytes.try_into().ok()) {
+        return Ok(key);
+    }
+    let key: [u8; 16] = rand::random();
+    write_file(&path, &key, Access::OwnerOnly)?;
+    Ok(key)
 }
 
 fn write_report(output: &mut impl Write, report: &ReplayReport, seconds: f64) -> io::Result<()> {
@@ -88,6 +108,12 @@ fn write_report(output: &mut impl Write, report: &ReplayReport, seconds: f64) ->
             it.open_count,
             it.unmatched_count
         )?;
+    }
+    if report.has_unfinished_extension {
+        writeln!(output, "not verified: the later blocks of an unfinished `audit export`")?;
+    }
+    if !report.findings.is_empty() {
+        return report.unchecked.iter().try_for_each(|it| writeln!(output, "not checked: {it}"));
     }
     writeln!(output, "checkpoint {}, root {}", report.checkpoint, report.root)?;
     let rate = (report.event_count - report.resumed_event_count) as f64 / seconds;

@@ -51,8 +51,11 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
         let other_watchers = other_watchers.collect::<Result<Vec<_>>>()?;
         let report = runtime.block_on(watch_once(&cluster, &mut state, &other_watchers));
         let has_response = report.regions.values().any(|region| region.replica_count > 0);
-        if report.findings.is_empty() && has_response {
-            state.save(&arguments.state, genesis)?;
+        if has_response && let Err(error) = state.save(&arguments.state, genesis) {
+            if report.findings.is_empty() {
+                return Err(error);
+            }
+            eprintln!("error: {error:#}");
         }
         let unchecked = list_unchecked_regions(&report);
         let is_conclusive = unchecked.is_empty() || !report.findings.is_empty();
@@ -89,6 +92,22 @@ fn write_report(output: &mut impl Write, report: &WatchReport) -> io::Result<()>
         )?;
     }
     writeln!(output)?;
-    let mut causes = report.regions.values().filter_map(|region| region.unavailable.as_ref());
-    causes.try_for_each(|cause| writeln!(output, "not checked: {cause}"))
+    if report.are_heads_withheld {
+        writeln!(output, "not checked: the heads in the checkpoints, which a bank may not read")?;
+    }
+    for (name, region) in &report.regions {
+        match (&region.unavailable, &region.unchecked_replicas[..]) {
+            (Some(cause), _) => writeln!(output, "not checked: {cause}")?,
+            (None, []) => {}
+            // A finding ends the check of its region, whichever replicas have answered.
+            (None, indexes) if region.replica_count == 0 => {
+                writeln!(output, "not checked: replicas {indexes:?} of {name}, after a finding")?
+            }
+            (None, indexes) => writeln!(
+                output,
+                "not checked: replicas {indexes:?} of {name} answered at no URL of the cluster file"
+            )?,
+        }
+    }
+    Ok(())
 }

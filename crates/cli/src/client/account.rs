@@ -66,7 +66,8 @@ struct ShowArguments {
 struct StatusArguments {
     /// REGION:BANK:NUMBER
     account: AccountId,
-    /// The idempotency key. Pass the same one to resend [default: random]
+    /// The idempotency key. Pass the same one to resend: without it, each run is a new request
+    /// [default: random]
     #[arg(long)]
     id: Option<Uuid>,
 }
@@ -80,7 +81,8 @@ struct SupplyArguments {
     amount: Amount,
     /// The account's currency
     currency: Currency,
-    /// The idempotency key. Pass the same one to resend [default: random]
+    /// The idempotency key. Pass the same one to resend: without it, each run is a new request
+    /// [default: random]
     #[arg(long)]
     id: Option<Uuid>,
 }
@@ -137,7 +139,13 @@ async fn show_account(options: &Options, arguments: ShowArguments) -> Result<()>
     let state_directory = Some(options.get_state_directory(state_directory));
     let config = ClientConfig { state_directory, ..options.open_owner_session(&id)?.config };
     let region = region.as_deref().unwrap_or(id.get_region());
-    let account = Client::new(&config)?.get_account_via(region, &id).await?;
+    let result = Client::new(&config)?.get_account_via(region, &id).await;
+    // That an account is absent at a checkpoint is the answer of a remote read too.
+    let problem = result.as_ref().err().and_then(|error| error.get_problem());
+    if let Some(problem) = problem.filter(|it| options.json && it.checkpoint.is_some()) {
+        print_document(true, problem, "")?;
+    }
+    let account = result?;
     let fields = [
         ("id", Some(account.id.to_string())),
         ("status", Some(account.status.to_string())),

@@ -58,7 +58,8 @@ enum Command {
     #[command(subcommand)]
     Time(time::Command),
     /// Accept local writes again in the one --region, which has an alarm about its own history.
-    /// Money whose debit it has lost can then be spent twice
+    /// Money whose debit it has lost can then be spent twice, and other regions refund the holds
+    /// that this copy of it has not credited
     ResumeLocalWrites,
     /// Switch to the formats and rules of a later protocol version, after an upgrade
     ActivateVersion(version::Arguments),
@@ -75,7 +76,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let connect = || Administrator::connect(&options, credential, regions, id);
         match command {
             Command::Show => show::run(&connect()?).await,
-            Command::Bank(command) => bank::run(&connect()?, command).await,
+            Command::Bank(command) => bank::run(connect()?, command).await,
             Command::Limits(command) => limits::run(&connect()?, command).await,
             Command::SetLink(arguments) => link::run(&connect()?, arguments).await,
             Command::Members(command) => members::run(connect()?, command).await,
@@ -84,6 +85,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
             Command::ResumeLocalWrites => {
                 let administrator = connect()?;
                 ensure!(administrator.regions.len() == 1, "name one region with --region");
+                eprintln!(
+                    "warning: once this command settles, money whose debit the region has lost can \
+                     be spent again, unless its account is frozen. Other regions also refund the \
+                     holds that this copy of the region has not credited, so no other copy may run \
+                     again."
+                );
                 administrator.apply_action(AdminAction::ResumeLocalWrites {}).await
             }
             Command::ActivateVersion(arguments) => version::run(&connect()?, arguments).await,

@@ -1,5 +1,8 @@
 //! `zledger backup`: creates, verifies, checks and restores a copy of one region's log.
 
+mod added_replicas;
+
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -61,6 +64,10 @@ enum Command {
         /// Go on if this region does not answer. If it has seen more, its alarm follows later
         #[arg(long = "skip-region", value_name = "NAME")]
         skipped_regions: Vec<String>,
+        /// State that these replicas are stopped and stay so. Every replica of the region must be
+        /// named, as in 0,1,2. If one runs, the region's money can be spent twice
+        #[arg(long = "stopped-replica", value_name = "INDEX", value_delimiter = ',')]
+        stopped_replicas: Vec<u8>,
         /// Go on although another region has seen more, or a data directory has more. This loses
         /// acknowledged transfers. In the first case, an alarm stops the region's channels and
         /// its writes
@@ -80,6 +87,10 @@ enum Command {
         /// Rename the present data directory if it is not empty
         #[arg(long)]
         move_aside: bool,
+        /// Go on although this host has, or may have had, blocks that the backup lacks. This can
+        /// lose acknowledged transfers
+        #[arg(long, requires = "whole_region")]
+        accept_rollback: bool,
     },
 }
 
@@ -109,12 +120,24 @@ pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
                 verify_backup(&Archive::open(&directory, &genesis)?, &genesis, progress)?;
             (json!(verification), format!("verified {}", format_verification(&verification)))
         }
-        Command::Check { directory, skipped_regions, accept_rollback } => {
-            check(&options, &directory, skipped_regions, accept_rollback, progress)?
-        }
-        Command::Restore { directory, config, whole_region, move_aside } => {
+        Command::Check { directory, skipped_regions, stopped_replicas, accept_rollback } => check(
+            &options,
+            &directory,
+            skipped_regions,
+            stopped_replicas,
+            accept_rollback,
+            progress,
+        )?,
+        Command::Restore { directory, config, whole_region, move_aside, accept_rollback } => {
             let scope = if whole_region { RestoreScope::Region } else { RestoreScope::Replica };
-            restore(&directory, &ServerConfig::load(&config)?, scope, move_aside, progress)?
+            restore(
+                &directory,
+                &ServerConfig::load(&config)?,
+                scope,
+                move_aside,
+                accept_rollback,
+                progress,
+            )?
         }
     };
     bar.finish_and_clear();
@@ -139,7 +162,7 @@ fn create_online(
     run_to_completion(copy_from_cluster(
         &mut archive,
         &session.client,
-        replicas,
+        0..replicas.len(),
         bytes_per_second,
         progress,
     ))?;
@@ -150,35 +173,42 @@ fn check(
     options: &Options,
     directory: &Path,
     skipped_regions: Vec<String>,
+    stopped_replicas: Vec<u8>,
     accepts_rollback: bool,
     progress: Progress<'_>,
 ) -> Result<Report> {
     let session = options.open_session("operator")?;
     let genesis = Arc::new(load_trust_root(&session.cluster.trust_root)?);
     let archive = Archive::open(directory, &genesis)?;
-    let replicas = list_replicas(&session, &archive.manifest().region)?;
+    let mut replicas = session.list_added_replicas(&archive.manifest().region)?;
+    replicas.extend(list_replicas(&session, &archive.manifest().region)?);
     let certificate = &session.cluster.credentials[&session.credential_name].certificate;
     let operator = read_client_identity(certificate)?.credential;
     let clearance = run_to_completion(check_backup(
         &archive,
         &genesis,
         &session.client,
-        replicas,
-        &CheckOptions { operator, skipped_regions, accepts_rollback },
+        &replicas,
+        &CheckOptions { operator, skipped_regions, stopped_replicas, accepts_rollback },
         progress,
     ))?;
     let findings = clearance.findings.iter().map(|(peer, finding)| format!("{peer} {finding}\n"));
-    let CredentialChanges { revoked, issued, .. } = &clearance.credential_changes;
+    let CredentialChanges { revoked, issued, enforces_listing, activates_version_2, .. } =
+        &clearance.credential_changes;
     let revocations = revoked.iter().map(|id| format!("the restore revokes credential {id}\n"));
     let issuances = issued.keys().map(|id| format!("the restore records credential {id}\n"));
+    let commands = [
+        activates_version_2.then_some("the restore activates protocol version 2\n"),
+        enforces_listing
+            .then_some("the restore ends every initial credential that is not recorded\n"),
+    ];
+    let commands = commands.into_iter().flatten().map(str::to_owned);
     let text = format!(
-        "{}The backup may be restored with --whole-region until {:.0}. Anything that was \
-         acknowledged above height {} is then lost, revocations that no other region confirmed \
-         included; `zledger audit verify-receipt` finds it.",
-        findings.chain(revocations).chain(issuances).collect::<String>(),
-        clearance.expires_at,
-        clearance.height
+        "{}The backup may be restored with --whole-region until {:.0}.",
+        findings.chain(revocations).chain(issuances).chain(commands).collect::<String>(),
+        clearance.expires_at
     );
+    warn_of_loss(clearance.height);
     Ok((json!(clearance), text))
 }
 
@@ -187,14 +217,16 @@ fn restore(
     config: &ServerConfig,
     scope: RestoreScope,
     moves_aside: bool,
+    accepts_rollback: bool,
     progress: Progress<'_>,
 ) -> Result<Report> {
     let (genesis, signer) = zledger_server::load_identity(config)?;
     let options = RestoreOptions {
-        data_directory: &config.data_directory,
+        config,
         watermark_path: &zledger_server::get_watermark_path(&config.runtime_directory, &signer),
         scope,
         moves_aside,
+        accepts_rollback,
         index_secret: rand::random(),
     };
     let report =
@@ -203,15 +235,30 @@ fn restore(
     if let Some(path) = &report.previous_directory {
         text += &format!("the former data directory is now {}\n", path.display());
     }
+    for path in &report.discarded_directories {
+        text += &format!("the region loses the blocks that only {} has\n", path.display());
+    }
+    if scope == RestoreScope::Region {
+        warn_of_loss(report.verification.height);
+    }
     Ok((json!(report), text))
 }
 
-fn list_replicas(session: &Session, region: &str) -> Result<std::ops::Range<usize>> {
+/// No check can exclude this loss, because the other regions know only the heads that reached them.
+fn warn_of_loss(height: u64) {
+    eprintln!(
+        "warning: the restored region loses whatever it acknowledged above height {height}, possibly \
+         without an alarm. Lost transfers are undone, and so are lost freezes and revocations that no \
+         other region recorded. Repeat those commands, and have each bank check its receipts with \
+         `zledger audit verify-receipt --cluster`."
+    );
+}
+
+/// Returns the URLs of the cluster file, by replica index.
+fn list_replicas(session: &Session, region: &str) -> Result<BTreeMap<u8, String>> {
     let entry = session.cluster.regions.get(region);
-    Ok(0..entry
-        .with_context(|| format!("the cluster file has no region {region:?}"))?
-        .replicas
-        .len())
+    let entry = entry.with_context(|| format!("the cluster file has no region {region:?}"))?;
+    Ok((0..=u8::MAX).zip(entry.replicas.iter().map(|replica| replica.url.clone())).collect())
 }
 
 fn describe_copy(archive: &Archive, previous_height: u64) -> Report {

@@ -5,14 +5,19 @@
 
 pub mod accounts;
 mod amount;
+mod completeness;
 mod derived_ids;
 mod earlier_debits;
+mod label_spellings;
 mod labels;
+mod markers;
 mod receipts;
+mod repetitions;
 mod report;
 mod sender;
 mod table;
 pub mod transfers;
+mod untrimmed;
 
 use std::path::PathBuf;
 
@@ -46,6 +51,9 @@ struct FileArguments {
     /// Append the replies to this file, for `audit verify-receipt`
     #[arg(long, value_name = "FILE")]
     receipts: Option<PathBuf>,
+    /// Refuse the file unless it has this many rows below its header
+    #[arg(long, value_name = "COUNT")]
+    row_count: Option<usize>,
     /// Validate the file and list its rows as they were understood, but send nothing
     #[arg(long)]
     dry_run: bool,
@@ -60,6 +68,11 @@ trait Item: Serialize + Sized {
 
     /// Returns the account whose region and bank the request belongs to.
     fn get_account(&self) -> &api::AccountId;
+
+    /// Returns whether the request can add a transfer to an outbox.
+    fn is_cross_region(&self) -> bool {
+        false
+    }
 
     fn list_cells(&self) -> Vec<String>;
 
@@ -92,7 +105,10 @@ impl FileArguments {
     ) -> Result<Rows<T>> {
         let load = || {
             let rows = parse(&read_text(&self.file, &self.encoding)?, genesis)?;
-            ensure!(!rows.items.is_empty(), "it has no row below its header");
+            let actual = rows.items.len();
+            ensure!(actual > 0, "it has no row below its header");
+            let expected = self.row_count.unwrap_or(actual);
+            ensure!(actual == expected, "it has {actual} rows, and --row-count is {expected}");
             Ok(rows)
         };
         load().with_context(|| format!("cannot import {}; nothing was sent", self.file.display()))

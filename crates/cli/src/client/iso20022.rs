@@ -1,13 +1,15 @@
 //! `zledger iso20022`.
 
 use std::io::{Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 use zledger_client::api::MAX_BATCH_BODY_BYTES;
-use zledger_iso20022::{ReportSummary, TransactionSummary};
+use zledger_iso20022::{Body, ReportSummary, TransactionSummary, parse_message};
+use zledger_types::{BankId, Principal};
 
 use super::output::{format_table, print_document};
 use super::{Options, run_to_completion};
@@ -48,8 +50,25 @@ pub fn run(Arguments { command: Command::Submit(arguments), options }: Arguments
 async fn submit_message(options: &Options, arguments: SubmitArguments) -> Result<()> {
     let SubmitArguments { file, bank, region, output } = arguments;
     let message = read_message(&file).with_context(|| format!("cannot read {}", file.display()))?;
-    let (client, region) = options.open_sender_route(bank, region).await?;
-    let reply = client.send_iso20022(&region, message).await?;
+    // A resend needs the message. Links give one file several paths.
+    let input_inode = find_inode(&file);
+    ensure!(
+        input_inode.is_none() || input_inode != output.as_deref().and_then(find_inode),
+        "the input and --output are the same file; nothing was sent"
+    );
+    let (session, region) = options.open_sender_session(bank, region).await?;
+    // The ledger debits the bank of the certificate.
+    if let Some(bank) = bank {
+        let holder = zledger_config::read_client_identity(&session.config.certificate)?.principal;
+        let name = &session.credential_name;
+        ensure!(
+            holder == Principal::Bank(BankId(bank)),
+            "--bank is {bank}, but the credential {name:?} belongs to {holder}; nothing was sent"
+        );
+    }
+    let has_payments =
+        matches!(parse_message(&message).map(|it| it.body), Ok(Ok(Body::Payments(_))));
+    let reply = session.client.send_iso20022(&region, message).await?;
     let summary = ReportSummary::parse(&reply).context("the reply is not a pacs.002")?;
     print_summary(options.json, &summary)?;
     if let Some(path) = output {
@@ -62,7 +81,16 @@ async fn submit_message(options: &Options, arguments: SubmitArguments) -> Result
     ensure!(count > 0, "message {id} was rejected: {}", group.detail.unwrap_or_default());
     let rejected_count = transactions.iter().filter(|it| it.status == "RJCT").count();
     ensure!(rejected_count == 0, "{rejected_count} of {count} payments are rejected");
+    let is_undecided = |it: &&TransactionSummary| has_payments && it.reason.is_some();
+    let undecided_count = transactions.iter().filter(is_undecided).count();
+    ensure!(undecided_count == 0, "{undecided_count} of {count} payments may be unpaid");
     Ok(())
+}
+
+/// Returns the device and the inode of `path`, if it is a regular file.
+fn find_inode(path: &Path) -> Option<(u64, u64)> {
+    let metadata = std::fs::metadata(path).ok().filter(|metadata| metadata.is_file())?;
+    Some((metadata.dev(), metadata.ino()))
 }
 
 fn read_message(path: &Path) -> Result<Vec<u8>> {

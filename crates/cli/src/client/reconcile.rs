@@ -14,7 +14,8 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures_util::future::join_all;
 use serde::Serialize;
-use zledger_client::api::{ProblemCode, Reconciliation};
+use zledger_client::api::{BankReport, ProblemCode, Reconciliation};
+use zledger_client::{Client, Error};
 use zledger_console::{Monitor, Overview};
 
 use self::commitments::{fetch_checkpoints, find_rollbacks, wait_for_witnesses};
@@ -33,6 +34,9 @@ pub struct Arguments {
     /// Report only this bank [default: all that the credential may see]
     #[arg(long)]
     bank: Option<u16>,
+    /// Exit with 0 for a provisional result, as while a region is cut off
+    #[arg(long, conflicts_with = "require_final")]
+    allow_provisional: bool,
     /// Also fail while a transfer is held, a region does not answer, or the checkpoint does not
     /// cover the report
     #[arg(long)]
@@ -48,11 +52,20 @@ struct Verdict {
     violations: Vec<String>,
     /// The alarms that any replica reports.
     alarms: BTreeSet<String>,
+    /// The open holds of each bank on each stopped channel.
+    undecided_holds: Vec<String>,
     /// Each region that has no report, with the cause.
     unchecked_regions: BTreeMap<String, String>,
     /// The regions whose state at the report is in no checkpoint, so that no other region has
     /// compared it with their earlier history.
     unwitnessed_regions: Vec<String>,
+    /// Why a replica's alarms, or the checkpoint of a region other than `--region`, were not read.
+    unread_sources: Vec<String>,
+    /// The URLs that returned no status. A region works without a minority of its replicas.
+    unreachable_replicas: Vec<String>,
+    /// With `--region` and `--require-final`: the open holds of other regions for that one.
+    #[serde(skip)]
+    incoming_open_count: u64,
 }
 
 #[derive(Serialize)]
@@ -62,11 +75,11 @@ struct Document<'a> {
     verdict: &'a Verdict,
 }
 
-pub fn run(Arguments { region, bank, require_final, options }: Arguments) -> Result<()> {
+pub fn run(arguments: Arguments) -> Result<()> {
+    let Arguments { region, bank, allow_provisional, require_final, options } = arguments;
     run_to_completion(async {
         let session = options.open_session("auditor")?;
-        let timeout = if require_final { session.config.timeout } else { WITNESS_IDLE_TIMEOUT };
-        let (report, verdict) = check_ledger(&session, region, bank, timeout).await?;
+        let (report, verdict) = check_ledger(&session, region, bank, require_final).await?;
         let failures = verdict.list_failures().join("\n  ");
         let report = report.with_context(|| {
             format!("no region returned a reconciliation report:\n  {failures}")
@@ -76,6 +89,9 @@ pub fn run(Arguments { region, bank, require_final, options }: Arguments) -> Res
         ensure!(failures.is_empty(), "the ledger does not reconcile:\n  {failures}");
         if require_final {
             check_finality(&report, &verdict)?;
+        } else if !allow_provisional {
+            (verdict.check_not_provisional())
+                .context("the result is provisional, which only --allow-provisional accepts")?;
         }
         Ok(())
     })
@@ -86,12 +102,26 @@ async fn check_ledger(
     Session { client, config, .. }: &Session,
     only_region: Option<String>,
     bank: Option<u16>,
-    witness_idle_timeout: Duration,
+    require_final: bool,
 ) -> Result<(Option<Reconciliation>, Verdict)> {
     let all_regions: Vec<_> = config.regions.keys().cloned().collect();
     let regions = only_region.clone().map_or_else(|| all_regions.clone(), |it| vec![it]);
-    let earlier_checkpoints = fetch_checkpoints(client, &all_regions).await;
+    let (earlier_checkpoints, errors) = fetch_checkpoints(client, &all_regions).await;
     let (mut reports, mut verdict) = (Vec::new(), Verdict::default());
+    for (region, error) in &errors {
+        match require_final || regions.contains(region) {
+            true => _ = verdict.unchecked_regions.insert(region.clone(), error.to_string()),
+            false => verdict.unread_sources.push(format!("{region} gave no checkpoint: {error}")),
+        }
+    }
+    // Asking these again would only repeat the timeout.
+    let is_available = |it: &String| !matches!(errors.get(it), Some(Error::Unavailable(_)));
+    if let Some(destination) = only_region.as_deref().filter(|_| require_final) {
+        for source in all_regions.iter().filter(|it| *it != destination && is_available(it)) {
+            verdict.add_incoming_holds(client, source, destination, bank).await;
+        }
+    }
+    let regions: Vec<_> = regions.into_iter().filter(is_available).collect();
     let queries = regions.iter().map(|region| client.wait_for_reconciliation(region, bank));
     for (region, result) in regions.iter().zip(join_all(queries).await) {
         match result {
@@ -105,9 +135,10 @@ async fn check_ledger(
     verdict.violations.extend(find_violations(&reports)?);
     let report = merge_reports(reports);
     if let Some(report) = &report {
+        verdict.undecided_holds = list_undecided_holds(report);
         verdict.violations.extend(find_rollbacks(report, &earlier_checkpoints));
-        verdict.unwitnessed_regions =
-            wait_for_witnesses(client, report, witness_idle_timeout).await;
+        let idle_timeout = if require_final { config.timeout } else { WITNESS_IDLE_TIMEOUT };
+        verdict.unwitnessed_regions = wait_for_witnesses(client, report, idle_timeout).await;
     }
     let overview = Monitor::new(config)?.poll_overview().await;
     verdict.add_alarms(&overview, report.as_ref());
@@ -120,8 +151,28 @@ async fn check_ledger(
 }
 
 impl Verdict {
+    /// Only the source knows its holds: a checkpoint lacks those of a region that is cut off.
+    async fn add_incoming_holds(
+        &mut self,
+        client: &Client,
+        source: &str,
+        destination: &str,
+        bank: Option<u16>,
+    ) {
+        match client.wait_for_reconciliation(source, bank).await {
+            Ok(report) => {
+                let rows = report.banks.iter().filter(|row| row.destination == destination);
+                self.incoming_open_count += rows.map(|row| row.open.count).sum::<u64>();
+            }
+            Err(error) => _ = self.unchecked_regions.insert(source.into(), error.to_string()),
+        }
+    }
+
     fn add_alarms(&mut self, overview: &Overview, report: Option<&Reconciliation>) {
         self.alarms.extend(overview.iter_alarm_notices().map(|notice| notice.text.clone()));
+        self.unread_sources.extend_from_slice(&overview.unchecked);
+        let unreachable = overview.regions.values().flatten().filter(|it| it.status.is_none());
+        self.unreachable_replicas.extend(unreachable.map(|replica| replica.url.clone()));
         // The replica that gave a report may have stopped answering since.
         let stopped = report.iter().flat_map(|report| &report.stopped_regions);
         if self.alarms.is_empty() {
@@ -133,7 +184,20 @@ impl Verdict {
         let unchecked = self.unchecked_regions.iter();
         let unchecked =
             unchecked.map(|(region, cause)| format!("{region} was not checked: {cause}"));
-        self.alarms.iter().chain(&self.violations).cloned().chain(unchecked).collect()
+        self.alarms
+            .iter()
+            .chain(&self.undecided_holds)
+            .chain(&self.violations)
+            .cloned()
+            .chain(unchecked)
+            .collect()
+    }
+
+    fn check_not_provisional(&self) -> Result<()> {
+        let regions = self.unwitnessed_regions.join(", ");
+        ensure!(regions.is_empty(), "no checkpoint has the current state of {regions}");
+        ensure!(self.unread_sources.is_empty(), "not checked: {}", self.unread_sources.join(" "));
+        Ok(())
     }
 
     /// Returns an empty string after a failure.
@@ -144,15 +208,41 @@ impl Verdict {
         let sources = Vec::from_iter(report.sources.keys().map(|it| it.as_str())).join(", ");
         let totals = if report.totals.is_empty() { "but no totals" } else { "and the totals" };
         let verdict: String = match &self.unwitnessed_regions[..] {
-            [] => "All equations hold.".into(),
+            [] if self.unread_sources.is_empty() => "All equations hold.".into(),
+            [] => {
+                "Provisional: the figures balance, but a fault that only those know of would not \
+                   have been found."
+                    .into()
+            }
             regions => format!(
                 "Provisional: the figures balance, but no checkpoint has the current state of {}, \
                  so a rewritten history there would not have been found.",
                 regions.join(", ")
             ),
         };
-        format!("Checked: the rows from {sources}, {totals}.\n{verdict}")
+        let unreachable =
+            self.unreachable_replicas.iter().map(|it| format!("{it} gave no status."));
+        let gaps = unreachable.chain(self.unread_sources.iter().cloned());
+        let gaps: String = gaps.map(|gap| format!("not checked: {gap}\n")).collect();
+        format!("Checked: the rows from {sources}, {totals}.\n{gaps}{verdict}")
     }
+}
+
+fn list_undecided_holds(report: &Reconciliation) -> Vec<String> {
+    let rows = report.banks.iter().filter(|row| {
+        [&row.source, &row.destination]
+            .iter()
+            .any(|region| report.stopped_regions.contains(*region))
+    });
+    let descriptions = rows.filter_map(|row| {
+        let BankReport { source, destination, bank, currency, open, .. } = row;
+        let (count, amount, id) = (open.count, &open.amount, row.oldest_open.as_ref()?.id);
+        Some(format!(
+            "no evidence has decided the holds of bank {bank} on the stopped channel from {source} \
+             to {destination}: count {count}, {amount} {currency}, oldest {id}"
+        ))
+    });
+    descriptions.collect()
 }
 
 /// Returns the newest checkpoint's figures with every region's bank rows. A checkpoint covers
@@ -171,13 +261,12 @@ fn merge_reports(mut reports: Vec<Reconciliation>) -> Option<Reconciliation> {
 
 fn check_finality(report: &Reconciliation, verdict: &Verdict) -> Result<()> {
     let open_count: u64 = report.banks.iter().map(|row| row.open.count).sum();
+    let open_count = open_count + verdict.incoming_open_count;
     ensure!(open_count == 0, "the report is not final: the count of open holds is {open_count}");
     for (region, source) in &report.sources {
         ensure!(source.is_covered, "checkpoint {} does not cover {region}", report.checkpoint);
     }
-    let regions = &verdict.unwitnessed_regions;
-    ensure!(regions.is_empty(), "no checkpoint has the current state of {}", regions.join(", "));
-    Ok(())
+    verdict.check_not_provisional()
 }
 
 #[cfg(test)]

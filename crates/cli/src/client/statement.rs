@@ -1,5 +1,7 @@
 //! `zledger account statement`. It prints each page as it arrives, so its memory is bounded.
 
+mod camt053;
+
 use std::io::Write;
 
 use anyhow::Result;
@@ -44,14 +46,22 @@ enum Format {
 
 pub(super) async fn print_statement(options: &Options, arguments: Arguments) -> Result<()> {
     let Arguments { account, from, to, direction, format } = arguments;
+    let client = options.open_owner_session(&account)?.client;
+    let is_camt053 = !options.json && matches!(format, Format::Camt053);
+    let interim_end = match is_camt053 {
+        true => camt053::find_interim_end(&client, &account, (from, to), options.timeout).await?,
+        false => None,
+    };
     let (mut encoder, notation): (Box<dyn StatementEncoder>, _) =
         match if options.json { Format::Json } else { format } {
             Format::Text => (Box::new(TextEncoder::default()), Notation::Backslash),
             Format::Json => (Box::new(JsonEncoder::default()), Notation::Backslash),
-            Format::Camt053 => (Box::new(Camt053Encoder::new(Timestamp::now())), Notation::Xml),
+            Format::Camt053 => {
+                (Box::new(Camt053Encoder::new(interim_end.unwrap_or_default())), Notation::Xml)
+            }
             Format::Csv => (Box::new(CsvEncoder::default()), Notation::choose_for_csv_on_stdout()),
         };
-    let client = options.open_owner_session(&account)?.client;
+    let to = interim_end.or(to);
     let direction = direction.map(|name| serde_json::from_value(name.into())).transpose()?;
     let mut query =
         StatementQuery { from, to, direction, cursor: None, limit: Some(MAX_PAGE_ITEMS) };
@@ -61,6 +71,10 @@ pub(super) async fn print_statement(options: &Options, arguments: Arguments) -> 
         let mut page = pager.get_account_statement(&account, &query).await?;
         let is_first = std::mem::replace(&mut query.cursor, page.next_cursor.take()).is_none();
         entry_count += page.entries.len();
+        page.summary.is_closed &= interim_end.is_none();
+        if is_camt053 {
+            camt053::add_summarized_payments(&client, &account, &mut page.entries).await?;
+        }
         let mut output = Vec::new();
         page.into_lines(is_first).for_each(|line| encoder.encode_line(&line, &mut output));
         if progress.suspend(|| write_escaped(&output, notation))?.is_break()

@@ -45,7 +45,7 @@ pub fn run(Arguments { replicas, check, options }: Arguments) -> Result<()> {
             overview = monitor.poll_overview().await;
         }
         print_document(options.json, &overview, &format_overview(&overview, replicas))?;
-        ensure!(overview.iter_statuses().next().is_some(), "no replica answered");
+        ensure!(overview.iter_statuses().next().is_some(), "no replica returned its status");
         if check {
             let alerts = BTreeSet::from_iter(overview.notices.iter().map(|notice| notice.alert));
             ensure!(alerts.is_empty(), "these conditions need attention: {alerts:?}");
@@ -115,7 +115,7 @@ fn format_region(name: &str, summary: &RegionSummary) -> [String; 9] {
 }
 
 fn format_link(
-    LinkSummary { source, destination, path, blocked_reason, link, drain, .. }: &LinkSummary,
+    LinkSummary { source, destination, path, blocked_reason, link, drain, is_stale, .. }: &LinkSummary,
 ) -> [String; 9] {
     let path = match path {
         PathState::Up => "up",
@@ -132,7 +132,7 @@ fn format_link(
         if blocked_reason.is_some() { "BLOCKED".into() } else { link.mode.to_string() },
         path.into(),
         format_optional(link.rtt_ms.map(|ms| format_duration(ms.into()))),
-        link.buffered_count.to_string(),
+        format!("{}{}", link.buffered_count, if *is_stale { " (stale)" } else { "" }),
         format_optional(link.oldest_held_age_ms.map(format_duration)),
         format_optional(drain.map(|drain| drain.transfers_per_second.round())),
         format_optional(remaining_ms.map(format_duration)),

@@ -37,7 +37,8 @@ enum Command {
     /// Send the transfers in a CSV file
     ///
     /// The columns are debit_account, credit_account, amount and currency, and optionally id,
-    /// reference and deadline. Running an import again pays no row twice.
+    /// reference and deadline. A file without ids needs a --label. Running the same command again
+    /// pays no row twice.
     Import(import::transfers::Arguments),
     /// Show a transfer and its current status
     Show(TransferKey),
@@ -56,7 +57,8 @@ struct SendArguments {
     amount: Amount,
     /// The currency of both accounts
     currency: Currency,
-    /// The idempotency key. Pass the same one to resend [default: random]
+    /// The idempotency key in the payer's region. Pass the same one to resend: without it, each
+    /// run is a new payment [default: random]
     #[arg(long)]
     id: Option<Uuid>,
     /// Free text for the receiving bank

@@ -1,5 +1,7 @@
 //! `zledger dev tamper` and `zledger dev restore-region`: rewrite a region's history.
 
+use std::io::{self, Write};
+
 use anyhow::Result;
 use clap::{Args, ValueEnum};
 use zledger_client::api::Uuid;
@@ -56,8 +58,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     };
     let transfer = arguments.transfer.map(Into::into);
     let tampering = Tampering { alteration, transfer, rehash: arguments.rehash };
-    println!("{}", controller.tamper(&replicas, tampering).await?);
-    Ok(())
+    let description = controller.tamper(&replicas, tampering).await?;
+    Ok(writeln!(io::stdout(), "{description}")?)
 }
 
 pub async fn restore_region(arguments: RegionArguments) -> Result<()> {

@@ -11,6 +11,8 @@ pub const NAMES: [&str; 3] = ["sg", "fra", "va"];
 pub const SG: RegionId = RegionId(0);
 pub const FRA: RegionId = RegionId(1);
 pub const REPLICA_COUNT: u8 = 3;
+const FIRST_ROTATED_SEED: u8 = 200;
+const OTHER_ROTATED_SEED: u8 = 100;
 
 /// One region's executed blocks.
 #[derive(Clone)]
@@ -24,7 +26,12 @@ pub struct Chain {
 
 impl Chain {
     pub fn create_signer(&self, replica: u8) -> Signer {
-        let key = create_key(self.region, replica);
+        let history = self.genesis.get_member_history();
+        let expected = history.get_latest(self.region).get_voter_key(replica);
+        let rotated_keys =
+            [FIRST_ROTATED_SEED, OTHER_ROTATED_SEED].map(|it| create_rotated_key(it, replica));
+        let key = rotated_keys.into_iter().find(|it| Some(it.into()) == expected);
+        let key = key.unwrap_or_else(|| create_key(self.region, replica));
         Signer { ledger: self.genesis.id(), region: self.region, replica, key }
     }
 
@@ -36,13 +43,34 @@ impl Chain {
 
     /// Returns member set 1, which replaces every key of the region above `height`.
     pub fn retire_keys(&self, height: u64) -> Arc<EndorsedMemberSet> {
+        self.endorse_set(height, |set| replace_keys(set, FIRST_ROTATED_SEED))
+    }
+
+    /// Makes the region serve the set of [`Self::retire_keys`], and sign with its keys.
+    pub fn rotate_keys(&mut self, height: u64) {
+        self.serve_set(self.retire_keys(height));
+    }
+
+    /// Like [`Self::rotate_keys`], with other new keys.
+    pub fn rotate_to_other_keys(&mut self, height: u64) {
+        self.serve_set(self.endorse_set(height, |set| replace_keys(set, OTHER_ROTATED_SEED)));
+    }
+
+    /// Makes the region serve a member set 1 without its last replica.
+    pub fn remove_last_replica(&mut self, height: u64) {
+        self.serve_set(self.endorse_set(height, |set| _ = set.members.pop_last()));
+    }
+
+    fn endorse_set(&self, height: u64, edit: impl Fn(&mut MemberSet)) -> Arc<EndorsedMemberSet> {
         let first = self.genesis.get_member_history().get_chain(self.region)[0].set.clone();
         let mut set = MemberSet { number: 1, height, ..first };
-        for (replica, member) in &mut set.members {
-            member.key = (&SigningKey::from_bytes(&[200 + replica; 32])).into();
-        }
+        edit(&mut set);
         let signatures = (0..2).map(|it| self.create_signer(it).sign(set.compute_hash())).collect();
         Arc::new(EndorsedMemberSet { set, signatures })
+    }
+
+    fn serve_set(&mut self, endorsed: Arc<EndorsedMemberSet>) {
+        Arc::make_mut(&mut self.genesis).add_member_set(&endorsed).unwrap();
     }
 
     pub fn build_tree(&self, tree: AuditTree) -> MemoryTree {
@@ -78,6 +106,16 @@ pub fn build_event_tree(block: &ExportedBlock) -> MemoryTree {
 
 fn create_key(region: RegionId, replica: u8) -> SigningKey {
     SigningKey::from_bytes(&[region.0 * REPLICA_COUNT + replica; 32])
+}
+
+fn create_rotated_key(seed: u8, replica: u8) -> SigningKey {
+    SigningKey::from_bytes(&[seed + replica; 32])
+}
+
+fn replace_keys(set: &mut MemberSet, seed: u8) {
+    for (replica, member) in &mut set.members {
+        member.key = (&create_rotated_key(seed, *replica)).into();
+    }
 }
 
 /// Ledgers with another `first_bank` have the same keys and another id.

@@ -3,14 +3,18 @@
 use std::borrow::Cow;
 use std::num::NonZeroUsize;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 use std::time::Duration;
 
+use serde_json::{Value, json};
 use zledger_audit::{ReplayOptions, replay_export};
 use zledger_types::*;
 
 use crate::history::*;
-use crate::servers::{Run, Servers};
+use crate::servers::{Run, Served, Servers};
+use crate::watch::{create_fork_alarm, misdirect_last_url};
 
+const VA: RegionId = RegionId(2);
 const EXPORT: &str = "export --cluster cluster.json --output export";
 const REPLAY: &str = "replay export --trust-root trust-root.json";
 
@@ -146,17 +150,19 @@ fn rewrite_that_is_executed_and_signed_again_is_detected() {
     }
 }
 
+fn delay_last_checkpoint_of_fra(region: RegionId, round: u8, block: &mut Block) {
+    for command in &mut block.commands {
+        if let (FRA, 8, Command::Control(Control::WriteGlobalLog { entries, .. })) =
+            (region, round, command)
+        {
+            entries[0].proposal.as_mut().unwrap().time_ms += 1;
+        }
+    }
+}
+
 #[test]
 fn other_global_log_is_detected() {
-    let chains = execute_edited_rounds(create_genesis(1), 8, |region, round, block| {
-        for command in &mut block.commands {
-            if let (FRA, 8, Command::Control(Control::WriteGlobalLog { entries, .. })) =
-                (region, round, command)
-            {
-                entries[0].proposal.as_mut().unwrap().time_ms += 1;
-            }
-        }
-    });
+    let chains = execute_edited_rounds(create_genesis(1), 8, delay_last_checkpoint_of_fra);
     let servers = Servers::start(chains);
     servers.run_audit(EXPORT).expect_success();
     let kind = "diverged_checkpoints";
@@ -197,12 +203,7 @@ fn time_that_goes_back_without_a_recorded_reset_is_detected() {
 #[test]
 fn overdraft_with_valid_hashes_is_detected() {
     let mut chains = execute_rounds(8);
-    let (block_index, index) = chains[0].find_transfer(create_id(5, 2));
-    let Event::Request { outcome, .. } = &mut chains[0].blocks[block_index].events[index] else {
-        panic!()
-    };
-    *outcome = Outcome::Settled;
-    chains[0].rehash_blocks();
+    insert_overdraft(&mut chains[0]);
     export_and_replay(chains).expect_findings(
         &["sg"],
         "rule_violation",
@@ -281,7 +282,12 @@ fn export_resumes_and_extends_only_the_same_chain() {
     servers.serve_chains(&chains);
     servers.edit_region(FRA, |served| served.max_page_start = 22);
     servers.run_audit(&format!("{EXPORT} --timeout 1")).expect_error("region fra did not answer");
-    servers.run_audit(REPLAY).expect_error("blocks; run it again");
+    let report = servers.run_audit(REPLAY).expect_success();
+    assert_eq!(report["event_count"], count_events(&execute_rounds(4)));
+    assert_eq!(report["has_unfinished_extension"], true);
+    servers.run_audit(&format!("{EXPORT}-new --timeout 1")).expect_error("fra did not answer");
+    let run = servers.run_audit("replay export-new --trust-root trust-root.json");
+    run.expect_error("blocks; run it again");
 
     // Blocks that are already exported are not read again.
     servers.serve_chains(&chains);
@@ -313,6 +319,7 @@ fn replay_resumes_after_every_page() {
             work_directory: servers.get_path("work"),
             hash_thread_count: NonZeroUsize::new(3).unwrap(),
             save_interval: Duration::MAX,
+            state_key: [1; 16],
         };
         let replay_one_page = |_| {
             let stop = |_, _| ControlFlow::Break(());
@@ -335,4 +342,463 @@ fn truncated_export_and_other_trust_root_are_errors() {
     servers.run_audit("replay export --trust-root other").expect_error("the trust root's id is");
     std::fs::write(servers.get_path("export/va.blocks"), b"short").unwrap();
     servers.run_audit(REPLAY).expect_error("va.blocks: the file has 5 bytes");
+}
+
+#[test]
+fn bytes_after_the_end_of_an_export_are_an_error() {
+    let servers = Servers::start(execute_rounds(2));
+    servers.run_audit(EXPORT).expect_success();
+    edit_file(&servers, "export/sg.blocks", |bytes| bytes.extend_from_within(..));
+    servers.run_audit(REPLAY).expect_error("the manifest covers only");
+}
+
+fn edit_file(servers: &Servers, name: &str, edit: impl FnOnce(&mut Vec<u8>)) {
+    let mut bytes = std::fs::read(servers.get_path(name)).unwrap();
+    edit(&mut bytes);
+    std::fs::write(servers.get_path(name), bytes).unwrap();
+}
+
+/// Leaves the state of a replay that has completed `sg` and `fra` in the export.
+fn save_replay_state(servers: &Servers) {
+    let (path, moved_path) = (servers.get_path("export/va.blocks"), servers.get_path("va.blocks"));
+    std::fs::rename(&path, &moved_path).unwrap();
+    servers.run_audit(REPLAY).expect_error("va.blocks");
+    std::fs::rename(&moved_path, &path).unwrap();
+}
+
+#[test]
+fn saved_state_does_not_verify_changed_blocks() {
+    let servers = Servers::start(execute_rounds(4));
+    servers.run_audit(EXPORT).expect_success();
+    save_replay_state(&servers);
+    edit_file(&servers, "export/sg.blocks", |bytes| *bytes.last_mut().unwrap() ^= 1);
+    servers.run_audit(REPLAY).expect_findings(&["sg"], "hash_mismatch", "");
+}
+
+#[test]
+fn replay_starts_again_unless_the_state_is_its_own_and_intact() {
+    let chains = execute_rounds(4);
+    let servers = Servers::start(chains.clone());
+    servers.run_audit(EXPORT).expect_success();
+    let heads_name = "export/zledger-replay/sg/heads";
+    let (heads_path, other_path) = (servers.get_path(heads_name), servers.get_path("other"));
+    let link_heads = || {
+        std::fs::rename(&heads_path, &other_path).unwrap();
+        edit_file(&servers, "other", |bytes| bytes.extend(b"tail"));
+        std::os::unix::fs::symlink(&other_path, &heads_path).unwrap();
+    };
+    let cases: [(&dyn Fn(), &[Chain]); _] = [
+        (&|| {}, &chains[..2]),
+        (&|| std::fs::remove_file(&heads_path).unwrap(), &chains[1..2]),
+        (&|| edit_file(&servers, heads_name, |bytes| bytes[40] ^= 1), &chains[1..2]),
+        (
+            &|| edit_file(&servers, "export/zledger-replay/sg/state", |it| it[400] ^= 1),
+            &chains[1..2],
+        ),
+        (&link_heads, &chains[1..2]),
+        (&|| std::fs::remove_dir_all(servers.get_path("user-state")).unwrap(), &[]),
+    ];
+    for (index, (edit, resumed_chains)) in cases.into_iter().enumerate() {
+        save_replay_state(&servers);
+        edit();
+        let report = servers.run_audit(REPLAY).expect_success();
+        assert_eq!(report["resumed_event_count"], count_events(resumed_chains), "case {index}");
+    }
+    assert!(std::fs::read(other_path).unwrap().ends_with(b"tail"));
+}
+
+#[test]
+fn admission_of_a_rollback_is_a_finding_and_does_not_hide_the_rollback() {
+    let alarm = Alarm { region: SG, kind: AlarmKind::Rollback, evidence: vec![], proof: None };
+    let mut chains = execute_edited_rounds(create_genesis(1), 6, |region, round, block| {
+        if (region, round) == (SG, 6) && !block.is_signing_point {
+            block.commands.push(Command::Control(Control::RaiseAlarm(alarm.clone().into())));
+        }
+    });
+    export_and_replay(chains.clone()).expect_findings(&["sg"], "alarm", "lost a member set");
+    chains[1..].clone_from_slice(&execute_rounds(8)[1..]);
+    export_and_replay(chains).expect_findings(&["sg"], "rollback", "its chain ends before that");
+}
+
+/// Returns rounds after which `fra` and `va` have recorded a fork of `sg`.
+fn execute_rounds_with_alarm(edit: impl Fn(RegionId, u8, &mut Block)) -> Vec<Chain> {
+    let alarm = create_fork_alarm();
+    execute_edited_rounds(create_genesis(1), 8, |region, round, block| {
+        if region != SG && round == 8 && !block.is_signing_point {
+            block.commands.push(Command::Control(Control::RaiseAlarm(alarm.clone())));
+        }
+        edit(region, round, block);
+    })
+}
+
+#[test]
+fn alarm_about_one_region_does_not_hide_the_rollback_of_another() {
+    let mut chains = execute_rounds_with_alarm(|_, _, _| {});
+    let run = export_and_replay(chains.clone());
+    run.expect_mixed_findings(&["sg fork"]);
+    assert!(run.stdout.contains(r#""unchecked":["the channels of sg"]"#), "{run:?}");
+    chains[1] = execute_rounds(6).remove(1);
+    export_and_replay(chains).expect_mixed_findings(&["fra rollback", "sg fork"]);
+}
+
+fn credit_another_account_in_va(region: RegionId, round: u8, block: &mut Block) {
+    for command in &mut block.commands {
+        if let (VA, 5, Command::DeliverHolds(FRA, it)) = (region, round, command) {
+            it.transfers[0].credit_account = create_account_id(region, 1);
+        }
+    }
+}
+
+#[test]
+fn alarm_about_one_region_does_not_hide_a_wrong_credit_between_the_others() {
+    let chains = execute_rounds_with_alarm(credit_another_account_in_va);
+    export_and_replay(chains).expect_mixed_findings(&["sg fork", "va rule_violation"]);
+}
+
+#[test]
+fn export_reads_no_block_from_a_url_of_another_region() {
+    let servers = Servers::start(execute_rounds(4));
+    misdirect_last_url(&servers);
+    servers.run_audit(EXPORT).expect_success();
+    servers.run_audit(REPLAY).expect_success();
+}
+
+/// Returns chains in which `sg` has lost a member set that `va` serves, and `fra` has lost blocks.
+fn execute_rounds_with_lost_member_set() -> Vec<Chain> {
+    let mut chains = execute_rounds(8);
+    chains[1] = execute_rounds(6).remove(1);
+    let lost_set = chains[0].retire_keys(30);
+    Arc::make_mut(&mut chains[2].genesis).add_member_set(&lost_set).unwrap();
+    chains
+}
+
+/// Requires that exactly `regions` were replayed, that exactly `channels` were compared, and that
+/// the report lists exactly `unchecked`.
+#[track_caller]
+fn expect_coverage(run: &Run, regions: &[&str], channels: &[&str], unchecked: &[&str]) {
+    let report: Value = serde_json::from_str(&run.stdout).unwrap();
+    assert_eq!(Vec::from_iter(report["regions"].as_object().unwrap().keys()), regions, "{run:?}");
+    let describe = |it: &Value| format!("{} {}", it["source"], it["destination"]).replace('"', "");
+    let actual = Vec::from_iter(report["channels"].as_array().unwrap().iter().map(describe));
+    assert_eq!(actual, channels, "{run:?}");
+    assert_eq!(report["unchecked"], json!(unchecked), "{run:?}");
+}
+
+/// Requires that all of `fra` and `va`, and nothing of `sg`, was checked.
+#[track_caller]
+fn expect_all_but_sg(run: &Run) {
+    let unchecked = ["the blocks, heads and channels of sg"];
+    expect_coverage(run, &["fra", "va"], &["fra va", "va fra"], &unchecked);
+    assert!(run.stdout.contains(r#""checkpoint":8,"#), "{run:?}");
+}
+
+/// Requires that `export` has a finding of `kind` about `sg`, and `replay` has `expected`.
+#[track_caller]
+fn expect_replay_after_export_finding(servers: &Servers, kind: &str, expected: &[&str]) -> Run {
+    servers.run_audit(&format!("{EXPORT} --timeout 2")).expect_findings(&["sg"], kind, "");
+    let run = servers.run_audit(REPLAY);
+    run.expect_mixed_findings(expected);
+    run
+}
+
+#[test]
+fn fork_of_member_sets_does_not_prevent_the_replay_of_other_regions() {
+    let mut chains = execute_rounds_with_lost_member_set();
+    chains[0].rotate_keys(31);
+    let servers = Servers::start(chains);
+    expect_replay_after_export_finding(&servers, "fork", &["fra rollback", "sg fork"]);
+    servers.serve_chains(&execute_rounds(8)[1..2]);
+    expect_all_but_sg(&expect_replay_after_export_finding(&servers, "fork", &["sg fork"]));
+    servers.verify_evidence("export/evidence.json").expect_findings(&["sg"], "fork", "successors");
+    let run = servers.run_audit_as_text(REPLAY);
+    assert!(run.stdout.contains("not checked: the blocks") && !run.stdout.contains("verified"));
+}
+
+/// The finding has no evidence, so `replay` only repeats what the manifest says.
+#[test]
+fn lost_key_rotation_does_not_prevent_the_replay_of_other_regions() {
+    let (servers, kind) = (Servers::start(execute_rounds_with_lost_member_set()), "invalid_reply");
+    expect_replay_after_export_finding(&servers, kind, &["fra rollback", "null invalid_reply"]);
+    servers.serve_chains(&execute_rounds(8)[1..2]);
+    let run = expect_replay_after_export_finding(&servers, kind, &["null invalid_reply"]);
+    run.expect_unattributed(1, kind, "the export omits sg");
+    expect_all_but_sg(&run);
+}
+
+/// Each of the other regions has recorded another successor, and no region serves either.
+#[test]
+fn fork_of_member_sets_in_the_blocks_accuses_only_their_signer() {
+    let chain = execute_rounds(1).remove(0);
+    let run = replay_edited(|region, round, block| {
+        if region != SG && round == 8 && !block.requests.is_empty() {
+            let endorsed = chain.retire_keys(100 + u64::from(region.0));
+            block.commands.push(Command::Control(Control::RecordMemberSet(endorsed)));
+        }
+    });
+    run.expect_findings(&["sg"], "fork", "two different successors");
+    let unchecked = ["the heads and channels of sg"];
+    expect_coverage(&run, &["fra", "sg", "va"], &["fra va", "va fra"], &unchecked);
+}
+
+#[test]
+fn rolled_back_region_keeps_its_copy_while_the_others_are_extended() {
+    let servers = Servers::start(execute_rounds(4));
+    servers.run_audit(EXPORT).expect_success();
+    let copy = std::fs::read(servers.get_path("export/sg.blocks")).unwrap();
+    servers.serve_chains(&execute_rounds(8));
+    servers.serve_chains(&execute_rounds(3)[..1]);
+    for _ in 0..2 {
+        let run = expect_replay_after_export_finding(&servers, "rollback", &["sg rollback"]);
+        let unchecked = ["the blocks and heads of sg above height 16, and its channels"];
+        expect_coverage(&run, &["fra", "sg", "va"], &["fra va", "va fra"], &unchecked);
+        assert!(run.stdout.contains(r#""checkpoint":8,"#), "{run:?}");
+        assert_eq!(std::fs::read(servers.get_path("export/sg.blocks")).unwrap(), copy);
+    }
+    servers.serve_chains(&execute_rounds(8));
+    assert_eq!(servers.run_audit(EXPORT).expect_success()["version"], 1);
+    let report = servers.run_audit(REPLAY).expect_success();
+    assert_eq!(report["event_count"], count_events(&execute_rounds(8)));
+}
+
+/// Only a peer has the alarm, and `sg` serves no statement, or no more blocks.
+#[test]
+fn stopped_region_that_does_not_answer_does_not_prevent_the_export_of_others() {
+    let edits: [fn(&mut Served); 2] = [|it| it.has_quorum = false, |it| it.max_page_start = 22];
+    for edit in edits {
+        let servers = Servers::start(execute_rounds(8));
+        servers.edit_region(SG, edit);
+        servers.edit_region(VA, |served| served.alarms = vec![create_fork_alarm()]);
+        expect_all_but_sg(&expect_replay_after_export_finding(&servers, "fork", &["sg fork"]));
+    }
+}
+
+#[test]
+fn finding_during_an_extension_keeps_the_earlier_copy_and_the_later_statement() {
+    let servers = Servers::start(execute_rounds(4));
+    servers.run_audit(EXPORT).expect_success();
+    servers.serve_chains(&execute_rounds(8));
+    servers.edit_region(SG, |served| served.max_page_start = 22);
+    servers.run_audit(&format!("{EXPORT} --timeout 1")).expect_error("region sg did not answer");
+    servers.serve_chains(&execute_rounds(6)[..1]);
+    for _ in 0..2 {
+        let run = expect_replay_after_export_finding(&servers, "rollback", &["sg rollback"]);
+        let unchecked = ["the blocks and heads of sg above height 16, and its channels"];
+        expect_coverage(&run, &["fra", "sg", "va"], &["fra va", "va fra"], &unchecked);
+    }
+    let run = servers.run_audit_as_text(REPLAY);
+    assert!(run.stdout.contains("an unfinished `audit export`"), "{run:?}");
+}
+
+#[test]
+fn omission_in_an_edited_manifest_fails_the_replay_and_accuses_no_region() {
+    let servers = Servers::start(execute_rounds(4));
+    servers.run_audit(EXPORT).expect_success();
+    servers.serve_chains(&execute_rounds(3)[..1]);
+    servers.run_audit(EXPORT).expect_findings(&["sg"], "rollback", "");
+    let path = servers.get_path("export/manifest.json");
+    let mut manifest: Value = zledger_config::read_json(&path).unwrap();
+    let mut omission = manifest["omissions"]["sg"].take();
+    let mut replay_with = |omission: &Value| {
+        manifest["omissions"] = json!({"va": omission});
+        zledger_config::write_json(&path, &manifest).unwrap();
+        servers.run_audit(REPLAY)
+    };
+    let run = replay_with(&omission);
+    run.expect_mixed_findings(&["null rollback", "sg rollback"]);
+    assert!(run.stderr.contains("the export omits va"), "{run:?}");
+    omission["evidence"]["region"] = "va".into();
+    replay_with(&omission).expect_error("the evidence for omitting va is invalid");
+    omission["evidence"].take();
+    replay_with(&omission).expect_unattributed(1, "rollback", "the export omits va");
+}
+
+#[test]
+fn export_with_another_trust_root_leaves_no_manifest() {
+    let servers = Servers::start(execute_rounds(2));
+    zledger_config::write_json(&servers.get_path("other"), &create_genesis(9)).unwrap();
+    let run = servers.run_audit(&format!("{EXPORT} --trust-root other"));
+    run.expect_unattributed(1, "invalid_reply", "of the same ledger");
+    servers.run_audit(EXPORT).expect_success();
+}
+
+#[test]
+fn regions_are_compared_although_the_blocks_of_another_fail() {
+    let replay_without_sg = |mut chains: Vec<Chain>| {
+        chains[0].blocks[4].events.pop();
+        export_and_replay(chains)
+    };
+    let run = replay_without_sg(execute_rounds(8));
+    run.expect_mixed_findings(&["sg hash_mismatch"]);
+    expect_all_but_sg(&run);
+
+    let mut chains = execute_rounds(8);
+    chains[1] = execute_rounds(6).remove(1);
+    replay_without_sg(chains).expect_mixed_findings(&["fra rollback", "sg hash_mismatch"]);
+    let chains = execute_edited_rounds(create_genesis(1), 8, credit_another_account_in_va);
+    replay_without_sg(chains).expect_mixed_findings(&["sg hash_mismatch", "va rule_violation"]);
+}
+
+#[test]
+fn retired_key_of_one_statement_does_not_hide_the_rollback_of_another_region() {
+    let endorsed = execute_rounds(1)[0].retire_keys(2);
+    let mut chains = execute_edited_rounds(create_genesis(1), 8, |region, round, block| {
+        if (region, round) == (VA, 8) && !block.is_signing_point {
+            block.commands.push(Command::Control(Control::RecordMemberSet(endorsed.clone())));
+        }
+    });
+    chains[1] = execute_rounds(6).remove(1);
+    let run = export_and_replay(chains);
+    run.expect_mixed_findings(&["fra rollback"]);
+    assert!(run.stdout.contains("the statement of sg is signed with a retired key"), "{run:?}");
+}
+
+#[test]
+fn wrong_credit_does_not_hide_diverged_checkpoints() {
+    let run = replay_edited(|region, round, block| {
+        credit_another_account_in_va(region, round, block);
+        delay_last_checkpoint_of_fra(region, round, block);
+    });
+    run.expect_mixed_findings(&["null diverged_checkpoints", "va rule_violation"]);
+}
+
+#[test]
+fn unreadable_region_is_listed_next_to_a_finding() {
+    let servers = Servers::start(rewrite_events(REWRITES[0]));
+    servers.run_audit(EXPORT).expect_success();
+    std::fs::write(servers.get_path("export/va.blocks"), b"short").unwrap();
+    let run = servers.run_audit_as_text(REPLAY);
+    assert_eq!(run.status, 3, "{run:?}");
+    assert!(run.stdout.contains("va.blocks: the file has 5 bytes"), "{run:?}");
+    assert!(run.stdout.contains("not checked: the blocks, heads and channels of va"), "{run:?}");
+}
+
+/// Makes a transfer of `sg` overdraw its account, in blocks with consistent hashes.
+fn insert_overdraft(chain: &mut Chain) {
+    let (block_index, index) = chain.find_transfer(create_id(5, 2));
+    let Event::Request { outcome, .. } = &mut chain.blocks[block_index].events[index] else {
+        panic!()
+    };
+    *outcome = Outcome::Settled;
+    chain.rehash_blocks();
+}
+
+#[test]
+fn broken_rule_in_blocks_that_the_region_did_not_sign_is_a_hash_mismatch() {
+    let edits: [fn(&mut Chain); 2] = [insert_overdraft, |it| it.blocks[9].header.time_ms = 0];
+    for edit in edits {
+        let servers = Servers::start(execute_rounds(8));
+        edit(&mut servers.lock_replica(SG, 2).chain);
+        servers.run_audit(EXPORT).expect_success();
+        servers.run_audit(REPLAY).expect_findings(
+            &["sg"],
+            "hash_mismatch",
+            "that the region signed",
+        );
+    }
+}
+
+#[test]
+fn broken_rule_under_a_retired_key_accuses_no_region() {
+    let endorsed = execute_rounds(1)[0].retire_keys(2);
+    let mut chains = execute_edited_rounds(create_genesis(1), 8, |region, round, block| {
+        if (region, round) == (FRA, 8) && !block.requests.is_empty() {
+            block.commands.push(Command::Control(Control::RecordMemberSet(endorsed.clone())));
+        }
+    });
+    insert_overdraft(&mut chains[0]);
+    export_and_replay(chains).expect_error("the statement of sg is signed with a retired key");
+}
+
+#[test]
+fn part_of_an_earlier_export_does_not_accuse_its_region_of_a_rollback() {
+    let servers = Servers::start(execute_rounds(4));
+    servers.run_audit(EXPORT).expect_success();
+    let read_file = |name: &str| std::fs::read(servers.get_path(name)).unwrap_or_default();
+    let [manifest, blocks, starts] = ["manifest.json", "sg.blocks", "start-statements.json"]
+        .map(|name| read_file(&format!("export/{name}")));
+    servers.serve_chains(&execute_rounds(8));
+    servers.run_audit(EXPORT).expect_success();
+    edit_file(&servers, "export/sg.blocks", |bytes| *bytes = blocks);
+    edit_file(&servers, "export/manifest.json", |bytes| {
+        let mut edited: Value = serde_json::from_slice(bytes).unwrap();
+        edited["regions"][0] =
+            serde_json::from_slice::<Value>(&manifest).unwrap()["regions"][0].take();
+        *bytes = edited.to_string().into();
+    });
+    let expect_no_accusation =
+        || servers.run_audit(REPLAY).expect_unattributed(1, "rollback", "the export of sg");
+    expect_no_accusation();
+    edit_file(&servers, "export/start-statements.json", |bytes| *bytes = starts);
+    expect_no_accusation();
+    std::fs::remove_file(servers.get_path("export/start-statements.json")).unwrap();
+    expect_no_accusation();
+    std::fs::remove_file(servers.get_path("export/previous-start-statements.json")).unwrap();
+    expect_no_accusation();
+}
+
+#[test]
+fn failed_extension_keeps_the_proof_of_a_rollback() {
+    let mut chains = execute_rounds(8);
+    chains[FRA.index()] = execute_rounds(4).swap_remove(FRA.index());
+    let servers = Servers::start(chains);
+    let expect_rollback =
+        || servers.run_audit(REPLAY).expect_findings(&["fra"], "rollback", "its chain ends before");
+    // The second iteration checks an export that a complete extension has written.
+    for _ in 0..2 {
+        servers.run_audit(EXPORT).expect_success();
+        expect_rollback();
+        servers.run_audit("export --output export --replica 5").expect_error("has no replica 5");
+        expect_rollback();
+    }
+}
+
+#[test]
+fn extension_that_stops_before_its_manifest_keeps_the_proof_of_a_rollback() {
+    let mut chains = execute_rounds(8);
+    chains[FRA.index()] = execute_rounds(4).swap_remove(FRA.index());
+    let servers = Servers::start(chains);
+    servers.run_audit(EXPORT).expect_success();
+    let manifest_path = servers.get_path("export/manifest.json");
+    let manifest = std::fs::read(&manifest_path).unwrap();
+    // The second iteration begins with start statements that do not belong to the manifest.
+    for _ in 0..2 {
+        servers.run_audit(EXPORT).expect_success();
+        std::fs::write(&manifest_path, &manifest).unwrap();
+        servers.run_audit(REPLAY).expect_findings(&["fra"], "rollback", "its chain ends before");
+    }
+}
+
+/// The omitted region is replayed first in one case, and last in the other.
+#[test]
+fn omission_of_one_region_keeps_the_proof_of_the_rollback_of_another() {
+    for (omitted, name, expected) in
+        [(SG, "sg", ["fra rollback", "sg rollback"]), (VA, "va", ["fra rollback", "va rollback"])]
+    {
+        let mut chains = execute_rounds(8);
+        chains[FRA.index()] = execute_rounds(4).swap_remove(FRA.index());
+        let servers = Servers::start(chains);
+        servers.run_audit(EXPORT).expect_success();
+        servers.serve_chains(&[execute_rounds(6).swap_remove(omitted.index())]);
+        for _ in 0..2 {
+            servers.run_audit(EXPORT).expect_findings(&[name], "rollback", "");
+            servers.run_audit(REPLAY).expect_mixed_findings(&expected);
+        }
+    }
+}
+
+/// `va` proves its order with `sg`, but has no later head of it. `fra` has one, without a proof.
+#[test]
+fn part_of_a_later_export_does_not_accuse_another_region_of_a_rollback() {
+    let servers = Servers::start(execute_rounds(4));
+    servers.run_audit(EXPORT).expect_success();
+    servers.serve_chains(&execute_rounds(8));
+    servers.run_audit("export --cluster cluster.json --output later").expect_success();
+    std::fs::copy(servers.get_path("later/fra.blocks"), servers.get_path("export/fra.blocks"))
+        .unwrap();
+    let [mut manifest, mut later]: [Value; 2] = ["export/manifest.json", "later/manifest.json"]
+        .map(|name| zledger_config::read_json(&servers.get_path(name)).unwrap());
+    manifest["regions"][FRA.index()] = later["regions"][FRA.index()].take();
+    zledger_config::write_json(&servers.get_path("export/manifest.json"), &manifest).unwrap();
+    let run = servers.run_audit(REPLAY);
+    run.expect_mixed_findings(&["null rollback", "null rollback"]);
 }

@@ -100,6 +100,8 @@ impl Backend for ChainBackend {
             clock: Default::default(),
             storage: StorageStatus::default(),
             limits: Default::default(),
+            log_syncs: Default::default(),
+            writes: Default::default(),
         }
     }
 
@@ -108,6 +110,10 @@ impl Backend for ChainBackend {
     }
 
     async fn read_settings(&self) -> Answer<zledger_types::RegionSettings> {
+        refuse_request()
+    }
+
+    async fn read_command(&self, _: TransferId) -> Answer<Option<zledger_types::AdminAction>> {
         refuse_request()
     }
 
@@ -129,6 +135,31 @@ impl Backend for ChainBackend {
         _: Vec<Request>,
         _: ReceiptMode,
     ) -> Answer<Acknowledgement> {
+        refuse_request()
+    }
+
+    async fn submit_conditionally(
+        &self,
+        _: zledger_types::CredentialId,
+        _: Vec<Request>,
+        _: Precondition,
+    ) -> Result<Acknowledgement, ServiceError> {
+        refuse_request()
+    }
+
+    async fn find_payments(
+        &self,
+        _: BankId,
+        _: PaymentLookup,
+    ) -> Result<PaymentRecords, ServiceError> {
+        refuse_request()
+    }
+
+    async fn find_remotely_used_ids(
+        &self,
+        _: BankId,
+        _: Vec<TransferId>,
+    ) -> Result<Vec<TransferId>, ServiceError> {
         refuse_request()
     }
 
@@ -383,7 +414,11 @@ impl Servers {
     }
 
     pub fn create_client(&self) -> Client {
-        Client::new(&ClientConfig::from_cluster_file(&self.file, "bank-1").unwrap()).unwrap()
+        self.create_client_as("bank-1")
+    }
+
+    pub fn create_client_as(&self, credential: &str) -> Client {
+        Client::new(&ClientConfig::from_cluster_file(&self.file, credential).unwrap()).unwrap()
     }
 
     /// Makes all replicas of each chain's region serve it faithfully.
@@ -403,12 +438,16 @@ impl Servers {
 
     /// Runs `zledger audit` in the directory, with `--json` and the space-separated `arguments`.
     pub fn run_audit(&self, arguments: &str) -> Run {
+        self.run_audit_as_text(&format!("{arguments} --json"))
+    }
+
+    pub fn run_audit_as_text(&self, arguments: &str) -> Run {
         let mut zledger = Command::new(env!("CARGO_BIN_EXE_zledger"));
         zledger
             .current_dir(self.directory.path())
+            .env("XDG_STATE_HOME", self.get_path("user-state"))
             .arg("audit")
-            .args(arguments.split(' '))
-            .arg("--json");
+            .args(arguments.split(' '));
         let output = zledger.output().unwrap();
         let [stdout, stderr] =
             [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());

@@ -29,7 +29,7 @@ async fn read_feed(client: &Client, region: &str, mut query: FeedQuery) -> Vec<F
 }
 
 /// Joins all pages into one.
-async fn read_statement(
+pub async fn read_statement(
     client: &Client,
     account: &str,
     mut query: StatementQuery,
@@ -134,6 +134,51 @@ async fn pages_within_one_block_keep_their_filter_across_replicas_and_new_entrie
         assert!(clients[0].get_events("sg", &query).await.unwrap_err().has_code(code));
     }
     cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn truncated_feed_cursor_is_refused_and_one_of_an_earlier_release_is_valid() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    cluster.open_account("sg:1:1", 1000).await;
+    cluster.open_account("sg:2:1", 0).await;
+    // All events are in one block, so only the sequence number distinguishes their cursors.
+    let requests: Vec<_> = (0..64).map(|_| build_transfer("sg:1:1", "sg:2:1", 1)).collect();
+    cluster.get_client("bank-1").send_transfers(&requests, ReceiptMode::Shared).await.unwrap();
+    cluster.settle_transfer("sg:1:1", "sg:2:1", 1).await;
+    let client = cluster.get_client("bank-2");
+    let count_events = async |cursor: &str| {
+        let query = FeedQuery { cursor: Some(cursor.into()), ..FeedQuery::default() };
+        client.get_events("sg", &query).await.map(|page| page.events.len())
+    };
+    let events = read_feed(client, "sg", FeedQuery::default()).await;
+    let query = FeedQuery { cursor: Some(events[64].cursor.clone()), ..FeedQuery::default() };
+    let empty_page = client.get_events("sg", &query).await.unwrap();
+    for cursor in [&events[63].cursor, &events[64].cursor, &empty_page.next_cursor] {
+        for length in 2..cursor.len() {
+            let error = count_events(&cursor[..length]).await.unwrap_err();
+            assert!(error.has_code(ProblemCode::InvalidRequest), "{length} of {cursor}: {error}");
+        }
+    }
+    let (block, _) = events[64].cursor.rsplit_once('-').unwrap();
+    assert_eq!(count_events(&format!("{block}-65")).await.unwrap(), 0);
+    assert!(count_events(&format!("{block}-6")).await.unwrap_err().has_code(ProblemCode::NotFound));
+}
+
+/// A known issue: the result is the valid cursor of another event, as earlier releases issued it.
+#[tokio::test]
+#[should_panic(expected = "the truncated cursor repeats events")]
+async fn earlier_release_cursor_that_is_truncated_within_its_block_is_refused() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    cluster.open_account("sg:1:1", 1000).await;
+    cluster.open_account("sg:2:1", 0).await;
+    let requests: Vec<_> = (0..12).map(|_| build_transfer("sg:1:1", "sg:2:1", 1)).collect();
+    cluster.get_client("bank-1").send_transfers(&requests, ReceiptMode::Shared).await.unwrap();
+    let client = cluster.get_client("bank-2");
+    let events = read_feed(client, "sg", FeedQuery::default()).await;
+    let mut cursor = format!("{}-12", events[11].cursor.rsplit_once('-').unwrap().0);
+    cursor.pop();
+    let query = FeedQuery { cursor: Some(cursor), ..FeedQuery::default() };
+    assert!(client.get_events("sg", &query).await.is_err(), "the truncated cursor repeats events");
 }
 
 #[tokio::test]

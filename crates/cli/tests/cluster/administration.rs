@@ -1,8 +1,10 @@
 //! `zledger admin`: commands are recorded once, reported by region, and take effect.
 
+use std::time::Instant;
+
 use serde_json::json;
 use zledger_client::api::OutcomeStatus::{Held, Settled};
-use zledger_client::api::{LinkMode, ProblemCode, Uuid};
+use zledger_client::api::{LinkMode, ProblemCode, ReceiptMode, Uuid};
 use zledger_testbed::ReplicaName;
 
 use crate::support::{TestCluster, build_transfer, wait_until};
@@ -38,6 +40,57 @@ async fn paused_drain_stops_only_incoming_credits_and_survives_a_leader_change()
     cluster.run_json("audit export --cluster cluster.json --output export").await;
     cluster.run_json("audit replay export --trust-root trust-root.json").await;
     cluster.check_invariants().await;
+}
+
+/// A full parcel needs the allowance of 16 s, which is more than one leader's term.
+#[tokio::test]
+async fn slow_drain_advances_within_its_limit_across_leader_changes() {
+    const RATE: u64 = 16;
+    // With the default interval, each restart replays the idle time from the log.
+    let cluster =
+        TestCluster::start_with_options(&REGIONS, 3, |it| it.snapshot_interval = None).await;
+    cluster.open_account("sg:1:1", 1000).await;
+    cluster.open_account("fra:2:1", 0).await;
+    cluster.open_account("fra:2:2", 1000).await;
+    cluster.run_json("admin drain pause --from sg").await;
+    let requests = Vec::from_iter((0..1000).map(|_| build_transfer("sg:1:1", "fra:2:1", 1)));
+    cluster.get_owner("sg:1:1").send_transfers(&requests, ReceiptMode::Shared).await.unwrap();
+    let start = Instant::now();
+    cluster.run_json(&format!("admin drain slow {RATE} --from sg")).await;
+    wait_until("a full parcel is credited", async || {
+        cluster.replace_leader("fra").await;
+        // Each leader has a working link for a part of its term.
+        cluster.settle_transfer("fra:2:2", "sg:1:1", 1).await;
+        let credited_count = cluster.get_balances("fra:2:1").await.0;
+        println!("{credited_count} credited after {:?}", start.elapsed());
+        assert!(credited_count <= RATE * (start.elapsed().as_secs() + 1), "{credited_count}");
+        credited_count >= 256
+    })
+    .await;
+}
+
+/// A full parcel needs the allowance of 16 s, which only the snapshots carry across the restarts.
+#[tokio::test]
+async fn slow_drain_advances_across_restarts_from_newer_snapshots() {
+    let cluster = TestCluster::start(&REGIONS, 1).await;
+    cluster.open_account("sg:1:1", 1000).await;
+    cluster.open_account("fra:2:1", 0).await;
+    cluster.open_account("fra:2:2", 1_000_000).await;
+    cluster.run_json("admin drain pause --from sg").await;
+    let requests = Vec::from_iter((0..1000).map(|_| build_transfer("sg:1:1", "fra:2:1", 1)));
+    cluster.get_owner("sg:1:1").send_transfers(&requests, ReceiptMode::Shared).await.unwrap();
+    cluster.run_json("admin drain slow 16 --from sg").await;
+    wait_until("a full parcel is credited", async || {
+        let height = cluster.get_newest_status("fra").await.height;
+        wait_until("fra has a newer snapshot", async || {
+            cluster.settle_transfer("fra:2:2", "sg:1:1", 1).await;
+            cluster.has_snapshots("fra", height + 1)
+        })
+        .await;
+        cluster.restart_replicas(&[ReplicaName::new("fra", 0)]).await;
+        cluster.get_balances("fra:2:1").await.0 >= 256
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -104,4 +157,15 @@ async fn outbox_limit_counts_holds_that_are_not_sealed_yet() {
         let refusal = send_hold().await.unwrap_err();
         assert!(refusal.has_code(ProblemCode::Overloaded), "limit {limit}: {refusal}");
     }
+}
+
+#[tokio::test]
+async fn repeated_link_command_has_its_outcome_after_a_later_one() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    let command = format!("admin set-link --enter-rtt-ms 800 --id {}", Uuid::new_v4());
+    let position = cluster.run_json(&command).await["regions"]["sg"]["position"].take();
+    cluster.run_json("admin set-link --max-buffered-count 7").await;
+    assert_eq!(cluster.run_json(&command).await["regions"]["sg"]["position"], position);
+    assert_eq!(cluster.run_json("admin show").await["sg"]["link"]["max_buffered_count"], 7);
+    assert!(cluster.run_failing(&command.replace("-ms 800", "-ms 900")).await.contains("409"));
 }

@@ -3,9 +3,14 @@
 use std::path::Path;
 
 use serde_json::{Value, json};
-use zledger_client::api::OutcomeStatus;
+use zledger_audit::decode_evidence;
+use zledger_client::api::{
+    OpenAccountRequest, OutcomeStatus, SupplyRequest, TransferRequest, TreeName, Uuid,
+};
+use zledger_types::encoding::Format;
+use zledger_types::{BlockPage, RegionId, TransferProof};
 
-use crate::support::{BINARY, TestCluster, build_transfer, wait_for_value};
+use crate::support::{BINARY, TestCluster, build_transfer, wait_for_value, wait_until};
 
 const REGIONS: [&str; 3] = ["sg", "fra", "va"];
 const WATCH: &str = "watch --cluster cluster.json --state watch.json --once --timeout 2";
@@ -88,4 +93,72 @@ async fn honest_cluster_has_no_finding_under_faults() {
     let report = wait_for_audit(&cluster, replay, |_| true).await;
     assert_eq!(report["channels"][0]["released_count"], 4, "{report}");
     cluster.check_invariants().await;
+}
+
+/// Each recorded head has a row for every currency, and yet counts as one item of a page.
+#[tokio::test]
+async fn page_of_blocks_is_bounded_in_bytes() {
+    let cluster = TestCluster::start(&REGIONS[..2], 1).await;
+    let [bank, treasury, auditor] =
+        ["bank-1", "treasury", "auditor"].map(|it| cluster.get_client(it));
+    let rows = include_str!("../../../../docs/currencies.csv").lines().skip(1);
+    for (number, row) in (100..).zip(rows) {
+        let (account, currency, amount) = (format!("fra:1:{number}"), &row[..3], 1_000_000_000);
+        let opening = OpenAccountRequest { id: (&*account).into(), currency: currency.into() };
+        bank.open_account(&opening).await.unwrap();
+        let issuance = SupplyRequest {
+            id: Uuid::new_v4(),
+            account: opening.id,
+            amount: amount.to_string().into(),
+            currency: currency.into(),
+        };
+        treasury.issue_money(&issuance).await.unwrap();
+        let transfer = build_transfer(&account, "sg:1:404", amount);
+        cluster.send_transfer(&TransferRequest { currency: currency.into(), ..transfer }).await;
+    }
+    cluster.open_account("fra:1:1", 1_000_000).await;
+    wait_until("the history of sg exceeds one page", async || {
+        for _ in 0..100 {
+            cluster.send_transfer(&build_transfer("fra:1:1", "sg:1:404", 1)).await;
+        }
+        let height = auditor.get_status("sg").await.unwrap().height;
+        let page = auditor.get_page("sg", TreeName::Blocks, 1, height).await.unwrap();
+        assert!(page.len() < 3 << 19, "the page has {} bytes", page.len());
+        (BlockPage::decode(&page).unwrap().0.len() as u64) < height
+    })
+    .await;
+}
+
+/// A known issue: a proof has every region's head, with the sums of each channel.
+#[tokio::test]
+#[should_panic(expected = "the proofs reveal the amount")]
+async fn proof_hides_the_amount_of_a_transfer_of_another_bank() {
+    const AMOUNT: u64 = 4711;
+    let cluster = TestCluster::start(&REGIONS[..2], 1).await;
+    for (account, balance) in [("sg:1:1", 1), ("sg:1:2", 0), ("fra:2:1", AMOUNT), ("sg:2:1", 0)] {
+        cluster.open_account(account, balance).await;
+    }
+    let own_transfer = build_transfer("sg:1:1", "sg:1:2", 1);
+    cluster.send_transfer(&own_transfer).await;
+    let read_sent_sum = async || {
+        let document = wait_for_value("the transfer has a proof", async || {
+            cluster.get_client("bank-1").get_proof("sg", own_transfer.id, None, None).await.ok()
+        });
+        let proof: TransferProof = decode_evidence(&document.await.proof).unwrap();
+        let channel = proof.checkpoint.cut.get_channel(RegionId(1), RegionId(0));
+        channel.iter().flat_map(|it| it.flows.values()).map(|it| it.sent.amount).sum::<u128>()
+    };
+    let earlier_sum = read_sent_sum().await;
+    let outcome = cluster.send_transfer(&build_transfer("fra:2:1", "sg:2:1", AMOUNT)).await;
+    let height = outcome.position.height;
+    cluster
+        .wait_for_checkpoint("sg", |it| {
+            it.heads.get("fra").is_some_and(|head| head.height >= height)
+        })
+        .await;
+    assert_ne!(
+        read_sent_sum().await - earlier_sum,
+        u128::from(AMOUNT),
+        "the proofs reveal the amount"
+    );
 }

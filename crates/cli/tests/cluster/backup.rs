@@ -1,11 +1,18 @@
 //! `zledger backup`: online and incremental copies, their verification, and restores.
 
+mod accepted_rollback;
+mod members;
+mod receipts;
+mod surviving_disks;
+
 use std::fs;
 use std::time::Duration;
 
 use serde_json::Value;
+use zledger_backup::{Archive, RestoreOptions, restore_backup};
 use zledger_client::FeedQuery;
 use zledger_client::api::{OutcomeStatus::Settled, ProblemCode};
+use zledger_config::ClusterFile;
 use zledger_testbed::ReplicaName;
 use zledger_types::encoding::Format;
 
@@ -14,8 +21,30 @@ use crate::support::{TestCluster, build_transfer, wait_for_value, wait_until};
 
 const VERIFY: &str = "backup verify backup --trust-root trust-root.json";
 
+/// States that every replica of a test's region is stopped.
+pub fn format_check(arguments: &str) -> String {
+    format!("backup check {arguments} --stopped-replica 0,1,2,3,4")
+}
+
 fn format_restore(ReplicaName { region, index }: &ReplicaName) -> String {
     format!("backup restore backup --config replicas/{region}-{index}/server.toml --move-aside")
+}
+
+fn format_region_restore(replica: &ReplicaName) -> String {
+    format!("{} --whole-region", format_restore(replica))
+}
+
+fn format_disk_copy(ReplicaName { region, index }: &ReplicaName) -> String {
+    format!("backup create backup --from-disk replicas/{region}-{index}/server.toml")
+}
+
+async fn assert_refusal(cluster: &TestCluster, command: &str, expected_cause: &str) {
+    let refusal = cluster.run_failing(command).await;
+    assert!(refusal.contains(expected_cause), "{command}: {refusal}");
+}
+
+fn erase_disk(cluster: &TestCluster, replica: &ReplicaName) {
+    fs::remove_dir_all(cluster.load_config(replica).data_directory).unwrap();
 }
 
 /// Extends the backup of `sg` until it has everything that is committed now.
@@ -36,10 +65,31 @@ async fn lose_region(replica_count: u8) -> (TestCluster, Vec<ReplicaName>) {
     cluster.settle_transfer("sg:1:1", "fra:2:1", 10).await;
     back_up(&cluster).await;
     cluster.settle_transfer("sg:1:1", "fra:2:1", 30).await;
-    assert!(cluster.run_failing("backup check backup").await.contains("is running"));
+    assert!(cluster.run_failing(&format_check("backup")).await.contains("is running"));
     let replicas = cluster.list_leader_first("sg").await;
     cluster.kill_replicas(&replicas.iter().rev().cloned().collect::<Vec<_>>()).await;
     (cluster, replicas)
+}
+
+#[tokio::test]
+async fn url_of_another_region_is_no_source_of_a_backup() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("fra:2:1", 0).await;
+    cluster.settle_transfer("sg:1:1", "fra:2:1", 10).await;
+    let path = cluster.get_directory().join("misdirected.json");
+    let mut file = ClusterFile::load(&cluster.get_directory().join("cluster.json")).unwrap();
+    let foreign_replica = file.regions["fra"].replicas[0].clone();
+    file.regions.get_mut("sg").unwrap().replicas.push(foreign_replica);
+    file.save(&path).unwrap();
+    let create = "backup create backup --region sg --cluster misdirected.json";
+    cluster.run_json(create).await;
+    cluster.run_json(VERIFY).await;
+
+    file.regions.get_mut("sg").unwrap().replicas.remove(0);
+    file.save(&path).unwrap();
+    assert_refusal(&cluster, create, "leads to another region").await;
+    cluster.run_json(VERIFY).await;
 }
 
 #[tokio::test]
@@ -91,7 +141,7 @@ async fn restored_replica_catches_up_from_an_incremental_backup() {
 /// A backup ends at the head that it is given, so a stale one would stall it without an error.
 #[tokio::test]
 async fn removed_leader_offers_no_head_to_a_backup() {
-    let cluster = TestCluster::start(&["sg"], 3).await;
+    let cluster = TestCluster::start(&["sg"], 4).await;
     let leader = cluster.list_leader_first("sg").await.remove(0);
     let client = cluster.pin_client("operator", &leader);
     wait_until("the leader has a head", async || client.get_certified_head("sg").await.is_ok())
@@ -149,7 +199,7 @@ async fn stale_backup_is_refused_until_a_surviving_disk_completes_it() {
     let (cluster, replicas) = lose_region(3).await;
     let restore_all = |replica| format!("{} --whole-region", format_restore(replica));
     assert!(cluster.run_failing(&restore_all(&replicas[0])).await.contains("was not checked"));
-    let refusal = cluster.run_failing("backup check backup").await;
+    let refusal = cluster.run_failing(&format_check("backup")).await;
     assert!(
         refusal.contains("fra has seen height") && refusal.contains("beyond the backup"),
         "{refusal}"
@@ -158,7 +208,7 @@ async fn stale_backup_is_refused_until_a_surviving_disk_completes_it() {
 
     let config = format!("replicas/sg-{}/server.toml", replicas[0].index);
     cluster.run_json(&format!("backup create backup --from-disk {config}")).await;
-    cluster.run_json("backup check backup").await;
+    cluster.run_json(&format_check("backup")).await;
     for replica in &replicas {
         cluster.run_json(&restore_all(replica)).await;
     }
@@ -203,7 +253,7 @@ async fn restored_region_is_no_part_of_a_global_majority_until_the_others_meet()
     wait_for_new_checkpoints("fra", "va").await;
     cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
     cluster.run_json("backup create backup --from-disk replicas/sg-0/server.toml").await;
-    cluster.run_json("backup check backup").await;
+    cluster.run_json(&format_check("backup")).await;
     cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
     restore_single_replica(&cluster).await;
 
@@ -237,7 +287,7 @@ async fn restored_region_repeats_the_changes_of_credentials_that_its_backup_lack
     cluster.run_json("admin credential revoke credentials/bank-2.pem").await;
     cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
     fs::remove_dir_all(cluster.get_directory().join("replicas/sg-0/data")).unwrap();
-    let report = cluster.run_text("backup check backup").await;
+    let report = cluster.run_text(&format_check("backup")).await;
     assert_eq!(report.matches("the restore revokes credential").count(), 2, "{report}");
     restore_single_replica(&cluster).await;
 
@@ -249,6 +299,73 @@ async fn restored_region_repeats_the_changes_of_credentials_that_its_backup_lack
     assert_eq!(new.send_transfer(&request).await.unwrap().status, Settled);
     cluster.run_json("audit export --output export").await;
     cluster.run_json("audit replay export --trust-root trust-root.json").await;
+}
+
+/// One rotation has reached both other regions, with different holders, and one only `fra`.
+#[tokio::test]
+async fn restored_region_records_the_successor_of_each_credential_that_it_revokes() {
+    let cluster = TestCluster::start(&["sg", "fra", "va"], 1).await;
+    cluster.controller.cut(None, false).await.unwrap();
+    back_up(&cluster).await;
+    cluster.kill_replicas(&[ReplicaName::new("sg", 0)]).await;
+    let first = create_credential(&cluster, "first", "bank-1").await;
+    let second = create_credential(&cluster, "second", "bank-2").await;
+    let regional = create_credential(&cluster, "regional", "bank-1").await;
+    for command in [
+        "issue first/bank-1.pem --holder Hub --region fra",
+        "issue first/bank-1.pem --holder hub --region va",
+        "revoke credentials/bank-1.pem --region fra,va",
+        "rotate second/bank-2.pem --holder hub --replaces credentials/bank-2.pem --region fra",
+        "issue regional/bank-1.pem --holder branch --region fra",
+    ] {
+        cluster.run_json(&format!("admin credential {command}")).await;
+    }
+    cluster.run_json("backup create backup --from-disk replicas/sg-0/server.toml").await;
+    cluster.run_json(&format_check("backup")).await;
+    restore_single_replica(&cluster).await;
+    for successor in [first, second] {
+        successor.get_directory("sg").await.unwrap();
+    }
+    assert!(regional.get_directory("sg").await.unwrap_err().has_code(ProblemCode::Forbidden));
+}
+
+#[tokio::test]
+async fn clearance_need_not_outlast_the_verification() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    let replicas = [ReplicaName::new("sg", 0)];
+    back_up(&cluster).await;
+    cluster.kill_replicas(&replicas).await;
+    erase_disk(&cluster, &replicas[0]);
+    let mut expired = cluster.run_json(&format_check("backup")).await;
+    expired["expires_at"] = "2000-01-01T00:00:00Z".into();
+
+    let (config, directory) =
+        (&cluster.load_config(&replicas[0]), cluster.get_directory().join("backup"));
+    let expire_clearance =
+        |_, _| fs::write(directory.join("clearance.json"), expired.to_string()).unwrap();
+    let (genesis, signer) = zledger_server::load_identity(config).unwrap();
+    let options = RestoreOptions {
+        config,
+        watermark_path: &zledger_server::get_watermark_path(&config.runtime_directory, &signer),
+        scope: zledger_server::RestoreScope::Region,
+        moves_aside: true,
+        accepts_rollback: false,
+        index_secret: [0; 16],
+    };
+    let archive = Archive::open(&directory, &genesis).unwrap();
+    restore_backup(&archive, &genesis, &signer, options, &expire_clearance).unwrap();
+    assert_refusal(&cluster, &format_region_restore(&replicas[0]), "check expired").await;
+}
+
+#[tokio::test]
+async fn incremental_backup_reports_a_damaged_earlier_file() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    back_up(&cluster).await;
+    cluster.open_account("sg:1:1", 1).await;
+    back_up(&cluster).await;
+    fs::write(cluster.get_directory().join(format!("backup/blocks-{:020}", 1)), [0; 64]).unwrap();
+    let refusal = cluster.run_failing("backup create backup --region sg").await;
+    assert!(refusal.contains("the backup is damaged"), "{refusal}");
 }
 
 /// A host kept its key after the rotation, and continued the old chain with it.
@@ -286,13 +403,13 @@ async fn region_restore_does_not_replace_a_more_recent_disk() {
     cluster.settle_transfer("sg:1:1", "sg:2:1", 7).await;
     let replicas = cluster.list_leader_first("sg").await;
     cluster.kill_replicas(&replicas).await;
-    cluster.run_json("backup check backup").await;
+    cluster.run_json(&format_check("backup")).await;
     let restore = format!("{} --whole-region", format_restore(&replicas[0]));
     let refusal = cluster.run_failing(&restore).await;
     assert!(refusal.contains("after the backup's height"), "{refusal}");
 
     cluster.run_json("backup create backup --from-disk replicas/sg-0/server.toml").await;
-    cluster.run_json("backup check backup").await;
+    cluster.run_json(&format_check("backup")).await;
     cluster.run_json(&restore).await;
 
     // A directory without a readable log has nothing to extend the backup with.
@@ -320,7 +437,7 @@ async fn feed_cursor_of_a_lost_event_is_refused_after_a_restore() {
 
     let replicas = cluster.list_leader_first("sg").await;
     cluster.kill_replicas(&replicas).await;
-    cluster.run_json("backup check backup --accept-rollback").await;
+    cluster.run_json(&format_check("backup --accept-rollback")).await;
     cluster.run_json(&format!("{} --whole-region", format_restore(&replicas[0]))).await;
     cluster.restart_replicas(&replicas).await;
     for amount in [3, 4] {
@@ -336,7 +453,7 @@ async fn rolled_back_region_settles_locally_only_after_an_operator_resumes_it() 
     let (cluster, replicas) = lose_region(1).await;
     let early = cluster.run_failing("admin resume-local-writes --region fra").await;
     assert!(early.contains("no alarm about its own history"), "{early}");
-    cluster.run_json("backup check backup --accept-rollback").await;
+    cluster.run_json(&format_check("backup --accept-rollback")).await;
     cluster.run_json(&format!("{} --whole-region", format_restore(&replicas[0]))).await;
     cluster.restart_replicas(&replicas).await;
     wait_until("sg has an alarm about itself", async || {
@@ -346,7 +463,13 @@ async fn rolled_back_region_settles_locally_only_after_an_operator_resumes_it() 
     let opening = "account open sg:2:1 JPY";
     assert!(cluster.run_failing(opening).await.contains("alarm about its own history"));
 
-    cluster.run_text("admin resume-local-writes --region sg").await;
+    let output = crate::support::run_command(
+        cluster.get_directory(),
+        "admin resume-local-writes --region sg",
+    )
+    .await;
+    let warning = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success() && warning.contains("be spent again"), "{warning}");
     cluster.run_text(opening).await;
     cluster.settle_transfer("sg:1:1", "sg:2:1", 5).await;
     let refusal = cluster.run_failing("transfer send sg:1:1 fra:2:1 1 JPY").await;
@@ -358,17 +481,17 @@ async fn unreachable_region_and_rollback_each_need_explicit_consent() {
     let (cluster, replicas) = lose_region(1).await;
     let peer = [ReplicaName::new("fra", 0)];
     cluster.kill_replicas(&peer).await;
-    let refusal = cluster.run_failing("backup check backup --accept-rollback --timeout 1").await;
+    let refusal = cluster.run_failing(&format_check("backup --accept-rollback --timeout 1")).await;
     assert!(refusal.contains("pass --skip-region fra"), "{refusal}");
-    cluster.run_json("backup check backup --skip-region fra --timeout 1").await;
+    cluster.run_json(&format_check("backup --skip-region fra --timeout 1")).await;
 
     // A failed check withdraws the earlier clearance.
     cluster.restart_replicas(&peer).await;
-    cluster.run_failing("backup check backup --skip-region fra").await;
+    cluster.run_failing(&format_check("backup --skip-region fra")).await;
     let restore = format!("{} --whole-region", format_restore(&replicas[0]));
     cluster.run_failing(&restore).await;
 
-    let clearance = cluster.run_json("backup check backup --accept-rollback").await;
+    let clearance = cluster.run_json(&format_check("backup --accept-rollback")).await;
     assert!(clearance["findings"]["fra"]["behind"].as_u64() > clearance["height"].as_u64());
     // A machine whose clock is ahead writes a clearance that would last too long.
     let path = cluster.get_directory().join("backup/clearance.json");

@@ -1,11 +1,14 @@
 //! Global checkpoints and remote reads while links are cut.
 
+use std::time::Duration;
+
 use zledger_client::api::OutcomeStatus::{Held, Settled};
-use zledger_client::api::{Account, Checkpoint, Position};
+use zledger_client::api::{Account, Checkpoint, LinkMode, Position};
 use zledger_client::{Client, Error, Method};
+use zledger_testbed::ReplicaName;
 
 use crate::support::{
-    CURRENCY, TestCluster, assert_outcome, build_transfer, wait_for_value, wait_until,
+    CURRENCY, TIMEOUT, TestCluster, assert_outcome, build_transfer, wait_for_value, wait_until,
 };
 
 const REGIONS: [&str; 3] = ["sg", "fra", "va"];
@@ -109,6 +112,31 @@ async fn remote_reads_advance_while_two_mirror_holders_stay_down() {
     cluster.check_invariants().await;
 }
 
+#[tokio::test]
+async fn replaced_disk_is_not_ready_before_it_has_the_accounts_of_a_cut_off_region() {
+    let cluster = start_funded_cluster(3).await;
+    write_and_wait_for_checkpoint(&cluster, &REGIONS).await;
+    for account in ["fra:1:2", "va:1:2"] {
+        wait_for_remote_read(&cluster, "sg", account, |account| account.available == "1").await;
+    }
+    for peer in ["fra", "va"] {
+        cluster.controller.cut(Some(["sg", peer]), false).await.unwrap();
+    }
+    wait_until("both links of sg are autonomous", async || {
+        let links = cluster.get_newest_status("sg").await.links;
+        links.values().all(|link| link.mode == LinkMode::Autonomous)
+    })
+    .await;
+    // A new leader has no changes in its memory, so only the stored mirrors have the accounts.
+    let replicas = cluster.list_leader_first("sg").await;
+    for replica in &replicas {
+        cluster.controller.wipe(replica).await.unwrap();
+        cluster.controller.wait_until_ready(replica, TIMEOUT).await.unwrap();
+    }
+    let clients = replicas.iter().map(|replica| cluster.pin_client("bank-1", replica)).collect();
+    assert_eq!(RemoteReader { clients, highest_checkpoint: 0 }.read_everywhere().await, [1; 6]);
+}
+
 /// Reads through the replicas of sg without `min_checkpoint`, so that only the region itself
 /// keeps the checkpoint number from decreasing.
 struct RemoteReader {
@@ -199,4 +227,38 @@ async fn wait_for_remote_read(
         cluster.get_owner(id).get_account_via(region, &id.into()).await.ok().filter(&condition)
     })
     .await
+}
+
+/// Nothing shows that its disk is not an old copy, which lacks a vote that `fra` has counted.
+#[tokio::test]
+async fn rebooted_region_is_no_part_of_a_global_majority_until_the_others_meet() {
+    let cluster = TestCluster::start(&REGIONS, 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("va:2:1", 0).await;
+    let get_number = async |region| cluster.get_newest_status(region).await.checkpoint;
+    for region in ["sg", "fra"] {
+        cluster.controller.cut(Some([region, "va"]), false).await.unwrap();
+    }
+    let number = get_number("va").await;
+    cluster.wait_for_checkpoint("fra", |it| it.number > number + 2).await;
+    let replicas = [ReplicaName::new("sg", 0)];
+    cluster.kill_replicas(&replicas).await;
+    cluster.remove_watermark(&replicas[0]);
+    cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
+    cluster.restart_replicas(&replicas).await;
+
+    let (number, height) = (get_number("va").await, cluster.get_newest_status("sg").await.height);
+    cluster.controller.heal(Some(["sg", "va"]), false).await.unwrap();
+    for leader in ["the unproven leader", "its proven successor"] {
+        cluster.settle_transfer("sg:1:1", "va:2:1", 5).await;
+        // This exceeds the longest global election timeout.
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        assert_eq!(get_number("va").await, number, "{leader} voted");
+        cluster.kill_replicas(&replicas).await;
+        cluster.restart_replicas(&replicas).await;
+    }
+    cluster.controller.heal(Some(["sg", "fra"]), false).await.unwrap();
+    let has_new_head = |it: &Checkpoint| it.heads.get("sg").is_some_and(|it| it.height > height);
+    cluster.wait_for_checkpoint("va", has_new_head).await;
+    cluster.run_json("audit watch --state watch.json --once").await;
 }

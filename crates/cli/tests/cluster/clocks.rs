@@ -1,13 +1,15 @@
 //! Wrong wall clocks on real processes, which `clocks/shim.c` steps from outside.
 
+mod unconfirmed;
+
 use std::ops::Deref;
 
 use jiff::{SignedDuration, Timestamp};
 use tempfile::TempDir;
-use zledger_client::StatementQuery;
 use zledger_client::api::{
-    Clock, OutcomeStatus, Reason, StatementPage, TimeSource, TransferRequest,
+    Clock, OutcomeStatus, ProblemCode, Reason, StatementPage, TimeSource, TransferRequest,
 };
+use zledger_client::{FeedQuery, StatementQuery};
 use zledger_config::MAX_VALIDITY_DAYS;
 use zledger_testbed::ReplicaName;
 
@@ -52,9 +54,13 @@ impl SteppedCluster {
     }
 
     fn set_clock_offset(&self, replica: &ReplicaName, offset_seconds: i64) {
-        let path = self.get_replica_files(replica).config.with_file_name("clock-offset");
+        self.set_shim_value(replica, "clock-offset", offset_seconds);
+    }
+
+    fn set_shim_value(&self, replica: &ReplicaName, name: &str, seconds: i64) {
+        let path = self.get_replica_files(replica).config.with_file_name(name);
         let temporary_path = path.with_extension("new");
-        std::os::unix::fs::symlink(offset_seconds.to_string(), &temporary_path).unwrap();
+        std::os::unix::fs::symlink(seconds.to_string(), &temporary_path).unwrap();
         std::fs::rename(temporary_path, path).unwrap();
     }
 
@@ -166,6 +172,38 @@ async fn wrong_clock_of_the_leader_is_reported_and_moves_no_time() {
 }
 
 #[tokio::test]
+async fn feed_cursor_of_another_block_with_the_same_height_and_time_is_refused() {
+    let cluster = SteppedCluster::start(&["sg"], 3).await;
+    let replicas = cluster.topology.list_replicas();
+    cluster.set_clock_offset(&replicas[0], -STEP_SECONDS);
+    cluster.set_clock_offset(&replicas[1], STEP_SECONDS);
+    cluster.wait_for_region_clocks("sg", |it| it.source == TimeSource::None).await;
+    let read_feed = async |cursor| {
+        let query = FeedQuery { cursor, ..FeedQuery::default() };
+        cluster.get_client("bank-1").get_events("sg", &query).await.map(|page| page.events)
+    };
+    let write_event = async || {
+        cluster.settle_transfer("sg:1:1", "sg:1:2", 1).await;
+        read_feed(None).await.unwrap().pop().unwrap()
+    };
+    let [other, event] = wait_for_value("two blocks have one time", async || {
+        Some([write_event().await, write_event().await]).filter(|it| it[0].time == it[1].time)
+    })
+    .await;
+    let replace_block_tag = |tag| {
+        let mut parts: Vec<_> = event.cursor.split('-').collect();
+        parts[2] = tag;
+        Some(parts.join("-"))
+    };
+
+    // The cursor that a bank would have if a restore had lost a block at the height of `event`.
+    let lost_cursor = replace_block_tag(other.cursor.split('-').nth(2).unwrap());
+    assert!(read_feed(lost_cursor).await.unwrap_err().has_code(ProblemCode::NotFound));
+    let earlier_release_tag = format!("{:x}", event.time.as_millisecond());
+    assert_eq!(read_feed(replace_block_tag(&earlier_release_tag)).await.unwrap(), []);
+}
+
+#[tokio::test]
 async fn time_pauses_without_agreement_while_writes_and_elections_continue() {
     let cluster = SteppedCluster::start(&["sg"], 3).await;
     let replicas = cluster.topology.list_replicas();
@@ -228,6 +266,8 @@ async fn isolated_wrong_majority_does_not_spread_and_is_reset() {
     cluster.controller.cut(None, false).await.unwrap();
     cluster.controller.kill(&replica).await.unwrap();
     cluster.set_clock_offset(&replica, STEP_SECONDS);
+    // Only after a reboot does the uptime not contradict the clock.
+    cluster.remove_watermark(&replica);
     cluster.restart_replicas(std::slice::from_ref(&replica)).await;
     let held = build_transfer_with_deadline("sg:1:1", "fra:1:1", HOUR);
     assert_outcome(&cluster.send_transfer(&held).await, OutcomeStatus::Held, None);
@@ -267,11 +307,11 @@ async fn reset_brings_all_times_back_and_the_auditor_accepts_it() {
     let (closed_end, future) = (Timestamp::now(), Timestamp::now() + HOUR);
     REGIONS.iter().for_each(|region| cluster.set_region_offset(region, STEP_SECONDS));
     cluster.wait_for_checkpoint("sg", |it| it.time > future).await;
-    REGIONS.iter().for_each(|region| cluster.set_region_offset(region, 0));
     wait_until("the statement closes early", async || {
         cluster.read_statement("sg:1:2", Some(future)).await.summary.is_closed
     })
     .await;
+    REGIONS.iter().for_each(|region| cluster.set_region_offset(region, 0));
     let closed_statement = cluster.read_statement("sg:1:2", Some(closed_end)).await;
     cluster.settle_transfer("sg:1:1", "sg:1:2", 7).await;
     run_audit(watch).await;

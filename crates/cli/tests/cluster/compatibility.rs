@@ -62,6 +62,16 @@ async fn release_0_1_0_is_opened_verified_and_continued() {
     check_set("0.1.0").await;
 }
 
+#[tokio::test]
+async fn release_0_2_0_is_opened_verified_and_continued() {
+    check_set("0.2.0").await;
+}
+
+#[tokio::test]
+async fn release_0_3_0_is_opened_verified_and_continued() {
+    check_set("0.3.0").await;
+}
+
 /// An activity index that is truncated and rebuilt has the same inode and contents. Only one that
 /// is kept can show damage from before the start.
 #[tokio::test]
@@ -83,6 +93,26 @@ async fn stored_activity_index_is_read_instead_of_rebuilt() {
         })
         .await;
     }
+}
+
+#[tokio::test]
+async fn foreign_activity_index_beside_a_snapshot_without_a_fingerprint_is_not_used() {
+    let cluster = start_set("0.1.0", |root| {
+        // The source has the longer index, so no file appears truncated.
+        let [source, target] = REGIONS.map(|region| get_data_directory(root, region));
+        for name in fs::read_dir(&source).unwrap().map(|entry| entry.unwrap().file_name()) {
+            if name.to_str().unwrap().starts_with("derived-activity-level") {
+                fs::copy(source.join(&name), target.join(&name)).unwrap();
+            }
+        }
+    })
+    .await;
+    let (expected, _) = cluster.get_balances("fra:4:1000").await;
+    let path = "/v1/accounts/fra:4:1000/statement?limit=1";
+    let statement = replies::SavedReply::fetch(&cluster, "fra", path).await.body;
+    assert_eq!(statement["closing_balance"], expected.to_string());
+    assert_eq!(statement["opening_balance"], "0");
+    replies::compare_replies(&cluster).await;
 }
 
 #[test]
@@ -114,7 +144,7 @@ async fn check_set(name: &str) {
 /// datagram, so holds stay open and only the stored mirrors can answer remote reads.
 pub async fn start_set(name: &str, prepare: impl FnOnce(&Path)) -> TestCluster {
     TestCluster::start_with_options(&REGIONS, 1, |options| {
-        archive::unpack_set(name, &options.directory, &options.topology);
+        archive::unpack_set(name, &options.directory);
         prepare(&options.directory);
         let conditions = LinkConditions { loss_percent: 100.0, ..LinkConditions::default() };
         options.links = vec![LinkOptions { between: REGIONS.map(String::from), conditions }];
@@ -159,22 +189,34 @@ async fn assert_files_are_used(cluster: &TestCluster, region: &str, files: &[Sto
     let heights = list_snapshot_heights(cluster.get_directory(), region);
     let [_, delta_height] = heights[..] else { panic!("the snapshot heights are {heights:?}") };
     let log = cluster.read_log(&ReplicaName::new(region, 0));
+    assert!(!log.contains("the activity index is of another history"), "{region} discarded it");
     let loads: Vec<_> = log.lines().filter(|line| line.contains("loaded the state")).collect();
     let expected = format!("applied_index={delta_height} ");
     assert!(matches!(loads[..], [line] if line.contains(&expected)), "{loads:?}");
 
     for StoredFile { path, contents, handle } in files {
         let name = path.file_name().unwrap().to_str().unwrap();
-        let is_transient = name.ends_with(".tmp") || name == "derived-scrub-position";
+        // A running replica replaces `region-time` periodically.
+        let is_transient =
+            name.ends_with(".tmp") || ["derived-scrub-position", "region-time"].contains(&name);
         // Each start creates the empty derived files and the preallocated log segment again.
         if is_transient || contents.iter().skip(FILE_HEADER_BYTES).all(|&byte| byte == 0) {
             continue;
         }
+        // A merge can be due at the start. Over the cut link, only stored layers can be its input.
+        let is_merged = path.with_file_name("mirror-data-0000000002").exists();
+        if name.starts_with("mirror-data") && is_merged {
+            continue;
+        }
         assert_eq!(handle.metadata().unwrap().nlink(), 1, "{region} removed {name}");
         // A start truncates the activity segments to the last complete leaf.
-        let mutable_prefixes = ["log-", "identity", "mirror-manifest", "derived-activity-segments"];
+        let mutable_prefixes =
+            ["log-", "identity", "commit-index", "mirror-manifest", "derived-activity-segments"];
         if !mutable_prefixes.iter().any(|prefix| name.starts_with(prefix)) {
-            assert!(fs::read(path).unwrap().starts_with(contents), "{region} rewrote {name}");
+            // The header of a derived file gets the tag of its owner.
+            let start = if name.starts_with("derived-") { FILE_HEADER_BYTES } else { 0 };
+            let is_kept = fs::read(path).unwrap()[start..].starts_with(&contents[start..]);
+            assert!(is_kept, "{region} rewrote {name}");
         }
     }
 }

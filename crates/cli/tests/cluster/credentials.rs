@@ -5,15 +5,18 @@ pub mod listing;
 use std::process::Stdio;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use serde_json::json;
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Command;
-use zledger_client::api::{OutcomeStatus, ProblemCode, TreeName, Uuid};
+use zledger_client::api::{OutcomeStatus, ProblemCode, ReceiptMode, TreeName, Uuid};
 use zledger_client::{Client, ClientConfig, Error, Method};
 use zledger_config::{ClusterFile, Credential};
 use zledger_testbed::Isolation;
 
-use crate::support::{TIMEOUT, TestCluster, build_transfer, wait_for_value, wait_until};
+use crate::support::{
+    TIMEOUT, TestCluster, build_transfer, run_command, wait_for_value, wait_until,
+};
 
 /// Has a new key in the directory `name` signed for `role`, and lists it in the cluster file.
 pub async fn create_credential(cluster: &TestCluster, name: &str, role: &str) -> Client {
@@ -199,6 +202,38 @@ async fn replica_that_missed_a_revocation_reveals_no_transfer_that_it_has() {
 }
 
 #[tokio::test]
+async fn replica_that_may_have_missed_a_revocation_serves_no_page_that_it_read_ahead() {
+    let cluster = TestCluster::start_with_options(&["sg"], 3, |it| it.peer_proxies = true).await;
+    cluster.open_account("sg:1:1", 10_000).await;
+    cluster.open_account("sg:1:2", 0).await;
+    let requests: Vec<_> = (0..4000).map(|_| build_transfer("sg:1:1", "sg:1:2", 1)).collect();
+    cluster.get_client("bank-1").send_transfers(&requests, ReceiptMode::Shared).await.unwrap();
+    let follower = cluster.list_leader_first("sg").await.pop().unwrap();
+    let bank = cluster.pin_client("bank-1", &follower);
+    let read_two_pages = async |path| {
+        let (bank, mut cursor) = (bank.with_retries(true), String::new());
+        for _ in 0..2 {
+            let target = format!("{path}?cursor={cursor}");
+            let body = bank.send_raw_request("sg", Method::GET, &target, "").await.unwrap();
+            let page: serde_json::Value = serde_json::from_slice(&body).unwrap();
+            cursor = page["next_cursor"].as_str().unwrap().to_owned();
+        }
+        format!("{path}?cursor={cursor}")
+    };
+    let targets =
+        join_all(["/v1/events", "/v1/accounts/sg:1:1/statement"].map(read_two_pages)).await;
+    // The replica prepares the third pages meanwhile. If it is slower, they are refused anyway.
+    tokio::time::sleep(Duration::from_millis(300)).await;
+
+    cluster.controller.isolate(&follower, Isolation::Full).await.unwrap();
+    let reads = targets.iter().map(|target| bank.send_raw_request("sg", Method::GET, target, ""));
+    for result in join_all(reads).await {
+        let error = result.map(|body| body.len()).unwrap_err();
+        assert!(error.to_string().contains("HTTP 503"), "{error}");
+    }
+}
+
+#[tokio::test]
 async fn revocation_ends_an_open_feed_before_its_next_event() {
     let cluster = TestCluster::start(&["sg"], 1).await;
     cluster.open_account("sg:1:1", 0).await;
@@ -223,4 +258,32 @@ async fn revocation_ends_an_open_feed_before_its_next_event() {
     }
     assert!(!curl.wait().await.unwrap().success(), "the stream ended as if it were complete");
     cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn status_with_a_revoked_credential_names_that_and_no_failure_of_the_region() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    cluster.run_json("admin credential revoke credentials/bank-1.pem").await;
+    let output = run_command(cluster.get_directory(), "status --credential bank-1").await;
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(!output.status.success() && text.contains("is revoked"), "{text}");
+    assert!(!text.contains("answer") && !text.contains("unreachable or not ready"), "{text}");
+    assert!(text.contains("not checked: Replicas of sg refuse this credential"), "{text}");
+}
+
+#[tokio::test]
+async fn expired_authority_fails_the_check_but_its_replica_starts() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    let check = "server --config replicas/sg-0/server.toml --check";
+    cluster.run_text(check).await;
+    let mut openssl = Command::new("openssl");
+    openssl.args(["x509", "-in", "ca.pem", "-signkey", "ca.key", "-days", "0"]);
+    let expired = openssl.current_dir(cluster.get_directory()).output().await.unwrap();
+    assert!(expired.status.success(), "{expired:?}");
+    std::fs::write(cluster.get_directory().join("ca.pem"), expired.stdout).unwrap();
+
+    let message = cluster.run_failing(check).await;
+    assert!(message.contains("ca.pem expired at"), "{message}");
+    cluster.restart_replicas(&cluster.topology.list_replicas()).await;
+    cluster.open_account("sg:1:1", 100).await;
 }

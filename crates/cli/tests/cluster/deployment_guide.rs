@@ -3,6 +3,8 @@
 //! The guide's `bash` blocks run as written, apart from paths and addresses. `sudo` runs its command
 //! as the test's user, and the test stands in for systemd with the unit's own `ExecStart`.
 
+mod procedures;
+
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -76,29 +78,46 @@ impl Machine {
     }
 }
 
+fn signal_services(services: &[Child], signal: Signal) {
+    for service in services {
+        let pid = Pid::from_raw(service.id().unwrap().try_into().unwrap()).unwrap();
+        kill_process(pid, signal).unwrap();
+    }
+}
+
 async fn stop_service(service: &mut Child) {
-    let pid = Pid::from_raw(service.id().unwrap().try_into().unwrap()).unwrap();
-    kill_process(pid, Signal::TERM).unwrap();
+    signal_services(std::slice::from_ref(service), Signal::TERM);
     assert!(service.wait().await.unwrap().success());
 }
 
-#[tokio::test]
-async fn guide_settles_a_transfer_and_renews_a_certificate_without_moving_a_key() {
-    let (_permit, directory) = (reserve_processes(6).await, tempfile::tempdir().unwrap());
-    let (root, (deployment, _claim)) = (directory.path(), adapt_example(directory.path()));
+/// Returns the guide's `bash` blocks.
+fn list_scripts() -> [&'static str; 10] {
     let blocks = GUIDE.split("```bash\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
-    let [
-        request_host,
-        init,
-        start,
-        request_role,
-        sign_role,
-        issue,
-        transfer,
-        restart,
-        sign_host,
-        renew,
-    ] = blocks.collect::<Vec<_>>().try_into().unwrap();
+    blocks.collect::<Vec<_>>().try_into().unwrap()
+}
+
+/// The machines of a running ledger, in the order of [`REPLICAS`] and [`ROLES`].
+struct Deployment {
+    authority: Machine,
+    hosts: [Machine; 6],
+    clients: [Machine; 4],
+    services: Vec<Child>,
+    port_claim: std::net::TcpListener,
+}
+
+async fn wait_until_ready(operator: &Machine) {
+    wait_until("every replica is ready", async || {
+        let output = run_command(&operator.0, "status --json").await;
+        String::from_utf8_lossy(&output.stdout).matches(r#""ready": true"#).count()
+            >= REPLICAS.len()
+    })
+    .await;
+}
+
+/// Runs the guide's numbered steps, which end with a settled transfer.
+async fn deploy_ledger(root: &Path) -> Deployment {
+    let (deployment, port_claim) = adapt_example(root);
+    let [request_host, init, start, request_role, sign_role, issue, transfer, ..] = list_scripts();
     let authority = Machine::create(root, "authority");
     let hosts = REPLICAS.map(|name| Machine::create(root, name));
     let clients = ROLES.map(|name| Machine::create(root, name));
@@ -131,12 +150,7 @@ async fn guide_settles_a_transfer_and_renews_a_certificate_without_moving_a_key(
         }
         operator.run_script(issue, role).await;
     }
-    let is_ready = async || {
-        let output = run_command(&operator.0, "status --json").await;
-        String::from_utf8_lossy(&output.stdout).matches(r#""ready": true"#).count()
-            >= REPLICAS.len()
-    };
-    wait_until("every replica is ready", is_ready).await;
+    wait_until_ready(operator).await;
     for (line, client) in transfer.lines().zip([operator, payer, payee, treasury, payer]) {
         client.run_script(line, "").await;
     }
@@ -144,20 +158,30 @@ async fn guide_settles_a_transfer_and_renews_a_certificate_without_moving_a_key(
         payee.run_script("zledger account show fra:3:2002", "").await.contains("125.50")
     })
     .await;
+    Deployment { authority, hosts, clients, services, port_claim }
+}
+
+#[tokio::test]
+async fn guide_settles_a_transfer_and_renews_a_certificate_without_moving_a_key() {
+    let (_permit, directory) = (reserve_processes(6).await, tempfile::tempdir().unwrap());
+    let root = directory.path();
+    let Deployment { authority, hosts, clients: [operator, ..], services, .. } =
+        &mut deploy_ledger(root).await;
+    let [request_host, .., restart, sign_host, renew] = list_scripts();
 
     let (host, name) = (&hosts[0], REPLICAS[0]);
     let first_certificate = fs::read(host.0.join("etc/tls.pem")).unwrap();
     host.run_script(request_host, name).await;
-    host.send_file(&format!("{name}.csr"), &authority, "");
+    host.send_file(&format!("{name}.csr"), authority, "");
     authority.run_script(sign_host, name).await;
     authority.send_file(&format!("{name}.pem"), host, "");
     host.run_script(&format!("{renew}{restart}"), name).await;
     assert_ne!(fs::read(host.0.join("etc/tls.pem")).unwrap(), first_certificate);
     stop_service(&mut services[0]).await;
     services[0] = host.start_service();
-    wait_until("every replica is ready again", is_ready).await;
+    wait_until_ready(operator).await;
 
-    for service in &mut services {
+    for service in services {
         stop_service(service).await;
     }
     check_log(host);

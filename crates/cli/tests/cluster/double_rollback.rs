@@ -1,6 +1,9 @@
-//! A region of seven reboots with two restored disks, and three that missed the last transfers.
+//! A region reboots with several restored disks.
+
+use std::time::Duration;
 
 use futures_util::future::join_all;
+use zledger_client::Error;
 use zledger_client::api::OutcomeStatus::Settled;
 use zledger_client::api::TransferRequest;
 use zledger_testbed::{ReplicaName, get_default_link_conditions};
@@ -9,6 +12,8 @@ use crate::support::{TIMEOUT, TestCluster, build_transfer, wait_for_value, wait_
 
 const PAYER: &str = "sg:1:1";
 const BALANCE: u64 = 500;
+/// Longer than an election and than the wait for the other regions.
+const REFUSAL_DURATION: Duration = Duration::from_secs(16);
 
 /// Spends the payer's balance on replicas 0 to 3, and reboots the region. It returns the replicas
 /// and the transfers while 2 to 6 run, which have none of the transfers.
@@ -40,6 +45,18 @@ async fn reboot_with_two_old_disks(
     (replicas, transfers)
 }
 
+/// Asserts that `replica` answers no read, and names the missing `voters` and the way on.
+async fn assert_waits_for_voters(cluster: &TestCluster, replica: &ReplicaName, voters: &str) {
+    let client = cluster.pin_client("bank-1", replica).with_retries(true);
+    let read = client.with_timeout(REFUSAL_DURATION).get_account(&PAYER.into()).await;
+    assert!(matches!(read, Err(Error::Unavailable(_))), "{read:?}");
+    wait_until("the replica names the missing voters", async || {
+        let reason = cluster.get_replica_status(replica).await.and_then(|it| it.waiting_for);
+        reason.is_some_and(|it| it.contains(&format!("voters {voters}")) && it.contains("attested"))
+    })
+    .await;
+}
+
 async fn start_cluster() -> TestCluster {
     TestCluster::start_two_regions(get_default_link_conditions("sg", "fra"), |_| {}).await
 }
@@ -48,11 +65,7 @@ async fn start_cluster() -> TestCluster {
 async fn region_waits_for_the_current_disks_and_loses_nothing() {
     let cluster = start_cluster().await;
     let (replicas, transfers) = reboot_with_two_old_disks(&cluster).await;
-    wait_until("the five wait for the other voters", async || {
-        let status = cluster.get_replica_status(&replicas[4]).await;
-        status.and_then(|it| it.waiting_for).is_some_and(|it| it.contains("voters [0, 1]"))
-    })
-    .await;
+    assert_waits_for_voters(&cluster, &replicas[4], "[0, 1]").await;
     let restarts = replicas[..2].iter().map(|replica| cluster.controller.restart(replica));
     join_all(restarts).await.into_iter().for_each(Result::unwrap);
     for replica in &replicas {
@@ -66,10 +79,17 @@ async fn region_waits_for_the_current_disks_and_loses_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn region_that_resumed_without_them_accepts_no_write_and_they_keep_their_logs() {
+async fn region_that_resumed_on_false_attestations_accepts_no_write_and_late_disks_keep_their_logs()
+{
     let cluster = start_cluster().await;
     let (replicas, _) = reboot_with_two_old_disks(&cluster).await;
-    // The client is already waiting when the five elect a leader.
+    cluster.kill_replicas(&replicas[6..]).await;
+    for replica in &replicas[2..6] {
+        wait_for_value("the replica runs", async || cluster.get_replica_status(replica).await)
+            .await;
+        let config = format!("replicas/sg-{}/server.toml", replica.index);
+        cluster.run_text(&format!("server --config {config} --attest-disk mistaken")).await;
+    }
     let client = cluster.get_client("bank-1").with_retries(false);
     let double_spend = build_transfer(PAYER, "sg:1:2", BALANCE);
     wait_until("the write is refused for good", async || {
@@ -88,4 +108,116 @@ async fn region_that_resumed_without_them_accepts_no_write_and_they_keep_their_l
         assert!(reason.contains("Keep its data directory"), "{reason}");
         assert!(!reason.contains("--format"), "{reason}");
     }
+}
+
+#[tokio::test]
+async fn disk_from_before_the_growth_of_its_region_waits_for_the_added_voters() {
+    check_grown_region(false).await;
+}
+
+#[tokio::test]
+async fn initial_voter_that_is_formatted_as_new_waits_for_the_added_voters() {
+    check_grown_region(true).await;
+}
+
+async fn check_grown_region(is_formatted: bool) {
+    let cluster =
+        TestCluster::start_with_options(&["sg"], 1, |it| it.topology.spare_count = 2).await;
+    let (controller, replicas) =
+        (&cluster.controller, [0, 1, 2].map(|it| ReplicaName::new("sg", it)));
+    cluster.open_account(PAYER, BALANCE).await;
+    cluster.open_account("sg:1:2", 0).await;
+    controller.save_disk(&replicas[0]).await.unwrap();
+    for spare in &controller.get_status().await.unwrap().replicas[1..] {
+        cluster.run_text(&format!("admin add-replica sg {}", spare.url)).await;
+    }
+    cluster.settle_transfer(PAYER, "sg:1:2", BALANCE).await;
+    let config = cluster.load_config(&replicas[0]);
+    let genesis = zledger_config::load_trust_root(&config.trust_root).unwrap();
+    wait_until("the first host has recorded all voters", async || {
+        let sets = zledger_config::ListingRecord::load(&config, &genesis).unwrap().member_sets;
+        sets.last().is_some_and(|it| it.set.list_voters().count() == replicas.len())
+    })
+    .await;
+    cluster.kill_replicas(&replicas).await;
+    if is_formatted {
+        std::fs::remove_dir_all(&config.data_directory).unwrap();
+        cluster.run_text("server --config replicas/sg-0/server.toml --format new").await;
+        controller.restart(&replicas[0]).await.unwrap();
+    } else {
+        cluster.remove_watermark(&replicas[0]);
+        controller.restore_disk(&replicas[0]).await.unwrap();
+    }
+    assert_waits_for_voters(&cluster, &replicas[0], "[1, 2]").await;
+
+    cluster.restart_replicas(&replicas[1..]).await;
+    controller.wait_until_ready(&replicas[0], TIMEOUT).await.unwrap();
+    assert_eq!(cluster.get_balances(PAYER).await, (0, 0));
+}
+
+/// Settles a transfer after every data directory of a lone region was saved.
+async fn settle_after_saving_disks() -> TestCluster {
+    let cluster = TestCluster::start(&["sg"], 3).await;
+    cluster.open_account(PAYER, BALANCE).await;
+    cluster.open_account("sg:1:2", 0).await;
+    for replica in cluster.topology.list_replicas() {
+        cluster.controller.save_disk(&replica).await.unwrap();
+    }
+    cluster.settle_transfer(PAYER, "sg:1:2", BALANCE).await;
+    cluster
+}
+
+/// Returns the commit index beside the signing key of `replica`, or 0.
+fn read_recorded_index(cluster: &TestCluster, replica: &ReplicaName) -> u64 {
+    let directory = cluster.load_config(replica).signing_key.with_file_name(".");
+    let mut paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let path = paths.find(|path| path.to_string_lossy().contains("commit-index-"));
+    let bytes = path.map_or(Vec::new(), |path| std::fs::read(path).unwrap());
+    bytes.last_chunk().map_or(0, |&index| u64::from_le_bytes(index))
+}
+
+#[tokio::test]
+async fn rollback_of_every_disk_loses_no_transfer() {
+    let cluster = settle_after_saving_disks().await;
+    let replicas = cluster.topology.list_region_replicas("sg");
+    let height = cluster.get_newest_status("sg").await.height;
+    wait_until("every host has recorded the transfer's commit", async || {
+        replicas.iter().all(|replica| read_recorded_index(&cluster, replica) >= height)
+    })
+    .await;
+    cluster.kill_replicas(&replicas).await;
+    let directories =
+        Vec::from_iter(replicas.iter().map(|it| cluster.load_config(it).data_directory));
+    for (replica, directory) in replicas.iter().zip(&directories) {
+        std::fs::rename(directory, directory.with_extension("current")).unwrap();
+        cluster.remove_watermark(replica);
+        cluster.controller.restore_disk(replica).await.unwrap();
+    }
+    for replica in &replicas {
+        let status = wait_for_value("all three are behind", async || {
+            let status = cluster.get_replica_status(replica).await?;
+            status.waiting_for.as_ref()?.contains("3 behind").then_some(status)
+        })
+        .await;
+        assert!(status.storage.last_damage.unwrap().contains("older copy"));
+        assert_eq!(status.storage.is_key_on_data_volume, Some(true));
+    }
+
+    cluster.kill_replicas(&replicas).await;
+    for (replica, directory) in replicas.iter().zip(&directories) {
+        std::fs::remove_dir_all(directory).unwrap();
+        std::fs::rename(directory.with_extension("current"), directory).unwrap();
+        cluster.remove_watermark(replica);
+    }
+    cluster.restart_replicas(&replicas).await;
+    assert_eq!(cluster.get_balances(PAYER).await, (0, 0), "the settled transfer is lost");
+}
+
+/// Outside the fault model: no other disk or region has seen the lost blocks.
+#[tokio::test]
+#[should_panic(expected = "the settled transfer is lost")]
+async fn rollback_of_every_whole_machine_loses_no_transfer() {
+    let cluster = settle_after_saving_disks().await;
+    cluster.controller.restore_region("sg").await.unwrap();
+    assert_eq!(cluster.get_balances(PAYER).await, (0, 0), "the settled transfer is lost");
 }

@@ -20,33 +20,58 @@ const PAYEE: &str = "fra:1:1";
 /// Receives a transfer that is sent after the backlog.
 const LATE_PAYEE: &str = "fra:1:2";
 const LARGE_BACKLOG_COUNT: u64 = 100_000;
+/// A leader fault gets a new backlog once more than this share of the current one is final.
+const MAX_FAULT_PERCENT: u64 = 60;
 const FLAP_INTERVAL: Duration = Duration::from_secs(3);
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn killed_leaders_do_not_lose_or_repeat_any_part_of_a_drain() {
-    check_leader_faults(ReplicaAction::Kill, ReplicaAction::Restart).await;
+    check_leader_faults(ReplicaAction::Kill, ReplicaAction::Restart, 4.0, 120_000).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn paused_leaders_do_not_lose_or_repeat_any_part_of_a_drain() {
-    check_leader_faults(ReplicaAction::Pause, ReplicaAction::Resume).await;
+    check_leader_faults(ReplicaAction::Pause, ReplicaAction::Resume, 4.0, 120_000).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn killed_leaders_do_not_stall_a_drain_at_one_megabit() {
+    check_leader_faults(ReplicaAction::Kill, ReplicaAction::Restart, 1.0, 40_000).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn paused_leaders_do_not_stall_a_drain_at_one_megabit() {
+    check_leader_faults(ReplicaAction::Pause, ReplicaAction::Resume, 1.0, 40_000).await;
 }
 
 /// Applies `fault` to the leader of the source, the destination and both. Each former leader
 /// returns while its successor continues the drain.
-async fn check_leader_faults(fault: ReplicaAction, recovery: ReplicaAction) {
-    const BACKLOG_COUNT: u64 = 120_000;
-    let cluster = TestCluster::start_two_regions(build_link(4.0), |options| {
+async fn check_leader_faults(
+    fault: ReplicaAction,
+    recovery: ReplicaAction,
+    bandwidth_mbit: f64,
+    backlog_count: u64,
+) {
+    let cluster = TestCluster::start_two_regions(build_link(bandwidth_mbit), |options| {
         options.snapshot_interval = Some(20_000)
     })
     .await;
     open_accounts(&cluster).await;
+    let mut buffered_count = backlog_count;
     let script = async |phases: &Phases| {
-        let backlog = Backlog::buffer_transfers(&cluster, BACKLOG_COUNT).await;
+        let mut backlog = Backlog::buffer_transfers(&cluster, backlog_count).await;
         phases.start_next().await;
         cluster.controller.heal(LINK, false).await.unwrap();
         backlog.wait_for_percent(5).await;
         for regions in [&["sg"][..], &["fra"], &["sg", "fra"]] {
+            // The drain continues while the test is descheduled, and could end before the fault.
+            if backlog.get_final_percent().await > MAX_FAULT_PERCENT {
+                backlog.wait_for_percent(100).await;
+                backlog = Backlog::buffer_transfers(&cluster, backlog_count).await;
+                buffered_count += backlog_count;
+                cluster.controller.heal(LINK, false).await.unwrap();
+                backlog.wait_for_percent(5).await;
+            }
             let (leaders, percent) = backlog.stop_leaders(regions, fault).await;
             backlog.wait_for_percent(percent + 5).await;
             apply_action(&cluster, &leaders, recovery).await;
@@ -55,7 +80,7 @@ async fn check_leader_faults(fault: ReplicaAction, recovery: ReplicaAction) {
         backlog.wait_for_percent(100).await;
     };
     cluster.run_under_load(&["outage", "drain"], script).await;
-    assert_eq!(cluster.get_balances(PAYEE).await, (BACKLOG_COUNT, 0));
+    assert_eq!(cluster.get_balances(PAYEE).await, (buffered_count, 0));
     cluster.check_invariants().await;
 }
 

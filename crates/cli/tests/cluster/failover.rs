@@ -4,11 +4,14 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use zledger_client::api::OutcomeStatus::Settled;
-use zledger_client::api::{ProblemCode, TransferRequest};
-use zledger_client::{Client, Error};
+use zledger_client::api::{ProblemCode, ReceiptMode, TransferRequest};
+use zledger_client::{Client, ClientConfig, Error};
+use zledger_config::ClusterFile;
 use zledger_testbed::{Isolation, ReplicaName};
 
-use crate::support::{TIMEOUT, TestCluster, assert_outcome, build_transfer, wait_for_value};
+use crate::support::{
+    TIMEOUT, TestCluster, assert_outcome, build_transfer, wait_for_value, wait_until,
+};
 
 /// Long enough for a leader that hears nothing to replicate a write before it steps down.
 const ELECTION_TIMEOUT_MS: u64 = 1500;
@@ -42,11 +45,47 @@ async fn region_without_a_majority_answers_503_and_resumes_with_one() {
         tokio::time::timeout(TIMEOUT, client.send_transfer(&request)).await.unwrap().unwrap_err();
     assert!(matches!(error, Error::Unavailable(_) | Error::OutcomeUnknown(_)), "{error}");
 
+    // The survivors have long had no leader, so the command's refusal is definite.
+    let text = cluster.run_failing("transfer send sg:1:1 sg:1:2 5 JPY").await;
+    assert!(text.contains("region unavailable"), "{text}");
+
     // Replica 0 missed the first transfer.
     cluster.restart_replicas(&replicas[..1]).await;
     assert_outcome(&cluster.send_transfer(&request).await, Settled, None);
     assert_eq!(cluster.get_balances("sg:1:1").await, (70, 0));
     cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn new_client_gets_past_an_isolated_or_paused_minority() {
+    let cluster =
+        TestCluster::start_with_options(&["sg"], 7, |options| options.peer_proxies = true).await;
+    cluster.open_account("sg:1:1", 2000).await;
+    cluster.open_account("sg:1:2", 0).await;
+    let file = ClusterFile::load(&cluster.get_directory().join(ClusterFile::FILE_NAME)).unwrap();
+    let config = ClientConfig::from_cluster_file(&file, "bank-1").unwrap();
+    // A new client starts at replica 0. Its timeout is too short for three failures in sequence,
+    // so no repetition passes by chance.
+    let create_client = || Client::new(&config).unwrap().with_timeout(Duration::from_secs(6));
+    let batch: Vec<_> = (0..2000).map(|_| build_transfer("sg:1:1", "sg:1:2", 1)).collect();
+    let is_served = async || {
+        create_client().send_transfers(&batch, ReceiptMode::Shared).await.is_ok()
+            && create_client().get_account(&"sg:1:1".into()).await.is_ok()
+    };
+    let minority = &cluster.topology.list_replicas()[..3];
+    for replica in minority {
+        cluster.controller.isolate(replica, Isolation::Full).await.unwrap();
+    }
+    wait_until("the isolated replicas are passed", &is_served).await;
+    for replica in minority {
+        cluster.controller.pause(replica).await.unwrap();
+    }
+    wait_until("the paused replicas are passed", &is_served).await;
+    for replica in minority {
+        cluster.controller.resume(replica).await.unwrap();
+        cluster.controller.rejoin(replica).await.unwrap();
+    }
+    assert_eq!(cluster.get_balances("sg:1:2").await, (2000, 0));
 }
 
 #[tokio::test]
@@ -140,4 +179,39 @@ async fn assert_first_read(client: &Client, account: &str, expected_available: &
     })
     .await;
     assert_eq!(response.unwrap().available, expected_available);
+}
+
+#[tokio::test]
+async fn limit_usage_is_not_read_from_an_isolated_replica() {
+    let cluster = TestCluster::start_with_options(&["sg"], 3, |it| it.peer_proxies = true).await;
+    cluster.open_account("sg:1:1", 0).await;
+    cluster
+        .controller
+        .isolate(&cluster.topology.list_replicas()[0], Isolation::Full)
+        .await
+        .unwrap();
+    cluster.open_account("sg:1:2", 0).await;
+    let usage = cluster.run_json("admin limits usage --timeout 60").await;
+    assert_eq!(usage["sg"]["banks"]["1"]["max_accounts"]["used"], 2, "{usage}");
+}
+
+#[tokio::test]
+async fn replica_that_restarts_without_a_quorum_reports_the_value_of_its_backlog() {
+    let cluster = TestCluster::start(&["sg", "fra"], 3).await;
+    let replicas = cluster.topology.list_region_replicas("sg");
+    cluster.open_account("sg:1:1", 70).await;
+    cluster.controller.cut(None, false).await.unwrap();
+    let hold =
+        cluster.send_transfer(&crate::support::build_transfer("sg:1:1", "fra:1:1", 70)).await;
+    // A snapshot at the commit index leaves no seal to execute after the start.
+    let is_at_snapshot = async || {
+        let height = cluster.get_newest_status("sg").await.height;
+        height > hold.position.height && cluster.has_snapshots("sg", height)
+    };
+    crate::support::wait_until("a snapshot has the last block", is_at_snapshot).await;
+    cluster.kill_replicas(&replicas).await;
+    cluster.controller.restart(&replicas[0]).await.unwrap();
+    let read_status = async || cluster.get_replica_status(&replicas[0]).await;
+    let status = crate::support::wait_for_value("the replica runs", read_status).await;
+    assert_eq!(serde_json::json!(status.links["fra"].buffered_amounts)["JPY"], "70");
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use jiff::Timestamp;
+use zledger_client::FeedQuery;
 use zledger_client::api::OutcomeStatus::{Held, Refunded, Rejected, Settled};
 use zledger_client::api::{AccountAction, AccountStatus, LinkMode, Reason, TransferRequest};
 
@@ -165,4 +166,31 @@ async fn wait_until_autonomous(cluster: &TestCluster) {
 async fn change_status(cluster: &TestCluster, account: &str, action: AccountAction) {
     let outcome = cluster.get_owner(account).change_account_status(&account.into(), action).await;
     assert_outcome(&outcome.unwrap(), Settled, None);
+}
+
+#[tokio::test]
+async fn hold_of_an_outage_is_reported_with_its_own_time() {
+    let cluster = TestCluster::start(&REGIONS, 1).await;
+    for (account, balance) in [("sg:1:1", 100), ("sg:2:1", 100), ("fra:3:1", 0)] {
+        cluster.open_account(account, balance).await;
+    }
+    cluster.wait_for_checkpoint("sg", |_| true).await;
+    cluster.controller.cut(Some(REGIONS), false).await.unwrap();
+    wait_until_autonomous(&cluster).await;
+    cluster.send_transfer(&build_transfer("sg:1:1", "fra:3:1", 1)).await;
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    let request = build_transfer("sg:2:1", "fra:3:1", 1);
+    cluster.send_transfer(&request).await;
+    let report = cluster.get_owner("sg:2:1").wait_for_reconciliation("sg", None).await.unwrap();
+    let held_since = report.banks[0].oldest_open.as_ref().unwrap().held_since;
+
+    cluster.controller.heal(Some(REGIONS), false).await.unwrap();
+    cluster.wait_until_final(&request).await;
+    let find_event = async |account, region| {
+        let page = cluster.get_owner(account).get_events(region, &FeedQuery::default()).await;
+        page.unwrap().events.into_iter().find(|event| event.id == request.id).unwrap()
+    };
+    let hold_time = find_event("sg:2:1", "sg").await.time;
+    assert_eq!(held_since, hold_time);
+    assert_eq!(find_event("fra:3:1", "fra").await.original_time, Some(hold_time));
 }

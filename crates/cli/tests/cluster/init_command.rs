@@ -38,11 +38,12 @@ fn claim_ports(count: u16) -> (u16, TcpListener) {
 }
 
 /// Returns the example with loopback addresses and directories under `root`, and its ports' claim.
+/// The claim includes the next four ports, for two added replicas.
 pub fn adapt_example(root: &Path) -> (String, TcpListener) {
     let mut deployment = get_example()
         .replace("/var/lib/zledger", root.join("data").to_str().unwrap())
         .replace("/run/zledger", root.join("run").to_str().unwrap());
-    let (first_port, claim) = claim_ports(12);
+    let (first_port, claim) = claim_ports(16);
     let hosts = get_example().split('"').filter(|text| text.ends_with(":7100"));
     for (host, port) in hosts.zip((first_port..).step_by(2)) {
         deployment = deployment.replace(host, &format!("127.0.0.1:{port}"));
@@ -92,7 +93,7 @@ async fn documented_example_settles_a_cross_region_transfer() {
 }
 
 #[tokio::test]
-async fn only_a_region_of_three_gets_the_warning_about_power_cuts() {
+async fn region_of_any_size_gets_the_warning_about_power_cuts() {
     let directory = tempfile::tempdir().unwrap();
     let last_host = get_example().split('"').rfind(|text| text.ends_with(":7100")).unwrap();
     let more_hosts = format!("{last_host}\", \"10.9.0.1:7100\", \"10.9.0.2:7100");
@@ -103,7 +104,18 @@ async fn only_a_region_of_three_gets_the_warning_about_power_cuts() {
         warnings.contains("region sg tolerates no dead replica after a power cut"),
         "{warnings}"
     );
-    assert!(!warnings.contains("region fra"), "{warnings}");
+    assert!(warnings.contains("region fra"), "{warnings}");
+    assert!(!warnings.contains("has one replica"), "{warnings}");
+}
+
+#[tokio::test]
+async fn region_of_one_replica_gets_the_warning_about_its_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let region = "[[region]]\nname = \"solo\"\nbanks = [99]\nhosts = [\"10.9.0.1:7100\"]\n";
+    let output = run_init(directory.path(), &format!("{}\n{region}", get_example())).await;
+    let warnings = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success(), "{warnings}");
+    assert!(warnings.contains("region solo has one replica"), "{warnings}");
 }
 
 #[tokio::test]

@@ -7,15 +7,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::AsyncReadExt;
-use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
-use tokio_rustls::TlsConnector;
 use zledger_config::{Credential, ServerConfig, get_replica_server_name, identify_replica, layout};
 use zledger_testbed::ReplicaName;
+use zledger_types::ProtocolVersion;
 use zledger_wan::{Authenticate, PeerRegion, PeerReplica, Standing, Wan, WanConfig, WanEvent};
 
-use crate::credentials::listing::{create_proof, forge_replica};
+use crate::credentials::listing::{create_proof, dial_peer_port, forge_replica};
 use crate::support::{TIMEOUT, TestCluster};
 
 /// How long a refusal is observed. An accepted session starts within a few round trips.
@@ -35,10 +34,10 @@ fn substitute_certificates(cluster: &TestCluster, config: &ServerConfig) -> [Ser
 
 /// Returns whether replica 0 of `sg` leaves a connection from `config` open for `period`.
 async fn is_connection_kept(config: &ServerConfig, period: Duration) -> bool {
-    let connector = TlsConnector::from(Arc::new(config.load_client_tls().unwrap()));
-    let stream = TcpStream::connect(config.peers[0].peer_address).await.unwrap();
-    let server_name = get_replica_server_name("sg", 0).try_into().unwrap();
-    let mut stream = connector.connect(server_name, stream).await.unwrap();
+    let mut stream =
+        dial_peer_port(config, (0, config.peers[0].peer_address), ProtocolVersion::LATEST)
+            .await
+            .unwrap();
     timeout(period, stream.read_u8()).await.is_err()
 }
 
@@ -69,6 +68,7 @@ async fn is_session_opened(config: &ServerConfig, max_version: u8, period: Durat
         listen: "127.0.0.1:0".parse().unwrap(),
         region: genesis.find_region(&config.region).unwrap().0,
         replica: config.replica,
+        min_version: 1,
         max_version,
         authenticator: Some(Arc::new(FixedProof(create_proof(config)))),
         peers: vec![peer],
@@ -83,26 +83,32 @@ async fn is_session_opened(config: &ServerConfig, max_version: u8, period: Durat
 }
 
 #[tokio::test]
-async fn replica_port_refuses_clients_and_other_regions() {
+async fn replica_port_refuses_clients_other_regions_and_old_versions() {
     let cluster = TestCluster::start(&["sg", "va"], 2).await;
     cluster.kill_replicas(&[ReplicaName::new("sg", 1)]).await;
     let config = cluster.load_config(&ReplicaName::new("sg", 1));
     for substitute in substitute_certificates(&cluster, &config) {
         assert!(!is_connection_kept(&substitute, TIMEOUT).await, "{:?}", substitute.certificate);
     }
+    for version in [ProtocolVersion::V1, ProtocolVersion::V2] {
+        let error =
+            dial_peer_port(&config, (0, config.peers[0].peer_address), version).await.unwrap_err();
+        assert!(error.to_string().contains("NoApplicationProtocol"), "{error}");
+    }
     assert!(is_connection_kept(&config, OBSERVATION_PERIOD).await);
 }
 
 #[tokio::test]
-async fn region_port_refuses_clients_unlisted_keys_and_a_region_that_names_another() {
+async fn region_port_refuses_clients_unlisted_keys_old_versions_and_a_region_that_names_another() {
     let cluster = TestCluster::start(&["sg", "fra", "va"], 1).await;
     cluster.kill_replicas(&[ReplicaName::new("fra", 0)]).await;
     let config = cluster.load_config(&ReplicaName::new("fra", 0));
     let substitutes = substitute_certificates(&cluster, &config);
     let forgeries = [0, 1].map(|index| forge_replica(&cluster, &config, index));
     let candidates = substitutes.iter().chain(&forgeries);
-    let attempts = (candidates.flat_map(|config| [(config, 1), (config, 2)]))
+    let attempts = (candidates.flat_map(|config| [(config, 3), (config, 4)]))
+        .chain([(&config, 1), (&config, 2)])
         .map(|(config, version)| is_session_opened(config, version, OBSERVATION_PERIOD));
-    assert_eq!(futures_util::future::join_all(attempts).await, [false; 10]);
-    assert!(is_session_opened(&config, 2, TIMEOUT).await);
+    assert_eq!(futures_util::future::join_all(attempts).await, [false; 12]);
+    assert!(is_session_opened(&config, 3, TIMEOUT).await);
 }

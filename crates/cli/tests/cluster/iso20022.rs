@@ -2,6 +2,9 @@
 
 mod new_bank;
 pub mod payment;
+pub mod queries;
+pub mod resends;
+mod saved_reports;
 mod semantics;
 mod statements;
 
@@ -177,6 +180,21 @@ async fn refused_documents_change_nothing_and_the_largest_message_settles() {
     let output = cluster.run_failing("iso20022 submit message.xml --bank 1").await;
     assert!(output.contains("RC04") && output.contains("ZZZZDEFF"), "{output}");
     cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn report_does_not_replace_its_message() {
+    let cluster = start_cluster(1).await;
+    let message = format_message(&[&Payment::new(BICS[0], BICS[1], 1)]);
+    let path = cluster.get_directory().join("message.xml");
+    std::fs::write(&path, &message).unwrap();
+    std::fs::hard_link(&path, path.with_file_name("link.xml")).unwrap();
+    for name in ["message.xml", "link.xml"] {
+        let command = format!("iso20022 submit message.xml --bank 1 --output {name}");
+        assert!(cluster.run_failing(&command).await.contains("are the same file"));
+        assert_eq!(std::fs::read_to_string(&path).unwrap(), message);
+    }
+    assert_eq!(cluster.get_balances("sg:1:1").await, (1000, 0));
 }
 
 #[tokio::test]

@@ -1,11 +1,15 @@
 //! The banks' limits on real processes.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
-use zledger_client::api::OutcomeStatus::{Rejected, Settled};
+use zledger_client::api::OutcomeStatus::{Held, Rejected, Settled};
 use zledger_client::api::{
-    MAX_BATCH_ITEMS, OpenAccountRequest, ProblemCode, Reason, ReceiptMode, TransferRequest,
+    AccountId, MAX_BATCH_ITEMS, OpenAccountRequest, ProblemCode, Reason, ReceiptMode,
+    TransferRequest,
 };
 use zledger_client::{Client, Error, Method};
+use zledger_testbed::{Isolation, ReplicaName};
 
 use crate::support::{CURRENCY, TestCluster, assert_outcome, build_transfer, wait_until};
 
@@ -199,5 +203,140 @@ async fn import_waits_for_a_rate_limit() {
     assert_eq!(cluster.get_balances("sg:1:2").await, (100_001 + MAX_BATCH_ITEMS as u64, 0));
     let limits = cluster.get_client("operator").get_status("sg").await.unwrap().limits;
     assert!(limits.refusal_counts["write_burst"] > 0, "{limits:?}");
+    cluster.check_invariants().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn concurrent_batches_never_exceed_the_share_of_the_outbox() {
+    let cluster = TestCluster::start_with_options(&["sg", "fra"], 3, |options| {
+        options.link_settings.max_buffered_count = 400;
+    })
+    .await;
+    for account in ["sg:1:1", "sg:2:1", "fra:1:1"] {
+        cluster.open_account(account, 100_000).await;
+    }
+    cluster.controller.cut(None, false).await.unwrap();
+    let build_batch = |_| Vec::from_iter((0..90).map(|_| build_transfer("sg:1:1", "fra:1:1", 1)));
+    let (batches, replicas) =
+        (Vec::from_iter((0..24).map(build_batch)), cluster.topology.list_region_replicas("sg"));
+    let sends = batches.iter().zip(replicas.iter().cycle()).map(async |(batch, replica)| {
+        cluster.pin_client("bank-1", replica).send_transfers(batch, ReceiptMode::Shared).await
+    });
+    for error in join_all(sends).await.into_iter().filter_map(Result::err) {
+        assert!(
+            error.to_string().contains("max_buffered_count")
+                || error.to_string().contains("HTTP 503"),
+            "{error}"
+        );
+    }
+    assert!(cluster.get_balances("sg:1:1").await.1 <= 200);
+    let other = cluster.send_transfer(&build_transfer("sg:2:1", "fra:1:1", 1)).await;
+    assert_outcome(&other, Held, None);
+    cluster.controller.heal(None, false).await.unwrap();
+    cluster.check_invariants().await;
+}
+
+/// Runs `write` while a follower of `sg` is isolated. Then runs `request` with a client of bank 1
+/// for that follower, which rejoins only after the request has arrived.
+async fn send_to_lagging_follower<T>(
+    cluster: &TestCluster,
+    follower: &ReplicaName,
+    write: impl Future,
+    request: impl AsyncFnOnce(Client) -> T,
+) -> T {
+    let client = cluster.pin_client("bank-1", follower).with_retries(true);
+    client.get_account(&"sg:1:1".into()).await.unwrap();
+    cluster.controller.isolate(follower, Isolation::Full).await.unwrap();
+    write.await;
+    let rejoin = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        cluster.controller.rejoin(follower).await.unwrap();
+    };
+    tokio::join!(request(client.with_retries(false)), rejoin).0
+}
+
+#[tokio::test]
+async fn follower_that_missed_a_lower_max_accounts_opens_no_account_beyond_it() {
+    let cluster = TestCluster::start_with_options(&["sg"], 3, |it| it.peer_proxies = true).await;
+    cluster.open_account("sg:1:1", 100).await;
+    let follower = cluster.list_leader_first("sg").await.pop().unwrap();
+    let ids: Vec<AccountId> = (100..120).map(|number| format!("sg:1:{number}").into()).collect();
+    let batch = ids.iter().cloned().map(|id| OpenAccountRequest { id, currency: CURRENCY.into() });
+    let batch = Vec::from_iter(batch);
+    let command = cluster.run_text("admin limits set --bank 1 --max-accounts 5");
+    let open = async |client: Client| client.open_accounts(&batch, ReceiptMode::Shared).await;
+    assert!(send_to_lagging_follower(&cluster, &follower, command, open).await.is_err());
+    let accounts = cluster.get_client("bank-1").lookup_accounts(&ids).await.unwrap();
+    assert!(accounts.iter().all(Option::is_none));
+    cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn lagging_follower_with_a_low_disk_answers_a_resend() {
+    let cluster =
+        TestCluster::start_with_options(&["sg", "fra"], 3, |it| it.peer_proxies = true).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("fra:1:1", 0).await;
+    let follower = cluster.list_leader_first("sg").await.pop().unwrap();
+    let path = cluster.get_replica_files(&follower).config;
+    let config = std::fs::read_to_string(&path).unwrap();
+    let other_lines = config.lines().filter(|line| !line.starts_with("min_available_bytes"));
+    let other_lines = Vec::from_iter(other_lines).join("\n");
+    std::fs::write(path, format!("min_available_bytes = {}\n{other_lines}", 1_u64 << 62)).unwrap();
+    cluster.restart_replicas(std::slice::from_ref(&follower)).await;
+
+    let request = build_transfer("sg:1:1", "fra:1:1", 1);
+    let mut others = cluster.topology.list_region_replicas("sg");
+    others.retain(|replica| *replica != follower);
+    let bank = cluster.pin_client("bank-1", &others[0]).with_retries(true);
+    let original = async { bank.send_transfer(&request).await.unwrap() };
+    let resend = async |client: Client| client.send_transfer(&request).await;
+    // A follower that rejoins slowly may answer 503, which refuses nothing.
+    if let Err(error) = send_to_lagging_follower(&cluster, &follower, original, resend).await {
+        assert!(error.to_string().contains("HTTP 503"), "{error}");
+    }
+    cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn import_larger_than_the_outbox_completes() {
+    let cluster = TestCluster::start_with_options(&["sg", "fra"], 1, |options| {
+        options.link_settings.max_buffered_count = 40;
+    })
+    .await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("fra:1:1", 0).await;
+    let rows: String =
+        (0..45).map(|number| format!("sg:1:1,fra:1:1,1,{CURRENCY},Invoice {number}\n")).collect();
+    let table = format!("debit_account,credit_account,amount,currency,reference\n{rows}");
+    std::fs::write(cluster.get_directory().join("payments.csv"), table).unwrap();
+    cluster.run_text("transfer import payments.csv --label invoices --timeout 60").await;
+    assert_eq!(cluster.get_balances("sg:1:1").await.0, 55);
+    cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn lagging_follower_whose_outbox_looks_full_answers_a_resend() {
+    let cluster = TestCluster::start_with_options(&["sg", "fra"], 3, |options| {
+        options.peer_proxies = true;
+        options.link_settings.max_buffered_count = 2;
+    })
+    .await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("fra:1:1", 0).await;
+    cluster.controller.cut(None, false).await.unwrap();
+    let [first, second] = [(); 2].map(|()| build_transfer("sg:1:1", "fra:1:1", 1));
+    cluster.send_transfer(&first).await;
+
+    let follower = cluster.list_leader_first("sg").await.pop().unwrap();
+    let original = async {
+        cluster.controller.heal(None, false).await.unwrap();
+        cluster.wait_until_final(&first).await;
+        cluster.send_transfer(&second).await;
+    };
+    let resend = async |client: Client| client.send_transfer(&second).await;
+    if let Err(error) = send_to_lagging_follower(&cluster, &follower, original, resend).await {
+        assert!(error.to_string().contains("HTTP 503"), "{error}");
+    }
     cluster.check_invariants().await;
 }

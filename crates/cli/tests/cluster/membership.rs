@@ -1,16 +1,20 @@
 //! Replicas, keys and leaders change under load. No request fails, and all evidence stays valid.
 
+mod certificates;
+
 use std::cell::{Cell, RefCell};
 use std::fmt::Write;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use serde_json::{Value, json};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::AsyncReadExt;
 use zledger_client::api::{AdminAction, AdminRequest, OutcomeStatus, TransferRequest, Uuid};
-use zledger_config::get_replica_server_name;
 use zledger_testbed::{ClusterOptions, Isolation, ReplicaName};
+use zledger_types::ProtocolVersion;
 
+use crate::credentials::create_credential;
+use crate::credentials::listing::{create_proof, dial_peer_port, send_proof};
 use crate::support::{TIMEOUT, TestCluster, build_transfer, wait_for_value, wait_until};
 
 const SENDER_COUNT: usize = 6;
@@ -80,7 +84,7 @@ async fn run_under_load(cluster: &TestCluster, script: impl AsyncFnOnce()) {
 }
 
 /// Writes `proof.json`, and returns the root that it leads to.
-async fn save_proof(cluster: &TestCluster, request: &TransferRequest) -> String {
+pub async fn save_proof(cluster: &TestCluster, request: &TransferRequest) -> String {
     let (client, region) = (cluster.get_client("bank-1"), request.debit_account.get_region());
     let path = format!("/v1/transfers/{}/proof", request.id);
     let read_proof =
@@ -133,14 +137,12 @@ fn list_field(report: &Value, field: &str) -> Vec<Value> {
 
 /// Returns whether the replica port of `target` keeps a connection with `dialler`'s certificate.
 async fn is_accepted(cluster: &TestCluster, dialler: &ReplicaName, target: &ReplicaName) -> bool {
-    let mut tls = cluster.load_config(dialler).load_client_tls().unwrap();
-    tls.alpn_protocols = vec![b"zledger-peer/2".to_vec()];
-    let socket = tokio::net::TcpStream::connect(cluster.load_config(target).peer_address);
-    let name = get_replica_server_name(&target.region, target.index).try_into().unwrap();
-    let connector = tokio_rustls::TlsConnector::from(std::sync::Arc::new(tls));
-    let mut stream = connector.connect(name, socket.await.unwrap()).await.unwrap();
-    _ = stream.flush().await;
-    tokio::time::timeout(Duration::from_secs(1), stream.read_u8()).await.is_err()
+    let (config, address) =
+        (cluster.load_config(dialler), cluster.load_config(target).peer_address);
+    let mut stream =
+        dial_peer_port(&config, (target.index, address), ProtocolVersion::LATEST).await.unwrap();
+    send_proof(&mut stream, create_proof(&config)).await;
+    tokio::time::timeout(Duration::from_secs(1), stream.read_to_end(&mut Vec::new())).await.is_err()
 }
 
 #[tokio::test]
@@ -186,6 +188,70 @@ async fn every_replica_of_a_region_is_replaced() {
 }
 
 #[tokio::test]
+async fn another_operator_completes_a_replacement_that_failed_after_its_promotion() {
+    let cluster = start_cluster(&["sg"], 1, |options| options.topology.spare_count = 1).await;
+    create_credential(&cluster, "second", "operator").await;
+    cluster.run_text("admin credential issue second/operator.pem --holder second").await;
+    let url = get_url(&cluster, "sg", 1).await;
+    let operator = cluster.get_client("operator");
+    let spare = operator.pin_url(&url).unwrap().with_retries(true);
+    let enrollment = spare.enroll_key("sg").await.unwrap().enrollment;
+    // The steps of `replace-replica sg 0` up to the promotion, whose id depends on both indexes.
+    let promotion_id = "1c5111e6-4584-8eb0-a8a1-31fb4cbb7b45".parse().unwrap();
+    for (id, action) in [
+        (Uuid::new_v4(), AdminAction::AddLearner { enrollment }),
+        (promotion_id, AdminAction::PromoteLearner { replica: 1 }),
+    ] {
+        let outcome = operator.send_admin_command("sg", &AdminRequest { id, action }).await;
+        assert_eq!(outcome.unwrap().status, OutcomeStatus::Settled);
+    }
+    cluster.controller.wait_until_ready(&ReplicaName::new("sg", 1), TIMEOUT).await.unwrap();
+    let command = format!("admin replace-replica sg 0 {url} --credential second");
+    assert_eq!(list_field(&cluster.run_json(&command).await, "replica"), [json!(1)]);
+}
+
+#[tokio::test]
+async fn replacements_of_all_initial_replicas_repair_each_others_logs() {
+    let cluster = start_cluster(&["sg"], 3, |options| options.topology.spare_count = 3).await;
+    for index in 0..3 {
+        let url = get_url(&cluster, "sg", index + 3).await;
+        cluster.run_text(&format!("admin replace-replica sg {index} {url}")).await;
+        cluster.controller.kill(&ReplicaName::new("sg", index)).await.unwrap();
+    }
+    for number in 0..80 {
+        let reference = Some(format!("payment {number:02} ").repeat(12));
+        let request = TransferRequest { reference, ..build_transfer("sg:1:1", "sg:1:2", 1) };
+        assert_eq!(cluster.send_transfer(&request).await.status, OutcomeStatus::Settled);
+    }
+    let replicas = [3, 4, 5].map(|index| ReplicaName::new("sg", index));
+    let get_path = |replica| cluster.load_config(replica).data_directory.join("log-0000000000");
+    let find_payment = |segment: &[u8], number: u8| {
+        let text = format!("payment {number:02} ");
+        segment.windows(text.len()).position(|window| window == text.as_bytes())
+    };
+    for replica in &replicas {
+        wait_until(&format!("{replica} has stored every payment"), async || {
+            find_payment(&std::fs::read(get_path(replica)).unwrap(), 79).is_some()
+        })
+        .await;
+    }
+    for (replica, number) in replicas.iter().zip([10, 30, 50]) {
+        cluster.controller.kill(replica).await.unwrap();
+        let mut segment = std::fs::read(get_path(replica)).unwrap();
+        let offset = find_payment(&segment, number).unwrap();
+        segment[offset] ^= 3;
+        std::fs::write(get_path(replica), segment).unwrap();
+    }
+    for replica in &replicas {
+        cluster.controller.restart(replica).await.unwrap();
+    }
+    for replica in &replicas {
+        cluster.controller.wait_until_ready(replica, TIMEOUT).await.unwrap();
+    }
+    assert_eq!(cluster.get_balances("sg:1:2").await, (80, 0));
+}
+
+#[tokio::test]
 async fn keys_rotate_while_the_changes_reach_a_region_through_a_relay() {
     let cluster = start_cluster(&["sg", "fra", "va"], 3, |_| {}).await;
     let before = cluster.run_json("admin members sg").await;
@@ -217,7 +283,7 @@ async fn keys_rotate_while_the_changes_reach_a_region_through_a_relay() {
 
 #[tokio::test]
 async fn region_grows_from_one_replica_moves_its_leadership_and_shrinks() {
-    let cluster = start_cluster(&["sg"], 1, |options| options.topology.spare_count = 2).await;
+    let cluster = start_cluster(&["sg"], 1, |options| options.topology.spare_count = 3).await;
     run_under_load(&cluster, async || {
         for index in [1, 2] {
             cluster
@@ -229,16 +295,17 @@ async fn region_grows_from_one_replica_moves_its_leadership_and_shrinks() {
             assert_eq!(report["leader"], index);
         }
         assert_ne!(cluster.run_json("admin transfer-leadership sg").await["leader"], 0);
-        cluster.run_text("admin remove-replica sg 0").await;
-        assert_eq!(
-            list_field(&cluster.run_json("admin remove-replica sg 1").await, "replica"),
-            [2]
-        );
+        let error = cluster.run_failing("admin remove-replica sg 0").await;
+        assert!(error.contains("would leave 2 voters"), "{error}");
+        cluster
+            .run_text(&format!("admin add-replica sg {}", get_url(&cluster, "sg", 3).await))
+            .await;
+        let report = cluster.run_json("admin remove-replica sg 0").await;
+        assert_eq!(list_field(&report, "replica"), [1, 2, 3]);
     })
     .await;
     for (command, expected) in [
-        ("remove-replica sg 2", "replica 2 is the only voter of sg"),
-        ("rotate-key sg 0", "sg has no replica 0; its members are [2]"),
+        ("rotate-key sg 0", "sg has no replica 0; its members are [1, 2, 3]"),
         ("members nowhere", "unknown region"),
         ("rotate-key sg 2 --credential auditor", "403"),
     ] {
@@ -249,8 +316,19 @@ async fn region_grows_from_one_replica_moves_its_leadership_and_shrinks() {
 }
 
 #[tokio::test]
+async fn region_of_two_voters_shrinks_to_one_but_starts_no_replacement() {
+    let cluster = start_cluster(&["sg"], 2, |options| options.topology.spare_count = 1).await;
+    let replacement = format!("admin replace-replica sg 0 {}", get_url(&cluster, "sg", 2).await);
+    assert!(cluster.run_failing(&replacement).await.contains("would leave 2 voters"));
+    assert_eq!(list_field(&cluster.run_json("admin remove-replica sg 0").await, "replica"), [1]);
+    cluster.settle_transfer("sg:1:1", "sg:1:2", 1).await;
+    let error = cluster.run_failing("admin remove-replica sg 1").await;
+    assert!(error.contains("replica 1 is the only voter of sg"), "{error}");
+}
+
+#[tokio::test]
 async fn change_needs_a_majority_before_and_after_it() {
-    let cluster = start_cluster(&["sg"], 3, |options| options.peer_proxies = true).await;
+    let cluster = start_cluster(&["sg"], 5, |options| options.peer_proxies = true).await;
     let replicas = cluster.list_leader_first("sg").await;
     let remove_replica = async |replica: u8| {
         let request =
@@ -258,12 +336,12 @@ async fn change_needs_a_majority_before_and_after_it() {
         let client = cluster.pin_client("operator", &replicas[0]);
         client.send_admin_command("sg", &request).await.unwrap_err().to_string()
     };
-    cluster.controller.kill(&replicas[1]).await.unwrap();
+    cluster.kill_replicas(&replicas[1..3]).await;
     cluster.wait_for_checkpoint("sg", |_| true).await;
     tokio::time::sleep(Duration::from_secs(1)).await;
-    let error = remove_replica(replicas[2].index).await;
+    let error = remove_replica(replicas[3].index).await;
     assert!(error.contains("would have no majority"), "{error}");
-    cluster.restart_replicas(&replicas[1..2]).await;
+    cluster.restart_replicas(&replicas[1..3]).await;
 
     cluster.controller.isolate(&replicas[0], Isolation::Full).await.unwrap();
     let error = remove_replica(replicas[1].index).await;
@@ -274,4 +352,31 @@ async fn change_needs_a_majority_before_and_after_it() {
     let client = cluster.pin_client("operator", &replicas[0]).with_retries(true);
     assert_eq!(client.get_member_sets("sg").await.unwrap().number, 0);
     cluster.check_invariants().await;
+}
+
+/// Its old disk lacks its removal, and it is a majority of the set there.
+#[tokio::test]
+async fn removed_replica_with_an_old_disk_learns_of_its_removal_from_another_region() {
+    let cluster =
+        start_cluster(&["sg", "fra"], 1, |options| options.topology.spare_count = 1).await;
+    let removed = ReplicaName::new("sg", 0);
+    cluster.controller.save_disk(&removed).await.unwrap();
+    let url = get_url(&cluster, "sg", 1).await;
+    cluster.run_text(&format!("admin replace-replica sg 0 {url}")).await;
+    cluster.settle_transfer("sg:1:1", "fra:1:2", 1).await;
+    cluster.controller.kill(&removed).await.unwrap();
+    let config = cluster.load_config(&removed);
+    std::fs::remove_file(config.signing_key.with_file_name("listing-sg-0.json")).unwrap();
+    for entry in std::fs::read_dir(config.runtime_directory).unwrap() {
+        std::fs::remove_file(entry.unwrap().path()).unwrap();
+    }
+    cluster.controller.restore_disk(&removed).await.unwrap();
+    wait_until("the replica reports its removal", async || {
+        json!(cluster.get_replica_status(&removed).await).to_string().contains("it was removed")
+    })
+    .await;
+    let client = cluster.pin_client("bank-1", &removed);
+    client.send_transfer(&build_transfer("sg:1:1", "sg:1:2", 1)).await.unwrap_err();
+    client.get_account(&"sg:1:1".into()).await.unwrap_err();
+    cluster.settle_transfer("fra:1:1", "sg:1:2", 1).await;
 }

@@ -1,10 +1,13 @@
 //! Back-pressure. Pausing the followers makes requests accumulate on any machine, so the tests
 //! assert who is refused and in what order the rest is served, and never a latency.
 
+use std::io::Write;
+use std::os::{fd::OwnedFd, unix::net::UnixStream};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -19,7 +22,8 @@ use zledger_config::{ClusterFile, load_client_tls};
 use zledger_testbed::ReplicaName;
 
 use crate::support::{
-    BINARY, CURRENCY, TestCluster, assert_outcome, build_transfer, wait_for_value, wait_until,
+    BINARY, CURRENCY, TIMEOUT, TestCluster, assert_outcome, build_transfer, wait_for_value,
+    wait_until,
 };
 
 /// The leader keeps its role this long without followers, and a request waits five times as long.
@@ -327,4 +331,49 @@ async fn server_raises_its_soft_descriptor_limit() {
     })
     .await;
     server.wait().unwrap();
+}
+
+#[tokio::test]
+async fn idle_connections_leave_descriptors_for_storage_and_other_banks() {
+    const DESCRIPTOR_LIMIT: u64 = 256;
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    let replica = cluster.controller.get_status().await.unwrap().replicas.remove(0);
+    let pid = replica.pid.unwrap();
+    let limit = Rlimit { current: Some(DESCRIPTOR_LIMIT), maximum: Some(DESCRIPTOR_LIMIT) };
+    prlimit(Pid::from_raw(pid as i32), Resource::Nofile, limit).unwrap();
+    let file = ClusterFile::load(&cluster.get_directory().join(ClusterFile::FILE_NAME)).unwrap();
+    let tls = load_client_tls(&file.ca_certificate, &file.credentials["bank-2"]).unwrap();
+    let (connector, mut connections) = (TlsConnector::from(Arc::new(tls)), Vec::new());
+    for index in 0..DESCRIPTOR_LIMIT {
+        let stream = TcpStream::connect(replica.url.trim_start_matches("https://")).await.unwrap();
+        connections.push(connector.connect("127.0.0.1".try_into().unwrap(), stream).await.unwrap());
+        let open_count = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap().count() as u64;
+        assert!(open_count < DESCRIPTOR_LIMIT * 3 / 4, "{open_count} with {index} connections");
+    }
+    cluster.open_account("sg:1:1", 100).await;
+    drop(connections);
+    cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn replica_with_a_blocked_log_settles_obeys_commands_and_stops() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("fra:2:1", 0).await;
+    let replicas = cluster.list_leader_first("sg").await;
+    cluster.kill_replicas(&replicas).await;
+    let (_unread_end, mut log) = UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while log.write(b"\n").is_ok() {}
+    log.set_nonblocking(false).unwrap();
+    let mut command = tokio::process::Command::new(BINARY);
+    command.args(["server", "--config"]).arg(cluster.get_replica_files(&replicas[0]).config);
+    let mut server = command.stderr(OwnedFd::from(log)).kill_on_drop(true).spawn().unwrap();
+
+    cluster.settle_transfer("sg:1:1", "fra:2:1", 1).await;
+    cluster.run_json("admin drain resume").await;
+    kill_process(Pid::from_raw(server.id().unwrap() as i32).unwrap(), Signal::TERM).unwrap();
+    assert!(tokio::time::timeout(TIMEOUT, server.wait()).await.unwrap().unwrap().success());
+    cluster.restart_replicas(&replicas).await;
+    cluster.check_invariants().await;
 }

@@ -7,7 +7,8 @@ use crate::support::{TestCluster, build_transfer, wait_until};
 const REGIONS: [&str; 2] = ["sg", "fra"];
 
 fn run_reconcile(cluster: &TestCluster, arguments: &[&str]) -> Value {
-    let output = cluster.run_command(&[&["reconcile", "--json"], arguments].concat());
+    let output =
+        cluster.run_command(&[&["reconcile", "--json", "--allow-provisional"], arguments].concat());
     assert!(output.status.success(), "{output:?}");
     serde_json::from_slice(&output.stdout).unwrap()
 }
@@ -52,6 +53,9 @@ async fn report_accounts_for_every_transfer_across_an_outage() {
     assert_eq!(report["banks"][1]["oldest_open"]["id"], json!(requests[1].id));
     assert_eq!(report["sources"]["sg"]["is_covered"], false);
     assert_eq!(report["verdict"]["unwitnessed_regions"], json!(["fra", "sg"]));
+    let text = cluster.run_failing("reconcile").await;
+    assert!(text.contains("the result is provisional"), "{text}");
+    assert!(text.contains("Provisional: the figures balance"), "{text}");
 
     cluster.controller.heal(Some(REGIONS), false).await.unwrap();
     for request in &requests {

@@ -57,8 +57,8 @@ async fn killed_region_resumes_with_four_replicas() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn region_that_lost_its_markers_resumes_with_five_replicas_and_no_operator() {
-    check_region_failure(true, 5).await;
+async fn region_that_lost_its_markers_resumes_with_all_replicas_and_no_operator() {
+    check_region_failure(true, 7).await;
 }
 
 /// Kills all of `sg`, which must resume with `quorum_size` replicas and not with fewer. The former
@@ -130,16 +130,28 @@ async fn wiped_and_restored_replicas_catch_up_and_serve_the_full_history() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restored_disk_and_three_stale_replicas_do_not_form_a_majority() {
-    check_restored_disk(false).await;
+    check_restored_disk(MarkerState::Current).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restored_disk_without_its_marker_and_three_stale_replicas_do_not_form_a_majority() {
-    check_restored_disk(true).await;
+    check_restored_disk(MarkerState::Removed).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn disk_restored_with_its_marker_and_three_stale_replicas_do_not_form_a_majority() {
+    check_restored_disk(MarkerState::Restored).await;
+}
+
+#[derive(Clone, Copy)]
+enum MarkerState {
+    Current,
+    Removed,
+    Restored,
 }
 
 /// Plain Raft elects one of the four replicas that lack the later writes, and so loses them.
-async fn check_restored_disk(loses_watermark: bool) {
+async fn check_restored_disk(marker_state: MarkerState) {
     let cluster = TestCluster::start_one_region().await;
     let (controller, mut record) = (&cluster.controller, Record::open(&cluster).await);
     let script = async |phases: &Phases| {
@@ -148,12 +160,21 @@ async fn check_restored_disk(loses_watermark: bool) {
         for replica in stale {
             controller.isolate(replica, Isolation::Full).await.unwrap();
         }
+        let entries = std::fs::read_dir(cluster.load_config(restored).runtime_directory).unwrap();
+        let watermark_path = (entries.map(|entry| entry.unwrap().path()))
+            .find(|path| path.file_name().unwrap().to_str().unwrap().starts_with("marker-"))
+            .unwrap();
+        let marker = std::fs::read(&watermark_path).unwrap();
         controller.save_disk(restored).await.unwrap();
+        // A copy cannot be told from the original within the tolerance of file timestamps.
+        tokio::time::sleep(Duration::from_millis(300)).await;
         record.commit_transfers().await;
         cluster.kill_replicas(majority).await;
         phases.start_next().await;
-        if loses_watermark {
-            cluster.remove_watermark(restored);
+        match marker_state {
+            MarkerState::Current => {}
+            MarkerState::Removed => cluster.remove_watermark(restored),
+            MarkerState::Restored => std::fs::write(watermark_path, marker).unwrap(),
         }
         controller.restore_disk(restored).await.unwrap();
         for replica in stale {

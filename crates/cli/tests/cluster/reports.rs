@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use zledger_client::api::{LinkBlocker, LinkMode};
-use zledger_testbed::ReplicaName;
+use zledger_testbed::{Isolation, ReplicaName};
 
 use crate::support::{TIMEOUT, TestCluster, wait_until};
 
@@ -108,10 +108,66 @@ async fn a_partial_cluster_file_gives_no_claim_about_the_rest() {
     let text = cluster.run_text("status --cluster edited.json").await;
     assert!(text.contains("replicas [0, 1] of sg") && !text.contains("quorum"), "{text}");
 
+    let text = cluster.run_failing("reconcile --cluster edited.json --timeout 60").await;
+    assert!(text.contains("replicas [0, 1] of sg") && !text.contains(SUCCESS), "{text}");
+    let arguments = "--cluster edited.json --require-final --timeout 60";
+    assert_reconcile_fails(&cluster, arguments, "replicas [0, 1] of sg").await;
+
     write_cluster_file(&cluster, |regions| regions["sg"] = regions["fra"].clone());
     let text = cluster.run_failing("status --check --cluster edited.json").await;
     assert!(text.contains("leads to region fra; expected sg"), "{text}");
 
     write_cluster_file(&cluster, |regions| _ = regions.as_object_mut().unwrap().remove("sg"));
     assert_reconcile_fails(&cluster, "--cluster edited.json", "sg was not checked").await;
+}
+
+#[tokio::test]
+async fn an_isolated_replica_of_the_witness_does_not_hide_a_rollback() {
+    let regions = ["sg", "fra"];
+    let cluster = TestCluster::start_with_options(&regions, 3, |it| it.peer_proxies = true).await;
+    cluster.open_account("sg:1:1", 1000).await;
+    cluster.wait_for_checkpoint("sg", |_| true).await;
+    for replica in cluster.topology.list_region_replicas("sg") {
+        cluster.controller.save_disk(&replica).await.unwrap();
+    }
+    // An idle region needs minutes to reach this height again.
+    let mut height = 0;
+    for _ in 0..1000 {
+        let transfer = crate::support::build_transfer("sg:1:1", "sg:1:404", 1);
+        height = cluster.send_transfer(&transfer).await.position.height;
+    }
+    cluster
+        .wait_for_checkpoint("fra", |it| {
+            it.heads.get("sg").is_some_and(|head| head.height >= height)
+        })
+        .await;
+    cluster.controller.cut(None, false).await.unwrap();
+    cluster.run_text("dev restore-region --dir . sg").await;
+    cluster.controller.isolate(&ReplicaName::new("fra", 0), Isolation::Full).await.unwrap();
+    tokio::join!(
+        assert_reconcile_fails(&cluster, "--timeout 40", "rollback: sg is at height"),
+        assert_reconcile_fails(&cluster, "--timeout 40 --region sg", "rollback: sg is at height"),
+    );
+
+    cluster.kill_replicas(&cluster.topology.list_region_replicas("fra")).await;
+    let text = cluster.run_failing("reconcile --region sg").await;
+    assert!(text.contains("the result is provisional"), "{text}");
+    assert!(text.contains("not checked: fra gave no checkpoint"), "{text}");
+}
+
+#[tokio::test]
+async fn a_region_with_an_incoming_hold_is_not_final() {
+    let cluster = start_reconciled(&["sg", "fra"], 1).await;
+    cluster.run_text("admin drain pause --region sg").await;
+    let transfer = crate::support::build_transfer("fra:2:1", "sg:1:1", 500);
+    cluster.send_transfer(&transfer).await;
+    let arguments = "--region sg --require-final --timeout 60";
+    for credential in ["auditor", "bank-2"] {
+        let arguments = format!("{arguments} --credential {credential}");
+        let text = cluster.run_failing(&format!("reconcile {arguments}")).await;
+        assert!(text.contains("the count of open holds is 1"), "{text}");
+    }
+    cluster.run_text("admin drain resume --region sg").await;
+    cluster.wait_until_final(&transfer).await;
+    cluster.run_text(&format!("reconcile {arguments}")).await;
 }

@@ -2,21 +2,26 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::process::{Command, Output};
 
-use zledger_client::api::OutcomeStatus::Settled;
-use zledger_client::api::{Status, TransferRequest, TreeName};
+use zledger_client::api::OutcomeStatus::{Refunded, Settled};
+use zledger_client::api::{LinkMode, Status, TransferRequest, TreeName};
 use zledger_testbed::ReplicaName;
 
 use crate::support::{
-    BINARY, TIMEOUT, TestCluster, assert_failure, assert_outcome, build_transfer, wait_for_value,
-    wait_until,
+    BINARY, TIMEOUT, TestCluster, assert_failure, assert_outcome, build_transfer, compile_shim,
+    wait_for_value, wait_until,
 };
 
 /// Enough for the bits that `corrupt_disk` flips on different replicas to be sectors apart.
 const TRANSFER_COUNT: u64 = 1000;
 
-fn run_server_command(cluster: &TestCluster, replica: &ReplicaName, arguments: &[&str]) -> Output {
+pub fn run_server_command(
+    cluster: &TestCluster,
+    replica: &ReplicaName,
+    arguments: &[&str],
+) -> Output {
     let mut command = Command::new(BINARY);
     command.args(["server", "--config"]).arg(cluster.get_replica_files(replica).config);
     command.args(arguments).output().unwrap()
@@ -131,9 +136,14 @@ async fn flipped_truncated_wiped_and_interrupted_replicas_repair_themselves() {
     cluster.check_invariants().await;
 }
 
+/// Each replica restarts itself for the repair, and gets a SIGPIPE while it does.
 #[tokio::test]
 async fn scrub_repairs_flipped_bits_on_every_running_replica() {
-    let cluster = TestCluster::start(&["sg"], 3).await;
+    let (_shim_directory, library) = compile_shim("storage_faults");
+    let cluster = TestCluster::start_with_options(&["sg"], 3, |options| {
+        options.environment.push(("LD_PRELOAD".into(), library.into()));
+    })
+    .await;
     let transfers = send_transfers(&cluster).await;
     let replicas = cluster.topology.list_replicas();
     for replica in &replicas {
@@ -144,6 +154,35 @@ async fn scrub_repairs_flipped_bits_on_every_running_replica() {
     }
     check_replicas(&cluster, &transfers).await;
     cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn mirror_damage_that_a_start_finds_is_counted() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    cluster.open_account("fra:1:1", 10).await;
+    let (replica, account) = (ReplicaName::new("sg", 0), "fra:1:1".into());
+    wait_until("sg has mirrored the account", async || {
+        cluster.get_owner("fra:1:1").get_account_via("sg", &account).await.is_ok()
+    })
+    .await;
+    let replicas = std::slice::from_ref(&replica);
+    cluster.kill_replicas(replicas).await;
+    cluster.restart_replicas(replicas).await;
+    wait_for_status(&cluster, &replica, |status| status.ready && status.storage.damage_count == 0)
+        .await;
+
+    cluster.kill_replicas(replicas).await;
+    for entry in fs::read_dir(cluster.load_config(&replica).data_directory).unwrap() {
+        let entry = entry.unwrap();
+        if entry.file_name().to_string_lossy().starts_with("mirror-data-") {
+            fs::remove_file(entry.path()).unwrap();
+        }
+    }
+    cluster.restart_replicas(replicas).await;
+    wait_for_status(&cluster, &replica, |status| {
+        status.storage.last_damage.as_ref().is_some_and(|it| it.contains("mirror-data-"))
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -196,4 +235,65 @@ async fn attested_majority_resumes_after_a_reboot() {
     })
     .await;
     cluster.check_invariants().await;
+}
+
+/// The link with the stopped region enters `Reconciling`, and can never leave it.
+#[tokio::test]
+async fn scrub_continues_after_an_alarm_about_another_region() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    let [faulty, honest] = ["sg", "fra"].map(|region| ReplicaName::new(region, 0));
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("fra:1:1", 100).await;
+    cluster.controller.save_disk(&faulty).await.unwrap();
+    cluster.settle_transfer("sg:1:1", "fra:1:1", 1).await;
+    cluster.controller.kill(&faulty).await.unwrap();
+    wait_for_status(&cluster, &honest, |it| it.links["sg"].mode == LinkMode::Autonomous).await;
+    cluster.send_transfer(&build_transfer("fra:1:1", "sg:1:1", 2)).await;
+    cluster.controller.restore_region("sg").await.unwrap();
+    wait_for_status(&cluster, &honest, |status| !status.alarms.is_empty()).await;
+    let pass_count = cluster.get_newest_status("fra").await.storage.scrub_pass_count;
+    wait_for_status(&cluster, &honest, |it| it.storage.scrub_pass_count >= pass_count + 2).await;
+}
+
+#[tokio::test]
+async fn refund_that_is_edited_into_a_release_is_not_reported_as_settled() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    let transfer = build_transfer("sg:1:1", "fra:1:404", 5);
+    cluster.send_transfer(&transfer).await;
+    assert_eq!(cluster.wait_until_final(&transfer).await.0, Refunded);
+    let directory = cluster.load_config(&ReplicaName::new("sg", 0)).data_directory;
+    let path = directory.join("derived-resolutions-1");
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    // The item ends with its refund flag, and its CRC-32 follows.
+    let (offset, mut bytes) = (48, [0; 5]);
+    wait_until("the item is written", async || file.metadata().unwrap().len() > offset).await;
+    file.read_exact_at(&mut bytes, offset).unwrap();
+    assert_eq!(bytes[0], 1);
+    // A CRC is linear, so this change of the last bit has a fixed effect on the checksum.
+    bytes.iter_mut().zip([1, 0x96, 0x30, 0x07, 0x77]).for_each(|(byte, mask)| *byte ^= mask);
+    file.write_all_at(&bytes, offset).unwrap();
+    assert_eq!(cluster.get_transfer(&transfer).await.status, Refunded);
+}
+
+#[tokio::test]
+async fn destroyed_last_physical_sector_of_every_voter_needs_no_operator() {
+    const PHYSICAL_SECTOR_BYTES: usize = 4096;
+    let cluster = TestCluster::start(&["sg"], 3).await;
+    let transfers = send_transfers(&cluster).await;
+    let replicas = cluster.topology.list_replicas();
+    cluster.kill_replicas(&replicas).await;
+    for replica in &replicas {
+        let path = cluster.load_config(replica).data_directory.join("log-0000000000");
+        let last_offset = zledger_storage::find_stream_end(&fs::read(&path).unwrap()) - 1;
+        let offset = (last_offset - last_offset % PHYSICAL_SECTOR_BYTES) as u64;
+        let file = File::options().write(true).open(path).unwrap();
+        file.write_all_at(&[0xa5; PHYSICAL_SECTOR_BYTES], offset).unwrap();
+        cluster.remove_watermark(replica);
+    }
+    cluster.restart_replicas(&replicas).await;
+    check_replicas(&cluster, &transfers).await;
+    for replica in &replicas {
+        wait_for_status(&cluster, replica, |status| status.storage.damage_count == 1).await;
+    }
 }

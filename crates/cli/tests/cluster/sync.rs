@@ -212,6 +212,35 @@ fn systemd_unit_does_not_restart_after_a_disk_failure() {
     assert!(unit.lines().any(|line| line == expected_line));
 }
 
+/// By default, systemd stops restarting a unit that has started 5 times in 10 s.
+#[test]
+fn systemd_unit_has_no_start_limit() {
+    let unit = include_str!("../../../../deploy/zledger.service");
+    let (unit_section, _) = unit.split_once("[Service]").unwrap();
+    assert!(unit_section.lines().any(|line| line == "StartLimitIntervalSec=0"));
+}
+
+/// It keeps executing the blocks that the others commit.
+#[tokio::test]
+async fn follower_whose_syncs_hang_is_not_ready_in_an_idle_region() {
+    let ShimmedRegion { cluster, replicas, _shim_directory, .. } = ShimmedRegion::start(3).await;
+    let leader = cluster.wait_for_leader("sg", None).await;
+    let follower = replicas.iter().find(|it| **it != leader).unwrap();
+    let path = get_control_path(&cluster, follower, "sync-hang");
+    fs::write(&path, "").unwrap();
+    let client = cluster.pin_client("operator", follower);
+    wait_for_value("the follower waits for its disk", async || {
+        let error = client.send_raw_request("sg", Method::GET, "/readyz", "").await.err()?;
+        error.to_string().contains("waiting for its disk").then_some(())
+    })
+    .await;
+    let text = cluster.run_failing("status --check").await;
+    assert!(text.contains("ZledgerSyncSlow") && text.contains("ZledgerReplicaDown"), "{text}");
+    fs::remove_file(path).unwrap();
+    cluster.controller.wait_until_ready(follower, TIMEOUT).await.unwrap();
+    cluster.check_invariants().await;
+}
+
 /// Heartbeats need no disk, so each replica keeps its leader.
 #[tokio::test]
 async fn region_whose_syncs_hang_is_not_ready() {

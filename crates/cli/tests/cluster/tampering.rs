@@ -175,7 +175,7 @@ impl Fixture {
     }
 
     /// Asserts that the honest regions raise the alarm, stop their channels with `sg`, and go on.
-    /// `held` is from [`Self::hold_transfer`], and must not move once its link is healed.
+    /// `held` is from [`Self::hold_transfer`], and must not be delivered once its link is healed.
     async fn assert_region_is_stopped(&self, kinds: &[&str], held: &TransferRequest) {
         let cluster = &self.cluster;
         for replica in HONEST_REGIONS.map(|it| cluster.topology.list_region_replicas(it)).concat() {
@@ -208,6 +208,11 @@ impl Fixture {
         let stopped =
             [build_transfer("sg:1:2", "fra:1:2", 1), build_transfer("va:1:2", "sg:1:2", 1)];
         for transfer in &stopped {
+            let is_about_sg = |text: &str| {
+                text.contains("stopped by an alarm about sg")
+                    || (transfer.debit_account.get_region() == "sg"
+                        && text.contains("alarm about its own history"))
+            };
             // `sg` holds the transfer only if it has not yet learned of the alarm about itself.
             wait_until("the transfer is refused", async || {
                 match client
@@ -221,7 +226,10 @@ impl Fixture {
                         );
                         false
                     }
-                    Err(error) => error.has_code(ProblemCode::ChannelStopped),
+                    Err(error) => {
+                        error.has_code(ProblemCode::ChannelStopped)
+                            && is_about_sg(&error.to_string())
+                    }
                 }
             })
             .await;
@@ -242,8 +250,13 @@ impl Fixture {
         })
         .await;
 
+        if held.debit_account.get_region() == "sg" {
+            let reason = Some(zledger_client::api::Reason::ChannelStopped);
+            assert_eq!(cluster.wait_until_final(held).await, (OutcomeStatus::Refunded, reason));
+        } else {
+            assert_eq!(cluster.get_transfer(held).await.status, OutcomeStatus::Held);
+        }
         assert_eq!(list_counters().await, counters);
-        assert_eq!(cluster.get_transfer(held).await.status, OutcomeStatus::Held);
         let status = cluster.controller.get_status().await.unwrap();
         assert_eq!(status.list_exits().next(), None);
     }
@@ -305,18 +318,76 @@ async fn restore_to_before_a_key_rotation_is_detected() {
     for command in [WATCH_PINNED, WATCH_UNPINNED] {
         fixture.assert_finding(&format!("{command} --timeout 2"), &["alarm"]).await;
     }
+    fixture.assert_finding(EXPORT, &["alarm"]).await;
+    fixture.assert_finding(REPLAY, &["alarm"]).await;
+}
+
+/// The host returns from a snapshot that has the old key too, so the region goes on signing.
+#[tokio::test]
+async fn lost_key_rotation_does_not_prevent_the_audit_of_other_regions() {
+    const ROTATE: &str = "admin rotate-key sg --cluster CLUSTER";
+    let (mut fixture, replica) = (Fixture::start(&REGIONS, 1).await, ReplicaName::new("sg", 0));
+    let key_path = fixture.cluster.load_config(&replica).signing_key;
+    let old_key = fs::read(&key_path).unwrap();
+    fixture.save_disks().await;
+    fixture.assert_success(ROTATE).await;
+    let height = fixture.send_transfers(&["sg:1:2"]).await;
+    fixture.wait_until_checkpointed("sg", height).await;
+    fixture.assert_no_finding().await;
+
+    fixture.cluster.kill_replicas(std::slice::from_ref(&replica)).await;
+    fs::write(&key_path, old_key).unwrap();
+    _ = fs::remove_file(key_path.with_file_name(format!("listing-{replica}.json")));
+    fixture.restart_region("dev restore-region --dir CLUSTER sg").await;
+    for region in REGIONS {
+        fixture.wait_for_alarm(&ReplicaName::new(region, 0), &["rollback", "fork"]).await;
+    }
+    let kinds = ["rollback", "fork", "invalid_reply", "alarm"];
+    for released_count in 1..=3 {
+        match released_count {
+            2 => _ = fixture.assert_success(ROTATE).await,
+            3 => fs::remove_dir_all(fixture.directory.path().join("export")).unwrap(),
+            _ => {}
+        }
+        fixture.cluster.settle_transfer("fra:1:1", "va:1:1", 5).await;
+        fixture.assert_finding(EXPORT, &kinds).await;
+        fixture.assert_finding(REPLAY, &kinds).await;
+        let report: Value = serde_json::from_str(&fixture.run_command(REPLAY).await.1).unwrap();
+        assert_eq!(report["channels"][0]["source"], "fra");
+        assert_eq!(report["channels"][0]["released_count"], released_count);
+    }
 }
 
 /// The other region refuses that replica as a leader, and must still hear its heads.
 #[tokio::test]
 async fn restore_that_a_removed_replica_leads_is_proven() {
-    let mut fixture = Fixture::start(&REGIONS[..2], 3).await;
+    let mut fixture = Fixture::start(&REGIONS[..2], 5).await;
     fixture.save_disks().await;
     fixture.assert_success("admin remove-replica sg 2 --cluster CLUSTER").await;
     let height = fixture.send_transfers(&["fra:1:1"]).await;
     fixture.wait_until_checkpointed("sg", height).await;
 
     fixture.cluster.controller.cut(None, false).await.unwrap();
+    let config = fixture.cluster.load_config(&ReplicaName::new("sg", 0));
+    let genesis = zledger_config::load_trust_root(&config.trust_root).unwrap();
+    wait_until("the first host has recorded the removal", async || {
+        !zledger_config::ListingRecord::load(&config, &genesis).unwrap().member_sets.is_empty()
+    })
+    .await;
+    // The hosts' records of the removal prevent the restored disks' election, until they are lost too.
+    fixture.assert_success("dev restore-region --dir CLUSTER sg").await;
+    let replicas = fixture.cluster.topology.list_region_replicas("sg");
+    wait_until("the region names the lost member set", async || {
+        let status = fixture.cluster.get_replica_status(&replicas[0]).await;
+        status.and_then(|it| it.waiting_for).is_some_and(|it| it.contains("this host has recorded"))
+    })
+    .await;
+    fixture.cluster.kill_replicas(&replicas).await;
+    for replica in &replicas {
+        let key_path = fixture.cluster.load_config(replica).signing_key;
+        // The removed replica may have recorded nothing.
+        _ = fs::remove_file(key_path.with_file_name(format!("listing-{replica}.json")));
+    }
     fixture.restart_region("dev restore-region --dir CLUSTER sg").await;
     if fixture.cluster.list_leader_first("sg").await[0].index != 2 {
         fixture
@@ -419,10 +490,10 @@ async fn reorder_without_rehashing_is_detected() {
 }
 
 /// Operators who rewrite their storage would turn the scrub off, so the auditor must not need it.
-/// A drop is left out, because any read of such a block quarantines the replica.
+/// No replica exports such a block. `tests/audit/replay.rs` has the replay of one that would.
 #[tokio::test]
-async fn rewrite_without_rehashing_or_a_scrub_fails_the_replay() {
-    for alteration in ["edit", "reorder"] {
+async fn rewrite_without_rehashing_or_a_scrub_is_detected() {
+    for alteration in ["edit", "drop", "reorder"] {
         let fixture = start_snapshotted_region().await;
         for replica in fixture.cluster.topology.list_region_replicas("sg") {
             let path = fixture.cluster.get_replica_files(&replica).config;
@@ -430,11 +501,12 @@ async fn rewrite_without_rehashing_or_a_scrub_fails_the_replay() {
             fs::write(path, format!("scrub_bytes_per_second = 0\n{config}")).unwrap();
         }
         fixture
-            .restart_region(&format!("dev tamper --dir CLUSTER sg --alteration {alteration}"))
+            .assert_success(&format!("dev tamper --dir CLUSTER sg --alteration {alteration}"))
             .await;
-        fs::remove_dir_all(fixture.directory.path().join("export")).unwrap();
-        fixture.assert_success(EXPORT).await;
-        fixture.assert_finding(REPLAY, &["hash_mismatch"]).await;
+        for replica in fixture.cluster.topology.list_region_replicas("sg") {
+            fixture.wait_for_alarm(&replica, &["rewritten_block"]).await;
+        }
+        fixture.assert_finding(WATCH_PINNED, &["alarm"]).await;
     }
 }
 

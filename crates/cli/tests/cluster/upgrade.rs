@@ -1,4 +1,4 @@
-//! A rolling upgrade of 21 replicas that the previous release created, wrote and runs.
+//! An upgrade of 21 replicas that an earlier release created, wrote and runs.
 //!
 //! `checks/upgrade/run` builds that release from the repository's history, and runs this test.
 
@@ -13,15 +13,18 @@ use tempfile::TempDir;
 use zledger_client::api::{Outcome, OutcomeStatus, TransferRequest, Uuid};
 use zledger_config::ClusterFile;
 use zledger_testbed::{Controller, ReplicaAction, ReplicaName};
+use zledger_types::ProtocolVersion;
 
+use crate::iso20022::payment::{Payment, format_message, send_message};
 use crate::support::{
-    BINARY, DevUp, Ledger, TIMEOUT, build_transfer, reserve_processes, wait_for_value,
+    BINARY, DevUp, Ledger, TIMEOUT, build_transfer, reserve_processes, wait_for_value, wait_until,
 };
 
 const REGIONS: [&str; 3] = ["sg", "fra", "va"];
 const REPLICA_COUNT: u8 = 7;
 const SENDERS_PER_REGION: usize = 4;
 const BACKLOG_COUNT: usize = 300;
+const NEW_VERSION: u8 = ProtocolVersion::LATEST.0;
 const ONLINE: &str = "--cluster cluster.json --trust-root trust-root.json --timeout 90";
 
 /// The previous release's `dev up` supervises the replicas throughout, so they keep its
@@ -30,6 +33,8 @@ struct Deployment {
     ledger: Ledger,
     controller: Controller,
     old_binary: PathBuf,
+    /// The highest protocol version of `old_binary`.
+    old_version: u8,
     installed_binary: PathBuf,
     _supervisor: DevUp,
     _directory: TempDir,
@@ -39,12 +44,19 @@ impl Deployment {
     async fn start(old_binary: PathBuf) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let [installed_binary, root] = ["zledger", "cluster"].map(|it| directory.path().join(it));
-        fs::copy(&old_binary, &installed_binary).unwrap();
+        // If this process wrote the file, a child that another thread forks meanwhile would inherit
+        // the descriptor, and the file could not be executed until that child's `exec`.
+        assert!(
+            Command::new("cp").args([&old_binary, &installed_binary]).status().unwrap().success()
+        );
         let mut command = Command::new(&installed_binary);
         command.args(["dev", "up", "--dir"]).arg(&root);
         let supervisor = DevUp::start(command, &root).await;
+        let ledger = Ledger::new(&ClusterFile::load(&root.join(ClusterFile::FILE_NAME)).unwrap());
+        let settings = ledger.get_client("operator").get_settings("sg").await.unwrap();
         Self {
-            ledger: Ledger::new(&ClusterFile::load(&root.join(ClusterFile::FILE_NAME)).unwrap()),
+            ledger,
+            old_version: settings.protocol_version,
             controller: Controller::new(root),
             old_binary,
             installed_binary,
@@ -83,8 +95,8 @@ impl Deployment {
     }
 
     async fn assert_activation_is_refused(&self, expected_cause: &str) {
-        let arguments = "admin activate-version 2 --region sg";
-        let (is_success, output) = self.try_command(BINARY.as_ref(), arguments).await;
+        let arguments = format!("admin activate-version {NEW_VERSION} --region sg");
+        let (is_success, output) = self.try_command(BINARY.as_ref(), &arguments).await;
         assert!(!is_success && output.contains(expected_cause), "{output}");
     }
 
@@ -164,19 +176,46 @@ impl Deployment {
         }
     }
 
+    /// Sends `payment`, which has the amount 1, and imports two files with `binary`. However often
+    /// that is repeated, the payee must get each amount once.
+    async fn send_repeated_payments(&self, binary: &Path, payment: &Payment) {
+        let statuses = send_message(self.ledger.get_client("bank-1"), format_message(&[payment]));
+        assert_eq!(statuses.await.unwrap(), ["ACSC"]);
+        let Payment { debtor, creditor, .. } = payment;
+        let mut outputs = Vec::new();
+        let mut imports = vec![(10, " --label march"), (100, "")];
+        // Only this release finds the rows of an import without a label under a new one.
+        imports.push((100, if binary == self.old_binary { " --resume" } else { " --label again" }));
+        for (amount, options) in imports {
+            let rows = format!(
+                "debit_account,credit_account,amount,currency\n{debtor},{creditor},{amount},JPY\n"
+            );
+            fs::write(self.controller.get_directory().join("rows.csv"), rows).unwrap();
+            // A refusal is a right result of a repetition too.
+            let arguments = format!("transfer import rows.csv --timeout 90{options}");
+            outputs.push(self.try_command(binary, &arguments).await);
+        }
+        assert_eq!(self.ledger.get_balances(creditor).await, (111, 0), "{outputs:?}");
+    }
+
     async fn upgrade_replicas(&self, region: &str, indexes: impl IntoIterator<Item = u8>) {
         for index in indexes {
             self.restart_replica(&ReplicaName::new(region, index), BINARY.as_ref()).await;
         }
     }
 
-    async fn upgrade_cluster(&self, backlog: &[(TransferRequest, Outcome<Uuid>)]) {
-        self.upgrade_replicas("sg", 0..REPLICA_COUNT).await;
-        self.controller.heal(None, false).await.unwrap();
+    async fn wait_until_settled(&self, backlog: &[(TransferRequest, Outcome<Uuid>)]) {
         for (request, _) in backlog {
             assert_eq!(self.ledger.wait_until_final(request).await, (OutcomeStatus::Settled, None));
         }
-        self.assert_activation_is_refused("fra is unreachable, or its leader runs an older").await;
+    }
+
+    async fn upgrade_one_replica_at_a_time(&self, backlog: &[(TransferRequest, Outcome<Uuid>)]) {
+        self.upgrade_replicas("sg", 0..REPLICA_COUNT).await;
+        self.controller.heal(None, false).await.unwrap();
+        self.wait_until_settled(backlog).await;
+        let cause = format!("of fra supports only version {}", self.old_version);
+        self.assert_activation_is_refused(&cause).await;
 
         for region in ["fra", "va"] {
             self.upgrade_replicas(region, 0..REPLICA_COUNT).await;
@@ -184,14 +223,54 @@ impl Deployment {
         // Until the activation, a replica can return to the previous release.
         let follower = self.find_follower("va").await;
         self.restart_replica(&follower, &self.old_binary).await;
-        let cause = format!("replica {} of va supports only version 1", follower.index);
+        let cause =
+            format!("replica {} of va supports only version {}", follower.index, self.old_version);
         self.assert_activation_is_refused(&cause).await;
         self.restart_replica(&follower, BINARY.as_ref()).await;
+    }
 
-        assert_eq!(self.get_protocol_version("sg").await, 1);
-        self.run_command(BINARY.as_ref(), "admin activate-version 2 --timeout 90").await;
+    /// For a release beside which this one does not run.
+    async fn upgrade_one_region_at_a_time(&self, backlog: &[(TransferRequest, Outcome<Uuid>)]) {
+        let follower = self.find_follower("sg").await;
+        self.install_binary(BINARY.as_ref());
+        self.controller.apply_action(&follower, ReplicaAction::Stop).await.unwrap();
+        self.controller.restart(&follower).await.unwrap();
+        let client = self.ledger.pin_client("operator", &follower);
+        wait_until("the upgraded replica names the step to take", async || {
+            let cause = client.get_status("sg").await.ok().and_then(|it| it.waiting_for);
+            cause.is_some_and(|it| it.contains(ProtocolVersion::OUTDATED_PEER_STEP))
+        })
+        .await;
+        self.controller.heal(None, false).await.unwrap();
         for region in REGIONS {
-            assert_eq!(self.get_protocol_version(region).await, 2);
+            let replicas =
+                Vec::from_iter((0..REPLICA_COUNT).map(|it| ReplicaName::new(region, it)));
+            for replica in &replicas {
+                self.controller.apply_action(replica, ReplicaAction::Stop).await.unwrap();
+            }
+            for replica in &replicas {
+                self.controller.restart(replica).await.unwrap();
+            }
+            for replica in &replicas {
+                self.controller.wait_until_ready(replica, TIMEOUT).await.unwrap();
+            }
+            if region == "sg" {
+                self.assert_activation_is_refused("or runs a release before 0.3").await;
+            }
+        }
+        self.wait_until_settled(backlog).await;
+    }
+
+    async fn upgrade_cluster(&self, backlog: &[(TransferRequest, Outcome<Uuid>)]) {
+        match self.old_version < ProtocolVersion::MIN_PEER.0 {
+            true => self.upgrade_one_region_at_a_time(backlog).await,
+            false => self.upgrade_one_replica_at_a_time(backlog).await,
+        }
+        assert_eq!(self.get_protocol_version("sg").await, self.old_version);
+        let arguments = format!("admin activate-version {NEW_VERSION} --timeout 90");
+        self.run_command(BINARY.as_ref(), &arguments).await;
+        for region in REGIONS {
+            assert_eq!(self.get_protocol_version(region).await, NEW_VERSION);
         }
     }
 
@@ -204,11 +283,14 @@ impl Deployment {
     async fn attempt_late_downgrade(&self) {
         let replica = self.find_follower("fra").await;
         let client = self.ledger.pin_client("operator", &replica).with_retries(true);
-        assert_eq!(client.get_settings("fra").await.unwrap().protocol_version, 2);
+        assert_eq!(client.get_settings("fra").await.unwrap().protocol_version, NEW_VERSION);
         self.controller.apply_action(&replica, ReplicaAction::Stop).await.unwrap();
         let arguments = format!("server --config replicas/fra-{}/server.toml", replica.index);
         let (is_success, output) = self.try_command(&self.old_binary, &arguments).await;
-        assert!(!is_success && output.contains("format version 2 is not supported"), "{output}");
+        let is_explained = output
+            .contains(&format!("format version {NEW_VERSION} is not supported"))
+            || output.contains(&format!("has protocol version {NEW_VERSION}, and this release"));
+        assert!(!is_success && is_explained, "{output}");
         self.controller.restart(&replica).await.unwrap();
         self.controller.wait_until_ready(&replica, TIMEOUT).await.unwrap();
     }
@@ -252,6 +334,10 @@ async fn previous_release_is_upgraded_under_load() {
         ledger.open_account(&format!("{region}:1:1"), 1_000_000_000).await;
         ledger.open_account(&format!("{region}:2:1"), 0).await;
     }
+    ledger.open_account("sg:1:5", 1000).await;
+    ledger.open_account("sg:2:5", 0).await;
+    let payment = Payment::new("sg:1:5", "sg:2:5", 1);
+    deployment.send_repeated_payments(&deployment.old_binary, &payment).await;
     let root = deployment.save_documents().await;
     let backlog = deployment.create_backlog().await;
     let receipts: String = backlog.iter().map(|it| format!("{}\n", json!(it.1))).collect();
@@ -268,6 +354,7 @@ async fn previous_release_is_upgraded_under_load() {
     let mut requests = tokio::join!(join_all(senders), operator).0.concat();
     println!("{} transfers were sent during the upgrade", requests.len());
 
+    deployment.send_repeated_payments(BINARY.as_ref(), &payment).await;
     ledger.check_conservation().await;
     requests.extend(backlog.into_iter().map(|(request, _)| request));
     requests.push(build_payment("sg", "fra"));

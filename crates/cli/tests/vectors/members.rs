@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use serde_json::{Value, json};
-use zledger_audit::{Evidence, add_member_sets, decode_evidence};
+use zledger_audit::{Challenge, Evidence, SignedCommitment, add_member_sets, decode_evidence};
 use zledger_types::encoding::Format;
 use zledger_types::*;
 
@@ -91,6 +91,20 @@ impl<'a> Chain<'a> {
         encode_base64(&self.create_head(height, 0, keys))
     }
 
+    /// Returns evidence that the chain has only 1 block after `key` signed a receipt of block 2.
+    fn prove_lost_receipt(&self, key: u8) -> String {
+        let commitment =
+            SignedCommitment::Receipt(decode_evidence(&self.create_receipt(2, key)).unwrap());
+        let challenge =
+            Challenge { salt: Hash::default(), commitments: vec![commitment.compute_hash()] };
+        let Head { blocks, checkpoints, .. } = self.create_head(1, 0, &[]).head;
+        let statement =
+            Statement { region: SG, nonce: challenge.compute_hash(), blocks, checkpoints };
+        let signature = self.sign_value(&statement, &[ROTATED])[0];
+        let statement = SignedTreeHead { statement, signature };
+        encode_base64(&Evidence::Rollback { commitment, challenge, statement })
+    }
+
     /// Returns an alarm about a valid head at height 6, and a later one at `height`.
     fn prove_rollback(&self, height: u64, keys: &[u8]) -> String {
         let heads = [self.create_head(6, 0, &[2, 3]), self.create_head(height, 1, keys)];
@@ -163,6 +177,8 @@ pub fn list_vectors(history: &History) -> Vec<Value> {
         ("rollback under an earlier set", true, 4, "evidence", chain.prove_rollback(5, &[0, 1])),
         ("rollback under one retired key", false, 4, "evidence", chain.prove_rollback(5, &[1])),
         ("rollback under a later set", false, 4, "evidence", chain.prove_rollback(1, &[2, 3])),
+        ("lost receipt by a retired key", true, 1, "evidence", chain.prove_lost_receipt(1)),
+        ("lost receipt by a learner", false, 2, "evidence", chain.prove_lost_receipt(3)),
     ];
     let signed_values = signed_values.map(|(name, valid, set_count, field, value)| {
         let mut vector = describe_sets(name, valid, &chain.sets[..set_count]);

@@ -1,6 +1,7 @@
 //! Vectors for transfer proofs.
 
 use serde_json::{Value, json};
+use zledger_types::encoding::Format;
 use zledger_types::*;
 
 use crate::evidence::{Edit, apply_edit, encode_base64, raise_amount};
@@ -17,6 +18,7 @@ pub fn list_proofs(history: &History) -> Vec<Value> {
         vec![describe_unavailable_decision(history)],
         list_edited_proofs(history),
         list_edited_documents(history),
+        list_skipped_hold_proofs(history),
     ]
     .concat()
 }
@@ -24,7 +26,10 @@ pub fn list_proofs(history: &History) -> Vec<Value> {
 pub fn check_proof(vector: &Value, _: &Genesis) -> bool {
     let (document, root) = (parse_field(vector, "document"), parse_field(vector, "root"));
     zledger_audit::verify_proof_document(&document, root)
-        .inspect(|proven| assert_eq!(json!(proven.status), vector["status"], "{vector}"))
+        .inspect(|proven| {
+            assert_eq!(json!(proven.status), vector["status"], "{vector}");
+            assert_eq!(proven.may_omit_ending, vector["may_omit_ending"] == true, "{vector}");
+        })
         .is_ok()
 }
 
@@ -125,6 +130,27 @@ fn describe_unavailable_decision(history: &History) -> Value {
         describe_proof(history, name, &without_decision, "hold release", Some("settled"));
     declared["document"]["unavailable_regions"] = json!(["fra"]);
     declared
+}
+
+/// The source's head counts one ending, although its first hold is open.
+fn list_skipped_hold_proofs(history: &History) -> Vec<Value> {
+    let holds =
+        [("skipped hold", CREDITED_HOLD, false), ("hold behind a skipped one", REFUSED_HOLD, true)];
+    Vec::from(holds.map(|(name, location, may_omit_ending)| {
+        let mut proof = history.create_proof(2, &[location]);
+        let currency = proof.steps[0].event.get_transfer().unwrap().currency;
+        let certified = std::sync::Arc::make_mut(proof.checkpoint.cut.0[0].as_mut().unwrap());
+        let channel = &mut certified.head.channels[1];
+        channel.is_stopped = true;
+        channel.flows.entry(currency).or_default().refunded.count += 1;
+        let mut vector = describe_proof(history, name, &proof, "hold", Some("held"));
+        let leaves = vec![proof.checkpoint_path[0], proof.checkpoint.compute_hash()];
+        vector["root"] = json!(zledger_merkle::MemoryTree::from_leaves(leaves).head().root);
+        vector["document"]["unavailable_regions"] = json!(["fra"]);
+        vector["document"]["root"] = vector["root"].clone();
+        vector["may_omit_ending"] = may_omit_ending.into();
+        vector
+    }))
 }
 
 fn list_edited_proofs(history: &History) -> Vec<Value> {

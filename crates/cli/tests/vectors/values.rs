@@ -46,7 +46,30 @@ pub fn list_values(history: &History) -> Vec<Value> {
     vectors.extend(list_malformed_values(history));
     vectors.extend(list_reference_events(&holds.transfers[0]));
     vectors.extend(list_time_reset_values(&history.regions[0].headers[0]));
+    vectors.push(describe_timed_holds(&holds));
+    let (transfer, reason) = (Cow::Borrowed(&holds.transfers[0]), Reason::ChannelStopped);
+    let final_head = Control::RecordFinalHead(checkpoint.cut.0[FRA.index()].clone().unwrap());
+    vectors.extend([
+        describe_value("final head", &Event::Control(Cow::Owned(final_head))),
+        describe_value(
+            "refund on a stopped channel",
+            &Event::Refund { sequence: 0, transfer, reason },
+        ),
+        describe_value(
+            "countdown of drain limits",
+            &Event::Control(Cow::Owned(Control::CountDownDrainLimits(250))),
+        ),
+    ]);
     vectors
+}
+
+fn describe_timed_holds(holds: &HoldBatch) -> Value {
+    let mut channel_batch = HoldBatch { first_sequence: 300, ..HoldBatch::default() };
+    for offset_ms in [0, 0, 30_000, -5] {
+        let time_ms = holds.time_ms.strict_add_signed(offset_ms);
+        channel_batch.push_hold(&holds.transfers[0], time_ms, ProtocolVersion::V3);
+    }
+    describe_value("holds with time changes", &channel_batch)
 }
 
 fn list_time_reset_values(header: &BlockHeader) -> [Value; 2] {
@@ -60,7 +83,7 @@ fn list_time_reset_values(header: &BlockHeader) -> [Value; 2] {
     ]
 }
 
-/// The references of protocol version 2.
+/// The references of protocol versions 2 and 3.
 fn list_reference_events(transfer: &Transfer) -> Vec<Value> {
     let payment = PaymentDetails {
         payment_type: PaymentType::Institution,
@@ -70,6 +93,8 @@ fn list_reference_events(transfer: &Transfer) -> Vec<Value> {
         uetr: Some([0x4b; 16]),
         digest: [0xd1; 8],
         rejection_code: Some("DT04".to_owned()),
+        origin: None,
+        summary: None,
     };
     let describe_reference = |(name, reference): (_, Reference)| {
         let transfer = Transfer { reference: Some(reference.into()), ..transfer.clone() };
@@ -77,7 +102,19 @@ fn list_reference_events(transfer: &Transfer) -> Vec<Value> {
         describe_value(name, &Event::Request { request, outcome: Outcome::Settled })
     };
     let literal = Reference::Literal("E [pacs.009 digest=d1d1d1d1d1d1d1d1]".into());
-    let references = [("payment", Reference::Payment(payment.into())), ("literal", literal)];
+    let origin = PaymentOrigin {
+        message_digest: [0xf1; 8],
+        content_digest: [0xf2; 8],
+        settlement_day: Some(20_827),
+        is_flagged: true,
+        sibling_count: 300,
+    };
+    let with_origin = PaymentDetails { origin: Some(origin), ..payment.clone() };
+    let references = [
+        ("payment", Reference::Payment(payment.into())),
+        ("literal", literal),
+        ("payment with origin", Reference::Payment(with_origin.into())),
+    ];
     references.map(describe_reference).into()
 }
 

@@ -1,5 +1,7 @@
 //! Election timeouts, fast failover, and the counting of votes.
 
+mod ballot;
+
 use std::ops::Range;
 
 use raft::StateRole;
@@ -7,6 +9,9 @@ use raft::eraftpb::{self, MessageType};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
+use self::ballot::Ballot;
+use super::fork::ReportedCommits;
+use super::restore_conflict::RestoreEvidence;
 use super::voter_wait::PreVoteQuorum;
 use super::{Consensus, Sender};
 use crate::message::{Position, VoteKind};
@@ -20,18 +25,22 @@ const FAILOVER_SPACING_TICKS: u32 = 2;
 /// would otherwise renew the lease of a dead leader, and cancel the failover.
 const DRAIN_TICKS: u32 = 2;
 
-/// An election that gave up waiting for a voter skips a random number of terms. If it repeated a
-/// term that only this voter remembers, different entries would pass as equal when it returns.
+/// An election that rests on an attestation skips a random number of terms. If it repeated a
+/// term that only a silent voter remembers, different entries would pass as equal on its return.
+/// So does the first one after a restore, which can be repeated with the same entry.
 const SKIPPED_TERM_COUNTS: Range<u64> = 1 << 10..1 << 20;
 
 pub(super) struct Election {
     random: Xoshiro256PlusPlus,
     timeout_ticks: usize,
     failover: Option<Failover>,
-    /// The role and term of the campaign that `grants` belongs to.
-    campaign: (StateRole, u64),
-    /// Grants that raft-rs has not seen. It would win on any majority.
+    /// The grants of the current pre-vote, which raft-rs has not seen. It would win on any majority.
     grants: Vec<Sender>,
+    ballot: Option<Ballot>,
+    pub restore: RestoreEvidence,
+    pub reported_commits: ReportedCommits,
+    /// Whether the next election may rest on an attestation of this member's disk, or of a voter's.
+    pub is_attested: bool,
 }
 
 /// Early campaigns after the leader's connection closed. Members campaign in turn, which avoids a
@@ -54,8 +63,11 @@ impl Election {
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             timeout_ticks: config.election_ticks as usize,
             failover: None,
-            campaign: (StateRole::Follower, 0),
             grants: Default::default(),
+            ballot: None,
+            restore: RestoreEvidence::default(),
+            reported_commits: ReportedCommits::default(),
+            is_attested: false,
         }
     }
 
@@ -92,8 +104,11 @@ impl Election {
 impl<L: LogSource> Consensus<L> {
     /// Replaces raft-rs's tick of a non-leader, which draws timeouts from an unseeded generator.
     pub(super) fn tick_election(&mut self) {
-        // A candidate's timeout starts once its vote is durable and its requests are sent.
-        if self.raft.state == StateRole::Candidate && !self.is_term_durable() {
+        // The timeouts start once this member's vote is durable.
+        if self.tick_ballot() || (self.is_only_voter() && self.is_candidate()) {
+            self.raft.election_elapsed = 0;
+            self.election.tick_failover();
+            self.election.postpone_failover();
             return;
         }
         if self.raft.election_elapsed == 0 {
@@ -103,6 +118,7 @@ impl<L: LogSource> Consensus<L> {
         }
         if self.get_leader().is_some() {
             self.election.cancel_failover();
+            self.election.restore = RestoreEvidence::default();
         }
         self.raft.election_elapsed += 1;
         let is_timed_out = self.raft.election_elapsed >= self.election.timeout_ticks;
@@ -119,11 +135,25 @@ impl<L: LogSource> Consensus<L> {
             return;
         }
         if self.is_only_voter() {
+            if self.evaluate_pre_vote(&[]).is_none() {
+                return;
+            }
+            if self.ends_with_restore() {
+                self.skip_terms();
+            }
             self.run_raft(|raft| raft.become_candidate());
-            if !self.rejoin.is_recovered() {
+            if !self.rejoin.is_recovered() || self.election.is_attested {
                 self.record_electorate(&[]);
             }
         } else {
+            // `report_commit` of a restored voter depends on this log end.
+            if self.ends_with_restore() {
+                for voter in
+                    self.active_configuration.get_voters().without(self.config.member).iter()
+                {
+                    self.report_log_end(voter, self.raft.term);
+                }
+            }
             self.step_raft(eraftpb::Message {
                 msg_type: MessageType::MsgHup,
                 ..Default::default()
@@ -157,10 +187,22 @@ impl<L: LogSource> Consensus<L> {
     }
 
     pub(super) fn handle_vote_request(&mut self, sender: Sender, kind: VoteKind, last: Position) {
+        if self.detect_restore_conflict(sender, last) {
+            return;
+        }
+        // This member's own log may have lost that committed entry too.
+        let recorded = self.config.rejoin.and_then(|it| it.recorded_voters);
+        if !self.rejoin.is_recovered() && recorded.is_some_and(|it| last.index < it.min_index) {
+            return;
+        }
         // raft-rs repeats a vote for the same candidate. One that rolled back could then lead the
         // same term twice, and create two entries with the same term and index.
         let has_voted = sender.term == self.raft.term && self.raft.vote != raft::INVALID_ID;
-        if has_voted && kind != VoteKind::PreVote {
+        let is_ignored = match kind {
+            VoteKind::PreVote => self.is_pre_vote_premature(sender.term),
+            VoteKind::Vote | VoteKind::Transfer => has_voted,
+        };
+        if is_ignored {
             return;
         }
         let mut message = sender.create_message(match kind {
@@ -180,20 +222,22 @@ impl<L: LogSource> Consensus<L> {
         is_pre_vote: bool,
         is_granted: bool,
     ) {
-        let (msg_type, role, term) = if is_pre_vote {
-            (MessageType::MsgRequestPreVoteResponse, StateRole::PreCandidate, self.raft.term + 1)
+        let (msg_type, term) = if is_pre_vote {
+            (MessageType::MsgRequestPreVoteResponse, self.raft.term + 1)
         } else {
-            (MessageType::MsgRequestVoteResponse, StateRole::Candidate, self.raft.term)
+            (MessageType::MsgRequestVoteResponse, self.raft.term)
         };
         if !is_granted {
             self.step_raft(eraftpb::Message { reject: true, ..sender.create_message(msg_type) });
             return;
         }
-        // Vote requests wait for the log to be durable, so an earlier grant is malformed.
-        let is_solicited =
-            is_pre_vote || self.raft.raft_log.persisted == self.raft.raft_log.last_index();
-        if is_solicited && (self.raft.state, sender.term) == (role, term) {
-            self.record_grant(sender, msg_type);
+        if sender.term != term || self.lacks_commit_of(sender.member) || self.is_given_up() {
+            return;
+        }
+        if !is_pre_vote {
+            self.record_vote(sender);
+        } else if self.raft.state == StateRole::PreCandidate {
+            self.record_pre_vote(sender);
         }
     }
 
@@ -205,43 +249,34 @@ impl<L: LogSource> Consensus<L> {
         }
     }
 
-    /// Records a grant for the current campaign, and advances the campaign once it has a quorum.
-    fn record_grant(&mut self, voter: Sender, msg_type: MessageType) {
-        let election = &mut self.election;
-        let campaign = (self.raft.state, self.raft.term);
-        if std::mem::replace(&mut election.campaign, campaign) != campaign {
-            election.grants = Default::default();
-        }
-        election.grants.retain(|grant| grant.member != voter.member);
-        election.grants.push(voter);
-        let grants = &self.election.grants;
-        if self.raft.state == StateRole::PreCandidate {
-            if let Some(quorum) = self.evaluate_pre_vote(grants) {
-                self.start_vote(quorum);
-            }
-            return;
-        }
-        let get_recovery_state = |member| {
-            Some(self.get_counted_recovery_state(member, self.find_grant(grants, member)?))
-        };
-        if self.count_missing(get_recovery_state) == 0 {
-            for voter in std::mem::take(&mut self.election.grants) {
-                self.step_raft(voter.create_message(msg_type));
-            }
+    /// Records a grant of the current pre-vote, and starts the vote once it has a quorum.
+    fn record_pre_vote(&mut self, voter: Sender) {
+        self.election.grants.retain(|grant| grant.member != voter.member);
+        self.election.grants.push(voter);
+        if let Some(quorum) = self.evaluate_pre_vote(&self.election.grants) {
+            self.start_vote(quorum);
         }
     }
 
     /// Follows a successful pre-vote with the vote.
     fn start_vote(&mut self, quorum: PreVoteQuorum) {
         let grants = std::mem::take(&mut self.election.grants);
-        if quorum == PreVoteQuorum::AfterTimeout {
-            let term = self.raft.term + self.election.random.random_range(SKIPPED_TERM_COUNTS);
-            self.run_raft(|raft| raft.become_follower(term, raft::INVALID_ID));
+        if quorum == PreVoteQuorum::Attested || self.ends_with_restore() {
+            self.skip_terms();
         }
         self.run_raft(|raft| raft.campaign(raft::CAMPAIGN_ELECTION));
-        if quorum != PreVoteQuorum::Recovered {
-            self.record_electorate(&grants);
+        match quorum {
+            // Only attestations prove restored voters. Those of release 0.2 do not report them.
+            PreVoteQuorum::Recovered if self.ends_with_restore() => self.record_electorate(&[]),
+            PreVoteQuorum::Recovered => {}
+            PreVoteQuorum::AllVoters => self.record_electorate(&grants),
+            PreVoteQuorum::Attested => self.record_electorate(&[]),
         }
+    }
+
+    fn skip_terms(&mut self) {
+        let term = self.raft.term + self.election.random.random_range(SKIPPED_TERM_COUNTS);
+        self.run_raft(|raft| raft.become_follower(term, raft::INVALID_ID));
     }
 
     fn is_term_durable(&self) -> bool {

@@ -74,6 +74,7 @@ impl<L: LogSource> Consensus<L> {
             *raft.mut_prs() = tracker;
             raft.post_conf_change();
         });
+        self.withdraw_candidacy();
         if matches!(self.raft.state, StateRole::PreCandidate | StateRole::Candidate) {
             self.step_down();
         }
@@ -84,7 +85,7 @@ impl<L: LogSource> Consensus<L> {
     pub(super) fn report_configuration(&mut self, candidate: u8) {
         let position = self.configurations.find_position(self.raft.raft_log.committed);
         if position.index > 0 {
-            self.send(candidate, Body::CommittedConfiguration(position));
+            self.send(candidate, Body::Committed(position));
         }
     }
 
@@ -122,7 +123,10 @@ impl<L: LogSource> Consensus<L> {
 
     pub(super) fn get_rule(&self, voters: MemberMask) -> QuorumRule {
         let tolerated_rollbacks = self.config.rejoin.map_or(0, |rejoin| rejoin.tolerated_rollbacks);
-        QuorumRule::new(voters.count_members(), tolerated_rollbacks)
+        let superseded_count =
+            voters.iter().filter(|&it| self.peer_liveness.is_superseded(it)).count();
+        let undetected_count = tolerated_rollbacks.saturating_sub(superseded_count as u8);
+        QuorumRule::new(voters.count_members(), undetected_count)
     }
 
     /// Returns how many more proven members would make a quorum of those that have a trust.

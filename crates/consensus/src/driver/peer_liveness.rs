@@ -2,7 +2,7 @@
 
 use super::{Consensus, Sender};
 use crate::message::Body;
-use crate::{DiskOrigin, LogSource, RecoveryState, RejoinWait};
+use crate::{DiskOrigin, LogSource, MemberMask, Message, RecoveryState, RejoinWait};
 
 /// Indexed by member.
 pub(super) struct PeerLiveness(Box<[Option<Contact>; 256]>);
@@ -11,9 +11,10 @@ pub(super) struct PeerLiveness(Box<[Option<Contact>; 256]>);
 struct Contact {
     /// The sender of the latest message.
     sender: Sender,
-    /// The arrival of the first and of the latest message from that incarnation.
-    first_tick: u64,
+    /// The arrival of that message.
     last_tick: u64,
+    /// Whether the sender's disk is from an earlier group with the same members.
+    is_superseded: bool,
 }
 
 impl Default for PeerLiveness {
@@ -24,10 +25,12 @@ impl Default for PeerLiveness {
 
 impl PeerLiveness {
     pub fn record_message(&mut self, sender: Sender, tick: u64) {
-        let contact = &mut self.0[usize::from(sender.member)];
-        let previous = contact.filter(|it| it.sender.incarnation == sender.incarnation);
-        let first_tick = previous.map_or(tick, |it| it.first_tick);
-        *contact = Some(Contact { sender, first_tick, last_tick: tick });
+        self.0[usize::from(sender.member)] =
+            Some(Contact { sender, last_tick: tick, is_superseded: false });
+    }
+
+    pub fn is_superseded(&self, member: u8) -> bool {
+        self.0[usize::from(member)].is_some_and(|contact| contact.is_superseded)
     }
 
     pub fn get_incarnation(&self, member: u8) -> u64 {
@@ -36,10 +39,29 @@ impl PeerLiveness {
 }
 
 impl<L: LogSource> Consensus<L> {
+    /// Takes the place of [`Self::handle_message`] if the disk of member `from` is from an earlier
+    /// group with the same members. The member counts as behind, and as one of the tolerated
+    /// rollbacks, as it would if its disk were only old. The contents of `message` are ignored.
+    pub fn handle_superseded_member(&mut self, from: u8, message: &Message) {
+        let (incarnation, tick) = (message.incarnation, self.tick_count);
+        let sender =
+            Sender { member: from, term: 0, incarnation, recovery_state: RecoveryState::DataLost };
+        self.peer_liveness.0[usize::from(from)] =
+            Some(Contact { sender, last_tick: tick, is_superseded: true });
+    }
+
+    /// Records whether `member` accepts the transport's connections. It then runs, also if it sends
+    /// no message because it is starting, or its log is under repair or in quarantine.
+    pub fn set_connected(&mut self, member: u8, is_connected: bool) {
+        self.connected_members = self.connected_members.without(member)
+            | MemberMask::from_iter(is_connected.then_some(member));
+    }
+
     pub(super) fn announce_presence(&mut self) {
         let is_due = self.tick_count.is_multiple_of(self.config.election_ticks.into());
         if is_due && self.config.rejoin.is_some() && self.get_leader().is_none() {
-            for peer in self.list_peers() {
+            let peers = self.list_peers().collect::<MemberMask>() | self.list_uncompared_members();
+            for peer in peers.iter() {
                 self.send(peer, Body::Announcement);
             }
         }
@@ -50,7 +72,7 @@ impl<L: LogSource> Consensus<L> {
         if term == 0 && self.config.rejoin.is_some_and(|it| it.disk == DiskOrigin::Reformatted) {
             self.unannounced_members = self.unannounced_members.without(member);
             if self.unannounced_members.count_members() == 0 {
-                self.rejoin.mark_recovered();
+                self.rejoin.mark_group_new();
             }
         }
     }
@@ -60,26 +82,35 @@ impl<L: LogSource> Consensus<L> {
         latest.is_some_and(|contact| self.tick_count - contact.last_tick <= max_age_ticks)
     }
 
-    /// Returns for how long this member has known the latest incarnation of `member`.
-    pub(super) fn get_incarnation_age_ticks(&self, member: u8) -> u64 {
-        if member == self.config.member {
-            return self.tick_count;
-        }
-        self.peer_liveness.0[usize::from(member)].map_or(0, |it| self.tick_count - it.first_tick)
-    }
-
     /// Returns the trust of `member` if it is this member, or was heard from recently.
     pub(super) fn get_reachable_recovery_state(&self, member: u8) -> Option<RecoveryState> {
         if member == self.config.member {
             return Some(self.rejoin.get_recovery_state());
         }
-        let is_heard = self.is_heard_within(member, 3 * u64::from(self.config.election_ticks));
+        let is_heard = self.is_heard_within(member, self.get_presence_timeout_ticks());
         self.peer_liveness.0[usize::from(member)]
             .filter(|_| is_heard)
             .map(|it| it.sender.recovery_state)
     }
 
+    pub(super) fn is_running(&self, member: u8) -> bool {
+        self.connected_members.contains(member)
+            || self.get_reachable_recovery_state(member).is_some()
+    }
+
+    /// Returns whether `member` is running, or this one has not run for long enough to tell.
+    pub(super) fn may_be_running(&self, member: u8) -> bool {
+        self.tick_count <= self.get_presence_timeout_ticks() || self.is_running(member)
+    }
+
+    fn get_presence_timeout_ticks(&self) -> u64 {
+        3 * u64::from(self.config.election_ticks)
+    }
+
     pub(super) fn get_rejoin_wait(&self) -> Option<RejoinWait> {
+        if let Some(wait) = self.get_restore_wait().or_else(|| self.get_fork_wait()) {
+            return Some(wait);
+        }
         if self.rejoin.is_recovered() {
             return None;
         }
@@ -95,20 +126,21 @@ impl<L: LogSource> Consensus<L> {
 
     fn get_leaderless_wait(&self) -> RejoinWait {
         let get_recovery_state = |member| self.get_reachable_recovery_state(member);
-        let get_recovered_recovery_state = |member| {
-            get_recovery_state(member)
-                .map(|it| if it == RecoveryState::Recovered { it } else { RecoveryState::DataLost })
-        };
         let unreachable = self.list_unreachable_voters();
         let reachable =
             self.active_configuration.get_voters().iter().filter_map(get_recovery_state).collect();
+        let attestation_count = self.count_missing_proven(get_recovery_state);
+        let learners = self.list_uncompared_learners();
+        if learners.count_members() > 0 && attestation_count > 0 {
+            return RejoinWait::Learners { learners, voters: unreachable, attestation_count };
+        }
+        if unreachable.count_members() > 0 && attestation_count > 0 {
+            return RejoinWait::Voters { reachable, unreachable, attestation_count };
+        }
         match self.count_missing(get_recovery_state) {
-            0 if unreachable.count_members() > 0
-                && self.count_missing(get_recovered_recovery_state) > 0 =>
-            {
-                RejoinWait::Voters(unreachable)
-            }
-            0 => RejoinWait::Election,
+            0 => (self.config.rejoin.and_then(|it| it.recorded_voters))
+                .filter(|it| self.raft.raft_log.last_index() < it.min_index)
+                .map_or(RejoinWait::Election, |it| RejoinWait::RecordedSet(it.min_index)),
             missing_count => RejoinWait::Members { reachable, missing_count },
         }
     }

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 use super::{Consensus, Sender};
 use crate::message::Body;
-use crate::{LogSource, ReadGrant};
+use crate::{LogSource, MemberMask, ReadGrant};
 
 /// This member's own reads.
 #[derive(Default)]
@@ -41,8 +41,10 @@ type Batch = BTreeMap<u8, Request>;
 /// The leader's side of reads. At most one round is in progress.
 #[derive(Default)]
 pub(super) struct ReadRounds {
+    /// The latest round of heartbeats.
     round: u64,
-    /// The commit index at the start of `round`, and the requests that wait for its confirmation.
+    confirming_round: u64,
+    /// The commit index at the start of `confirming_round`, and the requests that wait for it.
     confirming: Option<(u64, Batch)>,
     queued: Batch,
 }
@@ -125,18 +127,47 @@ impl<L: LogSource> Consensus<L> {
         {
             return;
         }
-        reads.round += 1;
         reads.confirming = Some((commit_index, std::mem::take(&mut reads.queued)));
-        let round = reads.round;
+        reads.confirming_round = reads.round + 1;
+        self.start_liveness_check();
+    }
+
+    /// Sends a new round of heartbeats, and returns its term and number if this member leads.
+    pub fn start_liveness_check(&mut self) -> Option<(u64, u64)> {
+        let reads = &mut self.leadership.as_mut()?.reads;
+        reads.round += 1;
+        let (round, commit_index) = (reads.round, self.raft.raft_log.committed);
         for peer in self.list_peers() {
             self.send(peer, Body::Heartbeat { commit_index, round });
         }
+        Some((self.raft.term, round))
+    }
+
+    /// Returns the [current](Self::list_current) members once each has answered that round, which
+    /// takes at most two heartbeat intervals. Returns no member if the leadership has ended.
+    pub fn poll_liveness_check(&self, (term, round): (u64, u64)) -> Option<MemberMask> {
+        let Some(leadership) = self.leadership.as_ref().filter(|_| self.raft.term == term) else {
+            return Some(MemberMask::default());
+        };
+        let current = self.list_current();
+        let mut peers = current.without(self.config.member).iter();
+        peers.all(|peer| leadership.get_confirmed_round(peer) >= round).then_some(current)
+    }
+
+    /// Returns whether this member still leads that term, and no quorum has answered that round.
+    pub fn is_awaiting_quorum(&self, (term, round): (u64, u64)) -> bool {
+        self.leadership.is_some()
+            && self.raft.term == term
+            && self.find_quorum_value(round, |state, _| state.confirmed_round) < round
     }
 
     /// Grants the requests of the round in progress, if a quorum has confirmed it.
     fn finish_round(&mut self) {
         let Some(leadership) = &self.leadership else { return };
-        let ReadRounds { round, confirming: Some(_), .. } = leadership.reads else { return };
+        let ReadRounds { confirming_round: round, confirming: Some(_), .. } = leadership.reads
+        else {
+            return;
+        };
         if self.find_quorum_value(round, |state, _| state.confirmed_round) < round {
             return;
         }

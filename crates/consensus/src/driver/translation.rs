@@ -87,7 +87,15 @@ impl<L: LogSource> Consensus<L> {
         match body {
             Body::AppendAccepted { index } => self.follower_state.record_match(*index),
             Body::Heartbeat { .. } => self.allow_retransmission(recipient),
-            Body::VoteReply { is_granted: true, .. } => self.election.postpone_failover(),
+            Body::VoteRequest { kind: VoteKind::Vote | VoteKind::Transfer, .. } => {
+                self.open_ballot(true);
+            }
+            Body::VoteReply { is_pre_vote, is_granted: true, .. } => {
+                self.election.postpone_failover();
+                if !is_pre_vote {
+                    self.open_ballot(false);
+                }
+            }
             _ => {}
         }
     }

@@ -2,24 +2,17 @@
 //!
 //! [`QuorumRule`](crate::QuorumRule) survives `tolerated_rollbacks` undetected rollbacks. More can
 //! lose entries that a voter outside the quorum still holds. So an unverified incarnation counts
-//! only in a term whose pre-vote it granted, and a pre-vote that needs it also needs:
-//!
-//! | Time since the candidate first heard that incarnation | Grants of |
-//! |---|---|
-//! | Below `voter_wait_ticks` | All voters |
-//! | Below [`REACHABLE_WAIT_FACTOR`] times that | All reachable voters |
+//! only in a term whose pre-vote it granted, and a pre-vote that needs it also needs every voter.
 //!
 //! A voter refuses a candidate with an older log, so the newest log wins. A voter that is behind
-//! cannot lead, and is not waited for.
+//! cannot lead, and is not waited for. The wait has no timeout, because a silent voter may have the
+//! only current disk. After a restore, so may a learner.
 
 use bytes::Bytes;
+use raft::StateRole;
 
 use super::{Consensus, Sender};
-use crate::{LogSource, MemberMask, RecoveryState, Resumption};
-
-/// A voter that starts at the end of the wait needs a wait of its own before it can win. The limit
-/// keeps one that can never win, as behind a one-way partition, from blocking the others.
-const REACHABLE_WAIT_FACTOR: u64 = 3;
+use crate::{LogSource, MemberMask, RecordedVoters, RecoveryState, Resumption};
 
 /// The unverified incarnations that count in one term.
 #[derive(Default)]
@@ -33,39 +26,56 @@ pub(super) struct Electorate {
 pub(super) enum PreVoteQuorum {
     Recovered,
     AllVoters,
-    /// The wait has expired, so a voter may hold entries and terms that no granting one remembers.
-    AfterTimeout,
+    /// A proven quorum with an attested member. If the statement was false, a voter may hold
+    /// entries and terms that no granting one remembers.
+    Attested,
 }
 
 impl<L: LogSource> Consensus<L> {
     /// Returns whether and why `grants`, with this member's own, complete its pre-vote.
     pub(super) fn evaluate_pre_vote(&self, grants: &[Sender]) -> Option<PreVoteQuorum> {
-        let is_quorum_after = |min_age_ticks: u64| {
-            let get_recovery_state = |member| {
-                let (_, recovery_state) = self.find_grant(grants, member)?;
-                let is_counted = self.get_incarnation_age_ticks(member) >= min_age_ticks;
-                Some(if recovery_state == RecoveryState::Unverified && !is_counted {
-                    RecoveryState::DataLost
-                } else {
-                    recovery_state
-                })
-            };
-            self.count_missing(get_recovery_state) == 0
-        };
-        let wait_ticks = self.config.rejoin.map_or(0, |it| it.voter_wait_ticks.into());
-        let mut dissenters = self.active_configuration.get_voters().iter().filter(|&voter| {
-            self.find_grant(grants, voter).is_none()
-                && self.get_reachable_recovery_state(voter) != Some(RecoveryState::DataLost)
+        if self.must_postpone_restore() {
+            return None;
+        }
+        let get_recovery_state = |member| Some(self.find_grant(grants, member)?.1);
+        if self.count_missing_proven(get_recovery_state) == 0 {
+            let is_attested = self.election.is_attested;
+            return Some(if is_attested {
+                PreVoteQuorum::Attested
+            } else {
+                PreVoteQuorum::Recovered
+            });
+        }
+        let is_unanimous = self.list_required_voters().iter().all(|voter| {
+            get_recovery_state(voter).is_some()
+                || self.get_reachable_recovery_state(voter) == Some(RecoveryState::DataLost)
         });
-        if is_quorum_after(u64::MAX) {
-            Some(PreVoteQuorum::Recovered)
-        } else if dissenters.clone().next().is_none() {
-            is_quorum_after(0).then_some(PreVoteQuorum::AllVoters)
-        } else {
-            let is_reachable =
-                dissenters.any(|voter| self.get_reachable_recovery_state(voter).is_some());
-            let factor = if is_reachable { REACHABLE_WAIT_FACTOR } else { 1 };
-            is_quorum_after(factor * wait_ticks).then_some(PreVoteQuorum::AfterTimeout)
+        let is_complete = is_unanimous && self.list_uncompared_learners().count_members() == 0;
+        (is_complete && self.count_missing(get_recovery_state) == 0)
+            .then_some(PreVoteQuorum::AllVoters)
+    }
+
+    /// Like [`Self::count_missing`], but counts unverified members as behind.
+    pub(super) fn count_missing_proven(
+        &self,
+        get_recovery_state: impl Fn(u8) -> Option<RecoveryState>,
+    ) -> u8 {
+        self.count_missing(|member| {
+            get_recovery_state(member)
+                .map(|it| if it == RecoveryState::Recovered { it } else { RecoveryState::DataLost })
+        })
+    }
+
+    /// Returns the voters that an election without a proven quorum waits for. An old log may lack
+    /// the configuration that added some of them. A proven one lacks it only if a restore gave it up.
+    pub(super) fn list_required_voters(&self) -> MemberMask {
+        let index = self.configurations.find_position(self.raft.raft_log.last_index()).index;
+        let recorded = self.config.rejoin.and_then(|it| it.recorded_voters);
+        match recorded.filter(|_| !self.rejoin.has_lasting_proof()) {
+            Some(RecordedVoters { min_index, voters }) if index < min_index => {
+                self.active_configuration.get_voters() | voters
+            }
+            _ => self.active_configuration.get_voters(),
         }
     }
 
@@ -95,9 +105,9 @@ impl<L: LogSource> Consensus<L> {
         own.or(grant.map(|grant| (grant.incarnation, grant.recovery_state)))
     }
 
-    /// Returns the voters that this member has not heard from recently.
+    /// Returns the required voters that this member has not heard from recently.
     pub(super) fn list_unreachable_voters(&self) -> MemberMask {
-        let voters = self.active_configuration.get_voters().iter();
+        let voters = self.list_required_voters().iter();
         voters.filter(|&voter| self.get_reachable_recovery_state(voter).is_none()).collect()
     }
 
@@ -107,6 +117,47 @@ impl<L: LogSource> Consensus<L> {
         if self.electorate.term == self.raft.term {
             self.append_entry(Resumption::Unconfirmed.encode_context(), Bytes::new());
         }
+    }
+
+    /// An attestation counts until a leader has committed the second entry of its term, which is the
+    /// mark of an unproven election. One that fails earlier may leave no mark. Under a leader that
+    /// may not count the attestation, it remains until this member has rejoined.
+    pub(super) fn expire_attestation(&mut self) {
+        let previous_index = self.raft.raft_log.committed.saturating_sub(1);
+        if self.election.is_attested
+            && let Some(leader) = self.get_leader()
+            && self.get_position(previous_index).term == self.raft.term
+            && self.rejoin.get_trust_for_leader(self.raft.term, leader)
+                == self.rejoin.get_recovery_state()
+        {
+            self.election.is_attested = false;
+            if self.rejoin.is_recovered() {
+                self.rejoin.mark_recovered();
+            }
+        }
+    }
+
+    /// Takes the notice of a voter whose grant in `term` may rest on an attestation.
+    pub(super) fn handle_attestation_notice(&mut self, term: u64) {
+        self.election.is_attested = true;
+        if term == self.raft.term {
+            self.restart_unmarked_election();
+        }
+    }
+
+    /// Starts a new campaign if an attested member could count in this member's current term, whose
+    /// election is not marked. That follows a handover, or a pause or an attestation after the
+    /// pre-vote. Returns whether it did.
+    pub(super) fn restart_unmarked_election(&mut self) -> bool {
+        let must_restart = self.election.is_attested
+            && (self.is_candidate() || self.raft.state == StateRole::Leader)
+            && self.electorate.term != self.raft.term;
+        if must_restart {
+            self.withdraw_candidacy();
+            self.step_down();
+            self.start_campaign();
+        }
+        must_restart
     }
 
     /// Appends [`Resumption::Confirmed`], if this member is the leader.

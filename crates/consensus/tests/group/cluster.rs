@@ -3,6 +3,7 @@
 use std::cell::{RefCell, RefMut};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -43,10 +44,6 @@ impl Options {
             cache_bytes: 16_384,
         }
     }
-
-    pub fn get_voter_wait_ticks(&self) -> u32 {
-        8 * self.election_ticks
-    }
 }
 
 /// Probabilities per message, and per step for syncs.
@@ -64,14 +61,27 @@ pub struct Faults {
 pub struct Member {
     pub disk: SharedDisk,
     pub watermark: Option<Watermark>,
+    pub recorded_voters: Option<zledger_consensus::RecordedVoters>,
     pub process: Option<Process>,
     pub is_sync_stalled: bool,
+    /// The range of the extra steps that a sync takes. It covers the batches issued before its start.
+    pub sync_steps: Option<RangeInclusive<u64>>,
+    /// Whether the group has given up the member's entries, so that the checker must not see them.
+    pub is_unchecked: bool,
 }
 
 impl Member {
     fn new(origin: DiskOrigin) -> Self {
         let disk = SharedDisk(Rc::new(RefCell::new(Disk::format(origin))));
-        Self { disk, watermark: None, process: None, is_sync_stalled: false }
+        Self {
+            disk,
+            watermark: None,
+            recorded_voters: None,
+            process: None,
+            is_sync_stalled: false,
+            sync_steps: None,
+            is_unchecked: false,
+        }
     }
 }
 
@@ -83,6 +93,8 @@ pub struct Process {
     incarnation: u64,
     next_read_id: u64,
     unsynced: VecDeque<WriteBatch>,
+    /// The step at which the sync in progress ends, and the number of batches that it covers.
+    sync: Option<(u64, usize)>,
 }
 
 #[derive(Clone)]
@@ -104,7 +116,7 @@ pub struct Cluster {
     pub capture: Option<Vec<Packet>>,
     pub step_count: u64,
     /// Packets by the step of their delivery.
-    network: BTreeMap<u64, Vec<Packet>>,
+    pub network: BTreeMap<u64, Vec<Packet>>,
     trace: DefaultHasher,
     proposal_count: u64,
 }
@@ -350,7 +362,7 @@ impl Cluster {
                 incarnation,
                 watermark: *watermark,
                 tolerated_rollbacks,
-                voter_wait_ticks: self.options.get_voter_wait_ticks(),
+                recorded_voters: self.members[usize::from(member)].recorded_voters,
                 disk: origin,
             }),
         };
@@ -364,16 +376,28 @@ impl Cluster {
             incarnation,
             next_read_id: 0,
             unsynced: VecDeque::new(),
+            sync: None,
         }
     }
 
     /// Makes writes durable. A slow sync completes only a prefix of them, often none.
     fn sync_disk(&mut self, member: u8) {
-        let Member { disk, process, is_sync_stalled, .. } = &mut self.members[usize::from(member)];
+        let Member { disk, process, is_sync_stalled, sync_steps, .. } =
+            &mut self.members[usize::from(member)];
         let Some(process) = process.as_mut().filter(|_| !*is_sync_stalled) else { return };
-        while !self.random.random_bool(self.faults.slow_sync)
+        let mut batch_count = usize::MAX;
+        if let Some(steps) = sync_steps {
+            if process.sync.is_none() && !process.unsynced.is_empty() {
+                let end_step = self.step_count + self.random.random_range(steps.clone());
+                process.sync = Some((end_step, process.unsynced.len()));
+            }
+            batch_count = process.sync.take_if(|it| it.0 <= self.step_count).map_or(0, |it| it.1);
+        }
+        while batch_count > 0
+            && !self.random.random_bool(self.faults.slow_sync)
             && let Some(batch) = process.unsynced.pop_front()
         {
+            batch_count -= 1;
             let number = batch.number;
             disk.0.borrow_mut().write(batch);
             process.consensus.handle_persisted(number);
@@ -387,7 +411,8 @@ impl Cluster {
         member.watermark = output.watermark.or(member.watermark);
         process.unsynced.extend(output.write);
         let status = process.consensus.get_status();
-        if let Some(index) = process.consensus.get_conflict_index() {
+        if let Some(index) = process.consensus.get_conflict_index().filter(|_| !member.is_unchecked)
+        {
             self.checker.report_conflict(index);
         }
         if status.is_leader {
@@ -406,7 +431,9 @@ impl Cluster {
         for entry in batches.flatten() {
             process.applied_index += 1;
             assert_eq!(entry.index, process.applied_index);
-            self.checker.check_applied(entry);
+            if !member.is_unchecked {
+                self.checker.check_applied(entry);
+            }
         }
         for (to, message) in output.messages {
             self.transmit_packet(Packet { from, to, message });

@@ -1,5 +1,6 @@
 //! Tests of whole groups of the real driver, on a virtual clock, network and disk.
 
+mod attestation;
 mod checker;
 mod cluster;
 mod disk;
@@ -10,4 +11,6 @@ mod randomized;
 mod reads;
 mod rejoin;
 mod replication;
+mod restore;
+mod slow_disks;
 mod voter_wait;

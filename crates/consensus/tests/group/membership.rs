@@ -17,7 +17,7 @@ impl Cluster {
         self.get_process(leader).consensus.propose_configuration(configuration, "change".into())
     }
 
-    fn commit_members(&mut self, voters: &[u8], learners: &[u8]) {
+    pub fn commit_members(&mut self, voters: &[u8], learners: &[u8]) {
         self.commit_proposal();
         let (leader, _) = self.get_roles();
         let index = self.propose_members(leader, voters, learners).unwrap();
@@ -162,4 +162,19 @@ fn leadership_goes_to_the_chosen_voter_and_never_to_a_learner() {
         cluster.assert_convergence();
         assert_eq!(cluster.find_leader(), Some(expected));
     }
+}
+
+#[test]
+fn added_voters_do_not_wait_for_a_running_one_with_an_empty_disk() {
+    let mut cluster = Cluster::start(Options::new(1));
+    let voters = [(); 5].map(|()| cluster.add_member());
+    cluster.commit_members(&[0], &voters);
+    cluster.assert_convergence();
+    cluster.commit_members(&voters, &[]);
+    cluster.crash_members(&[0]);
+    cluster.assert_convergence();
+    cluster.cut_power(&voters);
+    cluster.replace_disk(voters[0], Disk::format(DiskOrigin::Replaced));
+    cluster.start_members(&voters);
+    cluster.assert_convergence();
 }

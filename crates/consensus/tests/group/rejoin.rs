@@ -33,12 +33,14 @@ fn restored_disk_cannot_elect_a_leader_that_lacks_committed_entries() {
     for has_watermark in [true, false] {
         let (mut cluster, restored) = reconnect_restored_member(Some(1), has_watermark);
         cluster.assert_leaderless();
+        let mut stopped = cluster.list_members();
+        stopped.retain(|&it| !cluster.is_running(it));
+        let unreachable = stopped.iter().copied().collect();
         let (data_lost_count, unverified_count) = (has_watermark.into(), (!has_watermark).into());
         let reachable = Tally { recovered_count: 3, unverified_count, data_lost_count };
-        let expected = RejoinWait::Members { reachable, missing_count: 1 };
+        let expected = RejoinWait::Voters { reachable, unreachable, attestation_count: 1 };
         assert_eq!(cluster.get_status(restored).rejoin_wait, Some(expected));
-        let stopped = cluster.list_members().into_iter().find(|&it| !cluster.is_running(it));
-        cluster.start_members(stopped.as_slice());
+        cluster.start_members(&stopped[..1]);
         cluster.assert_convergence();
     }
 }
@@ -63,12 +65,12 @@ fn any_majority_resumes_after_process_crashes() {
 }
 
 #[test]
-fn new_group_and_power_cut_require_the_enlarged_quorum() {
-    for (member_count, required_count) in [(1, 1), (2, 2), (3, 3), (4, 3), (5, 4), (7, 5), (9, 6)] {
+fn new_group_and_power_cut_require_every_voter() {
+    for member_count in [1, 2, 3, 4, 5, 7, 9] {
         let mut cluster = Cluster::format(Options::new(member_count));
         let members = cluster.list_members();
         for _ in 0..2 {
-            cluster.start_members(&members[1..required_count]);
+            cluster.start_members(&members[1..]);
             cluster.assert_leaderless();
             cluster.start_members(&[0]);
             cluster.assert_convergence();
@@ -142,7 +144,7 @@ fn replacement_disk_counts_after_a_power_cut_only_if_it_had_rejoined() {
 
 #[test]
 fn leader_admits_rebooted_followers_in_its_term_only_with_a_proven_quorum() {
-    for (rebooted_count, running_count, keeps_term) in [(3, 3, true), (6, 4, false)] {
+    for (rebooted_count, running_count, keeps_term) in [(3, 3, true), (6, 6, false)] {
         let mut cluster = Cluster::start(Options::new(7));
         let (leader, followers) = cluster.get_roles();
         let term = cluster.get_status(leader).term;

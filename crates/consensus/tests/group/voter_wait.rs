@@ -1,8 +1,14 @@
 //! More undetected rollbacks than the quorum rule tolerates.
 
-use zledger_consensus::{RejoinWait, Resumption};
+use zledger_consensus::{
+    DiskOrigin, RecordedVoters, RecoveryState, RejoinWait, Resumption, Urgency,
+};
 
 use crate::cluster::{Cluster, Options, STEPS_PER_TICK};
+use crate::disk::Disk;
+
+/// A minute, at 10 ms per tick.
+const LONG_WAIT_TICKS: u64 = 6000;
 
 /// Commits on members 0 to 3 only, cuts the power of all seven, and restores the disks of 2 and 3.
 /// Depending on `seed`, the lost entries are of the restored term or of a later one.
@@ -16,40 +22,63 @@ fn restore_two_disks(seed: u64) -> Cluster {
     cluster
 }
 
-fn list_resumptions(cluster: &Cluster) -> Vec<Resumption> {
+pub fn list_resumptions(cluster: &Cluster) -> Vec<Resumption> {
     cluster.checker.committed.iter().filter_map(Resumption::from_entry).collect()
 }
 
 #[test]
-fn current_disk_that_starts_within_the_wait_keeps_every_entry() {
+fn current_disk_keeps_every_entry_however_late_it_starts() {
     for seed in 0..40 {
         let mut cluster = restore_two_disks(seed);
         cluster.start_members(&[2, 3, 4, 5, 6]);
-        // From a simultaneous start to one that is just in time.
-        let options = &cluster.options;
-        let max_delay_ticks = options.get_voter_wait_ticks() - 2 * options.election_ticks;
-        cluster.run_ticks(seed % 4 * u64::from(max_delay_ticks) / 3);
-        cluster.start_members(if seed < 20 { &[0, 1] } else { &[0] });
+        for member in [0, 1] {
+            cluster.run_ticks(seed % 4 * LONG_WAIT_TICKS / 3);
+            assert_eq!(cluster.find_leader(), None, "seed {seed}");
+            cluster.start_members(&[member]);
+        }
         cluster.assert_convergence();
     }
 }
 
 #[test]
-fn all_voters_resume_without_the_wait_and_five_resume_after_it() {
-    for (running_count, is_delayed) in [(7, false), (6, true), (5, true)] {
+fn power_cut_needs_every_voter_that_is_not_known_to_be_behind() {
+    for intact_count in [7, 6, 5] {
         let mut cluster = Cluster::start(Options::new(7));
         let members = cluster.list_members();
+        let (intact, lost) = members.split_at(intact_count);
         cluster.cut_power(&members);
-        cluster.start_members(&members[..running_count]);
-        let wait_ticks = u64::from(cluster.options.get_voter_wait_ticks());
-        cluster.run_ticks(wait_ticks - 1);
-        let expected = RejoinWait::Voters(members[running_count..].iter().copied().collect());
-        assert_eq!(cluster.get_status(0).rejoin_wait, is_delayed.then_some(expected));
+        cluster.start_members(intact);
+        cluster.run_ticks(LONG_WAIT_TICKS);
+        let unreachable = lost.iter().copied().collect();
+        let reachable = intact.iter().map(|_| RecoveryState::Unverified).collect();
+        let expected = RejoinWait::Voters { reachable, unreachable, attestation_count: 4 };
+        assert_eq!(cluster.get_status(0).rejoin_wait, (!lost.is_empty()).then_some(expected));
+        lost.iter().for_each(|&it| cluster.replace_disk(it, Disk::format(DiskOrigin::Replaced)));
+        cluster.start_members(lost);
         let tick_count = cluster.wait_until(|it| it.find_leader().is_some()) / STEPS_PER_TICK;
         assert!(tick_count <= 4 * u64::from(cluster.options.election_ticks), "{tick_count}");
         cluster.assert_convergence();
         assert_eq!(list_resumptions(&cluster), [Resumption::Unconfirmed; 2]);
     }
+}
+
+/// A known issue: the member is indistinguishable from one that was only paused.
+#[test]
+#[should_panic(expected = "a committed entry is lost")]
+fn member_resumed_from_a_memory_snapshot_loses_no_entry() {
+    let mut cluster = Cluster::start(Options::new(7));
+    cluster.crash_members(&[4, 5, 6]);
+    let (watermark, disk) = (cluster.get_member(3).watermark, cluster.get_disk(3).clone());
+    cluster.commit_proposal();
+    let committed = cluster.checker.committed.clone();
+    cluster.crash_members(&[0, 1, 2]);
+    cluster.replace_disk(3, disk);
+    cluster.get_member(3).watermark = watermark;
+    cluster.run_ticks(1);
+    cluster.start_members(&[3, 4, 5, 6]);
+    cluster.run_ticks(LONG_WAIT_TICKS);
+    let has_entries = |leader| cluster.get_disk(leader).entries.starts_with(&committed);
+    assert!(cluster.find_leader().is_none_or(has_entries), "a committed entry is lost");
 }
 
 #[test]
@@ -64,7 +93,7 @@ fn proven_quorum_neither_waits_nor_marks_its_election() {
 }
 
 #[test]
-fn voter_that_can_never_win_delays_the_election_only_for_a_limited_time() {
+fn voter_with_the_longest_log_is_awaited_behind_a_one_way_partition() {
     let mut cluster = Cluster::start(Options::new(7));
     let (leader, followers) = cluster.get_roles();
     cluster.partition(&[leader]);
@@ -74,7 +103,9 @@ fn voter_that_can_never_win_delays_the_election_only_for_a_limited_time() {
     // The others hear the member with the longest log, which hears nobody.
     cluster.cut_links = followers.iter().map(|&follower| (follower, leader)).collect();
     cluster.start_members(&cluster.list_members());
+    cluster.run_ticks(LONG_WAIT_TICKS);
     cluster.assert_leaderless();
+    cluster.partition(&[]);
     cluster.commit_proposal();
     assert_eq!(cluster.checker.violation, None);
 }
@@ -102,10 +133,12 @@ fn paused_leader_does_not_commit_with_two_disks_that_forgot_its_successor() {
 }
 
 #[test]
-fn member_that_starts_after_the_wait_keeps_its_committed_entries_and_reports_the_conflict() {
+fn member_that_starts_after_false_attestations_keeps_its_committed_entries_and_reports_the_conflict()
+ {
     for seed in 0..20 {
         let mut cluster = restore_two_disks(seed);
         cluster.start_members(&[2, 3, 4, 5, 6]);
+        (2..7).for_each(|member| cluster.get_process(member).consensus.attest_disk());
         // The new log is shorter or longer than the lost one.
         (0..=seed % 2 * 20).for_each(|_| _ = cluster.commit_proposal());
         let commit_index = cluster.get_disk(0).hard_state.commit_index;
@@ -118,4 +151,125 @@ fn member_that_starts_after_the_wait_keeps_its_committed_entries_and_reports_the
         assert_eq!(cluster.get_disk(0).entries, entries, "seed {seed}");
         assert!(!cluster.get_status(0).is_recovered, "seed {seed}");
     }
+}
+
+#[test]
+fn member_that_recorded_added_voters_refuses_a_candidate_that_missed_them() {
+    let mut cluster = Cluster::start(Options::new(3));
+    cluster.cut_power(&[0, 1, 2]);
+    let min_index = cluster.checker.committed.len() as u64 + 1;
+    let recorded = RecordedVoters { min_index, voters: (0..7).collect() };
+    (0..2).for_each(|member| cluster.get_member(member).recorded_voters = Some(recorded));
+    cluster.start_members(&[0, 1, 2]);
+    cluster.assert_leaderless();
+}
+
+/// Returns a group of 7 after a power cut, in which 6 is gone and 0 to 3 are attested.
+fn attest_majority(seed: u64) -> Cluster {
+    let mut cluster = Cluster::start(Options { seed, ..Options::new(7) });
+    cluster.cut_power(&cluster.list_members());
+    cluster.start_members(&[0, 1, 2, 3, 4, 5]);
+    (0..4).for_each(|member| cluster.get_process(member).consensus.attest_disk());
+    cluster
+}
+
+#[test]
+fn election_by_attested_voters_is_marked_whoever_wins_it() {
+    let mut leaders = Vec::new();
+    for seed in 0..20 {
+        let mut cluster = attest_majority(seed);
+        cluster.assert_convergence();
+        leaders.extend(cluster.find_leader());
+        // The first mark is that of the group's creation.
+        assert_eq!(list_resumptions(&cluster), [Resumption::Unconfirmed; 2], "seed {seed}");
+        cluster.crash_members(&[cluster.find_leader().unwrap()]);
+        cluster.assert_convergence();
+        assert_eq!(list_resumptions(&cluster).len(), 2, "seed {seed}: a failover was marked");
+    }
+    assert!(leaders.iter().any(|&leader| leader >= 4), "{leaders:?}");
+}
+
+#[test]
+fn election_by_attested_voters_is_marked_if_the_first_leader_replicates_nothing() {
+    for seed in 0..10 {
+        let mut cluster = attest_majority(seed);
+        cluster.get_process(4).consensus.attest_disk();
+        cluster.wait_until(|cluster| cluster.find_leader().is_some());
+        let (leader, _) = cluster.get_roles();
+        for _ in 0..u64::from(cluster.options.election_ticks) / 2 * STEPS_PER_TICK {
+            for packets in cluster.network.values_mut() {
+                packets.retain(|it| it.message.get_urgency() != Urgency::Quorum);
+            }
+            cluster.run_step();
+        }
+        cluster.network.clear();
+        cluster.crash_members(&[leader]);
+        cluster.assert_convergence();
+        assert_eq!(list_resumptions(&cluster), [Resumption::Unconfirmed; 2], "seed {seed}");
+    }
+}
+
+#[test]
+fn restart_withdraws_an_attestation_until_a_leader_has_committed() {
+    let mut cluster = Cluster::start(Options::new(3));
+    cluster.cut_power(&cluster.list_members());
+    cluster.start_members(&[0, 1]);
+    cluster.get_process(0).consensus.attest_disk();
+    cluster.run_ticks(1);
+    cluster.crash_members(&[0]);
+    cluster.start_members(&[0]);
+    cluster.get_process(1).consensus.attest_disk();
+    cluster.assert_leaderless();
+
+    cluster.get_process(0).consensus.attest_disk();
+    cluster.assert_convergence();
+    cluster.crash_members(&[0, 1]);
+    cluster.start_members(&[0, 1]);
+    cluster.assert_convergence();
+}
+
+#[test]
+fn election_by_an_attested_empty_disk_is_marked() {
+    for seed in 0..10 {
+        let mut cluster = Cluster::start(Options { seed, ..Options::new(3) });
+        cluster.crash_members(&[2]);
+        cluster.replace_disk(1, Disk::format(DiskOrigin::Replaced));
+        cluster.crash_members(&[0]);
+        cluster.start_members(&[1]);
+        cluster.get_process(1).consensus.attest_disk();
+        // The attestation must reach the candidate with a grant, and not in a campaign of its own.
+        cluster.start_members(&[0]);
+        cluster.wait_until(|cluster| {
+            for packets in cluster.network.values_mut() {
+                packets.retain(|it| it.from == 0 || it.message.create_abstention(0, 0).is_none());
+            }
+            cluster.find_leader().is_some()
+        });
+        cluster.assert_convergence();
+        let marks = list_resumptions(&cluster);
+        assert_eq!(marks, [Resumption::Unconfirmed; 2], "marks of the election, seed {seed}");
+    }
+}
+
+#[test]
+fn member_that_has_rejoined_waits_for_no_voter_of_a_lost_configuration() {
+    let mut cluster = Cluster::start(Options::new(3));
+    cluster.cut_power(&[0]);
+    let recorded = RecordedVoters { min_index: 1000, voters: (0..4).collect() };
+    cluster.get_member(0).recorded_voters = Some(recorded);
+    cluster.start_members(&[0]);
+    cluster.assert_convergence();
+    cluster.wait_until(|cluster| {
+        if let Some(leader) = cluster.find_leader().filter(|&it| it != 0) {
+            cluster.get_process(leader).consensus.transfer_leadership_to([0].into_iter().collect());
+        }
+        cluster.find_leader() == Some(0)
+    });
+    cluster.assert_convergence();
+    // Only member 0 gets this entry, so no other can win.
+    cluster.cut_power(&[1, 2]);
+    cluster.propose(0, 8).unwrap();
+    cluster.wait_until(|cluster| cluster.find_leader().is_none());
+    cluster.start_members(&[1, 2]);
+    cluster.assert_convergence();
 }

@@ -23,8 +23,10 @@ pub(super) const CONDITIONS: &[Condition] = &[
         name: "ZledgerLedgerTimePaused",
         urgency: Urgency::Page,
         threshold: 0.0,
+        // A replica has no skew unless it samples a majority, which a lost quorum prevents.
         expression: "max by (region) \
-            (zledger_clock_paused and on (region, replica) zledger_leader == 1) == 1",
+            (zledger_clock_paused and on (region, replica) zledger_clock_skew_seconds \
+            and on (region, replica) replica:zledger_reporting:bool == 1) == 1",
         delay: "30s",
         summary: "No majority of the clocks of {{ $labels.region }} agrees, so its time is paused",
         check: Check::Ledger(|overview, _| {
@@ -36,11 +38,26 @@ pub(super) const CONDITIONS: &[Condition] = &[
         }),
     },
     Condition {
+        name: "ZledgerTimeUnconfirmed",
+        urgency: Urgency::Page,
+        threshold: 0.0,
+        expression: "max by (region) \
+            (zledger_clock_unconfirmed and on (region, replica) replica:zledger_reporting:bool == 1) == 1",
+        delay: "30s",
+        summary: "The clocks of {{ $labels.region }} agree on a time that is not confirmed",
+        check: Check::Ledger(|overview, _| {
+            check_leaders(overview, |region, clock| {
+                let text = format!("The clocks of {region} agree on a time that is not confirmed.");
+                clock.is_unconfirmed.then_some(text)
+            })
+        }),
+    },
+    Condition {
         name: "ZledgerRegionClocksSkewed",
         urgency: Urgency::Page,
         threshold: 1.0,
         expression: "max by (region) (abs(zledger_clock_region_skew_seconds) \
-            and on (region, replica) zledger_leader == 1) > THRESHOLD",
+            and on (region, replica) replica:zledger_reporting:bool == 1) > THRESHOLD",
         delay: "30s",
         summary: "Most clocks of {{ $labels.region }} are {{ $value | humanizeDuration }} from \
             those of the other regions",
@@ -58,7 +75,7 @@ pub(super) const CONDITIONS: &[Condition] = &[
         threshold: 60.0,
         expression: "max by (region) \
             (abs(zledger_clock_time_seconds - timestamp(zledger_clock_time_seconds)) \
-            and on (region, replica) zledger_leader == 1) > THRESHOLD",
+            and on (region, replica) replica:zledger_reporting:bool == 1) > THRESHOLD",
         delay: "1m",
         summary: "The time of {{ $labels.region }} is {{ $value | humanizeDuration }} from that \
             of Prometheus",
@@ -76,7 +93,7 @@ pub(super) const CONDITIONS: &[Condition] = &[
         threshold: 5.0,
         expression: "max by (region) ((zledger_clock_ledger_lead_seconds > THRESHOLD \
             or zledger_clock_checkpoint_lead_seconds > THRESHOLD) \
-            and on (region, replica) zledger_leader == 1)",
+            and on (region, replica) replica:zledger_reporting:bool == 1)",
         delay: "30s",
         summary: "The recorded time in {{ $labels.region }} is {{ $value | humanizeDuration }} \
             ahead of its clocks",

@@ -54,21 +54,30 @@ pub(super) const CONDITIONS: &[Condition] = &[
             texts.collect()
         }),
     },
-    // A replica of version 0.1.0 reports no age.
     Condition {
         name: "ZledgerStorageDamage",
         urgency: Urgency::Ticket,
         threshold: 3600.0,
-        expression: "zledger_storage_damage_age_seconds < THRESHOLD \
-            or increase(zledger_storage_damages_total[1h]) > 0 \
-            unless zledger_storage_damage_age_seconds",
+        expression: "zledger_storage_damage_age_seconds < THRESHOLD",
         delay: "0s",
         summary: "Replica {{ $labels.replica }} of {{ $labels.region }} found damaged files",
         check: Check::Replica(|Status { storage, .. }, min_seconds| {
-            let is_recent = storage.damage_age_ms.is_none_or(|it| convert_ms(it) < min_seconds);
+            let is_recent = storage.damage_age_ms.is_some_and(|it| convert_ms(it) < min_seconds);
             let cause = storage.last_damage.as_deref().unwrap_or("the cause is in its log");
-            (storage.damage_count > 0 && is_recent)
-                .then(|| format!("found damaged files: {cause}."))
+            is_recent.then(|| format!("found damaged files: {cause}."))
+        }),
+    },
+    Condition {
+        name: "ZledgerCommitRecordFailing",
+        urgency: Urgency::Ticket,
+        threshold: 0.0,
+        expression: "zledger_commit_record_failing == 1",
+        delay: "1m",
+        summary: "Replica {{ $labels.replica }} of {{ $labels.region }} cannot write the commit \
+            index beside its signing key",
+        check: Check::Replica(|status, _| {
+            let cause = status.storage.commit_record_error.as_ref()?;
+            Some(format!("cannot write the commit index that detects a rollback: {cause}."))
         }),
     },
     Condition {

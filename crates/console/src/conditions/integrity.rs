@@ -10,9 +10,11 @@ pub(crate) const TAMPER_ALARM: Condition = Condition {
     name: "ZledgerTamperAlarm",
     urgency: Urgency::Critical,
     threshold: 0.0,
-    expression: "max by (region) (zledger_alarms) > 0",
+    // An alarm about a region is permanent, so each alarm and each quarantine is its own alert.
+    expression: "max by (region, subject, kind) (zledger_alarm{kind=~\"fork|rollback|invalid_head\"}) > 0 \
+        or max by (region, replica, subject, kind) (zledger_alarm{kind!~\"fork|rollback|invalid_head\"}) > 0",
     delay: "0s",
-    summary: "{{ $labels.region }} reports a fork, a rollback or a quarantined replica",
+    summary: "{{ $labels.region }} reports the alarm {{ $labels.kind }} about {{ $labels.subject }}",
     check: Check::Ledger(|overview, _| {
         (overview.iter_statuses())
             .flat_map(|status| status.alarms.iter().map(|alarm| describe_alarm(status, alarm)))

@@ -14,7 +14,7 @@ pub(super) const CONDITIONS: &[Condition] = &[
         threshold: 0.0,
         expression: "max by (region, peer) \
             (max_over_time(link:zledger_link_mode:max{mode!=\"connected\"}[15m])) == 1 \
-            unless on (region, peer) (zledger_link_blocked and on (region, replica) zledger_leader == 1)",
+            unless on (region, peer) (zledger_link_blocked and on (region, replica) replica:zledger_reporting:bool)",
         delay: "0s",
         summary: "The link from {{ $labels.region }} to {{ $labels.peer }} failed\
             {{ range printf \"zledger_link_receiving{region=%q,peer=%q} == 0\" \
@@ -28,15 +28,16 @@ pub(super) const CONDITIONS: &[Condition] = &[
             overview.iter_current_links().filter_map(|link| check_mode(overview, link)).collect()
         }),
     },
+    // A bank that is the only sender is refused at half of the limit.
     Condition {
         name: "ZledgerBacklogCount",
         urgency: Urgency::Page,
-        threshold: 0.5,
+        threshold: 0.25,
         expression: "link:zledger_link_buffered_transfers:max \
             > min by (region, peer) (zledger_link_max_buffered_transfers) * THRESHOLD",
         delay: "1m",
         summary: "{{ $labels.region }} holds {{ $value | humanize }} transfers for \
-            {{ $labels.peer }}, over half of its limit",
+            {{ $labels.peer }}, over a quarter of its limit",
         check: Check::Link(|LinkSummary { source, destination, link, .. }, max_fraction| {
             let (count, limit) = (link.buffered_count, link.max_buffered_count);
             (count as f64 > limit as f64 * max_fraction).then(|| {
@@ -50,7 +51,7 @@ pub(super) const CONDITIONS: &[Condition] = &[
         urgency: Urgency::Ticket,
         threshold: 1e9,
         expression: "max by (region, peer, currency) \
-            (zledger_link_buffered_value and on (region, replica) zledger_leader == 1) > THRESHOLD",
+            (zledger_link_buffered_value and on (region, replica) replica:zledger_reporting:bool) > THRESHOLD",
         delay: "5m",
         summary: "{{ $labels.region }} holds {{ printf \"%.0f\" $value }} {{ $labels.currency }} \
             for {{ $labels.peer }}",
@@ -68,7 +69,7 @@ pub(super) const CONDITIONS: &[Condition] = &[
         urgency: Urgency::Ticket,
         threshold: 3600.0,
         expression: "max by (region, peer) (zledger_link_oldest_held_age_seconds \
-            and on (region, replica) zledger_leader == 1) > THRESHOLD",
+            and on (region, replica) replica:zledger_reporting:bool) > THRESHOLD",
         delay: "0s",
         summary: "A transfer from {{ $labels.region }} to {{ $labels.peer }} has been held for \
             {{ $value | humanizeDuration }}",
@@ -103,7 +104,7 @@ pub(super) const CONDITIONS: &[Condition] = &[
         urgency: Urgency::Ticket,
         threshold: 0.0,
         expression: "max by (region, peer) (zledger_link_drain_limit_transfers_per_second \
-            and on (region, replica) zledger_leader == 1)",
+            and on (region, replica) replica:zledger_reporting:bool)",
         delay: "15m",
         summary: "An operator has limited the transfers from {{ $labels.peer }} to \
             {{ $labels.region }} to {{ $value }} a second",
@@ -127,6 +128,28 @@ pub(super) const CONDITIONS: &[Condition] = &[
             let is_old = summary.checkpoint_age_ms.is_none_or(|it| convert_ms(it) > max_seconds);
             (is_old && summary.checkpoint.is_some() && !summary.is_stale)
                 .then(|| format!("No recent checkpoint in {name}: proofs and remote reads lag."))
+        }),
+    },
+    // Checkpoints are about a second apart. A ledger of one region has no remote reads.
+    Condition {
+        name: "ZledgerRemoteReadsStale",
+        urgency: Urgency::Ticket,
+        threshold: 60.0,
+        expression: "max by (region) (zledger_checkpoint) \
+            - max by (region) (zledger_readable_checkpoint) > THRESHOLD \
+            and on (region) zledger_link_mode",
+        delay: "5m",
+        summary: "Remote reads in {{ $labels.region }} are {{ $value }} checkpoints behind",
+        check: Check::Ledger(|overview, max_lag| {
+            let regions = overview.regions.iter();
+            let texts = regions.filter_map(|(name, replicas)| {
+                let statuses = replicas.iter().filter_map(|replica| replica.status.as_ref());
+                let status = statuses.max_by_key(|it| (it.checkpoint, it.readable_checkpoint))?;
+                let lag = status.checkpoint.saturating_sub(status.readable_checkpoint);
+                (lag as f64 > max_lag && !status.links.is_empty())
+                    .then(|| format!("Remote reads in {name} are {lag} checkpoints behind."))
+            });
+            texts.collect()
         }),
     },
 ];

@@ -30,7 +30,7 @@ pub(super) const CONDITIONS: &[Condition] = &[
         threshold: MAX_HEAD_AGE_SECONDS,
         expression: "(region:zledger_quorum_margin:sum == 0 or region:zledger_quorum_margin:sum < 0 \
             and on (region) (zledger_head_age_seconds <= THRESHOLD and zledger_ready == 1)) \
-            and on (region) zledger_quorum_size > 1",
+            and on (region) region:zledger_quorum_size:max > 1",
         delay: "2m",
         summary: "One more failure stops the writes of {{ $labels.region }}",
         check: Check::Region(|name, summary, _| {
@@ -43,7 +43,7 @@ pub(super) const CONDITIONS: &[Condition] = &[
         name: "ZledgerReplicaDown",
         urgency: Urgency::Ticket,
         threshold: 0.0,
-        expression: r#"up{job="zledger"} == 0 or zledger_ready == 0"#,
+        expression: r#"max without (region, replica) (up{job="zledger"} == 0 or zledger_ready == 0)"#,
         delay: "5m",
         summary: "{{ $labels.instance }} is unreachable or not ready",
         check: Check::Region(|name, summary, _| {

@@ -1,13 +1,14 @@
 //! Each direction of each link, from the statuses of both its ends.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use jiff::Timestamp;
 use serde::Serialize;
 use zledger_client::api::{Link, LinkMode, ReplicaRole};
 
 use super::Quorum;
-use super::region::RegionView;
+use super::region::{RegionView, is_committing};
 
 /// One direction of a link, as its source region reports it.
 #[derive(Clone, Debug, Serialize)]
@@ -20,9 +21,9 @@ pub struct LinkSummary {
     pub path: PathState,
     /// Why no transfer can pass whatever the mode, as either end or the observer knows it.
     pub blocked_reason: Option<String>,
-    /// The time of the poll that gave `link`.
-    pub observed_at: Timestamp,
-    /// Whether that is an earlier poll.
+    /// When `link` was current. Absent if its replica has executed no seal since its start.
+    pub observed_at: Option<Timestamp>,
+    /// Whether `link` is of an earlier poll, or of a replica that may lack later blocks.
     pub is_stale: bool,
     /// The source's counters.
     #[serde(flatten)]
@@ -69,16 +70,20 @@ pub(super) fn summarize_links(
 ) -> Vec<LinkSummary> {
     let mut links = Vec::new();
     for (&source, RegionView { summary, newest }) in views {
-        let Some((status, observed_at)) = newest.zip(summary.observed_at) else { continue };
+        let Some((status, poll_time)) = newest.zip(summary.observed_at) else { continue };
+        let age_ms = if is_committing(status) { Some(0) } else { status.head_age_ms };
+        let observed_at =
+            age_ms.and_then(|it| poll_time.checked_sub(Duration::from_millis(it)).ok());
+        let is_stale = summary.is_stale || !is_committing(status);
         links.extend(status.links.iter().map(|(destination, link)| LinkSummary {
             source: source.into(),
             destination: destination.to_string(),
             path: get_path_state(views, source, destination).unwrap_or(PathState::Unknown),
             blocked_reason: find_blocked_reason(views, source, destination),
             observed_at,
-            is_stale: summary.is_stale,
+            is_stale,
             link: link.clone(),
-            drain: measure_drain(source, destination, Some(link).filter(|_| !summary.is_stale)),
+            drain: measure_drain(source, destination, Some(link).filter(|_| !is_stale)),
         }));
     }
     links

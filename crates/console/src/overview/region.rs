@@ -10,6 +10,7 @@ use serde::Serialize;
 use zledger_client::api::{ReplicaRole, Status};
 
 use crate::conditions::MAX_HEAD_AGE_SECONDS;
+use crate::monitor::REFUSAL_PREFIX;
 
 /// The reply from one URL. Exactly one of `status` and `error` is present.
 #[derive(Clone, Debug, Serialize)]
@@ -54,6 +55,9 @@ pub struct RegionSummary {
     pub ready_count: usize,
     /// The members that were polled, and are unreachable or not ready.
     pub down_count: usize,
+    /// Why replicas refuse the credential, if any does. Their state is then unknown.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub refusal: Option<String>,
     /// All members.
     pub replica_count: usize,
     /// The members that no URL of the cluster file led to.
@@ -85,7 +89,7 @@ pub enum Quorum {
     Present,
     /// Too many members are down for a majority.
     Lost,
-    /// It depends on members that were not polled.
+    /// It depends on members that were not polled, or that refuse the credential.
     Unknown,
     /// No replica answered.
     Unreachable,
@@ -152,7 +156,11 @@ impl<'a> RegionView<'a> {
             unlisted_members.clear();
         }
         let margin = newest.map_or(0, |it| ready.len() as i64 - i64::from(it.quorum_size));
+        let refusals: Vec<_> =
+            listed().filter_map(|it| it.error.as_ref()?.strip_prefix(REFUSAL_PREFIX)).collect();
+        let unpolled_count = (unpolled_count + refusals.len()).min(replica_count - ready.len());
         let quorum = match margin {
+            _ if !refusals.is_empty() && statuses().next().is_none() => Quorum::Unknown,
             _ if replicas.iter().all(|replica| replica.status.is_none()) => Quorum::Unreachable,
             _ if margin >= 0 || statuses().any(is_committing) => Quorum::Present,
             _ if margin + (unpolled_count as i64) < 0 => Quorum::Lost,
@@ -167,6 +175,7 @@ impl<'a> RegionView<'a> {
             leader: newest.filter(|_| !is_stale).and_then(|status| status.leader),
             ready_count: ready.len(),
             down_count: replica_count - ready.len() - unpolled_count,
+            refusal: refusals.first().map(|&cause| cause.to_owned()),
             replica_count,
             unlisted_members,
             quorum_margin: match quorum {
@@ -191,6 +200,6 @@ impl<'a> RegionView<'a> {
     }
 }
 
-fn is_committing(status: &Status) -> bool {
+pub(super) fn is_committing(status: &Status) -> bool {
     status.ready && status.head_age_ms.is_some_and(|it| it as f64 <= MAX_HEAD_AGE_SECONDS * 1e3)
 }

@@ -31,10 +31,12 @@ pub fn list_examples() -> Vec<Example> {
         "inside every threshold",
         &[
             ("/va/1/head_age_ms", json!(10_000)),
-            ("/sg/*/links/va/buffered_count", json!(500_000)),
+            ("/va/1/log_syncs/time_us", json!(250_000)),
+            ("/sg/*/links/va/buffered_count", json!(250_000)),
             ("/sg/*/links/va/buffered_amounts", json!({"EUR": "1000000000.00"})),
             ("/sg/*/links/va/oldest_held_age_ms", json!(3_600_000)),
             ("/va/*/checkpoint_age_ms", json!(60_000)),
+            ("/va/*/checkpoint", json!(63)),
             ("/va/1/storage/damage_count", json!(1)),
             ("/va/1/storage/damage_age_ms", json!(3_600_000)),
             ("/va/1/certificate_expiries/replica", json!("1970-01-31T00:20:00Z")),
@@ -55,6 +57,28 @@ pub fn list_examples() -> Vec<Example> {
     add(&[lost, down], "0 of 3 replicas are ready", &hung_disks);
     add(&[lost, down], "No replica of sg answers", &[("/sg/*", Value::Null)]);
     add(&["ZledgerReplicaLag"], "1 of va lags by 12 s", &[("/va/1/head_age_ms", json!(12_000))]);
+
+    // One replica gets 200 writes in 10 s, and `count` of them are counted in the two `paths` too.
+    let with_writes = |paths: [&'static str; 2], count: i64| {
+        [
+            ("/sg/0/writes/recent/count", json!(200)),
+            ("/sg/0/writes/total/count", change(0, 1200)),
+            (paths[0], json!(count)),
+            (paths[1], change(0, 6 * count)),
+        ]
+    };
+    let failed = ["/sg/0/writes/recent/failed_count", "/sg/0/writes/total/failed_count"];
+    add(&["ZledgerWritesFailing"], "In sg, 11 of 200 writes failed", &with_writes(failed, 11));
+    add(&[], "few writes fail", &with_writes(failed, 9));
+    let slow = ["/sg/0/writes/recent/slow_count", "/sg/0/writes/total/slow_count"];
+    add(&["ZledgerWritesSlow"], "In sg, 21 of 200 writes took", &with_writes(slow, 21));
+    add(&[], "a small part of the writes is slow", &with_writes(slow, 19));
+    let few_writes =
+        [("/sg/0/writes/recent/count", json!(9)), ("/sg/0/writes/total/count", change(0, 54))];
+    add(&[], "few writes, all slow", &[&with_writes(slow, 9)[..], &few_writes].concat());
+    let slow_sync = [("/va/1/log_syncs/time_us", json!(400_000))];
+    add(&["ZledgerSyncSlow"], "1 of va needs 0.40 s to sync", &slow_sync);
+    add(&[], "release 0.3.0", &[("/va/1/log_syncs", Value::Null), ("/va/1/writes", Value::Null)]);
 
     let memory = json!({"total_bytes": GIB, "available_bytes": GIB / 8, "is_low": true});
     add(&["ZledgerMemoryLow"], "1 of va has 128 MiB of memory left", &[("/va/1/memory", memory)]);
@@ -88,8 +112,8 @@ pub fn list_examples() -> Vec<Example> {
     add(&["ZledgerDrainLimited"], "va to sg is paused", &[("/sg/*/links/va/drain_limit", pause)]);
     add(
         &["ZledgerBacklogCount"],
-        "500001 transfers for va",
-        &[("/sg/*/links/va/buffered_count", json!(500_001))],
+        "250001 transfers for va",
+        &[("/sg/*/links/va/buffered_count", json!(250_001))],
     );
     add(
         &["ZledgerBacklogValue"],
@@ -105,6 +129,7 @@ pub fn list_examples() -> Vec<Example> {
     add(&[stale], "checkpoint in va", &[("/va/*/checkpoint_age_ms", json!(61_000))]);
     let no_checkpoint = [("/sg/*/checkpoint", json!(0)), ("/sg/*/checkpoint_age_ms", Value::Null)];
     add(&[stale], "checkpoint in sg", &no_checkpoint);
+    add(&["ZledgerRemoteReadsStale"], "in va are 61", &[("/va/*/checkpoint", json!(64))]);
 
     add(&["ZledgerDiskLow"], "low on disk", &[("/va/1/storage/is_low_on_space", json!(true))]);
     let [headroom, filling] = ["ZledgerDiskHeadroom", "ZledgerDiskFilling"];
@@ -118,7 +143,11 @@ pub fn list_examples() -> Vec<Example> {
         ("/va/1/storage/damage_age_ms", json!(3_599_000)),
     ];
     add(&["ZledgerStorageDamage"], "1 of va found damaged files: log-3", &corruption);
-    add(&["ZledgerStorageDamage"], "damaged files", &corruption[..2]);
+    add(
+        &["ZledgerCommitRecordFailing"],
+        "detects a rollback: read-only",
+        &[("/va/1/storage/commit_record_error", json!("read-only"))],
+    );
     add(
         &["ZledgerCertificateExpiring"],
         "replica certificate expires at 1970-01-20",
@@ -139,7 +168,7 @@ pub fn list_examples() -> Vec<Example> {
         let clock = json!({
             "time": "1970-01-01T00:20:00Z", "source": "majority", "skew_ms": 500,
             "region_skew_ms": -1000, "sampled_region_count": 1, "ledger_lead_ms": 5000,
-            "checkpoint_lead_ms": 5000,
+            "checkpoint_lead_ms": 5000, "is_unconfirmed": false,
         });
         [("/sg/*/clock", clock), (field, value)]
     };
@@ -147,6 +176,7 @@ pub fn list_examples() -> Vec<Example> {
     for (alert, text, field, value) in [
         ("ZledgerClockSkewed", "0.6 s behind its region's", "/sg/2/clock/skew_ms", json!(-600)),
         ("ZledgerLedgerTimePaused", "time is paused", "/sg/*/clock/source", json!("none")),
+        ("ZledgerTimeUnconfirmed", "not confirmed", "/sg/*/clock/is_unconfirmed", json!(true)),
         ("ZledgerRegionClocksSkewed", "9.0 s ahead", "/sg/*/clock/region_skew_ms", json!(9000)),
         ("ZledgerTimeDiffersFromObserver", "this machine's", "/sg/*/clock/time", expiry()),
         ("ZledgerLedgerTimeAhead", "ledger time", "/sg/*/clock/ledger_lead_ms", json!(6000)),

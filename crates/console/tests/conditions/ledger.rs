@@ -16,6 +16,7 @@ pub const LAST_MINUTE: u64 = 20;
 pub type Edit = (&'static str, Value);
 
 fn build_status(region: &str, replica: u8, peer: &str) -> Value {
+    let no_writes = json!({"count": 0, "failed_count": 0, "unready_count": 0, "slow_count": 0});
     json!({
         "region": region, "replica": replica, "leader": 0, "term": 1, "height": 9,
         "role": if replica == 0 { "leader" } else { "follower" },
@@ -23,6 +24,8 @@ fn build_status(region: &str, replica: u8, peer: &str) -> Value {
         "members": [0, 1, 2], "protocol_version": 2, "max_protocol_version": 2, "is_listing_enforced": true,
         "checkpoint": 3, "checkpoint_age_ms": 900, "readable_checkpoint": 3, "alarms": [],
         "certificate_expiries": {"replica": "1971-01-01T00:00:00Z"},
+        "log_syncs": {"time_us": 900, "count": 0, "total_us": 0},
+        "writes": {"total": no_writes, "recent": no_writes},
         "storage": {
             "available_bytes": 1_u64 << 40, "is_low_on_space": false, "scrub_pass_count": 1,
             "damage_count": 0,
@@ -58,7 +61,8 @@ pub fn build_replies(edits: &[Edit], minute: u64) -> Replies {
     let regions: std::collections::BTreeMap<String, Vec<Option<Status>>> =
         serde_json::from_value(document).unwrap();
     let convert_region = |(name, statuses): (String, Vec<Option<Status>>)| {
-        let replies = statuses.into_iter().enumerate().map(|(position, status)| {
+        let replies = statuses.into_iter().enumerate().map(|(position, mut status)| {
+            status.iter_mut().for_each(Status::mark_blocked_links);
             (format!("{name}-{position}"), status.ok_or_else(|| "cannot connect".to_owned()))
         });
         (name.clone(), replies.collect())

@@ -60,7 +60,6 @@ fn a_region_that_the_cluster_file_lacks_is_unchecked() {
     assert!(matches!(&overview.unknown_links[..], [only] if only.source == "va"));
 }
 
-/// The edited statuses are those of version 0.1.0, whose links stay `connected`.
 #[test]
 fn a_link_shows_why_no_transfer_passes() {
     assert_eq!(list_blocked_reasons(&observe_ledger(&[])), [None; 2]);
@@ -99,11 +98,30 @@ fn a_dead_region_keeps_its_last_known_values() {
         let overview = observe_polls([build_replies(&holds, 0), replies]);
         let (link, summary) = (&overview.links[0], &overview.summaries["sg"]);
         assert_eq!(
-            (link.link.buffered_count, link.is_stale, link.observed_at.as_second()),
+            (link.link.buffered_count, link.is_stale, link.observed_at.unwrap().as_second()),
             (7, true, 0)
         );
         assert_eq!((summary.height, summary.is_stale, summary.leader), (Some(9), true, None));
     }
     let overview = observe_polls([build_replies(&dead, 0)]);
     assert!(matches!(&overview.unknown_links[..], [only] if only.source == "sg"));
+}
+
+#[test]
+fn links_of_a_replica_that_does_not_commit_have_the_age_of_its_head() {
+    for head_age_ms in [Some(30_000), None] {
+        let overview = observe_ledger(&[
+            ("/sg/2/ready", json!(false)),
+            ("/sg/2/leader", Value::Null),
+            ("/sg/2/head_age_ms", json!(head_age_ms)),
+            ("/sg/0", Value::Null),
+            ("/sg/1", Value::Null),
+        ]);
+        let expected = head_age_ms.map(|it| overview.time - std::time::Duration::from_millis(it));
+        let [stale, current] = &overview.links[..] else { panic!("{:?}", overview.links) };
+        assert!(stale.is_stale && !current.is_stale);
+        let backlogs = ["sg", "va"].map(|region| overview.sum_current_backlog(region));
+        assert_eq!(backlogs, [None, Some(0)], "the chart would show a stale backlog as current");
+        assert_eq!(json!(stale.observed_at), json!(expected));
+    }
 }

@@ -48,8 +48,7 @@ fn scrape_series(example: &Example) -> BTreeMap<String, Vec<String>> {
         for (url, reply) in replies.into_values().flatten() {
             let mut text =
                 format!("up{{job=\"zledger\",instance=\"{url}\"}} {}\n", u8::from(reply.is_ok()));
-            if let Ok(mut status) = reply {
-                status.mark_blocked_links();
+            if let Ok(status) = reply {
                 text += &Metrics::new(&status.region, status.replica).encode_text(&status);
             }
             let lines = text.lines().filter(|it| !it.starts_with('#') && !it.contains("_bucket{"));

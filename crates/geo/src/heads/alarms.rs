@@ -124,11 +124,15 @@ impl Alarms {
         self.next_broadcast_ms = 0;
     }
 
-    /// Proposes new alarms, and sends the portable ones when they are due.
-    pub fn poll_output(&mut self, now: Now, signer: &Signer, outputs: &mut Outputs) {
+    pub fn propose_alarms(&mut self, outputs: &mut Outputs) {
         for alarm in self.unproposed.drain(..) {
             outputs.propose_control(Control::RaiseAlarm(alarm));
         }
+    }
+
+    /// Proposes new alarms, and sends the portable ones when they are due.
+    pub fn poll_output(&mut self, now: Now, signer: &Signer, outputs: &mut Outputs) {
+        self.propose_alarms(outputs);
         if now.monotonic_ms() < self.next_broadcast_ms {
             return;
         }

@@ -41,6 +41,12 @@ impl CertificateCache {
         certified.verify_as_evidence(&self.genesis).is_ok()
     }
 
+    /// Returns whether every signer of the head is a replica that its region has removed.
+    pub fn has_only_removed_signers(&self, certified: &CertifiedHead) -> bool {
+        let history = self.genesis.get_member_history();
+        certified.signatures.iter().all(|it| history.is_retired(certified.head.region, it.replica))
+    }
+
     pub fn insert_verified(&mut self, certified: &Arc<CertifiedHead>) {
         let heads = &mut self.verified[certified.head.region.index()];
         if heads.len() == CAPACITY_PER_REGION {

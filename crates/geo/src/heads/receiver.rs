@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use zledger_types::{
-    CertifiedHead, ChannelSummary, Control, Cut, Genesis, Now, RegionId, RegionView, Stream,
+    CertifiedHead, ChannelSummary, Control, Cut, Genesis, Head, Now, RegionId, RegionView, Stream,
 };
 
 use super::alarms::Alarms;
@@ -22,8 +22,8 @@ const ACTIVE_RECORD_INTERVAL_MS: u64 = 250;
 const IDLE_RECORD_INTERVAL_MS: u64 = 1000;
 /// The interval between comparisons of unproven heads with this region's checkpoints.
 const FORK_CHECK_INTERVAL_MS: u64 = 1000;
-/// A region that was rolled back finds an honest peer's totals wrong too. It waits this long for
-/// the peer's alarm before it raises its own.
+/// A region that was rolled back finds an honest peer's totals wrong too. One that has no sign of
+/// that, as after a memory snapshot, waits this long for the peer's alarm before it raises its own.
 const OVERSTATEMENT_DELAY_MS: u64 = 3000;
 /// The interval at which an unverified session's peer is sent its own highest head.
 const KNOWN_HEAD_INTERVAL_MS: u64 = 1000;
@@ -50,8 +50,17 @@ struct Origin {
     next_record_ms: u64,
     session: SessionState,
     next_known_head_ms: u64,
-    /// A head that consumed more money than this region supplied, and when its alarm is due.
-    overstated: Option<(Arc<CertifiedHead>, Option<u64>)>,
+    overstated: Option<Overstatement>,
+    /// A third region's head that consumed more money than this origin supplied, until it is sent.
+    disputed: Option<Arc<CertifiedHead>>,
+}
+
+/// A head that consumed more money than this region supplied.
+struct Overstatement {
+    certified: Arc<CertifiedHead>,
+    /// The region that sent it.
+    sender: RegionId,
+    alarm_due_ms: Option<u64>,
 }
 
 /// The progress of the verification of the current session.
@@ -84,6 +93,7 @@ impl HeadReceiver {
                 session: SessionState::Opened,
                 next_known_head_ms: 0,
                 overstated: None,
+                disputed: None,
             }
         });
         Self {
@@ -109,6 +119,11 @@ impl HeadReceiver {
             && !self.alarms.is_stopped(region)
     }
 
+    /// Returns 0 for this region.
+    pub fn get_highest_height(&self, region: RegionId) -> u64 {
+        self.origins[region.index()].chain.get_highest().map_or(0, |it| it.head.height())
+    }
+
     pub fn get_cursor(&self, region: RegionId) -> HeadCursor {
         let Origin { epoch, chain, .. } = &self.origins[region.index()];
         let latest = chain.get_latest();
@@ -130,6 +145,23 @@ impl HeadReceiver {
         }
         origin.next_known_head_ms = now.monotonic_ms() + KNOWN_HEAD_INTERVAL_MS;
         origin.chain.get_highest().cloned()
+    }
+
+    /// Returns a head whose totals contradict those of `region`, which alone can tell who is wrong.
+    pub fn take_disputed_head(&mut self, region: RegionId) -> Option<Arc<CertifiedHead>> {
+        self.origins[region.index()].disputed.take()
+    }
+
+    /// Checks the totals of a head that a peer took from [`Self::take_disputed_head`].
+    pub fn handle_disputed_head(
+        &mut self,
+        view: &RegionView,
+        from: RegionId,
+        certified: &Arc<CertifiedHead>,
+    ) {
+        if self.admit_head(certified) && !self.alarms.is_stopped(certified.head.region) {
+            self.check_closure(view, from, certified, &view.foreign_heads);
+        }
     }
 
     /// Returns whether `certified` is a head that a majority of this region signed.
@@ -156,7 +188,9 @@ impl HeadReceiver {
         if origin.session == SessionState::Opened && epoch != origin.epoch {
             return None;
         }
-        if certified.head.region != from {
+        // Removed hosts that start from old disks sign a chain of their own, although their region
+        // has lost nothing. Only the signature of a remaining member implicates the region.
+        if certified.head.region != from || self.certificates.has_only_removed_signers(&certified) {
             return None;
         }
         if !self.admit_head(&certified) {
@@ -277,14 +311,23 @@ impl HeadReceiver {
         Ok(())
     }
 
-    /// Raises the alarms that are due, and proposes the heads whose record interval has passed.
-    pub fn poll_records(&mut self, now: Now, outputs: &mut Outputs) {
-        for (certified, due_ms) in self.origins.iter_mut().filter_map(|it| it.overstated.as_mut()) {
-            let due_ms = *due_ms.get_or_insert(now.monotonic_ms() + OVERSTATEMENT_DELAY_MS);
-            if now.monotonic_ms() >= due_ms && !self.alarms.is_stopped(certified.head.region) {
+    /// Raises the alarms about overstated totals that are due. This region's own totals are the
+    /// reference, so its chain must be one that the head's sender `has_confirmed`.
+    pub fn poll_overstatements(&mut self, now: Now, has_confirmed: impl Fn(RegionId) -> bool) {
+        for overstatement in self.origins.iter_mut().filter_map(|it| it.overstated.as_mut()) {
+            let Overstatement { certified, sender, alarm_due_ms } = overstatement;
+            let due_ms = *alarm_due_ms.get_or_insert(now.monotonic_ms() + OVERSTATEMENT_DELAY_MS);
+            if now.monotonic_ms() >= due_ms
+                && has_confirmed(*sender)
+                && !self.alarms.is_stopped(certified.head.region)
+            {
                 self.alarms.raise_invalid_head(certified.clone());
             }
         }
+    }
+
+    /// Proposes the heads whose record interval has passed.
+    pub fn poll_records(&mut self, now: Now, outputs: &mut Outputs) {
         for region in (0..self.origins.len() as u8).map(RegionId) {
             if !self.alarms.is_stopped(region)
                 && let Some(latest) = self.origins[region.index()].get_due_head(now)
@@ -306,6 +349,8 @@ impl HeadReceiver {
         let origin = &mut self.origins[index];
         origin.recorded_head = Some(head.clone());
         origin.next_record_ms = now.monotonic_ms() + ACTIVE_RECORD_INTERVAL_MS;
+        // `adopt_total_alarm` at the peers relies on this order.
+        self.alarms.propose_alarms(outputs);
         outputs.propose_control(Control::RecordHeads { head, dependencies });
     }
 
@@ -315,7 +360,8 @@ impl HeadReceiver {
 
     /// Returns whether the head is certified and valid. One that contradicts a known head raises
     /// an alarm but is admitted, since an honest region may already depend on it. One with retired
-    /// keys can raise that alarm too, and is never admitted.
+    /// keys can raise that alarm too, and is admitted only of a stopped region: that may have
+    /// retired them below a lost head, which other regions' cuts keep.
     fn admit_head(&mut self, certified: &Arc<CertifiedHead>) -> bool {
         let is_certified = self.certificates.verify_certificate(certified);
         if !is_certified && !self.certificates.has_retired_certificate(certified) {
@@ -329,7 +375,11 @@ impl HeadReceiver {
         if let Err(alarm) = self.origins[region.index()].chain.check_head(certified) {
             self.alarms.raise_alarm(alarm);
         }
-        is_certified
+        let is_admitted = is_certified || self.alarms.is_stopped(region);
+        if is_admitted && !is_certified {
+            self.certificates.insert_verified(certified);
+        }
+        is_admitted
     }
 
     /// Stores `dependencies` if they are certified and complete for `head`.
@@ -357,11 +407,32 @@ impl HeadReceiver {
                 return false;
             }
         }
-        let is_closed = self.check_closure(view, dependent, &cut);
+        let is_closed = self.check_closure(view, head.region, dependent, &cut);
         if is_closed {
             self.origins[head.region.index()].dependencies = cut;
+        } else {
+            dependencies.iter().for_each(|it| self.adopt_total_alarm(dependent, &it.head, &cut));
         }
         is_closed
+    }
+
+    /// Stops the region of `certified` if that consumed more money than `dependency` supplied, and
+    /// the supplier has stopped it. The supplier's word alone would let it stop an honest region.
+    ///
+    /// `dependency` is the head that the consumer itself presented. An honest one checks each parcel
+    /// against such a head, and records an alarm before any later head with lower totals.
+    fn adopt_total_alarm(&mut self, certified: &Arc<CertifiedHead>, dependency: &Head, cut: &Cut) {
+        let (consumer, supplier) = (certified.head.region, dependency.region);
+        if self.alarms.is_stopped(supplier) {
+            return;
+        }
+        let side = &certified.head.channels[supplier.index()];
+        if !side.is_stopped
+            && !are_flows_supplied(&side.flows, &dependency.channels[consumer.index()].flows)
+            && cut.get_channel(supplier, consumer).is_some_and(|it| it.is_stopped)
+        {
+            self.alarms.raise_invalid_head(certified.clone());
+        }
     }
 
     /// Returns whether `cut` and `view` include every hold and outcome that `certified` consumed,
@@ -369,11 +440,13 @@ impl HeadReceiver {
     fn check_closure(
         &mut self,
         view: &RegionView,
+        sender: RegionId,
         certified: &Arc<CertifiedHead>,
         cut: &Cut,
     ) -> bool {
         let (index, empty) = (certified.head.region.index(), ChannelSummary::default());
-        (0..).map(RegionId).zip(&certified.head.channels).all(|(region, side)| {
+        let mut is_closed = true;
+        for (region, side) in (0..).map(RegionId).zip(&certified.head.channels) {
             let (sent_count, decided_count, flows) = if region == self.region {
                 let peer = &view.peers[index];
                 (peer.sent_count, peer.decided_count, &view.channels[index].flows)
@@ -386,10 +459,17 @@ impl HeadReceiver {
             let has_amounts = are_flows_supplied(&side.flows, flows);
             // Of two other regions, either may be the one with the wrong totals.
             if has_counts && !has_amounts && region == self.region {
-                self.origins[index].overstated.get_or_insert_with(|| (certified.clone(), None));
+                self.origins[index].overstated.get_or_insert_with(|| Overstatement {
+                    certified: certified.clone(),
+                    sender,
+                    alarm_due_ms: None,
+                });
+            } else if has_counts && !has_amounts && !self.alarms.is_stopped(region) {
+                self.origins[region.index()].disputed = Some(certified.clone());
             }
-            self.alarms.is_stopped(region) || (has_counts && has_amounts)
-        })
+            is_closed &= self.alarms.is_stopped(region) || (has_counts && has_amounts);
+        }
+        is_closed
     }
 }
 

@@ -3,14 +3,16 @@
 use std::io;
 use std::sync::Arc;
 
+use zledger_types::encoding::Format;
 use zledger_types::{CertifiedHead, Cut, Head, Now, PrefixProof, PriorityClass, RegionId, Tree};
 
 use super::chain::MAX_UNVERIFIED_COUNT;
-use crate::GatewayStore;
+use super::window::HeadWindow;
 use crate::message::{
     ConsistencyProof, Epoch, HeadCursor, HeadUpdate, Message, TreeSizes, get_tree_sizes, list_trees,
 };
 use crate::output::Outputs;
+use crate::{GatewayOutput, GatewayStore};
 
 /// A head that no parcel waits for is sent at most this often. One per seal, with its proofs and
 /// signatures, would take about 1 Mbit/s from a replay.
@@ -26,6 +28,8 @@ pub(crate) struct LinkLoad {
     pub can_send_holds: bool,
     /// Whether holds in either direction, or heads, take several round trips.
     pub is_lagging: bool,
+    /// The round trip of probes, which wait behind no message.
+    pub rtt_ms: u64,
 }
 
 /// The state of one session's heads.
@@ -38,6 +42,7 @@ pub(crate) struct HeadSender {
     /// The heads that were sent in this epoch: this region's last, and its dependencies.
     sent: Cut,
     last_send_ms: Option<u64>,
+    pub window: HeadWindow,
     /// The height that the peer last reported as proven.
     acknowledged_height: u64,
     /// The heights that the peer wants proven.
@@ -54,6 +59,7 @@ impl HeadSender {
             base_sizes: cursor.verified_sizes,
             sent: Cut::new(0),
             last_send_ms: None,
+            window: HeadWindow::new(),
             acknowledged_height: cursor.verified_sizes[0],
             requested_heights: requested_heights.copied().collect(),
         }
@@ -84,20 +90,23 @@ impl HeadSender {
         &mut self,
         now: Now,
         cut: &Cut,
-        LinkLoad { can_send_holds, is_lagging }: LinkLoad,
+        LinkLoad { can_send_holds, is_lagging, rtt_ms }: LinkLoad,
         store: &impl GatewayStore,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
+        self.window.acknowledge_height(now.monotonic_ms(), self.acknowledged_height, rtt_ms);
         let age_ms = self.last_send_ms.map_or(u64::MAX, |time| now.monotonic_ms() - time);
         if let Some(head) = &cut.0[self.region.index()]
             && head.head.height() > self.sent.get_height(self.region)
+            && self.window.can_send(now.monotonic_ms())
             && (!is_lagging || age_ms >= LAGGING_HEAD_INTERVAL_MS)
             && (age_ms >= IDLE_HEAD_INTERVAL_MS
                 || self.covers_new_channel_batches(&head.head, can_send_holds))
         {
             self.last_send_ms = Some(now.monotonic_ms());
-            let update = self.create_update(head, cut, store)?;
-            outputs.send(self.peer, PriorityClass::Control, &Message::Head(update));
+            let payload = Message::Head(self.create_update(head, cut, store)?).encode();
+            self.window.record_head(now.monotonic_ms(), head.head.height(), payload.len());
+            outputs.push(GatewayOutput::Send(self.peer, PriorityClass::Control, payload.into()));
             if head.head.height() > self.base_sizes[0] {
                 self.base_sizes = get_tree_sizes(&head.head, self.peer);
             }

@@ -1,7 +1,6 @@
 use super::*;
 
 const STEP_MS: u64 = 10;
-const PROBE_INTERVAL_MS: u64 = 100;
 /// The time from sending a hold until it is final.
 const FINALITY_MS: u64 = 1000;
 

@@ -381,3 +381,68 @@ fn evidence_from_an_honest_chain_proves_nothing() {
     let alarm = Alarm { region, kind: AlarmKind::InvalidHead, evidence, proof: None };
     assert!(matches!(alarm.verify(genesis), Err(AlarmError::Signature(_))));
 }
+
+/// The faulty region overstates its credits from region 0, in heads that only region 1 receives.
+fn overstate_to_third_region() -> Cluster {
+    let mut cluster = Cluster::start();
+    cluster.submit_transfer(0, FAULTY);
+    cluster.drain_and_check(1000);
+    cluster.network.cut_links(|low, high| (low, high) == (0, FAULTY));
+    cluster.exclude_region(FAULTY);
+    cluster.regions[FAULTY].head_edit = |head| {
+        head.totals.values_mut().for_each(|totals| totals.available += 1);
+        head.channels[0].flows.values_mut().for_each(|flows| flows.credited.amount += 1);
+    };
+    cluster.run_for(10_000);
+    cluster
+}
+
+#[test]
+fn wrong_total_that_only_a_third_region_receives_raises_an_alarm() {
+    check_totals_alarm(&mut overstate_to_third_region());
+}
+
+#[test]
+fn third_region_adopts_the_alarm_about_a_wrong_total() {
+    let kind = get_alarm_kind(&overstate_to_third_region(), 1);
+    assert_eq!(kind, Some(AlarmKind::InvalidHead), "the stalled region has no alarm");
+}
+
+/// The faulty region understates what it has sent to region 0, and claims to have stopped that.
+/// Region 1 then has heads of the two that contradict each other.
+#[test]
+fn third_region_adopts_no_false_alarm_about_an_honest_total() {
+    let mut cluster = Cluster::start();
+    cluster.network.isolate_region(1);
+    cluster.submit_transfer(FAULTY, 0);
+    cluster.drain_and_check(5000);
+    cluster.network.cut_links(|_, _| true);
+    cluster.allow_several_exclusions();
+    [1, FAULTY].into_iter().for_each(|region| cluster.exclude_region(region));
+    cluster.regions[FAULTY].head_edit = |head| {
+        head.channels[0].is_stopped = true;
+        head.totals.values_mut().for_each(|totals| totals.available += 1);
+        for flows in head.channels[0].flows.values_mut() {
+            flows.sent.amount -= 1;
+            flows.released.amount -= 1;
+        }
+    };
+    cluster.run_for(4000);
+    cluster.network.isolate_region(0);
+    cluster.run_for(5000);
+    cluster.network.cut_links(|low, high| (low, high) == (0, FAULTY));
+    cluster.run_for(15_000);
+    assert!(cluster.regions[1].view.peers[0].alarm.is_none());
+    assert!(get_alarm_kind(&cluster, 1).is_some());
+}
+
+#[test]
+#[should_panic(expected = "one number has two checkpoints")]
+fn region_that_hides_its_fork_cannot_split_the_checkpoints() {
+    let mut cluster = Cluster::start();
+    cluster.allow_divergent_checkpoints();
+    deliver_two_forks(&mut cluster, 8000, 8000);
+    let [first, second] = [0, 1].map(|region| cluster.regions[region].list_checkpoints());
+    let is_prefix = first.iter().zip(&second).all(|(first, second)| first == second);
+    assert!(is_prefix, "one number has two checkpoints");
+}

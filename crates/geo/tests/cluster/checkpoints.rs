@@ -139,3 +139,29 @@ fn wrong_time_of_one_region_does_not_reach_the_checkpoints() {
         assert!((-3000..=1000).contains(&lead_ms), "region {region}: {lead_ms} ms ahead");
     }
 }
+
+/// A write of the global log waits for a regional commit, which takes up to two syncs.
+#[test]
+fn regions_with_slow_disks_elect_a_global_leader_and_keep_it() {
+    for (seed, sync_ms) in (0..4).flat_map(|seed| [(seed, 2000), (seed, 4000)]) {
+        let mut cluster = Cluster::new(3, 200, seed);
+        cluster.step_ms = 50;
+        cluster.wait_for_covering_checkpoint(10_000);
+        for (index, region) in (0..).zip(&mut cluster.regions) {
+            region.commit_interval_ms = 2 * sync_ms - 150 * index * seed;
+        }
+        let get_term = |cluster: &Cluster| cluster.regions[0].view.global.term;
+        let term = get_term(&cluster);
+        cluster.run_for(30 * sync_ms);
+        assert_eq!(get_term(&cluster), term, "seed {seed}, sync_ms {sync_ms}");
+        for region in 0..3 {
+            cluster.change_leader(region);
+            cluster.regions[region].stop_deposed_leader();
+        }
+        let elapsed_ms = cluster.run_until(20 * sync_ms, |cluster| {
+            let checkpoint = cluster.regions[0].view.global.latest_checkpoint.as_ref();
+            checkpoint.is_some_and(|checkpoint| checkpoint.term > term)
+        });
+        println!("a checkpoint after {:.1} syncs", elapsed_ms as f64 / sync_ms as f64);
+    }
+}

@@ -17,7 +17,7 @@ use self::checker::Checker;
 pub use self::history::ChannelBatchEdit;
 use self::network::Network;
 pub use self::network::{Faults, NetworkEvent};
-pub use self::region::Region;
+pub use self::region::{OPENING_BALANCE, Region, get_account_id};
 
 pub type Random = Xoshiro256PlusPlus;
 
@@ -111,6 +111,16 @@ impl Cluster {
     /// Stops checking `region`, whose heads will contradict each other.
     pub fn exclude_region(&mut self, region: usize) {
         self.checker.exclude_region(region);
+    }
+
+    /// Keeps each excluded region unchecked, for a test with two faulty regions.
+    pub fn allow_several_exclusions(&mut self) {
+        self.checker.are_several_exclusions_allowed = true;
+    }
+
+    /// Accepts checkpoints with a lost head of `region` whose keys a later set has retired.
+    pub fn allow_retired_head(&mut self, region: usize) {
+        self.checker.region_with_retired_head = Some(region);
     }
 
     /// Stops checking that all regions derive the same checkpoints.

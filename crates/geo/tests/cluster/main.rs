@@ -3,7 +3,9 @@
 mod alarms;
 mod channels;
 mod checkpoints;
+mod closure;
 mod harness;
 mod members;
 mod restore;
 mod routing;
+mod slow_links;

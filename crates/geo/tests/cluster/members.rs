@@ -58,20 +58,23 @@ fn change_members_and_signer(cluster: &mut Cluster, change: MemberChange, signer
     cluster.run_until(100, |cluster| cluster.regions[ORIGIN].view.membership.pending.is_some());
     let region = &mut cluster.regions[ORIGIN];
     let set = region.view.membership.pending.clone().unwrap();
-    let signatures = vec![region.config.signer.sign(set.compute_hash())];
+    let mut signatures =
+        Vec::from([&region.config.signer, &signer].map(|it| it.sign(set.compute_hash())));
+    signatures.dedup_by_key(|signature| signature.replica);
     region.config.signer = signer;
     let control = Control::RecordMemberSet(Arc::new(EndorsedMemberSet { set, signatures }));
     region.pending.commands.push(Command::Control(control));
     cluster.run_until(100, |cluster| cluster.regions[ORIGIN].view.membership.pending.is_none());
 }
 
-fn add_learner(cluster: &mut Cluster, replica: u8, key_byte: u8) {
+fn add_learner(cluster: &mut Cluster, replica: u8, key_byte: u8) -> Arc<Signer> {
     let key = SigningKey::from_bytes(&[key_byte; 32]);
     let signer = Signer { replica, key, ..Signer::clone(&cluster.regions[ORIGIN].config.signer) };
     let (address, api_url) = ("10.0.0.1:1".to_owned(), "https://10.0.0.1".to_owned());
     let endpoints = Endpoints { peer_address: address.clone(), wan_address: address, api_url };
     let enrollment = Enrollment::new(&signer, Some(endpoints));
     change_members(cluster, MemberChange::AddLearner(Box::new(enrollment)));
+    Arc::new(signer)
 }
 
 /// The gateway keeps its old key, like a deposed leader that learns of the new set from a peer.
@@ -122,7 +125,7 @@ fn assert_fork_raises_an_alarm_in_every_region(extend_chain: fn(&mut Cluster, u8
 #[test]
 fn two_successors_raise_a_fork_alarm_in_every_region() {
     assert_fork_raises_an_alarm_in_every_region(|cluster, branch| {
-        add_learner(cluster, 1, 101 + branch)
+        add_learner(cluster, 1, 101 + branch);
     });
 }
 
@@ -206,6 +209,83 @@ fn rollback_to_before_a_rotation_raises_an_alarm_in_every_region() {
         assert!(alarm.evidence[1].verify(&genesis).is_err(), "expected a retired key");
         check_checkpoints_resume(&mut cluster);
     }
+}
+
+/// The rotation retires the key of the lost head, which every later checkpoint keeps.
+#[test]
+fn rotation_below_a_lost_head_does_not_split_the_checkpoints() {
+    for (is_rotation_first, is_lagging) in [(false, false), (true, false), (false, true)] {
+        let mut cluster = Cluster::start();
+        let backup = Backup::create(&cluster);
+        if is_lagging {
+            cluster.network.isolate_region(1);
+        }
+        cluster.run_with_load(20_000);
+        if is_rotation_first {
+            cluster.network.isolate_region(ORIGIN);
+        }
+        backup.restore(&mut cluster);
+        cluster.run_for(3000);
+        cluster.allow_retired_head(ORIGIN);
+        rotate_key(&mut cluster, 101);
+        cluster.run_for(1000);
+        cluster.network.heal_links();
+        cluster.run_until(8000, |cluster| {
+            (0..2).all(|it| get_alarm(cluster, it).is_some() && get_set_number(cluster, it) == 1)
+        });
+        for region in 0..2 {
+            cluster.change_leader(region);
+            cluster.run_for(5000);
+            check_checkpoints_resume(&mut cluster);
+        }
+        assert_eq!([0, 1].map(|it| cluster.regions[it].view.global.base.number), [0, 0]);
+    }
+}
+
+/// Region 0 has a hold for `ORIGIN`, which loses `lost_change`, and rotates its key after the alarm if
+/// `is_rotated`. Returns whether the hold ends.
+fn is_hold_ended_after_lost_set(is_rotated: bool, lost_change: fn(&mut Cluster)) -> bool {
+    let mut cluster = Cluster::start();
+    let backup = Backup::create(&cluster);
+    lost_change(&mut cluster);
+    cluster.run_for(3000);
+    backup.restore(&mut cluster);
+    cluster.regions[ORIGIN].has_keys = true;
+    cluster.submit_transfer(0, ORIGIN);
+    cluster.run_until(8000, |cluster| (0..3).all(|it| get_alarm(cluster, it).is_some()));
+    if is_rotated {
+        rotate_key(&mut cluster, 102);
+    }
+    cluster.run_for(10_000);
+    cluster.change_leader(ORIGIN);
+    crate::closure::resume_local_writes(&mut cluster);
+    cluster.run_for(20_000);
+    check_checkpoints_resume(&mut cluster);
+    let peer = &cluster.regions[0].view.peers[ORIGIN];
+    assert_eq!(peer.sent_count, 1);
+    peer.resolved_count == 1
+}
+
+#[test]
+fn final_head_of_a_fork_of_the_sets_ends_a_hold() {
+    assert!(is_hold_ended_after_lost_set(true, |cluster| _ = add_learner(cluster, 1, 101)));
+}
+
+/// The lost set needs two signatures of a head, and the surviving chain has one voter.
+#[test]
+fn final_head_above_a_lost_promotion_ends_a_hold() {
+    assert!(is_hold_ended_after_lost_set(false, |cluster| {
+        add_learner(cluster, 1, 101);
+        cluster.regions[ORIGIN].has_keys = false;
+        change_members(cluster, MemberChange::Promote(1));
+        cluster.run_for(1000);
+    }));
+}
+
+/// Whoever kept the retired keys could sign the same fork.
+#[test]
+fn fork_that_only_retired_keys_endorsed_ends_no_hold() {
+    assert!(!is_hold_ended_after_lost_set(true, |cluster| rotate_key(cluster, 101)));
 }
 
 /// The peers have the set, but no head of the lost blocks.
@@ -300,6 +380,66 @@ fn removed_replica_exchanges_no_parcel_head_or_vote() {
     (0..ORIGIN).for_each(|it| cluster.regions[it].retired_peer = None);
     cluster.change_leader(ORIGIN);
     cluster.drain_and_check(20_000);
+}
+
+/// Replaces the only replica of `ORIGIN`.
+fn replace_replica(cluster: &mut Cluster) {
+    let successor = add_learner(cluster, 1, 101);
+    // The harness signs each head once, which is no majority of two voters.
+    cluster.regions[ORIGIN].has_keys = false;
+    change_members(cluster, MemberChange::Promote(1));
+    change_members_and_signer(cluster, MemberChange::Remove(0), successor);
+    cluster.regions[ORIGIN].has_keys = true;
+}
+
+/// Starts the replaced replica from an earlier copy, and asserts that no other region has an alarm.
+fn start_removed_replica(is_removal_known: bool) {
+    let mut cluster = Cluster::start();
+    let backup = Backup::create(&cluster);
+    cluster.run_with_load(3000);
+    if !is_removal_known {
+        cluster.network.isolate_region(ORIGIN);
+    }
+    replace_replica(&mut cluster);
+    cluster.run_for(3000);
+    if is_removal_known {
+        retire_leader(&mut cluster);
+    }
+    backup.restore(&mut cluster);
+    cluster.network.heal_links();
+    cluster.run_for(20_000);
+    let alarms = [0, 1].map(|it| get_alarm(&cluster, it));
+    assert!(alarms == [None, None], "a removed replica raised an alarm about its region");
+}
+
+#[test]
+fn removed_replicas_alone_raise_no_alarm() {
+    start_removed_replica(true);
+}
+
+/// Without the set that removes them, their heads equal those of a region that was rolled back.
+#[test]
+#[should_panic(expected = "a removed replica raised an alarm about its region")]
+fn removed_replicas_raise_no_alarm_in_a_region_that_lacks_their_removal() {
+    start_removed_replica(false);
+}
+
+/// A region certifies no head while a change of its members is pending.
+#[test]
+fn checkpoints_advance_while_any_region_certifies_no_head() {
+    let mut cluster = Cluster::start();
+    for stalled in [0, 1, 2, 0, 1, 2] {
+        cluster.regions[stalled].has_keys = false;
+        cluster.run_for(1000);
+        let heights = [0, 1, 2].map(|region| cluster.regions[region].view.height);
+        cluster.run_until(20_000, |cluster| {
+            (0..3).filter(|&region| region != stalled).all(|region| {
+                let checkpoint = cluster.regions[region].view.global.latest_checkpoint.as_ref();
+                checkpoint.unwrap().cut.get_height(RegionId(region as u8)) > heights[region]
+            })
+        });
+        cluster.regions[stalled].has_keys = true;
+    }
 }
 
 /// Collects the warnings and errors that are logged.

@@ -1,7 +1,7 @@
 //! A region that is restored to the highest head that its peers know. That raises no alarm, and yet
 //! it has forgotten the global votes and entries in its later blocks.
 
-use zledger_types::{Checkpoint, RegionId};
+use zledger_types::{Amount, Checkpoint, RegionId, Request};
 
 use crate::harness::Cluster;
 
@@ -170,4 +170,71 @@ fn rollback_together_with_the_clocks_raises_an_alarm_in_every_region() {
     cluster.run_until(3000, |cluster| {
         cluster.regions.iter().all(|region| region.view.peers[RESTORED].alarm.is_some())
     });
+}
+
+/// Region 1 has credited a lost hold, whose number the restored region gives to a smaller one. Their
+/// link fails after the heads have crossed, and before the alarm of region 1 arrives.
+#[test]
+fn rolled_back_region_accuses_no_peer_of_a_wrong_total() {
+    let submit_transfer = |cluster: &mut Cluster, amount| {
+        cluster.submit_transfer(RESTORED, 1);
+        if let [Request::Transfer(transfer)] = &mut cluster.regions[RESTORED].pending.requests[..] {
+            transfer.amount = Amount::new(amount).unwrap();
+        }
+    };
+    for is_marked in [true, false] {
+        let mut cluster = Cluster::start();
+        cluster.allow_divergent_checkpoints();
+        cluster.network.isolate_region(2);
+        cluster.run_for(4000);
+        let height = cluster.regions[RESTORED].view.height;
+        submit_transfer(&mut cluster, 300);
+        cluster.run_for(8000);
+        cluster.network.cut_links(|_, _| true);
+        let lost_height = cluster.regions[RESTORED].view.height;
+        cluster.regions[RESTORED].config.restore_height = if is_marked { height + 1 } else { 0 };
+        cluster.restore_region(RESTORED, height);
+        submit_transfer(&mut cluster, 1);
+        cluster.run_until(600_000, |it| it.regions[RESTORED].view.height > lost_height + 20);
+        cluster.network.isolate_region(2);
+        // Two round trips for the handshake, one way for the statuses, and half of one for the heads.
+        cluster.run_for(550);
+        cluster.network.cut_links(|_, _| true);
+        cluster.run_for(6000);
+        assert!(cluster.regions[1].view.peers[RESTORED].alarm.is_some());
+        assert!(cluster.regions[RESTORED].view.peers.iter().all(|peer| peer.alarm.is_none()));
+        cluster.network.isolate_region(1);
+        cluster.run_for(15_000);
+        assert!(!is_marked || !has_diverged(&cluster));
+    }
+}
+
+/// After a fork of its member sets, each leader of the restored region has such a session. The tenth
+/// transfer of each direction is refused, and no outcome arrives before the alarm.
+#[test]
+fn closure_completes_over_the_session_of_a_removed_replica() {
+    let (mut cluster, stopped) = (Cluster::start(), 2);
+    let corridors = [(0, stopped), (stopped, 0)];
+    cluster.regions.iter_mut().for_each(|region| region.is_drain_paused = true);
+    for (from, to) in corridors {
+        (0..600).for_each(|_| cluster.submit_transfer(from, to));
+    }
+    cluster.run_for(1000);
+    cluster.network.isolate_region(0);
+    cluster.regions.iter_mut().for_each(|region| region.is_drain_paused = false);
+    cluster.run_for(100);
+    let height = cluster.regions[stopped].view.height;
+    cluster.run_for(5000);
+    (0..stopped).for_each(|it| cluster.regions[it].retired_peer = Some(RegionId(stopped as u8)));
+    cluster.restore_region(stopped, height);
+    cluster.network.heal_links();
+    crate::closure::resume_local_writes(&mut cluster);
+    cluster.run_for(20_000);
+    for (from, to) in corridors {
+        let peer = &cluster.regions[from].view.peers[to];
+        assert_eq!((peer.resolved_count, peer.refunded_count), (600, 60), "from region {from}");
+    }
+    for (from, to) in corridors {
+        assert!(cluster.regions[to].view.is_refusal_refunded(RegionId(from as u8), 9));
+    }
 }

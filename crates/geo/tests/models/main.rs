@@ -2,6 +2,7 @@
 //! checker must find a counterexample for every one.
 
 mod channel;
+mod closure;
 mod global;
 
 use std::fmt::Debug;

@@ -1,18 +1,20 @@
 //! The text of cursors.
 //!
-//! A cursor has no secret and grants no access: the credential and the path select the data. Its
-//! checksum makes a damaged cursor, or one of another ledger, region or bank, an explicit error
-//! instead of a silent gap.
+//! A cursor has no secret and grants no access: the credential and the path select the data. One
+//! of another ledger, region or bank fails its checksum, and so does a damaged statement cursor. A
+//! feed cursor states its own length, and is compared with its event. So none is a silent gap.
 
-use std::fmt::Write;
+use std::{collections::BTreeMap, fmt::Write};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use zledger_types::{AccountEntry, BankId, Genesis, RegionId, StatementCursor, encoding::Format};
+use zledger_types::{
+    AccountEntry, BankId, FeedPage, Genesis, Hash, RegionId, StatementCursor, encoding::Format,
+};
 
 use crate::error::{Error, Result};
 
 const CHECKSUM_SIZE: usize = 4;
-const MAX_FEED_CURSOR_LENGTH: usize = 63;
+const MAX_FEED_CURSOR_LENGTH: usize = 82;
 
 fn compute_checksum(genesis: &Genesis, data: &[u8]) -> [u8; CHECKSUM_SIZE] {
     let hash = zledger_merkle::hash_leaf(&[&genesis.id().0, data].concat());
@@ -22,37 +24,73 @@ fn compute_checksum(genesis: &Genesis, data: &[u8]) -> [u8; CHECKSUM_SIZE] {
 /// An event of a feed, or by default its start.
 ///
 /// A region that is restored from a backup gives the sequence numbers of its lost events to new
-/// ones. The height and time of the event's block tell the two apart.
+/// ones. The height and tag of the event's block tell the two apart.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct FeedPosition {
     pub height: u64,
-    pub time_ms: u64,
+    /// The block's time, or the start of its hash. Only the hash differs while the time is paused,
+    /// and only the time is known to replicas below protocol version 3.
+    pub block_tag: u64,
     pub sequence: u64,
 }
 
 impl FeedPosition {
     pub fn new(entry: &AccountEntry, sequence: u64) -> Self {
-        Self { height: entry.position.height, time_ms: entry.time_ms, sequence }
+        Self { height: entry.position.height, block_tag: entry.time_ms, sequence }
+    }
+
+    /// Returns whether the first event of `page` is in this position's block.
+    pub fn matches_first_event(&self, page: &FeedPage) -> bool {
+        let hash_tag = page.block_hashes.get(&self.height).map(compute_block_tag);
+        page.entries.first().is_some_and(|entry| {
+            entry.position.height == self.height
+                && (entry.time_ms == self.block_tag || hash_tag == Some(self.block_tag))
+        })
     }
 }
 
+/// The tag has no more digits than a time.
+fn compute_block_tag(hash: &Hash) -> u64 {
+    u64::from_be_bytes(*hash.0.first_chunk().expect("a hash has 32 bytes")) >> 20
+}
+
+fn count_digits(number: u64) -> usize {
+    number.checked_ilog10().unwrap_or(0) as usize + 1
+}
+
 /// The cursors of one feed: its identity and a [`FeedPosition`], separated by hyphens.
+///
+/// From protocol version 3, the sequence number has a leading zero for each digit after its first,
+/// because a truncated number can be that of another event in the same block.
 #[derive(Clone)]
 pub(crate) struct FeedCursors {
     prefix: String,
+    block_hashes: BTreeMap<u64, Hash>,
 }
 
 impl FeedCursors {
     pub fn new(genesis: &Genesis, region: RegionId, bank: BankId) -> Self {
         let [high, low] = bank.0.to_be_bytes();
         let checksum = compute_checksum(genesis, &[region.0, high, low]);
-        Self { prefix: format!("{:08x}-", u32::from_be_bytes(checksum)) }
+        Self {
+            prefix: format!("{:08x}-", u32::from_be_bytes(checksum)),
+            block_hashes: BTreeMap::new(),
+        }
     }
 
-    pub fn encode(&self, FeedPosition { height, time_ms, sequence }: FeedPosition) -> String {
+    /// Returns cursors that have the form of protocol version 3 for the blocks of `block_hashes`.
+    pub fn with_block_hashes(&self, block_hashes: BTreeMap<u64, Hash>) -> Self {
+        Self { prefix: self.prefix.clone(), block_hashes }
+    }
+
+    pub fn encode(&self, FeedPosition { height, block_tag, sequence }: FeedPosition) -> String {
+        let (block_tag, width) = match self.block_hashes.get(&height) {
+            Some(hash) => (compute_block_tag(hash), 2 * count_digits(sequence) - 1),
+            None => (block_tag, 0),
+        };
         // `format!` would grow its string several times, for every event.
         let mut text = String::with_capacity(MAX_FEED_CURSOR_LENGTH);
-        write!(text, "{}{height:x}-{time_ms:x}-{sequence}", self.prefix)
+        write!(text, "{}{height:x}-{block_tag:x}-{sequence:0width$}", self.prefix)
             .expect("a string accepts every write");
         text
     }
@@ -64,16 +102,18 @@ impl FeedCursors {
         }
         let parse_position = || {
             let (height, rest) = text.strip_prefix(&self.prefix)?.split_once('-')?;
-            let (time_ms, sequence) = rest.split_once('-')?;
+            let (block_tag, sequence) = rest.split_once('-')?;
             let position = FeedPosition {
                 height: u64::from_str_radix(height, 16).ok()?,
-                time_ms: u64::from_str_radix(time_ms, 16).ok()?,
+                block_tag: u64::from_str_radix(block_tag, 16).ok()?,
                 sequence: sequence.parse().ok()?,
             };
-            ((position.height == 0) == (position.sequence == 0)).then_some(position)
+            let is_whole = sequence.len() < 2 * count_digits(position.sequence);
+            (is_whole && (position.height == 0) == (position.sequence == 0)).then_some(position)
         };
         parse_position().ok_or_else(|| {
-            let detail = "expected a cursor of this bank's feed in this region of this ledger";
+            let detail =
+                "expected a whole cursor of this bank's feed in this region of this ledger";
             Error::for_invalid_field("cursor", text, detail)
         })
     }

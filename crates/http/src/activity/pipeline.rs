@@ -11,7 +11,7 @@ use axum::{
     http::{HeaderValue, header},
     response::Response,
 };
-use futures_util::{TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::{sync::mpsc, task::JoinHandle};
 use zledger_api::ProblemCode;
 
@@ -106,12 +106,14 @@ pub(crate) async fn stream_pages<B: Backend, Source: PageSource>(
     source: Source,
     encode_page: impl EncodePage<Source::Page, Vec<u8>>,
 ) -> Result<Response> {
-    let mut pipeline = Pipeline::start(service, source, Arc::new(encode_page));
+    let mut pipeline = Pipeline::start(service.clone(), source, Arc::new(encode_page));
     let first_chunk = pipeline.receive_page().await?;
-    let chunks = stream::try_unfold((first_chunk, pipeline), async |(chunk, mut pipeline)| {
-        let chunk = if chunk.is_some() { chunk } else { pipeline.receive_page().await? };
-        Ok(chunk.map(|chunk| (chunk, (None, pipeline))))
+    let later_chunks = stream::try_unfold((service, pipeline), async |(service, mut pipeline)| {
+        let Some(chunk) = pipeline.receive_page().await? else { return Ok(None) };
+        service.wait_for_revocations().await?;
+        Ok(Some((chunk, (service, pipeline))))
     });
+    let chunks = stream::iter(first_chunk.map(Ok)).chain(later_chunks);
     let mut response = Response::new(Body::from_stream(chunks.map_err(|Error(problem)| problem)));
     response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(content_type));
     Ok(response)

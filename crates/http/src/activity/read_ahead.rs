@@ -95,6 +95,7 @@ pub(crate) async fn serve_page<B: Backend, Source: PageSource>(
 ) -> Result<Response> {
     let read_ahead = &service.read_ahead;
     if let Some(body) = read_ahead.take_page(&key).await {
+        service.wait_for_revocations().await?;
         return Ok(build_json_reply(body));
     }
     let page = source.read_next_page().await?.expect("a source has a first page");

@@ -30,29 +30,37 @@ impl Renderer {
             counterparty: entry.counterparty.map(|id| self.render_account_id(id)),
             amount: render_amount(&entry),
             currency: entry.money.map(|(_, currency)| currency.code().into()),
-            iso20022: entry
-                .reference
-                .as_ref()
-                .and_then(|it| it.get_payment(entry.id))
-                .map(convert_payment),
+            iso20022: render_payment(&entry, true),
             reference: entry.reference.map(|reference| reference.get_text().into()),
             reason: entry.reason.map(convert_reason),
         })
     }
 
-    pub fn render_statement_page(&self, page: StatementPage) -> api::StatementPage {
-        let StatementPage { entries, open_holds, cursor } = page;
+    /// Release 0.1 read the summaries of payments only for a camt.053, and a closed statement never
+    /// changes. So only that format has `parses_summaries`.
+    pub fn render_statement_page(
+        &self,
+        page: StatementPage,
+        parses_summaries: bool,
+    ) -> api::StatementPage {
+        let StatementPage { entries, open_holds, cursor, revision } = page;
         let totals = render_totals(&cursor);
         api::StatementPage {
-            summary: self.render_summary(&cursor),
-            entries: entries.into_iter().map(|entry| self.render_entry(entry)).collect(),
-            open_holds: open_holds.into_iter().map(|hold| self.render_open_hold(hold)).collect(),
+            summary: self.render_summary(&cursor, revision),
+            entries: entries
+                .into_iter()
+                .map(|entry| self.render_entry(entry, parses_summaries))
+                .collect(),
+            open_holds: open_holds
+                .into_iter()
+                .map(|hold| self.render_open_hold(hold, parses_summaries))
+                .collect(),
             next_cursor: totals.is_none().then(|| encode_statement_cursor(&self.genesis, &cursor)),
             totals,
         }
     }
 
-    fn render_summary(&self, cursor: &StatementCursor) -> api::StatementSummary {
+    fn render_summary(&self, cursor: &StatementCursor, revision: u16) -> api::StatementSummary {
         let StatementCursor { query, currency, .. } = cursor;
         api::StatementSummary {
             account: self.render_account_id(query.account),
@@ -61,12 +69,13 @@ impl Renderer {
             to: query.to_ms.map(convert_time),
             direction: query.direction.map(convert_direction),
             is_closed: cursor.is_closed,
+            revision: (revision > 0).then_some(revision),
             opening_balance: currency.format_amount(cursor.opening_balance).into(),
             closing_balance: currency.format_amount(cursor.closing_balance).into(),
         }
     }
 
-    fn render_entry(&self, item: StatementEntry) -> api::StatementEntry {
+    fn render_entry(&self, item: StatementEntry, parses_summaries: bool) -> api::StatementEntry {
         let StatementEntry { number, balance, entry } = item;
         let (direction, (amount, currency)) = (entry.kind.get_direction().zip(entry.money))
             .expect("a statement's entry changes the balance");
@@ -81,17 +90,13 @@ impl Renderer {
             counterparty: entry.counterparty.map(|id| self.render_account_id(id)),
             amount: currency.format_amount(amount).into(),
             balance: currency.format_amount(balance).into(),
-            iso20022: entry
-                .reference
-                .as_ref()
-                .and_then(|it| it.get_payment(entry.id))
-                .map(convert_payment),
+            iso20022: render_payment(&entry, parses_summaries),
             reference: entry.reference.map(|reference| reference.get_text().into()),
             reason: entry.reason.map(convert_reason),
         }
     }
 
-    fn render_open_hold(&self, entry: AccountEntry) -> api::OpenHold {
+    fn render_open_hold(&self, entry: AccountEntry, parses_summaries: bool) -> api::OpenHold {
         let (payee, amount) =
             entry.counterparty.zip(render_amount(&entry)).expect("a hold is a transfer");
         api::OpenHold {
@@ -100,14 +105,18 @@ impl Renderer {
             id: entry.id.into(),
             counterparty: self.render_account_id(payee),
             amount,
-            iso20022: entry
-                .reference
-                .as_ref()
-                .and_then(|it| it.get_payment(entry.id))
-                .map(convert_payment),
+            iso20022: render_payment(&entry, parses_summaries),
             reference: entry.reference.map(|reference| reference.get_text().into()),
         }
     }
+}
+
+fn render_payment(
+    entry: &AccountEntry,
+    parses_summaries: bool,
+) -> Option<Box<api::Iso20022Payment>> {
+    let payment = entry.reference.as_ref()?.get_payment(entry.id)?;
+    (parses_summaries || payment.summary.is_none()).then(|| convert_payment(payment))
 }
 
 fn render_amount(entry: &AccountEntry) -> Option<api::Amount> {

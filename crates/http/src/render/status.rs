@@ -3,7 +3,7 @@
 use zledger_api as api;
 use zledger_types::{
     Alarm, ClockStatus, DrainLimit, HostStatus, LinkMode, LinkStatus, ProtocolVersion,
-    RegionSettings, ReplicaStatus, StorageStatus, TimeSource,
+    RegionSettings, ReplicaStatus, StorageStatus, SyncStatus, TimeSource, WriteCounts,
 };
 
 use super::{Renderer, convert_time, encode_base64};
@@ -11,7 +11,8 @@ use crate::limits::{render_limit_settings, render_limit_status, render_memory};
 use crate::link_settings::render_link_settings;
 
 impl Renderer {
-    /// Without `shows_transfers`, the status has no evidence that contains a transfer.
+    /// Without `shows_transfers`, the status has no evidence that contains a transfer, or a head
+    /// with the sums of transfers.
     pub fn render_status(
         &self,
         status: ReplicaStatus,
@@ -52,6 +53,11 @@ impl Renderer {
             clock: Some(render_clock(status.clock)),
             limits: render_limit_status(&status.limits),
             memory: status.limits.memory.map(render_memory),
+            log_syncs: Some(render_log_syncs(status.log_syncs)),
+            writes: Some(api::Writes {
+                total: render_write_counts(status.writes.total),
+                recent: render_write_counts(status.writes.recent),
+            }),
             storage: render_storage(status.storage),
             links: links.collect(),
             is_listing_enforced: host.is_listing_enforced,
@@ -76,7 +82,8 @@ impl Renderer {
     }
 
     fn render_alarm(&self, alarm: &Alarm, shows_transfers: bool) -> api::Alarm {
-        let is_evidence_withheld = alarm.contains_transfers() && !shows_transfers;
+        let has_amounts = alarm.contains_transfers() || !alarm.evidence.is_empty();
+        let is_evidence_withheld = has_amounts && !shows_transfers;
         api::Alarm {
             region: self.get_region_name(alarm.region),
             kind: alarm.kind.as_str().into(),
@@ -102,9 +109,9 @@ fn render_clock(clock: ClockStatus) -> api::Clock {
         source: match clock.source {
             TimeSource::Majority => api::TimeSource::Majority,
             TimeSource::OtherRegions => api::TimeSource::OtherRegions,
-            TimeSource::Minority => api::TimeSource::Minority,
             TimeSource::None => api::TimeSource::None,
         },
+        is_unconfirmed: clock.bounds.is_some() && clock.source != TimeSource::None,
         skew_ms: clock.skew_ms,
         region_skew_ms: clock.region_skew_ms,
         sampled_region_count: clock.sampled_region_count,
@@ -122,8 +129,19 @@ fn render_storage(storage: StorageStatus) -> api::Storage {
         damage_count: storage.damage_count,
         last_damage: storage.last_damage,
         damage_age_ms: storage.damage_age_ms,
+        is_key_on_data_volume: Some(storage.is_key_on_data_volume),
+        commit_record_error: storage.commit_record_error,
         quarantine: storage.quarantine.map(|quarantine| quarantine.cause),
     }
+}
+
+fn render_log_syncs(SyncStatus { time_us, count, total_us }: SyncStatus) -> api::LogSyncs {
+    api::LogSyncs { time_us, count, total_us }
+}
+
+fn render_write_counts(counts: WriteCounts) -> api::WriteCounts {
+    let WriteCounts { count, failed_count, unready_count, slow_count } = counts;
+    api::WriteCounts { count, failed_count, unready_count, slow_count }
 }
 
 fn render_link(link: &LinkStatus, is_receiving: Option<bool>) -> api::Link {

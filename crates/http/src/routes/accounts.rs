@@ -3,7 +3,7 @@
 use axum::{Extension, extract::State, response::Response};
 use bytes::Bytes;
 use serde::Deserialize;
-use utoipa::IntoParams;
+use utoipa::{IntoParams, ToSchema};
 use zledger_api::{self as api, Batch, BatchReply, LookupReply, Outcome, ProblemCode};
 use zledger_types::{AccountAction, ClientIdentity, Principal, Request, StatusChange};
 
@@ -25,6 +25,15 @@ pub(crate) struct AccountQuery {
     /// The oldest acceptable checkpoint for an account of another region.
     #[serde(default)]
     min_checkpoint: u64,
+}
+
+/// The body of a request to unfreeze an account.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+#[expect(dead_code, reason = "only the description uses it")]
+struct UnfreezeRequest {
+    /// The idempotency key, which every resend repeats.
+    id: api::Uuid,
 }
 
 /// Opens an account of the calling bank.
@@ -127,7 +136,7 @@ pub(crate) async fn freeze_account<B: Backend>(
 /// Unfreezes an account. Only the operator can undo the operator's freeze.
 #[utoipa::path(
     post, path = "/v1/accounts/{id}/unfreeze", params(("id" = api::AccountId, Path)),
-    request_body = Option<api::StatusChangeRequest>,
+    request_body = UnfreezeRequest,
     responses((status = OK, description = "The recorded outcome", body = Outcome<String>))
 )]
 pub(crate) async fn unfreeze_account<B: Backend>(
@@ -168,6 +177,11 @@ async fn change_account<B: Backend>(
     let is_absent = matches!(body.trim_ascii(), b"" | b"null");
     let request: api::StatusChangeRequest =
         if is_absent { Default::default() } else { decode_json(body)? };
+    if action == AccountAction::Unfreeze && request.id.is_none() {
+        let detail = "an unfreeze needs the body {\"id\": UUID}, with one id for all attempts, so \
+                      that a delayed attempt cannot undo a later freeze";
+        return Err(api::Problem::new(ProblemCode::InvalidRequest, detail).with_field("id").into());
+    }
     let change_id = request.id.unwrap_or_else(api::Uuid::new_v4);
     let is_by_operator = principal == Principal::Operator;
     let change = StatusChange { id: change_id.into(), account, action, is_by_operator };

@@ -2,16 +2,17 @@
 
 use axum::{Extension, extract::State, response::Response};
 use bytes::Bytes;
-use zledger_api::{self as api, Outcome};
-use zledger_types::{AdminRequest, ClientIdentity, Request};
+use zledger_api::{self as api, Outcome, ProblemCode};
+use zledger_types::{AdminAction, AdminRequest, ClientIdentity, Request};
 
-use super::{Caller, Shared};
+use super::{Caller, Shared, transfers::parse_transfer_id};
 use crate::{
     Backend,
     access::{Operation, check_role},
     credentials::CredentialCheck,
-    decode::{Query, decode_json},
-    error::Result,
+    decode::{PathParameter, Query, decode_json},
+    error::{Error, Result},
+    link_settings::render_link_settings,
     render::encode_json,
 };
 
@@ -46,6 +47,26 @@ pub(crate) async fn send_command<B: Backend>(
     let action = request.action.get_name();
     tracing::info!(%id, %operator, action, "received an administration command");
     service.submit_request(operator, id, Request::Administer(Box::new(request))).await
+}
+
+/// Reads the thresholds in a recorded `set_link_settings` command, which its resend must repeat.
+#[utoipa::path(
+    get, path = "/v1/admin/commands/{id}/link", params(("id" = String, Path, format = Uuid)),
+    responses((status = OK, description = "The command's thresholds", body = api::LinkSettings))
+)]
+pub(crate) async fn get_link_command<B: Backend>(
+    State(service): Shared<B>,
+    Extension(principal): Caller,
+    PathParameter(id): PathParameter,
+    _: Query,
+) -> Result<Response> {
+    check_role(principal, Operation::ReadSettings)?;
+    let action = service.backend.read_command(parse_transfer_id(&id)?).await?;
+    let Some(AdminAction::SetLinkSettings(settings)) = action else {
+        let detail = "this region has recorded no set_link_settings command with this id";
+        return Err(Error::for_field(ProblemCode::NotFound, "id", id, detail));
+    };
+    Ok(encode_json(&render_link_settings(&settings)))
 }
 
 /// Reads this region's present settings, linearizably.

@@ -1,5 +1,5 @@
-//! Evidence about a region's chain. Only the pages of blocks contain payments, so every role may
-//! read the rest.
+//! Evidence about a region's chain. The pages of blocks contain payments, and a head contains sums
+//! from which one transfer's amount can follow. Every role may read the rest.
 
 use axum::{
     Extension,
@@ -59,11 +59,17 @@ pub(crate) struct ConsistencyQuery {
 }
 
 /// Reads the region's latest certified head, also while the region is cut off from the others.
+/// A bank may not.
 #[utoipa::path(
     get, path = "/v1/audit/head",
     responses((status = OK, description = "The head", body = api::CertifiedHead))
 )]
-pub(crate) async fn get_head<B: Backend>(State(service): Shared<B>, _: Query) -> Result<Response> {
+pub(crate) async fn get_head<B: Backend>(
+    State(service): Shared<B>,
+    Extension(principal): Caller,
+    _: Query,
+) -> Result<Response> {
+    check_role(principal, Operation::ReadHeads)?;
     let certified = service.backend.read_certified_head().await?;
     Ok(encode_json(&service.renderer.render_head(&certified)))
 }
@@ -138,7 +144,7 @@ pub(crate) async fn get_consistency<B: Backend>(
     .await
 }
 
-/// Exports consecutive checkpoints.
+/// Exports consecutive checkpoints with their certified heads. A bank may not.
 #[utoipa::path(
     get, path = "/v1/audit/checkpoints", params(PageQuery),
     responses((
@@ -148,8 +154,10 @@ pub(crate) async fn get_consistency<B: Backend>(
 )]
 pub(crate) async fn export_checkpoints<B: Backend>(
     State(service): Shared<B>,
+    Extension(principal): Caller,
     Query(query): Query<PageQuery>,
 ) -> Result<Response> {
+    check_role(principal, Operation::ReadHeads)?;
     read_page(&service, &service.proof_throttle, AuditTree::Checkpoints, query).await
 }
 

@@ -1,10 +1,12 @@
 //! The bank directory, and the validation of the operator's changes to it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use axum::{Extension, extract::State, response::Response};
 use zledger_api as api;
-use zledger_types::{Directory, Principal};
+use zledger_types::{
+    Administration, BankId, DebitScope, PaymentKey, PaymentLookup, Principal, ProtocolVersion,
+};
 
 use super::{Caller, Shared};
 use crate::{Backend, access::can_access_account, decode::Query, error::Result, render::Renderer};
@@ -19,25 +21,52 @@ pub(crate) async fn get_directory<B: Backend>(
     Extension(principal): Caller,
     _: Query,
 ) -> Result<Response> {
+    // This read makes the next one linearizable.
     let directory = service.read_directory().await?;
+    let administration = service.backend.get_administration();
+    let mut remote_senders = BTreeSet::new();
+    if service.renderer.genesis.protocol_version() < ProtocolVersion::V4
+        && !matches!(principal, Principal::Bank(_))
+    {
+        let banks = Vec::from_iter(directory.list_banks().filter(|&(bank, home_region)| {
+            home_region != service.region && !administration.debit_scopes.contains_key(&bank)
+        }));
+        for (bank, _) in banks {
+            let keys = [(PaymentKey::REMOTE_DEBIT, 1)].into();
+            let records =
+                service.backend.find_payments(bank, PaymentLookup { ids: Vec::new(), keys });
+            remote_senders.extend((!records.await?.by_key.is_empty()).then_some(bank));
+        }
+    }
     let item_count = directory.list_banks().count() + directory.list_identifiers().count();
-    let render = move |renderer: &Renderer| Ok(render_directory(renderer, &directory, principal));
+    let render = move |renderer: &Renderer| {
+        Ok(render_directory(renderer, &administration, &remote_senders, principal))
+    };
     service.render_reply(item_count, render).await
 }
 
 fn render_directory(
     renderer: &Renderer,
-    directory: &Directory,
+    administration: &Administration,
+    remote_senders: &BTreeSet<BankId>,
     principal: Principal,
 ) -> api::Directory {
-    let mut banks = BTreeMap::new();
+    let (directory, mut banks) = (administration.get_directory(&renderer.genesis), BTreeMap::new());
     for (bank, region) in directory.list_banks() {
-        let (identifiers, settlement_accounts) = Default::default();
-        let home_region = renderer.get_region_name(region);
-        banks.insert(
-            bank,
-            api::Bank { bank: bank.0, home_region, identifiers, settlement_accounts },
-        );
+        let debit_scope = administration.debit_scopes.get(&bank).map(|scope| match scope {
+            DebitScope::Home => api::DebitScope::Home,
+            DebitScope::HomeChecked => api::DebitScope::HomeChecked,
+            DebitScope::Any => api::DebitScope::Any,
+        });
+        let entry = api::Bank {
+            bank: bank.0,
+            home_region: renderer.get_region_name(region),
+            identifiers: Vec::new(),
+            settlement_accounts: BTreeMap::new(),
+            debit_scope,
+            has_remote_debits: remote_senders.contains(&bank),
+        };
+        banks.insert(bank, entry);
     }
     for (identifier, bank) in directory.list_identifiers() {
         banks.entry(bank).and_modify(|entry| entry.identifiers.push(identifier.to_string()));

@@ -1,6 +1,10 @@
 //! A bank's event feed.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use axum::{Extension, extract::State, response::Response};
 use futures_util::future::OptionFuture;
@@ -11,7 +15,9 @@ use tokio::{
 };
 use utoipa::IntoParams;
 use zledger_api::{self as api, FeedFormat, ProblemCode};
-use zledger_types::{AccountEntry, BankId, FeedPage, Principal, ServiceError};
+use zledger_types::{
+    AccountEntry, BankId, FeedPage, Hash, Principal, ProtocolVersion, ServiceError,
+};
 
 use super::{Caller, Shared};
 use crate::{
@@ -84,12 +90,13 @@ pub(crate) async fn get_events<B: Backend>(
     let request_count = service.pools.count_activity_requests(principal);
     let limit = validate_limit(query.limit, is_paged, request_count)?;
     let permit = service.pools.reserve_pages(principal, limit, is_paged)?;
-    check_position(&*service.backend, start).await?;
+    let block_hash = check_position(&service, bank, start).await?;
     let reader = FeedReader {
         service: service.clone(),
         bank,
         limit,
         position: start,
+        block_hash,
         has_more: true,
         is_behind: false,
         end_time: Instant::now() + if query.follow { FOLLOW_DURATION } else { Duration::ZERO },
@@ -112,22 +119,28 @@ pub(crate) async fn get_events<B: Backend>(
     Ok(attach_permit(response, permit).await)
 }
 
-/// Fails unless the chain has the block of `position`.
-async fn check_position(backend: &impl Backend, position: FeedPosition) -> Result<()> {
-    let FeedPosition { height, time_ms, sequence } = position;
+/// Fails unless the feed of `bank` has an event at `position`. Returns the hash of its block.
+async fn check_position<B: Backend>(
+    service: &Service<B>,
+    bank: BankId,
+    position: FeedPosition,
+) -> Result<Option<Hash>> {
+    let FeedPosition { height, sequence, .. } = position;
     if sequence == 0 {
-        return Ok(());
+        return Ok(None);
     }
-    let proofs = match backend.prove_headers(vec![height], height).await {
-        Err(ServiceError::NotFound(_)) => Vec::new(),
+    let read = service.backend.read_feed(bank, sequence - 1, 1);
+    let page = match service.read_queue.run_in_turn(read).await {
+        Err(ServiceError::NotFound(_)) => FeedPage::default(),
         result => result?,
     };
-    if proofs.iter().any(|proof| proof.header.time_ms == time_ms) {
-        return Ok(());
+    if position.matches_first_event(&page) {
+        return Ok(page.block_hashes.get(&height).copied());
     }
     let detail = format!(
         "the region's chain lacks the block of event {sequence}, at height {height}, as after a \
-         restore from a backup; read the feed from its start, and compare it with your balances"
+         restore from a backup, or the cursor is corrupted; read the feed from its start, and \
+         compare it with your balances"
     );
     Err(Error::new(ProblemCode::NotFound, detail))
 }
@@ -135,6 +148,8 @@ async fn check_position(backend: &impl Backend, position: FeedPosition) -> Resul
 /// The entries after `after_sequence`, up to `end`.
 struct EventPage {
     entries: Vec<AccountEntry>,
+    /// Empty while a replica may be unable to read a cursor that has a hash.
+    block_hashes: BTreeMap<u64, Hash>,
     after_sequence: u64,
     end: FeedPosition,
     has_more: bool,
@@ -148,16 +163,18 @@ struct FeedEncoder {
 impl FeedEncoder {
     fn encode_lines(&self, page: EventPage) -> Vec<u8> {
         let mut output = create_page_buffer(page.entries.len());
-        let events = self.renderer.render_events(page.entries, page.after_sequence, &self.cursors);
+        let cursors = self.cursors.with_block_hashes(page.block_hashes);
+        let events = self.renderer.render_events(page.entries, page.after_sequence, &cursors);
         events.for_each(|event| append_json_line(&event, &mut output));
         output
     }
 
     fn encode_document(&self, page: EventPage) -> Vec<u8> {
-        let EventPage { entries, after_sequence, end, has_more } = page;
+        let EventPage { entries, block_hashes, after_sequence, end, has_more } = page;
+        let cursors = self.cursors.with_block_hashes(block_hashes);
         let mut output = create_page_buffer(entries.len());
-        let events = self.renderer.render_events(entries, after_sequence, &self.cursors).collect();
-        let next_cursor = self.cursors.encode(end);
+        let events = self.renderer.render_events(entries, after_sequence, &cursors).collect();
+        let next_cursor = cursors.encode(end);
         append_json_line(&api::FeedPage { events, next_cursor, has_more }, &mut output);
         output
     }
@@ -169,6 +186,8 @@ struct FeedReader<B> {
     limit: usize,
     /// The last event that was read.
     position: FeedPosition,
+    /// The hash of its block, which the cursor of an empty page needs.
+    block_hash: Option<Hash>,
     has_more: bool,
     /// Whether the last page was full and had a successor.
     is_behind: bool,
@@ -188,7 +207,7 @@ impl<B: Backend> FeedReader<B> {
             self.started_reads.drain(..).for_each(|read| read.abort());
         }
         // A read can have started before the feed reached its cursor, so a failure is not final.
-        let FeedPage { entries, has_more } =
+        let FeedPage { entries, mut block_hashes, has_more } =
             match OptionFuture::from(self.started_reads.pop_front()).await {
                 Some(Ok(Ok(page))) => page,
                 _ => self.read_page(0).await?,
@@ -196,9 +215,14 @@ impl<B: Backend> FeedReader<B> {
         let after_sequence = self.position.sequence;
         if let Some(entry) = entries.last() {
             self.position = FeedPosition::new(entry, after_sequence + entries.len() as u64);
+            self.block_hash = block_hashes.get(&self.position.height).copied();
         }
+        block_hashes.extend(self.block_hash.map(|hash| (self.position.height, hash)));
         (self.has_more, self.is_behind) = (has_more, has_more && entries.len() == self.limit);
-        Ok(EventPage { entries, after_sequence, end: self.position, has_more })
+        if self.service.backend.get_administration().protocol_version < ProtocolVersion::V3 {
+            block_hashes.clear();
+        }
+        Ok(EventPage { entries, block_hashes, after_sequence, end: self.position, has_more })
     }
 
     fn read_page(&self, page_offset: usize) -> impl Future<Output = Result<FeedPage>> + use<B> {

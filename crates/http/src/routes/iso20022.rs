@@ -26,10 +26,12 @@ use super::{Shared, Writer};
 use crate::{
     Backend,
     access::{Operation, check_role, get_default_sender},
+    admission::Share,
     decode::Query,
     error::{Error, Result},
+    guard::attach_permit,
     render::{convert_time, encode_base64},
-    service::TYPICAL_ITEM_BYTES,
+    service::{RESULT_BYTES, TYPICAL_ITEM_BYTES},
 };
 
 /// The report of each transaction, and the receipts that cover their records.
@@ -64,6 +66,15 @@ pub(crate) async fn send_message<B: Backend>(
     let (bank, item_count) = (get_default_sender(principal)?, body.len() / TYPICAL_ITEM_BYTES);
     let parse = move || parse_message(&body).map_err(describe_message_error);
     let Message { header: original, body } = service.run_job(item_count, parse).await?;
+    let transaction_count = match &body {
+        Ok(Body::Payments(payments)) => payments.len(),
+        Ok(Body::StatusQueries(queries)) => queries.len(),
+        Err(_) => 0,
+    };
+    // A pacs.002 also repeats each transaction's details.
+    let permit = service
+        .pools
+        .reserve_reply(Share::Role(principal), transaction_count * 2 * RESULT_BYTES)?;
     let response = match body {
         Ok(Body::Payments(payments)) => {
             Ok(settle_payments(&service, credential, bank, payments).await?)
@@ -72,15 +83,16 @@ pub(crate) async fn send_message<B: Backend>(
         Err(reason) => Err(reason),
     };
     let (genesis, region) = (service.renderer.genesis.clone(), service.region);
+    let version = service.backend.get_administration().protocol_version;
     let time = convert_time(service.backend.get_unix_ms());
     let encode = move || {
         let receipts = response.iter().flat_map(|(_, it)| it).map(encode_base64).collect();
         let report = StatusReport { original, transactions: response.map(|(it, _)| it), receipts };
         let id = Uuid::new_v4();
-        Ok(report.encode(ReportContext { id, time, genesis: &genesis, region }))
+        Ok(report.encode(ReportContext { id, time, genesis: &genesis, region, version }))
     };
     let reply = service.run_job(item_count, encode).await?;
-    Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], reply).into_response())
+    Ok(attach_permit(([(header::CONTENT_TYPE, CONTENT_TYPE)], reply).into_response(), permit).await)
 }
 
 fn describe_message_error(error: MessageError) -> Error {

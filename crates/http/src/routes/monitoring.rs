@@ -88,7 +88,7 @@ pub(crate) async fn check_health(_: Query) -> Response {
     encode_json(&json!({"status": "ok"}))
 }
 
-/// Succeeds if the replica is caught up and knows a leader.
+/// Succeeds if the replica is caught up, knows a leader and can sync its log.
 #[utoipa::path(get, path = "/readyz", responses((status = OK, description = "It is ready")))]
 pub(crate) async fn check_readiness<B: Backend>(
     State(service): Shared<B>,

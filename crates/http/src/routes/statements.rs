@@ -1,6 +1,6 @@
 //! Account statements.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{Extension, extract::State, response::Response};
 use jiff::Timestamp;
@@ -9,7 +9,8 @@ use utoipa::IntoParams;
 use zledger_api::{self as api, CsvEncoder, StatementEncoder, StatementFormat, StatementLine};
 use zledger_iso20022::Camt053Encoder;
 use zledger_types::{
-    AccountId, Direction, StatementCursor, StatementPage, StatementQuery, StatementSection,
+    AccountId, Direction, ServiceError, StatementCursor, StatementPage, StatementQuery,
+    StatementSection,
 };
 
 use super::{Caller, Shared};
@@ -27,7 +28,11 @@ use crate::{
     service::Service,
 };
 
-/// Takes the time of the request.
+/// An idle region has a block every second.
+const INTERIM_TIMEOUT: Duration = Duration::from_secs(3);
+const INTERIM_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Takes the end of an interim statement.
 type CreateEncoder = fn(Timestamp) -> Box<dyn StatementEncoder>;
 
 #[derive(Deserialize, IntoParams)]
@@ -71,7 +76,7 @@ pub(crate) async fn get_account_statement<B: Backend>(
     check_role(principal, Operation::ReadActivity)?;
     let account = service.validate(principal, |it| it.parse_local_account("id", &id)).await?;
     let query = parameters.to_query(account)?;
-    let request_time = convert_time(service.backend.get_unix_ms());
+    let is_camt053 = matches!(parameters.format, StatementFormat::Camt053);
     let create_encoder: Option<CreateEncoder> = match parameters.format {
         StatementFormat::Json => None,
         StatementFormat::Ndjson => Some(|_| Box::new(NdjsonEncoder)),
@@ -83,12 +88,18 @@ pub(crate) async fn get_account_statement<B: Backend>(
     let permit = service.pools.reserve_pages(principal, limit, create_encoder.is_none())?;
     let cursor_text = parameters.cursor.as_deref().filter(|text| !text.is_empty());
     let cursor = match cursor_text {
+        None if is_camt053 => open_dated_statement(&service, query).await?,
         None => service.read_queue.run_in_turn(service.backend.open_statement(query)).await?,
         Some(text) if create_encoder.is_none() => resume_statement(&service, text, query)?,
         Some(text) => {
             return Err(Error::for_invalid_field("cursor", text, "only format=json has pages"));
         }
     };
+    let end_ms = cursor.query.to_ms.unwrap_or_default();
+    // A period that has not begun ends at its start, which is not the time of the statement.
+    let is_empty = query.from_ms >= Some(end_ms);
+    let end =
+        convert_time(if is_empty { end_ms.min(get_ledger_time_ms(&service)) } else { end_ms });
     let key = PageKey { start: PageStart::Statement(cursor.clone()), limit };
     let reader = StatementReader { service: service.clone(), cursor, limit, is_first: true };
     let renderer = service.renderer.clone();
@@ -98,11 +109,50 @@ pub(crate) async fn get_account_statement<B: Backend>(
         return Ok(attach_permit(response, permit).await);
     };
     let encode_page = move |(page, is_first)| {
-        encode_lines(&renderer, &mut *create_encoder(request_time), page, is_first)
+        encode_lines(&renderer, &mut *create_encoder(end), page, is_first, is_camt053)
     };
-    let content_type = create_encoder(request_time).get_content_type();
+    let content_type = create_encoder(end).get_content_type();
     let response = stream_pages(service, content_type, reader, encode_page).await?;
     Ok(attach_permit(response, permit).await)
+}
+
+fn get_ledger_time_ms<B: Backend>(service: &Service<B>) -> u64 {
+    let clock = service.backend.get_status().clock;
+    clock.unix_ms + clock.ledger_lead_ms
+}
+
+/// Opens a statement that states its end. An unfinished period ends at the current ledger time, once
+/// a later block shows that no further entry can be booked before it.
+async fn open_dated_statement<B: Backend>(
+    service: &Service<B>,
+    query: StatementQuery,
+) -> Result<StatementCursor> {
+    let open = |query| service.read_queue.run_in_turn(service.backend.open_statement(query));
+    let current = open(query).await?;
+    if current.is_closed {
+        return Ok(current);
+    }
+    let create_query = || {
+        let now_ms = get_ledger_time_ms(service) + 1;
+        let end_ms = now_ms.max(query.from_ms.unwrap_or(0)).min(query.to_ms.unwrap_or(u64::MAX));
+        (StatementQuery { to_ms: Some(end_ms), ..query }, end_ms > now_ms)
+    };
+    let (start, (mut interim, is_future)) = (tokio::time::Instant::now(), create_query());
+    loop {
+        let cursor = open(interim).await?;
+        if cursor.last_height < current.last_height {
+            // The leader's clock is ahead of this replica's estimate.
+            (interim, _) = create_query();
+        } else if cursor.is_closed || is_future {
+            return Ok(StatementCursor { is_closed: false, ..cursor });
+        }
+        if start.elapsed() > INTERIM_TIMEOUT {
+            let cause = "ledger time is paused, so an interim camt.053 has no exact end; give an \
+                         earlier to, or use another format";
+            return Err(ServiceError::Unavailable(cause.to_owned()).into());
+        }
+        tokio::time::sleep(INTERIM_POLL_INTERVAL).await;
+    }
 }
 
 impl StatementParameters {
@@ -153,7 +203,7 @@ fn encode_document(renderer: &Renderer, page: StatementPage, limit: usize) -> Js
     let next_key = (page.cursor.section != StatementSection::End)
         .then(|| PageKey { start: PageStart::Statement(page.cursor.clone()), limit });
     let mut body = create_page_buffer(count_items(&page));
-    append_json_line(&renderer.render_statement_page(page), &mut body);
+    append_json_line(&renderer.render_statement_page(page, false), &mut body);
     JsonPage { body, next_key }
 }
 
@@ -163,9 +213,10 @@ fn encode_lines(
     encoder: &mut dyn StatementEncoder,
     page: StatementPage,
     is_first: bool,
+    parses_summaries: bool,
 ) -> Vec<u8> {
     let mut output = create_page_buffer(count_items(&page));
-    for line in renderer.render_statement_page(page).into_lines(true) {
+    for line in renderer.render_statement_page(page, parses_summaries).into_lines(true) {
         encoder.encode_line(&line, &mut output);
         if !is_first && matches!(line, StatementLine::Summary(_)) {
             output.clear();

@@ -22,6 +22,7 @@ use crate::{
     decode::{PathParameter, Query},
     error::{Error, Result},
     render::encode_json,
+    service::Service,
     validate::{Validator, validate_list},
 };
 
@@ -124,7 +125,7 @@ pub(crate) async fn get_transfer<B: Backend>(
     let id = parse_transfer_id(&id)?;
     let source = query.source_region.as_deref();
     let selector = service.validate(principal, |it| Selector::new(it, query.bank, source)).await?;
-    let record = selector.read_transfer(&*service.backend, id).await?;
+    let record = selector.read_transfer(&service, id).await?;
     let receipt = service.backend.create_receipt(selector.sender, record.position).await?;
     Ok(encode_json(&service.renderer.render_transfer(&record, Some(&receipt))))
 }
@@ -148,7 +149,7 @@ pub(crate) async fn get_proof<B: Backend>(
     // This check comes first, because even an error of the prover can reveal that the id exists.
     let is_receiver = matches!(principal, Principal::Bank(bank) if bank != sender);
     let readable = match is_receiver {
-        true => Some(selector.read_transfer(&*service.backend, id).await?.transfer),
+        true => Some(selector.read_transfer(&service, id).await?.transfer),
         false => None,
     };
     let source = readable.as_ref().map(|it| it.debit_account.region()).or(selector.source);
@@ -179,18 +180,25 @@ impl Selector {
             })
         };
         let source = source_region.map(find_region).transpose()?;
-        let sender = validator.resolve_sender(bank)?;
+        // Another region can have a member that this region's directory still lacks.
+        let sender = match bank.map(BankId).filter(|bank| bank.is_valid_member()) {
+            Some(bank) => bank,
+            None => validator.resolve_sender(bank)?,
+        };
         Ok(Self { genesis, principal: validator.principal, sender, source })
     }
 
     async fn read_transfer(
         &self,
-        backend: &impl Backend,
+        service: &Service<impl Backend>,
         id: TransferId,
     ) -> Result<TransferRecord> {
-        let records = backend.read_transfers(self.sender, vec![id]).await?.remove(0);
-        self.select_record(records, "id")?
-            .ok_or_else(|| create_unknown_transfer_error(self.sender, id))
+        let records = service.backend.read_transfers(self.sender, vec![id]).await?.remove(0);
+        if let Some(record) = self.select_record(records, "id")? {
+            return Ok(record);
+        }
+        service.validate(self.principal, |it| it.resolve_sender(Some(self.sender.0))).await?;
+        Err(create_unknown_transfer_error(self.sender, id))
     }
 
     /// Returns the one match among `records`, which have the id in `field`. A record that the caller
@@ -219,7 +227,7 @@ fn create_unknown_transfer_error(sender: BankId, id: TransferId) -> Error {
     Error::for_field(ProblemCode::NotFound, "id", id, detail)
 }
 
-fn parse_transfer_id(text: &str) -> Result<TransferId> {
+pub(super) fn parse_transfer_id(text: &str) -> Result<TransferId> {
     let result = text.parse::<Uuid>().map(TransferId::from);
     result
         .map_err(|error| Error::for_invalid_field("id", text, format!("expected a UUID: {error}")))

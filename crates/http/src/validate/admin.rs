@@ -4,9 +4,9 @@ use base64::prelude::{BASE64_STANDARD, Engine as _};
 use jiff::Timestamp;
 use zledger_api as api;
 use zledger_types::{
-    AdminAction, BankId, BankIdentifier, CredentialId, DirectoryChange, DrainLimit, Enrollment,
-    Genesis, Hash, InitialCredential, IssuedCredential, MAX_HOLDER_BYTES, MemberChange, Principal,
-    ProtocolVersion, RegionId, encoding::Format,
+    AdminAction, BankId, BankIdentifier, CredentialId, DebitScope, DirectoryChange, DrainLimit,
+    Enrollment, Genesis, Hash, InitialCredential, IssuedCredential, MAX_HOLDER_BYTES, MemberChange,
+    Principal, ProtocolVersion, RegionId, encoding::Format,
 };
 
 use super::{Validator, convert_timestamp, parse_currency, validate_list};
@@ -171,6 +171,14 @@ fn validate_directory_change(
         api::DirectoryChange::RemoveSettlementAccount { bank, currency } => {
             let currency = parse_currency(&currency)?;
             DirectoryChange::RemoveSettlementAccount(validate_bank(bank)?, currency)
+        }
+        api::DirectoryChange::SetDebitScope { bank, scope } => {
+            let scope = match scope {
+                api::DebitScope::Home => DebitScope::Home,
+                api::DebitScope::HomeChecked => DebitScope::HomeChecked,
+                api::DebitScope::Any => DebitScope::Any,
+            };
+            DirectoryChange::SetDebitScope(validate_bank(bank)?, scope)
         }
     })
 }

@@ -270,3 +270,30 @@ async fn openapi_description_has_only_real_routes_and_resolvable_references() {
         assert_eq!(error.get_problem().unwrap().field.as_deref(), Some("typo"), "{path}");
     }
 }
+
+/// Appends the pointer of each `allOf` under `value` whose parts require different types.
+fn find_type_conflicts(root: &Value, value: &Value, pointer: &str, conflicts: &mut Vec<String>) {
+    let parts = value["allOf"].as_array().into_iter().flatten();
+    let mut types: Vec<_> = parts
+        .map(|part| part["$ref"].as_str().map_or(part, |name| root.pointer(&name[1..]).unwrap()))
+        .filter_map(|part| part.get("type"))
+        .collect();
+    types.dedup();
+    conflicts.extend((types.len() > 1).then(|| pointer.to_owned()));
+    for (name, member) in value.as_object().into_iter().flatten() {
+        find_type_conflicts(root, member, &format!("{pointer}/{name}"), conflicts);
+    }
+    for (index, item) in value.as_array().into_iter().flatten().enumerate() {
+        find_type_conflicts(root, item, &format!("{pointer}/{index}"), conflicts);
+    }
+}
+
+#[tokio::test]
+async fn no_schema_of_the_openapi_description_requires_two_types() {
+    let cluster = Cluster::start();
+    let client = cluster.create_client("auditor");
+    let body = client.send_raw_request("sg", Method::GET, "/openapi.json", "").await.unwrap();
+    let (description, mut conflicts) = (serde_json::from_slice(&body).unwrap(), Vec::new());
+    find_type_conflicts(&description, &description, "", &mut conflicts);
+    assert!(conflicts.is_empty(), "{conflicts:#?}");
+}

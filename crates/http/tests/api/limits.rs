@@ -1,14 +1,8 @@
 //! Bounds on body size and on work in flight, and HTTP/1.1.
 
-use std::sync::Arc;
-
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use serde_json::json;
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
-};
-use tokio_rustls::TlsConnector;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use zledger_client::{
     Method,
     api::{MAX_BATCH_BODY_BYTES, MAX_SINGLE_BODY_BYTES, ProblemCode, ReceiptMode},
@@ -19,12 +13,7 @@ use crate::support::{Cluster, build_transfer};
 
 /// Writes all of an HTTP/1.1 `request`, and only then reads the reply up to its JSON's end.
 async fn send_http1_request(cluster: &Cluster, request: &str) -> String {
-    let file = &cluster.file;
-    let tls = zledger_config::load_client_tls(&file.ca_certificate, &file.credentials["bank-1"]);
-    let address = file.regions["sg"].replicas[1].url.strip_prefix("https://").unwrap();
-    let stream = TcpStream::connect(address).await.unwrap();
-    let connector = TlsConnector::from(Arc::new(tls.unwrap()));
-    let mut stream = connector.connect("127.0.0.1".try_into().unwrap(), stream).await.unwrap();
+    let mut stream = cluster.open_tls_stream("bank-1").await;
     stream.write_all(request.as_bytes()).await.unwrap();
     stream.flush().await.unwrap();
     let mut reply = Vec::new();

@@ -1,6 +1,7 @@
 //! Tests of the server and the client together, over TLS, against an in-memory backend.
 
 mod documents;
+mod isolation;
 mod limits;
 mod replies;
 mod retries;

@@ -2,7 +2,9 @@
 
 use std::time::{Duration, Instant};
 
-use zledger_client::{Error, api::ProblemCode};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use zledger_client::{Client, ClientConfig, Error, api::ProblemCode};
 use zledger_types::{BankId, ServiceError};
 
 use crate::support::{Cluster, build_transfer};
@@ -114,4 +116,77 @@ async fn client_waits_for_retry_after() {
     client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap();
     assert!(start_time.elapsed() >= Duration::from_secs(1));
     assert_eq!(cluster.lock_state("sg").submissions, [0, 0]);
+}
+
+#[tokio::test]
+async fn invalid_request_does_not_resolve_an_unknown_outcome() {
+    let cluster = Cluster::start();
+    let failures = [ServiceError::UnknownOutcome, ServiceError::Unsupported];
+    cluster.lock_state("sg").failures.extend(failures.map(|failure| failure("cause".into())));
+    let client = cluster.create_client("bank-1");
+    let error = client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap_err();
+    assert!(error.is_outcome_unknown(), "{error}");
+}
+
+/// Relays each connection to `address`, and delays every read from there.
+async fn run_delaying_proxy(listener: TcpListener, address: String, delay: Duration) {
+    while let Ok((client, _)) = listener.accept().await {
+        let (mut client_reader, mut client_writer) = client.into_split();
+        let (mut reader, mut writer) = TcpStream::connect(&address).await.unwrap().into_split();
+        tokio::spawn(async move { tokio::io::copy(&mut client_reader, &mut writer).await });
+        tokio::spawn(async move {
+            let mut buffer = vec![0; 1 << 16];
+            while let Ok(length @ 1..) = reader.read(&mut buffer).await {
+                tokio::time::sleep(delay).await;
+                _ = client_writer.write_all(&buffer[..length]).await;
+            }
+        });
+    }
+}
+
+#[tokio::test]
+async fn write_succeeds_although_the_round_trip_exceeds_the_liveness_timeout() {
+    let cluster = Cluster::start();
+    let (mut file, liveness_timeout) = (cluster.file.clone(), Duration::from_millis(100));
+    for replica in &mut file.regions.get_mut("sg").unwrap().replicas {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = replica.url.replace("https://", "");
+        replica.url = format!("https://{}", listener.local_addr().unwrap());
+        tokio::spawn(run_delaying_proxy(listener, address, 3 * liveness_timeout));
+    }
+    let config = ClientConfig::from_cluster_file(&file, "bank-1").unwrap();
+    let timeout = Duration::from_secs(30);
+    let client = Client::new(&ClientConfig { timeout, liveness_timeout, ..config }).unwrap();
+    client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_hedge_connects_to_a_majority() {
+    let cluster = Cluster::start();
+    let mut config = ClientConfig::from_cluster_file(&cluster.file, "bank-1").unwrap();
+    let listeners = [(); 7].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let urls = listeners.iter().map(|it| format!("https://{}", it.local_addr().unwrap()));
+    config.regions.insert("sg".into(), urls.collect());
+    // Each replica's share of the timeout is 500 ms, so one hedge starts.
+    let client = Client::new(&config).unwrap().with_timeout(Duration::from_millis(3500));
+    tokio::time::timeout(Duration::from_millis(750), client.get_status("sg")).await.unwrap_err();
+    let deadline = Instant::now() + Duration::from_secs(30);
+    for (index, listener) in listeners.iter().enumerate().take(4) {
+        listener.set_nonblocking(true).unwrap();
+        while listener.accept().is_err() {
+            assert!(Instant::now() < deadline, "replica {index} has no connection");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+}
+
+#[tokio::test]
+async fn write_that_a_majority_refused_starts_no_attempt_that_its_timeout_would_interrupt() {
+    let cluster = Cluster::start();
+    let client = cluster.create_client("bank-1").with_timeout(Duration::from_secs(10));
+    cluster.lock_state("sg").failures.extend(vec![ServiceError::Unavailable("cause".into()); 9]);
+    // Without the rule, the fourth attempt starts before the timeout and ends after it.
+    cluster.lock_state("sg").submission_delay = Duration::from_millis(2500);
+    let error = client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap_err();
+    assert!(matches!(error, Error::Unavailable(_)), "{error}");
 }

@@ -115,3 +115,15 @@ async fn long_values_are_truncated() {
     assert_eq!(problem.field.as_deref(), Some("items"));
     assert!(json!(problem).to_string().len() < 2000);
 }
+
+#[tokio::test]
+async fn unfreeze_without_an_id_is_refused_and_changes_nothing() {
+    let cluster = Cluster::start();
+    let (client, path) = (cluster.create_client("bank-1"), "/v1/accounts/sg:1:1/unfreeze");
+    for body in ["", "null", "{}", r#"{"id": null}"#] {
+        let error = client.send_raw_request("sg", Method::POST, path, body).await.unwrap_err();
+        assert!(error.has_code(ProblemCode::InvalidRequest), "{body}: {error}");
+        assert_eq!(error.get_problem().unwrap().field.as_deref(), Some("id"), "{body}");
+    }
+    assert!(cluster.lock_state("sg").submissions.is_empty());
+}

@@ -47,6 +47,7 @@ pub(crate) fn parse_document(bytes: &[u8]) -> Result<Element, XmlError> {
         reader,
         open_elements: Vec::new(),
         root: None,
+        header: None,
         namespaces: Namespaces::new(),
         element_count: 0,
     };
@@ -58,6 +59,8 @@ struct TreeBuilder<'a> {
     reader: Reader<&'a [u8]>,
     open_elements: Vec<Element>,
     root: Option<Element>,
+    /// An `AppHdr` that precedes `root`.
+    header: Option<Element>,
     namespaces: Namespaces,
     element_count: usize,
 }
@@ -75,7 +78,11 @@ impl TreeBuilder<'_> {
                 Event::Decl(_) | Event::PI(_) | Event::Comment(_) | Event::Empty(_) => {}
                 Event::Eof => {
                     let cause = "the document ends without a complete root element";
-                    return self.root.take().ok_or_else(|| self.describe_error(cause));
+                    let root = self.root.take().ok_or_else(|| self.describe_error(cause))?;
+                    let Some(header) = self.header else { return Ok(root) };
+                    let mut envelope = Element::new("".into(), "Envelope");
+                    envelope.children = vec![header, root];
+                    return Ok(envelope);
                 }
             }
         }
@@ -91,6 +98,10 @@ impl TreeBuilder<'_> {
         }
         if tag.len() > MAX_TAG_BYTES {
             return Err(self.describe_error(format!("a tag exceeds {MAX_TAG_BYTES} bytes")));
+        }
+        // Some Swift interfaces store `AppHdr` and `Document` in a file without an envelope.
+        if self.header.is_none() {
+            self.header = self.root.take_if(|root| root.name == "AppHdr");
         }
         if self.root.is_some() {
             return Err(self.describe_error("the document has more than one root element"));

@@ -5,7 +5,8 @@ use zledger_iso20022::{MAX_DEPTH, MAX_ELEMENT_COUNT, MessageError, XmlError, par
 use crate::support::{Ledger, NAMESPACE, edit_message, get_resend_status, parse_instruction};
 
 fn assert_same_payment(variant: impl AsRef<[u8]>) {
-    let ledger = Ledger::new();
+    // Such a record omits `MsgId`, which a variant may renew.
+    let ledger = Ledger::with_version(zledger_types::ProtocolVersion::V3);
     let expected = ledger.create_transfer(&parse_instruction(edit_message(&[])).unwrap());
     let actual = ledger.create_transfer(&parse_instruction(&variant).unwrap());
     assert_eq!(actual, expected, "{}", String::from_utf8_lossy(variant.as_ref()));

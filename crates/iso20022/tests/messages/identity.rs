@@ -1,13 +1,10 @@
 //! Placeholders, repeated ids and duplicate flags: which payments are one, and which are two.
 
-use std::collections::HashSet;
-
+use crate::chain::Chain;
 use crate::support::{
-    Ledger, UETR, edit_message, format_message, format_transaction, get_resend_status,
-    parse_instruction, parse_payments,
+    Ledger, UETR, edit_message, format_message, format_transaction, parse_instruction,
+    parse_payments,
 };
-
-const DEFAULT_ROUTE: &str = "sg:1:10 fra:3:30";
 
 fn replace_uetr(text: &str, ids: &str) -> String {
     text.replace(&format!("<UETR>{UETR}</UETR>"), ids)
@@ -18,15 +15,20 @@ fn add_header(message: &str, content: &str) -> String {
 }
 
 #[test]
-fn a_placeholder_is_no_id() {
-    for placeholder in ["NOTPROVIDED", "not provided", "NONREF", "N/A", "-", "0000", "Unknown"] {
-        let transaction =
-            replace_uetr(&format_transaction(), &format!("<TxId>{placeholder}</TxId>"));
-        let message = format_message(&[transaction.clone(), transaction]);
-        let payments =
-            [message.replace("M-1", "M-2"), message].map(|it| parse_payments(it).unwrap());
-        let ids = payments.into_iter().flatten().map(|payment| payment.instruction.unwrap().id);
-        assert_eq!(HashSet::<_>::from_iter(ids).len(), 4, "{placeholder}");
+fn a_payment_without_uetr_and_transaction_id_is_refused_and_not_recorded() {
+    let placeholders = ["NOTPROVIDED", "not provided", "NONREF", "N/A", "-", "0000", "Unknown"];
+    let ids = placeholders.map(|it| format!("<TxId>{it}</TxId>"));
+    for ids in ids.iter().map(String::as_str).chain([""]) {
+        let message =
+            format_message(&[replace_uetr(&format_transaction(), ids), format_transaction()]);
+        // An earlier release may have paid it, so an upgraded ledger does not reject it.
+        for (ledger, expected) in
+            [(Ledger::new(), "RJCT FF01, ACSC"), (Ledger::create_upgraded(), "PDNG NARR, ACSC")]
+        {
+            let mut chain = Chain::default();
+            assert_eq!(chain.submit_message(&ledger, &message), expected, "{ids}");
+            assert_eq!(chain.records.len(), 1);
+        }
     }
 }
 
@@ -41,36 +43,56 @@ fn a_repeated_id_in_one_message_is_a_duplicate() {
 }
 
 #[test]
-fn instruction_id_tells_payments_without_any_other_id_apart() {
-    for (end_to_end_id, expected) in [("NOTPROVIDED", "RJCT AM05"), ("E-1", "ACSC")] {
-        let message = replace_uetr(&edit_message(&[("E-1", end_to_end_id)]), "");
-        let original = Ledger::new().create_transfer(&parse_instruction(&message).unwrap());
-        assert_eq!(get_resend_status(&message.replace("I-1", "I-2"), &original), expected);
+fn a_duplicate_flag_counts_in_any_header() {
+    let original = edit_message(&[]);
+    let resend = original.replace("0f8f", "1f8f");
+    let wrap_in_swift_envelope = |content: &str| {
+        format!(
+            "<Saa:DataPDU xmlns:Saa='urn:swift:saa:xsd:saa.2.0'><Saa:Header><Saa:Message>\
+             <Saa:NetworkInfo>{content}</Saa:NetworkInfo></Saa:Message></Saa:Header>\
+             <Saa:Body>{resend}</Saa:Body></Saa:DataPDU>"
+        )
+    };
+    let format_swift_flag = |it| format!("<Saa:IsPossibleDuplicate>{it}</Saa:IsPossibleDuplicate>");
+    let history = "<Saa:DuplicateHistory><Saa:PDE>1</Saa:PDE></Saa:DuplicateHistory>";
+    for (message, is_flagged) in [
+        (add_header(&resend, "<PssblDplct>true</PssblDplct>"), true),
+        (add_header(&resend, "<PssblDplct>1</PssblDplct>"), true),
+        (add_header(&resend, "<CpyDplct>DUPL</CpyDplct>"), true),
+        (resend.replace("</GrpHdr>", "<PssblDplct>true</PssblDplct></GrpHdr>"), true),
+        (format!("<AppHdr><PssblDplct>true</PssblDplct></AppHdr>\n{resend}"), true),
+        (format!("<Request><PDIndication>TRUE</PDIndication>{resend}</Request>"), true),
+        (wrap_in_swift_envelope(&format_swift_flag(true)), true),
+        (wrap_in_swift_envelope(history), true),
+        (wrap_in_swift_envelope(&format_swift_flag(false)), false),
+        (add_header(&resend, "<PssblDplct>false</PssblDplct>"), false),
+        (add_header(&resend, "<Rltd><CpyDplct>DUPL</CpyDplct></Rltd>"), false),
+    ] {
+        let (ledger, mut chain) = (Ledger::new(), Chain::default());
+        let statuses = [&original, &message].map(|it| chain.submit_message(&ledger, it));
+        assert_eq!(statuses, ["ACSC", if is_flagged { "PDNG DUPL" } else { "ACSC" }], "{message}");
+        assert_eq!(Chain::default().submit_message(&ledger, &message), "ACSC", "{message}");
     }
 }
 
 #[test]
-fn a_possible_duplicate_is_paid_only_under_its_own_id() {
-    let (ledger, with_uetr) = (Ledger::new(), edit_message(&[]));
-    let [without_id, with_placeholder, with_transaction_id] =
-        ["", "<TxId>NOTPROVIDED</TxId>", "<TxId>T-1</TxId>"]
-            .map(|ids| replace_uetr(&with_uetr, ids));
-    for flag in
-        ["<PssblDplct>true</PssblDplct>", "<PssblDplct>1</PssblDplct>", "<CpyDplct>DUPL</CpyDplct>"]
-    {
-        let messages = [&with_uetr, &with_transaction_id, &without_id, &with_placeholder];
-        let routes = messages.map(|message| ledger.route_message(&add_header(message, flag)));
-        assert_eq!(routes, [DEFAULT_ROUTE, DEFAULT_ROUTE, "AM05", "AM05"], "{flag}");
-        let in_group = without_id.replace("</GrpHdr>", &format!("{flag}</GrpHdr>"));
-        assert_eq!(ledger.route_message(&in_group), "AM05");
-        let original = ledger.create_transfer(&parse_instruction(&without_id).unwrap());
-        assert_eq!(get_resend_status(&add_header(&without_id, flag), &original), "ACSC");
-    }
-    for header in ["<PssblDplct>false</PssblDplct>", "<Rltd><CpyDplct>DUPL</CpyDplct></Rltd>"] {
-        assert_eq!(ledger.route_message(&add_header(&without_id, header)), DEFAULT_ROUTE);
-    }
+fn a_copy_never_pays() {
     for code in ["COPY", "CODU"] {
-        let copy = add_header(&with_uetr, &format!("<CpyDplct>{code}</CpyDplct>"));
-        assert_eq!(ledger.route_message(&copy), "AG03");
+        let (ledger, mut chain, original) = (Ledger::new(), Chain::default(), edit_message(&[]));
+        let copy = add_header(&original, &format!("<CpyDplct>{code}</CpyDplct>"));
+        assert_eq!(chain.submit_message(&ledger, &copy), "RJCT AG03");
+        assert!(chain.records.is_empty());
+        assert_eq!([&original, &copy].map(|it| chain.submit_message(&ledger, it)), ["ACSC"; 2]);
+        assert_eq!(chain.count_settled(), 1);
+    }
+}
+
+#[test]
+fn only_a_header_may_precede_the_root_element() {
+    let message = edit_message(&[]);
+    assert!(parse_instruction(format!("<AppHdr/>{message}")).is_ok());
+    for prefix in ["<Other/>", "<AppHdr/><AppHdr/>", &message, &format!("<AppHdr/>{message}")] {
+        let document = format!("{prefix}{message}");
+        assert!(zledger_iso20022::parse_message(document.as_bytes()).is_err(), "{prefix}");
     }
 }

@@ -93,7 +93,7 @@ fn ids_and_digests_are_stable() {
     let instruction = parse_instruction(edit_message(&[])).unwrap();
     let digest = Ledger::new().create_transfer(&instruction).get_payment().unwrap().digest;
     assert_eq!(u64::from_be_bytes(digest), 0xe942_a268_f658_c325);
-    let ledger = Ledger { version: ProtocolVersion::V1, ..Ledger::new() };
+    let ledger = Ledger::with_version(ProtocolVersion::V1);
     assert_eq!(
         ledger.create_transfer(&instruction).get_reference_text().unwrap(),
         format!("E-1 [pacs.008 digest=e942a268f658c325 uetr={UETR}]")

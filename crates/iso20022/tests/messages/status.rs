@@ -3,16 +3,19 @@
 use jiff::Timestamp;
 use uuid::Uuid;
 use zledger_iso20022::{
-    Body, PaymentStatus, ReportContext, ReportSummary, StatusQuery, StatusReport, parse_message,
+    Body, PaymentStatus, ReportContext, ReportSummary, SavedReport, StatusQuery, StatusReport,
+    parse_message,
 };
-use zledger_types::{BankId, Position, Reason, RegionId, Status, Transfer, TransferRecord};
+use zledger_types::{
+    Position, ProtocolVersion, Reason, RegionId, Status, Transfer, TransferRecord,
+};
 
 use crate::support::{
     Ledger, UETR, edit_message, format_account, format_message, format_status, format_transaction,
     parse_instruction, parse_payments,
 };
 
-fn parse_query(content: &str) -> StatusQuery {
+pub fn parse_query(content: &str) -> StatusQuery {
     let message = format!(
         "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.028.001.03'><FIToFIPmtStsReq>\
          <GrpHdr><MsgId>Q-1</MsgId></GrpHdr><TxInf>{content}</TxInf></FIToFIPmtStsReq></Document>"
@@ -31,7 +34,7 @@ fn respond_to_query(content: &str, settled: &[Transfer]) -> String {
         |it: &Transfer| TransferRecord { transfer: it.clone(), status: Status::Settled, position };
     let records: Vec<_> = matches.map(create_record).collect();
     let records = Vec::from_iter(&records);
-    format_status(&query.create_report(&records, BankId(1), &Ledger::new().genesis).status)
+    format_status(&query.create_report(&records, Ledger::new().get_query_context()).status)
 }
 
 #[test]
@@ -108,7 +111,7 @@ fn queries_find_payments_and_never_reject_unknown_ones() {
     let by_message = format!("{group}<OrgnlEndToEndId>E-1</OrgnlEndToEndId>");
     let transfers =
         create_transfers(format_message(&vec![format_transaction().replace(UETR, ""); 2]));
-    assert_eq!(respond_to_query(&by_message, &transfers[..1]), "ACSC");
+    assert_eq!(respond_to_query(&by_message, &transfers[..1]), "PDNG NARR");
     assert_eq!(respond_to_query(&by_message, &transfers[1..]), "PDNG NARR");
     assert_eq!(respond_to_query(&by_message, &transfers), "PDNG NARR");
 }
@@ -120,7 +123,7 @@ fn a_report_keeps_text_and_has_a_group_status() {
         let query = parse_query("<OrgnlTxId>&lt;a&gt; &amp; b</OrgnlTxId>");
         zledger_iso20022::TransactionReport {
             status,
-            ..query.create_report(&[], BankId(1), genesis)
+            ..query.create_report(&[], Ledger::new().get_query_context())
         }
     };
     let reason = parse_instruction(edit_message(&[("12.50", &"x ".repeat(200))])).unwrap_err();
@@ -131,12 +134,39 @@ fn a_report_keeps_text_and_has_a_group_status() {
         receipts: Vec::new(),
     };
     let (id, time, region) = (Uuid::nil(), Timestamp::UNIX_EPOCH, RegionId(0));
-    let summary =
-        ReportSummary::parse(&report.encode(ReportContext { id, time, genesis, region })).unwrap();
+    let summary = ReportSummary::parse(&report.encode(ReportContext {
+        id,
+        time,
+        genesis,
+        region,
+        version: ProtocolVersion::LATEST,
+    }))
+    .unwrap();
     assert_eq!((&*summary.group.original_id, &*summary.group.status), ("M-1", "PART"));
     assert_eq!(summary.transactions[0].original_id, "<a> & b");
     assert_eq!(summary.transactions[1].reason.as_deref(), Some("AM12"));
     assert_eq!(summary.transactions[1].detail.as_deref(), Some(reason.detail.trim_end()));
+}
+
+#[test]
+fn a_group_is_partly_accepted_only_if_a_payment_is_settled() {
+    let (ledger, message) = (Ledger::new(), edit_message(&[("12.50", "0")]));
+    let reason = parse_instruction(&message).unwrap_err();
+    let create_report = || parse_query("").create_report(&[], ledger.get_query_context());
+    for (version, expected) in [(ProtocolVersion::V3, "PART"), (ProtocolVersion::V4, "")] {
+        let status = PaymentStatus::Rejected(reason.clone());
+        let rejected = zledger_iso20022::TransactionReport { status, ..create_report() };
+        let report = StatusReport {
+            original: parse_message(message.as_bytes()).unwrap().header,
+            transactions: Ok(vec![create_report(), rejected]),
+            receipts: Vec::new(),
+        };
+        let (id, time, region, genesis) = (Uuid::nil(), ledger.time, RegionId(0), &ledger.genesis);
+        let bytes = report.encode(ReportContext { id, time, genesis, region, version });
+        let summary = ReportSummary::parse(&bytes).unwrap();
+        assert_eq!(summary.group.status, expected);
+        assert!(summary.to_batch_reply().is_ok());
+    }
 }
 
 #[test]
@@ -145,7 +175,7 @@ fn a_query_for_a_whole_message_is_not_rejected() {
                    </OrgnlMsgId><OrgnlMsgNmId>pacs.008</OrgnlMsgNmId></OrgnlGrpInf></FIToFIPmtStsReq>";
     let body = parse_message(message.as_bytes()).unwrap().body;
     let Ok(Body::StatusQueries(mut queries)) = body else { panic!("{body:?}") };
-    let report = queries.remove(0).create_report(&[], BankId(1), &Ledger::new().genesis);
+    let report = queries.remove(0).create_report(&[], Ledger::new().get_query_context());
     assert_eq!(format_status(&report.status), "PDNG NARR");
 }
 
@@ -190,12 +220,18 @@ fn a_report_is_proven_only_by_one_receipt_for_each_of_its_payments() {
             TransferRecord { transfer: transfer.clone(), status: Status::Settled, position };
         let query = || parse_query(&format!("<OrgnlUETR>{UETR}</OrgnlUETR>"));
         let reports =
-            (0..count).map(|_| query().create_report(&[&record], BankId(1), &ledger.genesis));
+            (0..count).map(|_| query().create_report(&[&record], ledger.get_query_context()));
         let original = parse_message(edit_message(&[]).as_bytes()).unwrap().header;
         let report =
             StatusReport { original, transactions: Ok(reports.collect()), receipts: Vec::new() };
         let (id, time, region) = (Uuid::nil(), Timestamp::UNIX_EPOCH, RegionId(0));
-        let bytes = report.encode(ReportContext { id, time, genesis: &ledger.genesis, region });
+        let bytes = report.encode(ReportContext {
+            id,
+            time,
+            genesis: &ledger.genesis,
+            region,
+            version: ledger.version,
+        });
         ReportSummary::parse(&bytes)
             .unwrap()
             .check_message(message.as_bytes(), |_| Some(&transfer))
@@ -207,4 +243,47 @@ fn a_report_is_proven_only_by_one_receipt_for_each_of_its_payments() {
     for edit in [("M-1", "M-2"), ("12.50", "125.00"), ("Erika", "Max"), ("0f8f", "1f8f")] {
         assert!(!check_report(&edit_message(&[edit]), 1), "{edit:?}");
     }
+}
+
+#[test]
+fn a_query_does_not_deny_a_placeholder_payment_of_release_0_1() {
+    let reference = Some("NOTPROVIDED [pacs.008 digest=084e4a751f1abe8f]".into());
+    let transfer = Transfer { reference, ..crate::versions::create_placeholder_transfer() };
+    let query = "<OrgnlGrpInf><OrgnlMsgId>M-1</OrgnlMsgId><OrgnlMsgNmId>pacs.008</OrgnlMsgNmId>\
+                 </OrgnlGrpInf><OrgnlEndToEndId>NOTPROVIDED</OrgnlEndToEndId>\
+                 <OrgnlTxId>NOTPROVIDED</OrgnlTxId>";
+    assert_eq!(respond_to_query(query, &[]), "PDNG NARR");
+    assert_eq!(respond_to_query(query, &[transfer]), "PDNG NARR");
+    let query = query.replace("<OrgnlEndToEndId>NOTPROVIDED", "<OrgnlEndToEndId>E-1");
+    assert_eq!(respond_to_query(&query, &[]), "PDNG NARR");
+    assert_eq!(
+        respond_to_query(&query, &[crate::versions::create_placeholder_transfer()]),
+        "PDNG NARR"
+    );
+}
+
+/// A known issue: this reply of release 0.2 has the same bytes as a report with an edited `TxId`.
+#[test]
+#[should_panic(expected = "OrgnlTxId differs from the receipt")]
+fn a_report_of_release_0_2_about_another_transaction_id_verifies() {
+    let (ledger, message) = (Ledger::new(), edit_message(&[("<UETR>", "<TxId>T-1</TxId><UETR>")]));
+    let transfer = ledger.create_transfer(&parse_instruction(message.clone()).unwrap());
+    let position = Position { height: 1, index: 0 };
+    let record = TransferRecord { transfer, status: Status::Settled, position };
+    let mut transaction = parse_query(&format!("<OrgnlUETR>{UETR}</OrgnlUETR>"))
+        .create_report(&[&record], ledger.get_query_context());
+    transaction.ids.transaction_id = Some("T-2".into());
+    let original = parse_message(message.as_bytes()).unwrap().header;
+    let report =
+        StatusReport { original, transactions: Ok(vec![transaction]), receipts: Vec::new() };
+    let (id, time, region) = (Uuid::nil(), Timestamp::UNIX_EPOCH, RegionId(0));
+    let bytes = report.encode(ReportContext {
+        id,
+        time,
+        genesis: &ledger.genesis,
+        region,
+        version: ledger.version,
+    });
+    let transfers = [Some(&record.transfer)].into_iter();
+    SavedReport::parse(&bytes).unwrap().check_transfers(transfers, &ledger.genesis).unwrap();
 }

@@ -2,11 +2,12 @@
 
 use jiff::Timestamp;
 use zledger_iso20022::{
-    Body, Instruction, Payment, PaymentStatus, Router, RoutingContext, StatusReason, parse_message,
+    Body, Instruction, Payment, PaymentStatus, QueryContext, Router, RoutingContext, StatusReason,
+    parse_message,
 };
 use zledger_types::{
-    BankId, Directory, DirectoryChange, Genesis, ProtocolVersion, PublicKey, Reason, Region,
-    Status, Transfer,
+    BankId, Directory, DirectoryChange, Genesis, ProtocolVersion, PublicKey, Reason, Reference,
+    Region, Status, Transfer,
 };
 
 pub const UETR: &str = "0f8fad5b-d9cb-469f-a165-70867728950e";
@@ -29,7 +30,7 @@ impl Ledger {
         };
         let regions = vec![create_region("sg", &[1, 2]), create_region("fra", &[3])];
         let genesis = Genesis::new(regions).unwrap();
-        let (version, time) = (ProtocolVersion::V2, "2026-03-02T12:00:00Z".parse().unwrap());
+        let (version, time) = (ProtocolVersion::LATEST, "2026-03-02T12:00:00Z".parse().unwrap());
         let mut ledger = Self { directory: Directory::new(&genesis), genesis, version, time };
         for (bic, account) in
             [("AAAASGSG", "sg:1:10"), ("BBBBSGSG", "sg:2:20"), ("CCCCDEFF", "fra:3:30")]
@@ -45,13 +46,44 @@ impl Ledger {
         self.directory.apply(&self.genesis, &change).unwrap();
     }
 
-    /// Returns the transfer that bank 1 would submit.
+    pub fn get_query_context(&self) -> QueryContext<'_> {
+        QueryContext { genesis: &self.genesis, directory: &self.directory, bank: BankId(1) }
+    }
+
+    /// Returns a ledger that was created with `version`, and still has it.
+    pub fn with_version(version: ProtocolVersion) -> Self {
+        let ledger = Self::new();
+        let genesis = Genesis::with_protocol_version(ledger.genesis.regions().to_vec(), version);
+        Self { genesis: genesis.unwrap(), version, ..ledger }
+    }
+
+    /// Returns a ledger that was created with version 1, and has the latest.
+    pub fn create_upgraded() -> Self {
+        Self { version: ProtocolVersion::LATEST, ..Self::with_version(ProtocolVersion::V1) }
+    }
+
+    /// Returns the transfer that bank 1 would submit, in the form that the release of `self.version`
+    /// wrote.
     pub fn create_transfer(&self, instruction: &Instruction) -> Transfer {
         let Self { ref genesis, ref directory, version, time } = *self;
         let time_ms = time.as_millisecond() as u64;
-        let router =
-            Router::new(RoutingContext { genesis, directory, version, time_ms }, BankId(1));
-        router.unwrap().route_payment(instruction).create_transfer(instruction, true)
+        let router = Router::new(RoutingContext { genesis, directory, time_ms }, BankId(1));
+        let transfer =
+            router.unwrap().route_payment(instruction).create_transfer(instruction, true);
+        if version >= ProtocolVersion::V4 {
+            return transfer;
+        }
+        let mut payment = transfer.get_payment().unwrap().into_owned();
+        let (has_uetr, has_own_id) = (payment.uetr.is_some(), payment.has_own_id());
+        payment.origin.take_if(|origin| {
+            let has_date = !has_uetr && origin.settlement_day.is_some();
+            version < ProtocolVersion::V3 || !(origin.is_flagged || !has_own_id || has_date)
+        });
+        let reference = match version {
+            ProtocolVersion::V1 => Reference::Text(payment.to_summary().unwrap().into()),
+            _ => Reference::Payment(payment.into()),
+        };
+        Transfer { reference: Some(reference.into()), ..transfer }
     }
 
     /// Returns the accounts and any deadline of the payment in `message`, or the code of its

@@ -88,6 +88,51 @@ fn a_date_without_an_offset_is_in_the_zone_of_the_creation_time() {
 }
 
 #[test]
+fn a_time_in_another_zone_falls_within_the_settlement_date() {
+    for (now, date, name, time, expected) in [
+        ("2026-03-02T23:30:00Z", "2026-03-03+08:00", "RjctTm", "23:25:00Z", "TM01"),
+        ("2026-03-02T23:30:00Z", "2026-03-03+08:00", "RjctTm", "23:35:00Z", "2026-03-02T23:35:00Z"),
+        ("2026-03-02T23:30:00Z", "2026-03-03+08:00", "TillTm", "16:00:00Z", "2026-03-03T16:00:00Z"),
+        ("2026-03-02T23:30:00Z", "2026-03-03+08:00", "FrTm", "16:00:00Z", DEFAULT_ROUTE),
+        ("2026-03-03T01:00:00Z", "2026-03-02-05:00", "RjctTm", "01:05:00Z", "2026-03-03T01:05:00Z"),
+        ("2026-03-03T01:00:00Z", "2026-03-02-05:00", "FrTm", "01:05:00Z", "DT04"),
+    ] {
+        let ledger = Ledger { time: now.parse().unwrap(), ..Ledger::new() };
+        let limits = format_date(date) + &format_time(name, time);
+        let route = ledger.route_message(&format_limited_message("", &limits));
+        assert!(route.ends_with(expected), "{limits}: {route}");
+    }
+}
+
+#[test]
+fn a_limit_in_another_zone_follows_the_start_time() {
+    let times = "<SttlmTmReq><FrTm>07:00:00+08:00</FrTm><RjctTm>17:00:00Z</RjctTm></SttlmTmReq>";
+    let ledger = Ledger { time: "2026-03-01T23:30:00Z".parse().unwrap(), ..Ledger::new() };
+    for date in [String::new(), format_date("2026-03-02"), format_date("2026-03-02+08:00")] {
+        let route = ledger.route_message(&format_limited_message("", &(date + times)));
+        assert_eq!(route, format!("{DEFAULT_ROUTE} 2026-03-02T17:00:00Z"));
+    }
+}
+
+#[test]
+fn a_date_in_an_unknown_zone_begins_by_the_clock_of_the_sender() {
+    let ledger = Ledger { time: "2026-03-02T22:00:00Z".parse().unwrap(), ..Ledger::new() };
+    let format_start = |time| format_date("2026-03-03") + &format_time("FrTm", time);
+    for (creation_time, limits, expected) in [
+        ("2026-03-03T06:00:00", format_date("2026-03-03"), DEFAULT_ROUTE),
+        ("2026-03-03T06:00:00", format_start("05:00:00"), DEFAULT_ROUTE),
+        ("2026-03-03T06:00:00", format_start("07:00:00"), "DT04"),
+        ("2026-03-03T06:00:00", format_date("2026-03-03+00:00"), "DT04"),
+        ("2026-03-02T23:00:00", format_date("2026-03-03"), "DT04"),
+        ("2026-03-09T06:00:00", format_date("2026-03-04"), "DT04"),
+    ] {
+        let message =
+            format_limited_message("", &limits).replace("2026-03-01T10:00:00", creation_time);
+        assert_eq!(ledger.route_message(&message), expected, "{creation_time} {limits}");
+    }
+}
+
+#[test]
 fn two_clocks_must_agree_on_the_result() {
     let instruction = parse_instruction(format_limited_message("", &format_date("2026-03-03")));
     let (instruction, now_ms) = (instruction.unwrap(), Ledger::new().time.as_millisecond() as u64);
@@ -130,4 +175,12 @@ fn settlement_instructions_are_honoured_or_rejected() {
     assert_eq!(Ledger::new().route_message(&contradicted), "AC02");
     let original = Ledger::new().create_transfer(&parse_instruction(&message).unwrap());
     assert_eq!(get_resend_status(&message.replace("sg:1:7", "sg:1:8"), &original), "RJCT AM05");
+}
+
+#[test]
+fn a_rejected_payment_is_recorded_with_the_default_account() {
+    let instruction = parse_instruction(format_limited_message("", &format_date("2999-01-01")));
+    let ledger = Ledger::new();
+    let account = ledger.create_transfer(&instruction.unwrap()).debit_account;
+    assert_eq!(ledger.genesis.format_account_id(account), "sg:1:10");
 }

@@ -1,15 +1,39 @@
-//! What each protocol version stores, and resends of what an earlier one stored.
+//! What each protocol version stores, and resends of what an earlier release stored.
 
-use zledger_iso20022::adopt_placeholder_record;
-use zledger_types::{ProtocolVersion, Transfer};
+use zledger_api::{
+    Direction, EntryKind, Position, StatementEncoder, StatementEntry, StatementLine,
+};
+use zledger_iso20022::{
+    Camt053Encoder, IdentityContext, convert_payment, create_lookup, resolve_payments,
+};
+use zledger_types::{DebitScope, ProtocolVersion, RegionId, Transfer};
 
+use crate::chain::Chain;
+use crate::resends::{
+    COPIES, format_copies, format_dated_payment, format_flagged_message, format_payment,
+};
 use crate::support::{
     Ledger, UETR, edit_message, format_account, format_message, format_transaction,
     get_resend_status, parse_instruction, parse_payments,
 };
 
-fn create_version_1_ledger() -> Ledger {
-    Ledger { version: ProtocolVersion::V1, ..Ledger::new() }
+const V1: ProtocolVersion = ProtocolVersion::V1;
+pub const RELEASED_VERSIONS: [ProtocolVersion; 3] = [V1, ProtocolVersion::V2, ProtocolVersion::V3];
+
+/// Returns a chain in which the release of `version` has recorded `message`.
+pub fn create_chain(version: ProtocolVersion, message: &str) -> Chain {
+    let mut chain = Chain::default();
+    chain.record_message(&Ledger::with_version(version), message);
+    chain
+}
+
+/// Returns the statuses of `resend` on an upgraded ledger, and checks that only `ACSC` was paid.
+fn submit_after_upgrade(version: ProtocolVersion, original: &str, resend: &str) -> String {
+    let mut chain = create_chain(version, original);
+    let count = chain.count_settled();
+    let statuses = chain.submit_message(&Ledger::create_upgraded(), resend);
+    assert_eq!(chain.count_settled() - count, statuses.matches("ACSC").count());
+    statuses
 }
 
 #[test]
@@ -28,20 +52,9 @@ fn the_longest_ids_are_stored_unchanged() {
 }
 
 #[test]
-fn version_1_rejects_what_it_cannot_store() {
-    let ledger = create_version_1_ledger();
-    let long_id = edit_message(&[("E-1", &"\u{20ac}".repeat(35))]);
-    assert_eq!(ledger.route_message(&long_id), "FF01");
-    let transfer = ledger.create_transfer(&parse_instruction(&long_id).unwrap());
-    assert_eq!(transfer.get_payment().unwrap().end_to_end_id, "");
-    let placeholder = edit_message(&[(&format!("<UETR>{UETR}</UETR>"), "<TxId>NONREF</TxId>")]);
-    assert_eq!(ledger.route_message(&placeholder), "FF01");
-}
-
-#[test]
 fn a_summary_is_the_original_of_a_resend_whatever_the_rules_are_now() {
     let original = parse_instruction(edit_message(&[])).unwrap();
-    let original = create_version_1_ledger().create_transfer(&original);
+    let original = Ledger::with_version(V1).create_transfer(&original);
     assert_eq!(original.get_version(), ProtocolVersion::V1);
     // A summary's digest covers none of these, and release 0.1 ignored them.
     for addition in [
@@ -56,25 +69,221 @@ fn a_summary_is_the_original_of_a_resend_whatever_the_rules_are_now() {
     assert_eq!(get_resend_status(&edit_message(&[("Erika", "Max")]), &original), "RJCT AM05");
 }
 
-#[test]
-fn a_payment_recorded_under_its_placeholder_is_not_paid_again() {
-    let replace_uetr = |ids| format_transaction().replace(&format!("<UETR>{UETR}</UETR>"), ids);
-    let (placeholder, without_id) = (replace_uetr("<TxId>NOTPROVIDED</TxId>"), replace_uetr(""));
-    let message = format_message(&[placeholder.clone(), without_id.clone(), placeholder]);
-    // What release 0.1 recorded for the first payment.
-    let original = Transfer {
+fn replace_uetr(ids: &str) -> String {
+    format_transaction().replace(&format!("<UETR>{UETR}</UETR>"), ids)
+}
+
+/// Returns what release 0.1 recorded for [`format_transaction`] with only `TxId` `NOTPROVIDED`.
+pub fn create_placeholder_transfer() -> Transfer {
+    Transfer {
         id: "1645a717-0722-87cc-9d31-26913a0ea276".parse::<uuid::Uuid>().unwrap().into(),
         reference: Some("E-1 [pacs.008 digest=084e4a751f1abe8f]".into()),
         ..Ledger::new().create_transfer(&parse_instruction(edit_message(&[])).unwrap())
+    }
+}
+
+#[test]
+fn a_statement_has_the_long_id_of_a_summary_as_in_release_0_1() {
+    let (id, end_to_end_id) = (UETR.parse::<uuid::Uuid>().unwrap(), "\u{652f}".repeat(20));
+    let text = format!("{end_to_end_id} [pacs.008 digest={:016} uetr={UETR}]", 0);
+    let reference = zledger_types::Reference::Text(text.as_str().into());
+    let entry = StatementEntry {
+        number: 1,
+        kind: EntryKind::Credit,
+        direction: Direction::Credit,
+        time: Ledger::new().time,
+        original_time: None,
+        position: Position { region: "sg".into(), height: 1, index: 0 },
+        id,
+        counterparty: Some("sg:1:10".into()),
+        amount: "1.00".into(),
+        balance: "1.00".into(),
+        reference: Some(text),
+        iso20022: reference.get_payment(id.into()).map(convert_payment),
+        reason: None,
     };
-    let list_ids = |message: &str| {
-        let mut payments = parse_payments(message).unwrap();
-        adopt_placeholder_record(&mut payments, &original);
-        let ids = payments.into_iter().map(|it| it.instruction.map(|it| it.id));
-        Vec::from_iter(ids.map(|id| id.map_err(|reason| reason.code.as_str())))
+    let mut output = Vec::new();
+    Camt053Encoder::new(entry.time).encode_line(&StatementLine::Entry(entry), &mut output);
+    assert!(String::from_utf8(output).unwrap().contains(&format!("<EndToEndId>{end_to_end_id}<")));
+}
+
+#[test]
+fn below_version_3_a_resend_gets_its_status_and_a_new_payment_is_withheld() {
+    let [old, new] = ["EndToEndId=E UETR=1", "EndToEndId=F UETR=2"].map(format_payment);
+    for version in RELEASED_VERSIONS {
+        let mut chain = create_chain(version, &format_message(std::slice::from_ref(&old)));
+        let message = format_message(&[old.clone(), new.clone()]);
+        let statuses = chain.submit_message(&Ledger::with_version(version), &message);
+        let expected = match version {
+            ProtocolVersion::V3 => ("ACSC, ACSC", 2),
+            _ => ("ACSC, PDNG NARR", 1),
+        };
+        assert_eq!((&*statuses, chain.records.len()), expected, "{version}");
+    }
+}
+
+#[test]
+fn a_record_of_any_release_is_not_paid_again_by_a_flagged_resend() {
+    // Those records lack an id or `MsgId`, so their releases paid the other resends too.
+    for (version, count) in RELEASED_VERSIONS.into_iter().zip([9, 11, 13]) {
+        for (ids, replacement, _) in COPIES.into_iter().take(count) {
+            let [original, mut resend] = format_copies(ids, replacement, 2);
+            if version == V1 {
+                resend = resend.replace(">F<", ">E<").replace(">7<", ">12.50<");
+            }
+            assert_ne!(
+                submit_after_upgrade(version, &original, &resend),
+                "ACSC",
+                "{version} {ids:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn an_original_is_not_paid_after_a_flagged_resend_that_release_0_3_recorded() {
+    for (ids, replacement, expected) in COPIES {
+        let [original, resend] = format_copies(ids, replacement, 2);
+        assert_eq!(
+            submit_after_upgrade(ProtocolVersion::V3, &resend, &original),
+            expected,
+            "{ids:?}"
+        );
+    }
+}
+
+#[test]
+fn a_record_without_its_own_id_is_not_paid_again_when_the_resend_gains_one() {
+    for version in RELEASED_VERSIONS {
+        for end_to_end_id in ["E", "NOTPROVIDED"] {
+            let format_payments = |ids: &str, day| {
+                let ids = [1, 2].map(|it| ids.replace('#', &it.to_string()));
+                ids.map(|ids| {
+                    format_dated_payment(&format!("EndToEndId={end_to_end_id} {ids}"), day)
+                })
+                .concat()
+            };
+            // The first payment has no record, and the second one has index 1.
+            let mut payments = format_payments("", 1);
+            payments[0] = payments[0].replace("12.50", "0");
+            let original = format_message(&payments);
+            let submit = |message: &str| submit_after_upgrade(version, &original, message);
+            assert_eq!(submit(&original), "RJCT AM01, PDNG NARR");
+            assert_eq!(submit(&format_message(&payments[1..])), "PDNG NARR");
+            for ids in ["UETR=#", "TxId=T-#"] {
+                let payments = format_payments(ids, 2);
+                assert_eq!(submit(&format_message(&payments)), "PDNG DUPL, PDNG DUPL", "{version}");
+                assert_eq!(
+                    submit(&format_flagged_message(&payments[1..])),
+                    "PDNG DUPL",
+                    "{version}"
+                );
+                assert_eq!(submit(&format_message(&payments).replace("M-1", "M-2")), "ACSC, ACSC");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_payment_recorded_under_its_placeholder_is_not_paid_again() {
+    let mut chain = Chain::default();
+    chain.record_transfer(create_placeholder_transfer());
+    let placeholder = replace_uetr("<TxId>NOTPROVIDED</TxId>");
+    let with_uetr = format_transaction().replace("<UETR>", "<TxId>NOTPROVIDED</TxId><UETR>");
+    let other = with_uetr.replace("Erika", "Max").replace("0f8f", "1f8f");
+    let message =
+        format_message(&[placeholder.clone(), placeholder.replace("E-1", "E-2"), with_uetr, other]);
+    let statuses = chain.submit_message(&Ledger::create_upgraded(), &message);
+    assert_eq!((&*statuses, chain.records.len()), ("PDNG NARR, PDNG NARR, PDNG DUPL, ACSC", 2));
+}
+
+#[test]
+fn a_client_recognizes_the_record_of_a_payment_without_its_own_id() {
+    let payment = format_payment("EndToEndId=E");
+    for version in RELEASED_VERSIONS {
+        let chain = create_chain(
+            version,
+            &format_message(&[payment.replace("12.50", "0"), payment.clone()]),
+        );
+        let message = format_message(std::slice::from_ref(&payment));
+        let messages = [message.replace("M-1", "M-2"), message.replace("Erika", "Max"), message];
+        let results = messages
+            .map(|it| parse_instruction(it).unwrap().is_recorded_as(&chain.records[0].transfer));
+        assert_eq!(results, [false, false, true], "{version}");
+    }
+}
+
+/// Returns the status of a payment with the UETR of a record of `version`, and another `TxId`.
+fn submit_other_transaction_id(version: ProtocolVersion) -> String {
+    let original = edit_message(&[("<UETR>", "<TxId>T-1</TxId><UETR>")]);
+    let resend = original.replace("T-1", "T-2");
+    create_chain(version, &original).submit_message(&Ledger::create_upgraded(), &resend)
+}
+
+#[test]
+fn later_versions_tell_payments_apart_by_their_second_id() {
+    for version in ProtocolVersion::list_supported().filter(|&it| it > V1) {
+        assert_eq!(submit_other_transaction_id(version), "RJCT AM05", "{version}");
+    }
+}
+
+/// A known issue: a summary has no trace of the `TxId` beside a UETR.
+#[test]
+#[should_panic(expected = "an unpaid payment is reported as settled")]
+fn an_earlier_summary_tells_payments_apart_by_their_second_id() {
+    assert_ne!(submit_other_transaction_id(V1), "ACSC", "an unpaid payment is reported as settled");
+}
+
+#[test]
+fn a_summary_is_not_paid_again_by_a_resend_that_keeps_only_its_transaction_id() {
+    for id in ["E", "NOTPROVIDED", &"\u{20ac}".repeat(15)] {
+        let format_with_ids = |ids, day| {
+            format_message(&format_dated_payment(&format!("EndToEndId={id} {ids}"), day))
+        };
+        let original = format_with_ids("TxId=T UETR=1", 1);
+        for (resend, expected) in [
+            (format_with_ids("TxId=T", 1), "PDNG DUPL"),
+            (format_with_ids("TxId=T", 2), "PDNG DUPL"),
+            (format_with_ids("TxId=U", 2).replace("12.50", "7"), "ACSC"),
+            (format_with_ids("TxId=U UETR=2", 2), "ACSC"),
+        ] {
+            assert_eq!(submit_after_upgrade(V1, &original, &resend), expected, "{resend}");
+        }
+    }
+}
+
+#[test]
+fn a_payment_whose_id_release_0_1_has_shortened_is_not_paid_again_under_another_uetr() {
+    let transfer =
+        Ledger::with_version(V1).create_transfer(&parse_instruction(edit_message(&[])).unwrap());
+    let long_id = "\u{20ac}".repeat(35);
+    let summary = transfer.get_reference_text().unwrap().replace("E-1", &long_id[..63]);
+    let mut chain = Chain::default();
+    chain.record_transfer(Transfer { reference: Some(summary.into()), ..transfer });
+    let resend = format_flagged_message(&[format_payment(&format!("EndToEndId={long_id} UETR=1"))]);
+    let distinct = resend.replace(&long_id, "F");
+    let statuses =
+        [resend, distinct].map(|it| chain.submit_message(&Ledger::create_upgraded(), &it));
+    assert_eq!(statuses, ["PDNG DUPL", "ACSC"]);
+}
+
+#[test]
+fn a_resend_does_not_depend_on_the_time() {
+    let message =
+        edit_message(&[("<ChrgBr>", "<XpryDtTm>2026-03-02T13:00:00Z</XpryDtTm><ChrgBr>")]);
+    let (version, mut payments) = (ProtocolVersion::LATEST, parse_payments(&message).unwrap());
+    let records = create_chain(version, &message).find_payments(&create_lookup(&payments));
+    let context = IdentityContext {
+        region: RegionId(0),
+        is_home_region: true,
+        debit_scope: DebitScope::Home,
+        version,
+        initial_version: version,
     };
-    let fallback_id = parse_instruction(format_message(&[without_id])).unwrap().id;
-    assert_eq!(list_ids(&message), [Ok(original.id), Ok(fallback_id), Err("AM05")]);
-    let other_ids = list_ids(&message.replace("Erika", "Max"));
-    assert!(other_ids.iter().all(|id| id.is_ok_and(|id| id != original.id)), "{other_ids:?}");
+    resolve_payments(&mut payments, &records, context);
+    let instructions = [parse_instruction(&message), payments.remove(0).instruction];
+    assert_eq!(
+        instructions.map(|it| it.unwrap().has_same_schedule_at([0, 1 << 42])),
+        [false, true]
+    );
 }

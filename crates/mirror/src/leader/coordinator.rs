@@ -1,4 +1,5 @@
-//! Chooses the checkpoint that the holders are to reach, and proposes it once a majority has it.
+//! Chooses the checkpoint that the holders are to reach, and proposes it once a majority of the
+//! voters has it. After any minority's crash, some replica then still serves it.
 //!
 //! A holder can only pin a checkpoint at which it stops, so the leader gives all of them the same
 //! target, and keeps it until it is readable or evidently out of reach.
@@ -8,18 +9,19 @@ use std::collections::BTreeMap;
 use zledger_types::{Control, RegionId, RegionView};
 
 use super::Context;
-use super::assignment::{MirrorReplicaAssigner, REPORT_TIMEOUT_MS};
 use super::feed::Feed;
 use crate::message::{MirrorReplicaMessage, MirrorReplicaStatus, SessionId};
 use crate::target::Target;
 use crate::{MirrorConfig, MirrorOutput};
 
+/// A holder is unresponsive after this long without a status.
+const REPORT_TIMEOUT_MS: u64 = 2000;
 /// Bounds the rate of the holders' commits.
 const MIN_TARGET_INTERVAL_MS: u64 = 700;
 /// A target may be unreachable, such as after a scan at a later height.
 const TARGET_TIMEOUT_MS: u64 = 2500;
 const TARGET_RETRANSMISSION_TIMEOUT_MS: u64 = 250;
-/// An origin whose head is the same in this many checkpoints is cut off, and no longer waited for.
+/// An origin whose head is the same in this many checkpoints is cut off.
 const CUT_OFF_CHECKPOINT_COUNT: u64 = 10;
 
 struct MirrorReplicaProgress {
@@ -37,7 +39,6 @@ pub struct Coordinator {
     scan_ids: SessionId,
     /// For each region, its height in the last target and the first target with that height.
     head_ages: BTreeMap<usize, (u64, u64)>,
-    pub assigner: MirrorReplicaAssigner,
     pub feeds: BTreeMap<RegionId, Feed>,
 }
 
@@ -50,14 +51,12 @@ impl Coordinator {
             proposed_number: 0,
             scan_ids: SessionId { term, sequence: 0 },
             head_ages: BTreeMap::new(),
-            assigner: MirrorReplicaAssigner::new(config.mirror_replica_count, term),
             feeds: config.iter_origins().map(|origin| (origin, Feed::new(origin))).collect(),
         }
     }
 
     /// `status` must have one origin per region.
     pub fn handle_status(&mut self, now_ms: u64, mirror_replica: u8, status: MirrorReplicaStatus) {
-        self.assigner.handle_report(now_ms, mirror_replica, Some(&status));
         for (origin, feed) in &mut self.feeds {
             feed.handle_status(now_ms, mirror_replica, status.origins[origin.index()]);
         }
@@ -69,11 +68,8 @@ impl Coordinator {
 
     pub fn poll(&mut self, context: &mut Context, view: &RegionView) {
         let now_ms = context.now_ms;
-        self.assigner.poll(now_ms, view.readable_checkpoint, context.outbox);
-        self.mirror_replicas.retain(|&mirror_replica, progress| {
-            self.assigner.is_mirror_replica(mirror_replica)
-                && now_ms < progress.heard_at_ms + REPORT_TIMEOUT_MS
-        });
+        self.mirror_replicas
+            .retain(|_, progress| now_ms < progress.heard_at_ms + REPORT_TIMEOUT_MS);
         self.propose_if_durable(context, view);
         self.update_target(now_ms, view);
         let Some(target) = &self.target else { return };
@@ -92,20 +88,27 @@ impl Coordinator {
                 *feed = Feed::new(*origin);
                 continue;
             };
-            let heights = (self.mirror_replicas.iter()).map(|(&mirror_replica, progress)| {
-                (mirror_replica, progress.status.origins[origin.index()].height)
-            });
-            feed.poll(context, head, heights.collect(), &mut self.scan_ids);
+            let heights: BTreeMap<_, _> = (self.mirror_replicas.iter())
+                .map(|(&mirror_replica, progress)| {
+                    (mirror_replica, progress.status.origins[origin.index()].height)
+                })
+                .collect();
+            // Once a majority has the head, it becomes readable and the others copy it locally.
+            let members = view.membership.get_current();
+            let voter_heights = members.list_voters().filter_map(|voter| heights.get(&voter));
+            let reached_count = voter_heights.filter(|&&it| it >= head.accounts_height).count();
+            let needs_relay = head.is_optional && reached_count < members.get_majority();
+            feed.poll(context, head, heights, needs_relay, &mut self.scan_ids);
         }
     }
 
     fn propose_if_durable(&mut self, context: &mut Context, view: &RegionView) {
-        let member_count = view.membership.get_current().members.len();
-        let majority = member_count.min(context.config.mirror_replica_count.into()) / 2 + 1;
+        let members = view.membership.get_current();
+        let majority = members.get_majority();
         let iter_numbers = || {
-            self.mirror_replicas
-                .values()
-                .flat_map(|mirror_replica| &mirror_replica.status.checkpoints)
+            let mirror_replicas =
+                members.list_voters().filter_map(|voter| self.mirror_replicas.get(&voter));
+            mirror_replicas.flat_map(|mirror_replica| &mirror_replica.status.checkpoints)
         };
         let durable = iter_numbers()
             .filter(|&&number| number > self.proposed_number.max(view.readable_checkpoint))
@@ -130,7 +133,7 @@ impl Coordinator {
         }
     }
 
-    /// A cut-off origin cannot answer a scan, so waiting for it would freeze every other origin.
+    /// A cut-off origin cannot answer a scan, so holders that have all lost it must not wait for it.
     fn mark_cut_off_origins(&mut self, target: &mut Target) {
         for (origin, head) in target.heads.iter_mut().enumerate() {
             let Some(head) = head else { continue };

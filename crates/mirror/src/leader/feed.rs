@@ -1,20 +1,23 @@
 //! Advances the holders' copies of one origin to a target head.
 //!
 //! A holder gets its changes from the first source that has them: the leader's buffer, the
-//! origin's buffer, a third region's buffer if the origin does not reply, and last a scan.
+//! origin's buffer, a third region's buffer if the origin does not reply, and last a scan. While
+//! the origin is cut off, a third region answers that scan from its mirror.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use zledger_types::{PriorityClass, RegionId};
 
 use super::Context;
-use super::scan_receiver::ScanReceiver;
+use super::scan_receiver::{Relay, ScanReceiver};
 use crate::change_buffer::Delta;
 use crate::message::{MirrorReplicaMessage, OriginStatus, RegionMessage, SessionId};
 use crate::target::TargetHead;
 
 const DELTA_RETRANSMISSION_TIMEOUT_MS: u64 = 500;
 const PULL_TIMEOUT_MS: u64 = 1000;
+/// An unanswered pull is probed after this long, so that its loss is known by its timeout.
+const PROBE_DELAY_MS: u64 = PULL_TIMEOUT_MS / 2;
 /// The interval between pulls while a replay has priority.
 const DEFERRED_PULL_INTERVAL_MS: u64 = 3000;
 
@@ -24,13 +27,19 @@ struct Gap {
     pulled_at_ms: Option<u64>,
     /// The origin's buffer does not have the successor either.
     needs_scan: bool,
+    /// A third region's buffer does not have it.
+    needs_relayed_scan: bool,
 }
 
 /// See the module documentation.
 pub struct Feed {
     origin: RegionId,
     gaps: BTreeMap<u64, Gap>,
+    /// The time of each pull whose reply may still arrive, by region and `since_height`.
+    pending_pulls: BTreeMap<(RegionId, u64), u64>,
     next_deferred_pull_at_ms: u64,
+    /// The third regions that have replied without deltas, in the order in which they get a scan.
+    relays: VecDeque<RegionId>,
     /// For each holder, the `since_height` and the time of the last delta.
     sent_deltas: BTreeMap<u8, (u64, u64)>,
     /// A holder takes part in at most one.
@@ -42,7 +51,9 @@ impl Feed {
         Self {
             origin,
             gaps: BTreeMap::new(),
+            pending_pulls: BTreeMap::new(),
             next_deferred_pull_at_ms: 0,
+            relays: VecDeque::new(),
             sent_deltas: BTreeMap::new(),
             scans: BTreeMap::new(),
         }
@@ -52,10 +63,27 @@ impl Feed {
         self.scans.values_mut().for_each(|scan| scan.handle_status(now_ms, mirror_replica, status));
     }
 
-    /// Records that a pull from the origin did not give the successor of `since_height`.
-    pub fn handle_origin_miss(&mut self, since_height: u64) {
-        if let Some(gap) = self.gaps.get_mut(&since_height) {
-            gap.needs_scan = true;
+    pub fn handle_pull_reply(
+        &mut self,
+        context: &mut Context,
+        from: RegionId,
+        since_height: u64,
+        deltas: Vec<Delta>,
+    ) {
+        self.pending_pulls.remove(&(from, since_height));
+        let buffer = &mut context.buffers[self.origin.index()];
+        deltas.into_iter().for_each(|delta| buffer.insert(delta));
+        if let Some(gap) = self.gaps.get_mut(&since_height)
+            && !buffer.has_successor(since_height)
+        {
+            if from == self.origin {
+                gap.needs_scan = true;
+            } else {
+                gap.needs_relayed_scan = true;
+                if !self.relays.contains(&from) {
+                    self.relays.push_back(from);
+                }
+            }
         }
     }
 
@@ -63,15 +91,18 @@ impl Feed {
         !self.scans.is_empty() || self.gaps.values().any(|gap| gap.needs_scan)
     }
 
-    /// `heights` maps each responsive holder to its height.
+    /// `heights` maps each responsive holder to its height. `needs_relay` allows scans from third
+    /// regions.
     pub fn poll(
         &mut self,
         context: &mut Context,
         head: TargetHead,
         mut heights: BTreeMap<u8, u64>,
+        needs_relay: bool,
         session_ids: &mut SessionId,
     ) {
-        self.scans.retain(|_, scan| scan.poll(context.now_ms, context.outbox));
+        self.scans.retain(|_, scan| scan.poll(context.now_ms, needs_relay, context.outbox));
+        self.remove_lost_pulls(context);
         heights.retain(|&mirror_replica, &mut height| {
             height < head.accounts_height
                 && !self.scans.values().any(|s| s.has_mirror_replica(mirror_replica))
@@ -85,8 +116,25 @@ impl Feed {
             self.pull_if_due(context, head, height);
         }
         if !context.should_defer {
-            self.start_scan_if_needed(context.now_ms, uncovered, session_ids);
+            let max_relayed_height = needs_relay.then_some(head.height);
+            self.start_scan_if_needed(context.now_ms, uncovered, max_relayed_height, session_ids);
         }
+    }
+
+    /// The reply to a probe shows that the link works now. A flapping one may fail again before the
+    /// next timeout, so a pull that the origin has missed is repeated at once.
+    fn remove_lost_pulls(&mut self, context: &mut Context) {
+        self.pending_pulls.retain(|&(region, since_height), &mut at_ms| {
+            let is_lost = context.now_ms >= at_ms + PROBE_DELAY_MS
+                && context.poll_is_drained(region, PriorityClass::Control, at_ms);
+            if is_lost
+                && region == self.origin
+                && let Some(gap) = self.gaps.get_mut(&since_height)
+            {
+                gap.pulled_at_ms = None;
+            }
+            !is_lost
+        });
     }
 
     fn send_deltas(
@@ -131,7 +179,15 @@ impl Feed {
         let is_retry = gap.pulled_at_ms.replace(now_ms).is_some();
         // Pulling past the end of this gap fills later gaps in the same round trip.
         let max_height = head.accounts_height;
-        for region in context.config.iter_origins().filter(|&region| is_retry || region == origin) {
+        let may_relay = is_retry && context.has_linked_pushes;
+        for region in context.config.iter_origins().filter(|&region| may_relay || region == origin)
+        {
+            // A further reply would only wait behind the overdue one.
+            let mut pending = self.pending_pulls.range((region, 0)..=(region, u64::MAX));
+            if pending.any(|(_, at_ms)| now_ms >= at_ms + PULL_TIMEOUT_MS) {
+                continue;
+            }
+            self.pending_pulls.insert((region, since_height), now_ms);
             let message = RegionMessage::Pull { origin, since_height, max_height };
             context.outbox.send_to_region(region, PriorityClass::Control, message);
         }
@@ -142,13 +198,22 @@ impl Feed {
         &mut self,
         now_ms: u64,
         mut heights: BTreeMap<u8, u64>,
+        max_relayed_height: Option<u64>,
         session_ids: &mut SessionId,
     ) {
-        let Some((&gap_height, _)) = self.gaps.iter().rfind(|(_, gap)| gap.needs_scan) else {
-            return;
-        };
+        let Some((gap_height, relay)) = self.select_scan(max_relayed_height) else { return };
         heights.retain(|_, height| *height <= gap_height && (*height == 0) == (gap_height == 0));
         let id = session_ids.allocate_next();
-        self.scans.insert(id, ScanReceiver::new(now_ms, self.origin, id, &heights));
+        self.scans.insert(id, ScanReceiver::new(now_ms, self.origin, relay, id, &heights));
+    }
+
+    /// Returns the height of the gap to scan, and the third region to ask instead of the origin.
+    fn select_scan(&mut self, max_relayed_height: Option<u64>) -> Option<(u64, Option<Relay>)> {
+        if let Some((&height, _)) = self.gaps.iter().rfind(|(_, gap)| gap.needs_scan) {
+            return Some((height, None));
+        }
+        let max_height = max_relayed_height?;
+        let (&height, _) = self.gaps.iter().rfind(|(_, gap)| gap.needs_relayed_scan)?;
+        Some((height, Some(Relay { region: self.relays.pop_front()?, max_height })))
     }
 }

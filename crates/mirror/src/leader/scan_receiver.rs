@@ -7,7 +7,8 @@ use zledger_types::{PriorityClass, RegionId};
 use super::scan_sender::WINDOW_CHUNKS;
 use super::send_cursor::SendCursor;
 use crate::message::{
-    MirrorReplicaMessage, OriginStatus, Outbox, RegionMessage, ScanChunk, ScanRequest, SessionId,
+    MirrorReplicaMessage, OriginStatus, Outbox, RegionMessage, RelayScope, ScanChunk, ScanRequest,
+    SessionId,
 };
 
 const MIRROR_REPLICA_WINDOW_CHUNKS: u64 = 1;
@@ -18,9 +19,18 @@ const REQUEST_INTERVAL_MS: u64 = 500;
 /// The scan is abandoned after this long without a new chunk.
 const PROGRESS_TIMEOUT_MS: u64 = 20_000;
 
-/// Acknowledges the origin's chunks, and forwards them to the participating holders.
+/// A third region that is asked for its mirror of the origin.
+#[derive(Clone, Copy)]
+pub struct Relay {
+    pub region: RegionId,
+    /// See [`RelayScope::max_height`].
+    pub max_height: u64,
+}
+
+/// Acknowledges the sender's chunks, and forwards them to the participating holders.
 pub struct ScanReceiver {
     origin: RegionId,
+    relay: Option<Relay>,
     request: ScanRequest,
     sent_request: Option<(ScanRequest, u64)>,
     /// Known from the first chunk.
@@ -39,6 +49,7 @@ impl ScanReceiver {
     pub fn new(
         now_ms: u64,
         origin: RegionId,
+        relay: Option<Relay>,
         scan: SessionId,
         mirror_replicas: &BTreeMap<u8, u64>,
     ) -> Self {
@@ -50,6 +61,7 @@ impl ScanReceiver {
             ScanRequest { scan, since_height, source: None, received_count: 0, written_count: 0 };
         Self {
             origin,
+            relay,
             request,
             sent_request: None,
             height: None,
@@ -59,6 +71,10 @@ impl ScanReceiver {
             lag_sampled_at_ms: now_ms,
             received_at_ms: now_ms,
         }
+    }
+
+    pub fn get_sender(&self) -> RegionId {
+        self.relay.map_or(self.origin, |relay| relay.region)
     }
 
     pub fn has_mirror_replica(&self, mirror_replica: u8) -> bool {
@@ -95,15 +111,17 @@ impl ScanReceiver {
         }
     }
 
-    /// Sends what is due. Returns `false` once the scan has ended.
-    pub fn poll(&mut self, now_ms: u64, outbox: &mut Outbox) -> bool {
+    /// Sends what is due. Returns `false` once the scan has ended. A relayed one ends unless
+    /// `needs_relay`.
+    pub fn poll(&mut self, now_ms: u64, needs_relay: bool, outbox: &mut Outbox) -> bool {
         self.exclude_lagging_mirror_replicas(now_ms);
         let written_count =
             self.mirror_replicas.values().map(SendCursor::get_acknowledged_count).min();
         let is_stalled = now_ms >= self.received_at_ms + PROGRESS_TIMEOUT_MS;
-        let Some(written_count) = written_count.filter(|_| !is_stalled) else {
+        let is_obsolete = self.relay.is_some() && !needs_relay;
+        let Some(written_count) = written_count.filter(|_| !is_stalled && !is_obsolete) else {
             let message = RegionMessage::ScanCancel(self.request.scan);
-            outbox.send_to_region(self.origin, PriorityClass::Control, message);
+            outbox.send_to_region(self.get_sender(), PriorityClass::Control, message);
             return false;
         };
         self.request.written_count = written_count;
@@ -114,8 +132,14 @@ impl ScanReceiver {
         });
         if is_due {
             self.sent_request = Some((self.request, now_ms));
-            let message = RegionMessage::ScanRequest(self.request);
-            outbox.send_to_region(self.origin, PriorityClass::Control, message);
+            let message = match self.relay {
+                Some(Relay { max_height, .. }) => {
+                    let scope = RelayScope { origin: self.origin, max_height };
+                    RegionMessage::RelayedScanRequest(scope, self.request)
+                }
+                None => RegionMessage::ScanRequest(self.request),
+            };
+            outbox.send_to_region(self.get_sender(), PriorityClass::Control, message);
         }
         true
     }
@@ -133,7 +157,8 @@ impl ScanReceiver {
     fn forward_chunks(&mut self, now_ms: u64, outbox: &mut Outbox) {
         for (&mirror_replica, cursor) in &mut self.mirror_replicas {
             let window_end = cursor.get_acknowledged_count() + MIRROR_REPLICA_WINDOW_CHUNKS;
-            let indexes = cursor.poll_indexes(now_ms, window_end.min(self.request.received_count));
+            let end_index = window_end.min(self.request.received_count);
+            let indexes = cursor.poll_indexes(now_ms, end_index, || true);
             for (_, chunk) in self.window.range(indexes) {
                 let message =
                     MirrorReplicaMessage::ScanChunk { origin: self.origin, chunk: chunk.clone() };

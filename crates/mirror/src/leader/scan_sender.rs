@@ -1,12 +1,14 @@
-//! The origin's end of one scan.
+//! The sending end of one scan: the origin, or a third region that relays its mirror of the origin.
 
 use std::collections::BTreeMap;
 
 use zledger_types::{PriorityClass, RegionId};
 
+use super::Context;
 use super::send_cursor::SendCursor;
 use crate::chunk::{Chunk, MAX_CHUNK_ACCOUNTS};
-use crate::message::{Outbox, RegionMessage, ScanChunk, ScanRequest, SessionId};
+use crate::message::{RegionMessage, RelayScope, ScanChunk, ScanRequest, SessionId};
+use crate::store::LayerScan;
 use crate::{AccountScan, MirrorOutput};
 
 /// The largest number of chunks that are sent and not yet written by the holders.
@@ -22,6 +24,8 @@ const ACCOUNT_SCAN_TIMEOUT_MS: u64 = 3000;
 /// Encodes an [`AccountScan`] as fast as the requester's window allows.
 pub struct ScanSender {
     requester: RegionId,
+    /// `None` for a scan of this region's accounts.
+    relayed_origin: Option<RegionId>,
     request: ScanRequest,
     source: SessionId,
     heard_at_ms: u64,
@@ -29,11 +33,14 @@ pub struct ScanSender {
     window: BTreeMap<u64, ScanChunk>,
     encoded_count: u64,
     cursor: SendCursor,
+    last_sent_ms: u64,
 }
 
 enum AccountSource {
     Pending { request_at_ms: u64 },
     Open(AccountScan),
+    Mirror(LayerScan),
+    Damaged,
     Exhausted,
 }
 
@@ -41,6 +48,7 @@ impl ScanSender {
     pub fn new(now_ms: u64, requester: RegionId, request: ScanRequest, source: SessionId) -> Self {
         Self {
             requester,
+            relayed_origin: None,
             request,
             source,
             heard_at_ms: now_ms,
@@ -48,12 +56,29 @@ impl ScanSender {
             window: BTreeMap::new(),
             encoded_count: 0,
             cursor: SendCursor::new(RETRANSMISSION_TIMEOUT_MS),
+            last_sent_ms: 0,
         }
     }
 
-    /// Returns `false` if `request` acknowledges chunks that this sender did not send.
+    /// Makes a new sender read this replica's mirror. Returns `None` if that has nothing for the
+    /// requester, or the origin is stopped.
+    pub fn into_relay(self, context: &Context, scope: RelayScope) -> Option<Self> {
+        if context.view?.peers.get(scope.origin.index())?.alarm.is_some() {
+            return None;
+        }
+        let scan = context.reader.scan_layers(scope, self.request.since_height)?;
+        Some(Self {
+            relayed_origin: Some(scope.origin),
+            accounts: AccountSource::Mirror(scan),
+            ..self
+        })
+    }
+
+    /// Returns `false` if `request` acknowledges chunks that this sender did not send, or the scan
+    /// cannot be completed.
     pub fn handle_request(&mut self, now_ms: u64, request: ScanRequest) -> bool {
         let is_valid = request.source.is_none_or(|source| source == self.source)
+            && !matches!(self.accounts, AccountSource::Damaged)
             && (request.written_count..=self.encoded_count).contains(&request.received_count);
         if is_valid {
             self.heard_at_ms = now_ms;
@@ -76,35 +101,66 @@ impl ScanSender {
         now_ms >= self.heard_at_ms + REQUESTER_TIMEOUT_MS
     }
 
-    /// Encodes at most one chunk, and sends those that are due.
-    pub fn poll(&mut self, now_ms: u64, outbox: &mut Outbox) {
+    /// Encodes at most one chunk, and sends those that are due. `checkpointed_height` is this
+    /// region's height in the latest checkpoint.
+    pub fn poll(&mut self, context: &mut Context, checkpointed_height: u64) {
+        let now_ms = context.now_ms;
         if let AccountSource::Pending { request_at_ms } = &mut self.accounts
             && now_ms >= *request_at_ms
         {
             *request_at_ms = now_ms + ACCOUNT_SCAN_TIMEOUT_MS;
-            outbox.0.push(MirrorOutput::RequestScan { since_height: self.request.since_height });
+            let since_height = self.request.since_height;
+            context.outbox.0.push(MirrorOutput::RequestScan { since_height });
         }
         let window_bytes: usize = self.window.values().map(|c| c.accounts.get_byte_count()).sum();
         if (self.window.len() as u64) < WINDOW_CHUNKS && window_bytes < WINDOW_BYTES {
             self.encode_chunk();
         }
-        for (_, chunk) in self.window.range(self.cursor.poll_indexes(now_ms, self.encoded_count)) {
-            let message = RegionMessage::ScanChunk(chunk.clone());
-            outbox.send_to_region(self.requester, PriorityClass::Background, message);
+        // The last chunk makes the scan durable, so it waits until no restore can discard its seal.
+        // A relayed scan ends at or below a checkpointed head.
+        let is_withheld = self.relayed_origin.is_none()
+            && (self.window.last_key_value())
+                .is_some_and(|(_, chunk)| chunk.is_last && chunk.height > checkpointed_height);
+        let end_index = self.encoded_count - u64::from(is_withheld);
+        let indexes = self.cursor.poll_indexes(now_ms, end_index, || {
+            context.poll_is_drained(self.requester, PriorityClass::Background, self.last_sent_ms)
+        });
+        for (_, chunk) in self.window.range(indexes) {
+            self.last_sent_ms = now_ms;
+            let message = match self.relayed_origin {
+                Some(origin) => RegionMessage::RelayedScanChunk(origin, chunk.clone()),
+                None => RegionMessage::ScanChunk(chunk.clone()),
+            };
+            context.outbox.send_to_region(self.requester, PriorityClass::Background, message);
         }
     }
 
     fn encode_chunk(&mut self) {
-        let AccountSource::Open(scan) = &mut self.accounts else { return };
-        let accounts: Vec<_> = scan.accounts.by_ref().take(MAX_CHUNK_ACCOUNTS).collect();
+        let (height, accounts, is_last) = match &mut self.accounts {
+            AccountSource::Open(scan) => {
+                let accounts: Vec<_> = scan.accounts.by_ref().take(MAX_CHUNK_ACCOUNTS).collect();
+                let is_last = accounts.len() < MAX_CHUNK_ACCOUNTS;
+                (scan.height, Chunk::encode(accounts), is_last)
+            }
+            AccountSource::Mirror(scan) => {
+                let Some((accounts, is_last)) = scan.read_chunk() else {
+                    self.accounts = AccountSource::Damaged;
+                    return;
+                };
+                (scan.height, accounts, is_last)
+            }
+            AccountSource::Pending { .. } | AccountSource::Damaged | AccountSource::Exhausted => {
+                return;
+            }
+        };
         let chunk = ScanChunk {
             scan: self.request.scan,
             source: self.source,
-            since_height: scan.since_height,
-            height: scan.height,
+            since_height: self.request.since_height,
+            height,
             index: self.encoded_count,
-            is_last: accounts.len() < MAX_CHUNK_ACCOUNTS,
-            accounts: Chunk::encode(accounts),
+            is_last,
+            accounts,
         };
         if chunk.is_last {
             self.accounts = AccountSource::Exhausted;

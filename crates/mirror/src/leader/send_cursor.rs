@@ -37,11 +37,17 @@ impl SendCursor {
         }
     }
 
-    /// Returns the indexes to send now, all of them below `end_index`.
-    pub fn poll_indexes(&mut self, now_ms: u64, end_index: u64) -> Range<u64> {
+    /// Returns the indexes to send now, all of them below `end_index`. After a timeout,
+    /// `confirm_loss` decides whether the unacknowledged chunks are sent again.
+    pub fn poll_indexes(
+        &mut self,
+        now_ms: u64,
+        end_index: u64,
+        confirm_loss: impl FnOnce() -> bool,
+    ) -> Range<u64> {
         if self.sent_count == self.acknowledged_count {
             self.timer_started_at_ms = now_ms;
-        } else if now_ms >= self.timer_started_at_ms + self.timeout_ms {
+        } else if now_ms >= self.timer_started_at_ms + self.timeout_ms && confirm_loss() {
             self.sent_count = self.acknowledged_count;
             self.timer_started_at_ms = now_ms;
             self.timeout_ms *= 2;

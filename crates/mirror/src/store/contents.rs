@@ -5,7 +5,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use zledger_types::{AccountId, RemoteAccount};
 
+use super::cursor::AccountCursor;
 use super::layer::Layer;
+use crate::chunk::Chunk;
+use crate::message::{CopyReply, CopyRequest};
 
 /// A checkpoint whose state is retained: no merge removes a layer boundary that it refers to.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,6 +27,23 @@ pub struct PinnedHead {
     pub time_ms: u64,
 }
 
+/// The values at `height` of at least the accounts that changed after an earlier height. A layer has
+/// every account that changed since the layer below it, so the lower layers are not needed.
+pub struct LayerScan {
+    pub height: u64,
+    layers: Vec<Arc<Layer>>,
+    cursor: AccountCursor,
+}
+
+impl LayerScan {
+    /// Returns the next accounts and whether they are the last, or `None` if a layer is damaged.
+    pub fn read_chunk(&mut self) -> Option<(Chunk, bool)> {
+        let accounts = self.cursor.read_chunk();
+        let is_intact = !self.layers.iter().any(|layer| layer.is_corrupted());
+        is_intact.then(|| (accounts, self.cursor.get_next_id().is_none()))
+    }
+}
+
 /// Cheap to clone, which is how it is published to readers.
 #[derive(Clone, Default)]
 pub struct Contents {
@@ -34,17 +54,17 @@ pub struct Contents {
     pub checkpoints: Vec<PinnedCheckpoint>,
     /// The highest checkpoint that is known to be readable.
     pub readable_checkpoint: u64,
+    /// Whether a layer may have data from before protocol version 3, and so from a seal that a
+    /// restore of its origin discarded.
+    pub is_legacy: bool,
 }
 
 impl Contents {
     /// Returns `None` if checkpoint `number` is not pinned, or a layer is damaged.
     pub fn read_account(&self, id: AccountId, number: u64) -> Option<RemoteAccount> {
-        let origin = id.region().index();
-        let checkpoint = self.checkpoints.iter().find(|pinned| pinned.number == number)?;
-        let head = (*checkpoint.heads.get(origin)?)?;
-        let layers = self.layers[origin].iter().filter(|layer| layer.height() <= head.layer_height);
+        let (head, layers) = self.find_state(id.region().index(), number)?;
         let mut account = None;
-        for layer in layers.rev() {
+        for layer in layers.iter().rev() {
             account =
                 layer.find_account(id).inspect_err(|error| layer.mark_corrupted(error)).ok()?;
             if account.is_some() {
@@ -52,6 +72,43 @@ impl Contents {
             }
         }
         Some(RemoteAccount { account, checkpoint: number, as_of_ms: head.time_ms })
+    }
+
+    /// Returns `None` like [`Self::read_account`].
+    pub fn read_accounts(&self, request: CopyRequest) -> Option<CopyReply> {
+        let (head, layers) = self.find_state(request.origin.index(), request.checkpoint)?;
+        let mut cursor = AccountCursor::new(layers, request.first_id);
+        let accounts = cursor.read_chunk();
+        let is_intact = !layers.iter().any(|layer| layer.is_corrupted());
+        let (next_id, is_legacy) = (cursor.get_next_id(), self.is_legacy);
+        is_intact.then_some(CopyReply { request, head, accounts, next_id, is_legacy })
+    }
+
+    /// Scans the layers of `origin` that end in `(since_height, max_height]`, if there is one.
+    /// Legacy layers never leave the region.
+    pub fn scan_layers(
+        &self,
+        origin: usize,
+        since_height: u64,
+        max_height: u64,
+    ) -> Option<LayerScan> {
+        let layers = self.layers.get(origin).filter(|_| !self.is_legacy)?.iter();
+        let is_selected =
+            |layer: &&Arc<Layer>| since_height < layer.height() && layer.height() <= max_height;
+        let layers: Vec<_> = layers.filter(is_selected).cloned().collect();
+        let height = layers.last()?.height();
+        Some(LayerScan {
+            height,
+            cursor: AccountCursor::new(&layers, AccountId::from_bits(0)),
+            layers,
+        })
+    }
+
+    /// Returns the head and the layers of `origin` at checkpoint `number`, if they are pinned.
+    pub fn find_state(&self, origin: usize, number: u64) -> Option<(PinnedHead, &[Arc<Layer>])> {
+        let checkpoint = self.checkpoints.iter().find(|pinned| pinned.number == number)?;
+        let (head, layers) = ((*checkpoint.heads.get(origin)?)?, &self.layers[origin]);
+        Some((head, &layers[..layers.partition_point(|layer| layer.height() <= head.layer_height)]))
     }
 
     /// Returns the height of the highest layer of `origin`, or 0.

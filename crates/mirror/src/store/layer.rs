@@ -1,8 +1,7 @@
 //! Layers: immutable sets of accounts, with their values at one height.
 
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 use zledger_types::{Account, AccountId};
@@ -23,7 +22,7 @@ pub struct LayerDescriptor {
 #[derive(Serialize, Deserialize)]
 pub struct PageEntry {
     first_id: AccountId,
-    last_id: AccountId,
+    pub last_id: AccountId,
     extent: Extent,
 }
 
@@ -36,7 +35,8 @@ pub struct Layer {
     pub descriptor: LayerDescriptor,
     pub runs: Vec<Run>,
     file: Arc<DataFile>,
-    is_corrupted: AtomicBool,
+    /// The first read error.
+    corruption: OnceLock<String>,
 }
 
 impl Layer {
@@ -44,7 +44,7 @@ impl Layer {
         let file = files.get_file(descriptor.file_id)?;
         let runs = postcard::from_bytes_exact(&file.read(descriptor.index)?)
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error.to_string()))?;
-        Ok(Self { descriptor, runs, file, is_corrupted: false.into() })
+        Ok(Self { descriptor, runs, file, corruption: OnceLock::new() })
     }
 
     pub fn height(&self) -> u64 {
@@ -52,12 +52,16 @@ impl Layer {
     }
 
     pub fn is_corrupted(&self) -> bool {
-        self.is_corrupted.load(Relaxed)
+        self.get_damage().is_some()
+    }
+
+    pub fn get_damage(&self) -> Option<&String> {
+        self.corruption.get()
     }
 
     /// Records a read error, so that the holder discards the layer.
     pub fn mark_corrupted(&self, error: &io::Error) {
-        if !self.is_corrupted.swap(true, Relaxed) {
+        if self.corruption.set(error.to_string()).is_ok() {
             tracing::warn!(%error, height = self.height(), "a mirror layer is damaged");
         }
     }
@@ -125,6 +129,6 @@ impl LayerWriter {
         postcard::to_extend(&runs, &mut encoded_index).expect("runs have known lengths");
         let index = file.append([&encoded_index[..]].into_iter())?[0];
         let descriptor = LayerDescriptor { height, account_count, file_id: file.id, index };
-        Ok(Layer { descriptor, runs, file, is_corrupted: false.into() })
+        Ok(Layer { descriptor, runs, file, corruption: OnceLock::new() })
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Buf;
 use serde::{Deserialize, Serialize};
-use zledger_storage::{Disk, File};
+use zledger_storage::{Disk, File, open_for_overwrite};
 use zledger_types::Hash;
 use zledger_types::encoding::{Format, Tag};
 
@@ -21,7 +21,9 @@ const MAX_MANIFEST_BYTES: u64 = 16 << 20;
 /// Its version also covers the formats of pages and layer indexes.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Manifest {
-    pub ledger: Hash,
+    /// The id of the data directory, or the ledger id if the layers are legacy ones. Releases 0.1
+    /// and 0.2 accept only the latter.
+    pub owner: Hash,
     /// Increases by one with each commit.
     pub sequence: u64,
     /// Indexed by region, lowest first.
@@ -38,28 +40,22 @@ pub struct ManifestSlots([Arc<dyn File>; 2]);
 
 impl ManifestSlots {
     pub fn open(disk: &dyn Disk) -> io::Result<Self> {
-        let open_slot = |name| match disk.open(name) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                let file = disk.create(name)?;
-                disk.sync_directory().map(|()| file)
-            }
-            result => result,
-        };
+        let open_slot = |name| open_for_overwrite(disk, name);
         Ok(Self([open_slot(SLOT_NAMES[0])?, open_slot(SLOT_NAMES[1])?]))
     }
 
-    /// Returns the newest valid manifest of `ledger`, or an empty one.
+    /// Returns the newest valid manifest of any of `owners`, or an empty one.
     ///
     /// It is written again, because after a killed process or a failed sync it may be only in the
     /// page cache, and the next commit overwrites the other file.
-    pub fn recover_latest(&self, ledger: Hash) -> io::Result<Manifest> {
-        let Some(manifest) = self.read_latest(ledger) else { return Ok(Manifest::default()) };
+    pub fn recover_latest(&self, owners: &[Hash]) -> io::Result<Manifest> {
+        let Some(manifest) = self.read_latest(owners) else { return Ok(Manifest::default()) };
         self.write(&manifest).map(|()| manifest)
     }
 
-    fn read_latest(&self, ledger: Hash) -> Option<Manifest> {
+    fn read_latest(&self, owners: &[Hash]) -> Option<Manifest> {
         (self.0.iter().filter_map(|file| read_slot(file.as_ref())))
-            .filter(|manifest| manifest.ledger == ledger)
+            .filter(|manifest| owners.contains(&manifest.owner))
             .max_by_key(|manifest| manifest.sequence)
     }
 
@@ -88,9 +84,30 @@ mod tests {
     use super::*;
 
     #[test]
+    fn unreadable_slot_is_replaced() {
+        // The encoding of this many checkpoints ends in the second physical sector.
+        let checkpoints = vec![PinnedCheckpoint { number: 1, heads: Vec::new() }; 3000];
+        let create_manifest = |sequence| Manifest {
+            sequence,
+            checkpoints: checkpoints.clone(),
+            ..Manifest::default()
+        };
+        for offset in [0, 4096] {
+            let disk = MemoryDisk::new();
+            let slots = ManifestSlots::open(&disk).unwrap();
+            (2..4).for_each(|sequence| slots.write(&create_manifest(sequence)).unwrap());
+            disk.make_unreadable(SLOT_NAMES[1], offset).unwrap();
+            let slots = ManifestSlots::open(&disk).unwrap();
+            assert_eq!(slots.recover_latest(&[Hash::default()]).unwrap().sequence, 2);
+            slots.write(&create_manifest(3)).unwrap();
+            assert_eq!(slots.read_latest(&[Hash::default()]).unwrap().sequence, 3);
+        }
+    }
+
+    #[test]
     fn recovered_manifest_survives_a_power_cut() {
         let recover_sequence = |disk: &MemoryDisk| {
-            ManifestSlots::open(disk).unwrap().recover_latest(Hash::default()).unwrap().sequence
+            ManifestSlots::open(disk).unwrap().recover_latest(&[Hash::default()]).unwrap().sequence
         };
         for seed in 0..20 {
             let disk = MemoryDisk::new();

@@ -17,7 +17,6 @@ const TICK_MS: u64 = 10;
 const SIGNING_POINT_INTERVAL_MS: u64 = 20;
 const CHECKPOINT_INTERVAL_MS: u64 = 1000;
 const ONE_WAY_DELAY_MS: u64 = 120;
-pub const MIRROR_REPLICA_COUNT: usize = 3;
 pub const REPLICA_COUNT: usize = 7;
 
 pub struct Replica {
@@ -37,6 +36,8 @@ pub struct RegionState {
     pub view: RegionView,
     pub changes_per_signing_point: usize,
     pub is_cut_off: bool,
+    /// While set, no new head of the region reaches a checkpoint.
+    pub are_heads_lost: bool,
     /// The peer whose messages are lost on the way to this region.
     pub unheard_region: Option<usize>,
     pub leader: usize,
@@ -60,8 +61,17 @@ pub struct Cluster {
     pub now_ms: u64,
     /// The probability that a message is lost, and also that it is duplicated and reordered.
     pub fault_probability: f64,
+    pub are_checkpoints_paused: bool,
     pub wan_bytes: u64,
+    /// The rate of each lane of each link. Messages wait in an unbounded queue.
+    pub lane_bytes_per_ms: u64,
+    /// The time at which each queue is empty, by sender, receiver and lane.
+    drained_at_us: BTreeMap<(usize, RegionId, u8), u64>,
+    /// The longest time that a message has spent in a queue of [`Lane::Control`].
+    pub max_control_delay_ms: u64,
     pub verified_read_count: u64,
+    /// While set, the random reads omit this region, whose mirrors a test has made wrong.
+    pub unverified_region: Option<usize>,
     /// By time and order of sending, with the receiving region.
     deliveries: BTreeMap<(u64, u64), (usize, Delivery)>,
     sent_count: u64,
@@ -69,22 +79,26 @@ pub struct Cluster {
     checkpoints: Vec<Arc<Checkpoint>>,
 }
 
-fn create_genesis(region_count: usize) -> Genesis {
+fn create_genesis(region_count: usize, replica_count: usize, version: ProtocolVersion) -> Genesis {
     let create_region = |index| Region {
         name: format!("r{index}"),
         banks: Vec::new(),
-        replica_keys: vec![(&SigningKey::from_bytes(&[1; 32])).into(); REPLICA_COUNT],
+        replica_keys: vec![(&SigningKey::from_bytes(&[1; 32])).into(); replica_count],
     };
-    Genesis::new((0..region_count).map(create_region).collect()).unwrap()
+    Genesis::with_protocol_version((0..region_count).map(create_region).collect(), version).unwrap()
 }
 
 fn create_region(genesis: &Arc<Genesis>, region: RegionId, account_count: u64) -> RegionState {
     let region_count = genesis.regions().len();
     let create_replica = |replica| {
-        let (genesis, mirror_replica_count) = (genesis.clone(), MIRROR_REPLICA_COUNT as u8);
         let memory_disk = MemoryDisk::new();
         Replica {
-            config: MirrorConfig { genesis, region, replica, mirror_replica_count },
+            config: MirrorConfig {
+                genesis: genesis.clone(),
+                region,
+                replica,
+                directory_id: Hash([replica + 1; 32]),
+            },
             disk: Arc::new(memory_disk.clone()),
             memory_disk,
             counters: Arc::default(),
@@ -107,6 +121,7 @@ fn create_region(genesis: &Arc<Genesis>, region: RegionId, account_count: u64) -
         },
         changes_per_signing_point: 5,
         is_cut_off: false,
+        are_heads_lost: false,
         unheard_region: None,
         leader: 0,
         term: 1,
@@ -132,7 +147,15 @@ impl RegionState {
 
 impl Cluster {
     pub fn new(seed: u64, account_counts: &[u64]) -> Self {
-        let genesis = Arc::new(create_genesis(account_counts.len()));
+        Self::with_protocol_version(seed, account_counts, ProtocolVersion::LATEST)
+    }
+
+    pub fn with_protocol_version(
+        seed: u64,
+        account_counts: &[u64],
+        version: ProtocolVersion,
+    ) -> Self {
+        let genesis = Arc::new(create_genesis(account_counts.len(), REPLICA_COUNT, version));
         let regions = genesis.region_ids().zip(account_counts);
         let mut cluster = Self {
             regions: regions.map(|(id, &count)| create_region(&genesis, id, count)).collect(),
@@ -140,20 +163,40 @@ impl Cluster {
             random: StdRng::seed_from_u64(seed),
             now_ms: 0,
             fault_probability: 0.0,
+            are_checkpoints_paused: false,
             wan_bytes: 0,
+            lane_bytes_per_ms: u64::MAX,
+            drained_at_us: BTreeMap::new(),
+            max_control_delay_ms: 0,
             verified_read_count: 0,
+            unverified_region: None,
             deliveries: BTreeMap::new(),
             sent_count: 0,
             heads: Cut::new(account_counts.len()),
             checkpoints: Vec::new(),
         };
+        cluster.set_protocol_version(version);
         for region in 0..account_counts.len() {
             (0..REPLICA_COUNT).for_each(|replica| cluster.start_replica(region, replica));
         }
         cluster
     }
 
-    fn get_now(&self) -> Now {
+    pub fn set_protocol_version(&mut self, version: ProtocolVersion) {
+        for region in &mut self.regions {
+            Arc::make_mut(&mut region.view.administration).protocol_version = version;
+        }
+    }
+
+    /// Stops the replicas of `region` from index `member_count` on, and removes their membership.
+    pub fn truncate_members(&mut self, region: usize, member_count: usize) {
+        let genesis = create_genesis(self.regions.len(), member_count, ProtocolVersion::LATEST);
+        let membership = Membership::new(&genesis, RegionId(region as u8));
+        self.regions[region].view.membership = Arc::new(membership);
+        (member_count..REPLICA_COUNT).for_each(|index| self.crash_replica(region, index));
+    }
+
+    pub fn get_now(&self) -> Now {
         Now { monotonic_us: self.now_ms * 1000, unix_ms: self.now_ms }
     }
 
@@ -161,7 +204,7 @@ impl Cluster {
     pub fn start_replica(&mut self, region: usize, index: usize) {
         let replica = &mut self.regions[region].replicas[index];
         let disk = Arc::new(Metered(replica.disk.clone(), replica.counters.clone()));
-        replica.process = Some(Mirror::open(replica.config.clone(), disk).unwrap());
+        replica.process = Some(Mirror::open(replica.config.clone(), disk));
         let state = &mut self.regions[region];
         let (leader, term) = (state.leader, state.term);
         match leader == index {
@@ -229,6 +272,12 @@ impl Cluster {
         (0..REPLICA_COUNT).filter(|&index| is_mirror_replica(&replicas[index])).collect()
     }
 
+    /// Returns the height of `origin` in the readable checkpoint of `region`, which must have one.
+    pub fn get_readable_height(&self, region: usize, origin: usize) -> u64 {
+        let number = self.regions[region].view.readable_checkpoint;
+        self.checkpoints[number as usize - 1].cut.get_height(RegionId(origin as u8))
+    }
+
     pub fn can_serve(&self, region: usize, replica: usize) -> bool {
         self.verify_read(region, replica, (region + 1) % self.regions.len(), 0)
     }
@@ -263,7 +312,7 @@ impl Cluster {
             let (region, delivery) = entry.remove();
             self.deliver_event(region, delivery);
         }
-        if self.now_ms.is_multiple_of(CHECKPOINT_INTERVAL_MS) {
+        if self.now_ms.is_multiple_of(CHECKPOINT_INTERVAL_MS) && !self.are_checkpoints_paused {
             self.commit_checkpoint();
         }
         for region in 0..self.regions.len() {
@@ -284,14 +333,17 @@ impl Cluster {
             _ => self.random.random_range(0..model.account_count + 5),
         };
         let replica = self.random.random_range(0..REPLICA_COUNT);
-        let has_response = origin != region && self.verify_read(region, replica, origin, index);
+        let has_response = origin != region
+            && self.unverified_region != Some(region)
+            && self.verify_read(region, replica, origin, index);
         self.verified_read_count += u64::from(has_response);
     }
 
     pub fn signing_point(&mut self, region: usize, change_count: usize) {
         let (now, state) = (self.get_now(), &mut self.regions[region]);
         let changes = Arc::new(state.model.signing_point(change_count, &mut self.random));
-        state.iter_mirrors().for_each(|mirror| mirror.handle_changes(changes.clone()));
+        let root = state.model.compute_root();
+        state.iter_mirrors().for_each(|mirror| mirror.handle_changes(now, changes.clone(), root));
         state.publish_view(now);
         for since_height in std::mem::take(&mut state.scan_requests) {
             let scan = state.model.create_scan(since_height);
@@ -299,7 +351,7 @@ impl Cluster {
                 leader.handle_scan(scan);
             }
         }
-        if !state.is_cut_off {
+        if !state.is_cut_off && !state.are_heads_lost {
             let head = state.model.create_head(self.now_ms);
             self.schedule_event(ONE_WAY_DELAY_MS + TICK_MS, region, Delivery::Head(head));
         }
@@ -338,14 +390,15 @@ impl Cluster {
                     payload: payload.clone(),
                 });
             }
-            MirrorOutput::SendToRegion(to, _, payload) => {
+            MirrorOutput::SendToRegion(to, lane, payload) => {
                 assert!(payload.len() <= 4 << 20);
                 let receiver = &self.regions[to.index()];
                 let is_cut = receiver.is_cut_off || receiver.unheard_region == Some(region);
                 if !is_cut && !self.regions[region].is_cut_off {
                     self.wan_bytes += payload.len() as u64;
                     let create = || Delivery::FromRegion(RegionId(region as u8), payload.clone());
-                    self.send(ONE_WAY_DELAY_MS, to.index(), create);
+                    let delay_ms = self.enqueue_message(region, to, lane, payload.len() as u64);
+                    self.send(delay_ms + ONE_WAY_DELAY_MS, to.index(), create);
                 }
             }
             MirrorOutput::Propose(Control::SetReadableCheckpoint(number)) => {
@@ -357,6 +410,23 @@ impl Cluster {
                 self.regions[region].scan_count += 1;
             }
         }
+    }
+
+    /// Returns the time until the message has left its queue.
+    fn enqueue_message(
+        &mut self,
+        from: usize,
+        to: RegionId,
+        lane: PriorityClass,
+        byte_count: u64,
+    ) -> u64 {
+        let at_us = self.drained_at_us.entry((from, to, lane as u8)).or_default();
+        *at_us = (self.now_ms * 1000).max(*at_us) + byte_count * 1000 / self.lane_bytes_per_ms;
+        let delay_ms = *at_us / 1000 - self.now_ms;
+        if lane == PriorityClass::Control {
+            self.max_control_delay_ms = self.max_control_delay_ms.max(delay_ms);
+        }
+        delay_ms
     }
 
     fn send(&mut self, delay_ms: u64, region: usize, create_delivery: impl Fn() -> Delivery) {

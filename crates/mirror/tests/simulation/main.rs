@@ -6,7 +6,11 @@ mod cluster;
 mod measurement;
 mod metered_disk;
 mod model;
+mod narrow_links;
+mod outages;
 mod random_faults;
+mod restore;
+mod upgrade;
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -14,7 +18,7 @@ use bytes::Bytes;
 use zledger_storage::{Fault, MemoryDisk};
 use zledger_types::{LinkMode, Now, RegionId};
 
-use crate::cluster::{Cluster, MIRROR_REPLICA_COUNT, REPLICA_COUNT};
+use crate::cluster::{Cluster, REPLICA_COUNT};
 
 const ALL_REGIONS: &[usize] = &[0, 1, 2];
 /// More accounts than a change buffer takes from one seal.
@@ -45,10 +49,9 @@ fn steady_state_follows_every_checkpoint_with_two_syncs_and_no_scan() {
     assert_eq!(checkpoint - first_checkpoint, 30);
     assert!(syncs - first_syncs <= 62, "{} syncs in 30 s", syncs - first_syncs);
     assert_eq!(count_scans(&cluster), scan_count);
-    for mirror_replica in 0..MIRROR_REPLICA_COUNT {
+    for mirror_replica in 0..REPLICA_COUNT {
         assert!((0..2100).all(|index| cluster.verify_read(0, mirror_replica, 1, index)));
     }
-    assert!(!cluster.can_serve(0, MIRROR_REPLICA_COUNT));
 }
 
 #[test]
@@ -91,17 +94,31 @@ fn two_regions_advance_while_the_third_is_cut_off() {
 
 #[test]
 fn old_checkpoint_is_served_while_a_scan_is_deferred() {
+    check_scan_deferral(1, 300_000);
+}
+
+#[test]
+fn scan_is_not_deferred_to_a_replay_that_does_not_advance() {
+    check_scan_deferral(0, 10_000);
+}
+
+fn check_scan_deferral(resolved_per_second: u64, expected_ms: u64) {
     let mut cluster = start_loaded_cluster(&[100, 400_000, 100]);
     cluster.regions[2].is_cut_off = true;
     let peer = &mut cluster.regions[0].view.peers[1];
     (peer.link.mode, peer.sent_count) = (LinkMode::Reconciling, 1_000_000);
-    let scan_count = count_scans(&cluster);
+    let (scan_count, start_ms) = (count_scans(&cluster), cluster.now_ms);
     cluster.signing_point(1, LARGE_CHANGE_COUNT);
-    cluster.run_until(70_000, |cluster| {
+    while count_scans(&cluster) == scan_count {
+        assert!(cluster.now_ms < start_ms + expected_ms + 5000, "the scan is still deferred");
         assert!(cluster.can_serve(0, 1));
-        count_scans(cluster) > scan_count
-    });
-    assert!(cluster.now_ms > 60_000, "the scan started at {} ms", cluster.now_ms);
+        // The opposite direction has live traffic.
+        cluster.regions[0].view.peers[1].decided_count += 1;
+        cluster.regions[0].view.peers[1].resolved_count =
+            (cluster.now_ms - start_ms) / 1000 * resolved_per_second;
+        cluster.run_for(10);
+    }
+    assert!(cluster.now_ms >= start_ms + expected_ms, "the scan started at {} ms", cluster.now_ms);
     cluster.run_until_current(6000, &[0]);
     assert!((0..400_000).step_by(137).all(|index| cluster.verify_read(0, 2, 1, index)));
 }
@@ -149,12 +166,11 @@ fn readable_checkpoint_needs_a_majority_and_survives_a_power_loss() {
     let mut cluster = start_loaded_cluster(&[2000; 3]);
     cluster.run_for(200);
     let readable = cluster.regions[0].view.readable_checkpoint;
-    (1..MIRROR_REPLICA_COUNT).for_each(|mirror_replica| cluster.crash_replica(0, mirror_replica));
-    (MIRROR_REPLICA_COUNT..REPLICA_COUNT).for_each(|standby| cluster.crash_replica(0, standby));
+    (3..REPLICA_COUNT).for_each(|mirror_replica| cluster.crash_replica(0, mirror_replica));
     cluster.run_for(60_000);
     assert_eq!(cluster.regions[0].view.readable_checkpoint, readable);
-    cluster.crash_replica(0, 0);
-    for mirror_replica in 0..MIRROR_REPLICA_COUNT {
+    (0..3).for_each(|mirror_replica| cluster.crash_replica(0, mirror_replica));
+    for mirror_replica in 0..REPLICA_COUNT {
         cluster.start_replica(0, mirror_replica);
         assert!((0..2100).all(|index| cluster.verify_read(0, mirror_replica, 1, index)));
     }
@@ -162,59 +178,42 @@ fn readable_checkpoint_needs_a_majority_and_survives_a_power_loss() {
 }
 
 #[test]
-fn holders_that_stay_down_are_replaced_and_the_surplus_is_removed() {
-    for (down_count, delay_ms) in [(1, 120_000), (2, 10_000), (3, 10_000)] {
-        let mut cluster = start_loaded_cluster(&[2000; 3]);
-        (0..down_count).for_each(|mirror_replica| cluster.crash_replica(0, mirror_replica));
-        cluster.elect_leader(0, 6);
-        let expected: Vec<_> = (down_count..down_count + MIRROR_REPLICA_COUNT).collect();
-        let elapsed_ms =
-            cluster.run_until(delay_ms + 1000, |it| it.list_mirror_replicas(0) == expected);
-        assert!(elapsed_ms >= delay_ms);
-        cluster.run_until_current(6000, &[0]);
-
-        (0..down_count).for_each(|mirror_replica| cluster.start_replica(0, mirror_replica));
-        cluster.start_replica(0, 3);
-        cluster.elect_leader(0, 0);
-        cluster.run_until(1000, |cluster| {
-            cluster.list_mirror_replicas(0).len() == MIRROR_REPLICA_COUNT
-        });
-        let mirror_replicas = cluster.list_mirror_replicas(0);
-        assert!(
-            mirror_replicas
-                .iter()
-                .filter(|&&mirror_replica| cluster.can_serve(0, mirror_replica))
-                .count()
-                >= 2
-        );
-        cluster.run_until_current(6000, &[0]);
-        let (_, reader) = cluster.regions[0].replicas[1].process.as_ref().unwrap();
-        assert!(
-            reader
-                .list_mirror_replicas()
-                .into_iter()
-                .map(usize::from)
-                .eq(mirror_replicas.iter().copied())
-        );
-        assert!((0..2100).all(|index| cluster.verify_read(0, mirror_replicas[2], 1, index)));
-    }
-}
-
-#[test]
 fn cut_off_region_that_needs_a_scan_does_not_freeze_the_others() {
     let mut cluster = start_loaded_cluster(&[2000; 3]);
     cluster.regions[2].is_cut_off = true;
     cluster.run_for(2000);
-    // Without their buffers, neither leader can supply region 2's accounts.
-    cluster.start_replica(1, 0);
-    (0..2).for_each(|mirror_replica| cluster.replace_disk(0, mirror_replica, MemoryDisk::new()));
+    // Without their buffers and mirrors, neither region can supply region 2's accounts.
+    for mirror_replica in 0..REPLICA_COUNT {
+        cluster.replace_disk(1, mirror_replica, MemoryDisk::new());
+        cluster.replace_disk(0, mirror_replica, MemoryDisk::new());
+    }
     cluster.run_until_current(20_000, &[0]);
     cluster.run_until_current(3000, &[0]);
     assert!(!cluster.verify_read(0, 1, 2, 0));
-    assert!((0..2100).all(|index| cluster.verify_read(0, 2, 2, index)));
 
     cluster.regions[2].is_cut_off = false;
     cluster.run_until(10_000, |cluster| cluster.verify_read(0, 1, 2, 0));
+}
+
+#[test]
+fn surviving_minority_serves_a_cut_off_region_while_the_others_stay_current() {
+    let mut cluster = start_loaded_cluster(&[2000; 3]);
+    cluster.regions[2].is_cut_off = true;
+    cluster.run_for(2000);
+    cluster.start_replica(1, 0);
+    let survivor = REPLICA_COUNT - 1;
+    (0..survivor)
+        .for_each(|mirror_replica| cluster.replace_disk(0, mirror_replica, MemoryDisk::new()));
+    cluster.run_until_current(20_000, &[0]);
+    cluster.run_until_current(3000, &[0]);
+    assert!((0..2100).all(|index| cluster.verify_read(0, survivor, 2, index)));
+
+    cluster.regions[2].is_cut_off = false;
+    cluster.run_until(10_000, |cluster| cluster.verify_read(0, 1, 2, 0));
+}
+
+fn take_damage(cluster: &mut Cluster, replica_index: usize) -> Vec<String> {
+    cluster.regions[0].replicas[replica_index].process.as_mut().unwrap().0.take_damage()
 }
 
 #[test]
@@ -226,7 +225,18 @@ fn corrupted_page_is_detected_and_rebuilt() {
     }
     assert!(!(0..20_000).all(|index| cluster.verify_read(0, 1, 1, index)));
     cluster.run_until_current(10_000, &[0]);
+    assert!(take_damage(&mut cluster, 1)[0].contains("mirror-data-"));
+    assert!(take_damage(&mut cluster, 0).is_empty() && take_damage(&mut cluster, 1).is_empty());
     assert!((0..20_000).all(|index| cluster.verify_read(0, 1, 1, index)));
+}
+
+#[test]
+fn files_of_an_earlier_cluster_with_the_same_trust_root_are_discarded() {
+    let earlier_disk = start_loaded_cluster(&[3000; 3]).regions[0].replicas[2].memory_disk.clone();
+    let mut cluster = start_loaded_cluster(&[2000; 3]);
+    cluster.replace_disk(0, 1, earlier_disk);
+    cluster.run_until_current(10_000, &[0]);
+    assert!((0..3000).all(|index| cluster.verify_read(0, 1, 1, index)));
 }
 
 #[test]
@@ -245,6 +255,7 @@ fn scrub_finds_a_damaged_page_that_nobody_reads() {
     }
     run_scrub(&cluster).unwrap_err();
     cluster.run_for(100);
+    assert!(take_damage(&mut cluster, 1)[0].contains("mirror-data-"));
     cluster.run_until_current(10_000, &[0]);
     assert!((0..20_000).all(|index| cluster.verify_read(0, 1, 1, index)));
 }

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use zledger_storage::{Disk, FileSystemDisk};
+use zledger_storage::{Disk, Fault, FileSystemDisk};
 
-use crate::cluster::{Cluster, MIRROR_REPLICA_COUNT};
+use crate::cluster::{Cluster, REPLICA_COUNT};
 
 const ACCOUNT_COUNT: u64 = 18_000_000;
 
@@ -16,7 +16,7 @@ const ACCOUNT_COUNT: u64 = 18_000_000;
 #[ignore = "a measurement"]
 fn measure_first_load_and_steady_state() {
     let mut cluster = Cluster::new(1, &[0, ACCOUNT_COUNT, ACCOUNT_COUNT]);
-    let directories = [(); MIRROR_REPLICA_COUNT].map(|()| tempfile::tempdir().unwrap());
+    let directories = [(); REPLICA_COUNT].map(|()| tempfile::tempdir().unwrap());
     for (mirror_replica, directory) in directories.iter().enumerate() {
         let disk = FileSystemDisk::new(directory.path()).unwrap();
         cluster.regions[0].replicas[mirror_replica].disk = Arc::new(disk);
@@ -24,9 +24,8 @@ fn measure_first_load_and_steady_state() {
     }
     for origin in [1, 2] {
         cluster.regions[origin].changes_per_signing_point = 120;
-        cluster.elect_leader(origin, MIRROR_REPLICA_COUNT);
-        (0..MIRROR_REPLICA_COUNT)
-            .for_each(|mirror_replica| cluster.crash_replica(origin, mirror_replica));
+        cluster.regions[origin].replicas[0].memory_disk.set_fault(Some(Fault::StorageFull));
+        (1..REPLICA_COUNT).for_each(|mirror_replica| cluster.crash_replica(origin, mirror_replica));
     }
     run_phase(&mut cluster, "load", |cluster| cluster.regions[0].view.readable_checkpoint > 1);
     run_phase(&mut cluster, "merge", |cluster| !cluster.has_background_work());

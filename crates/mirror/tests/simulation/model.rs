@@ -13,12 +13,15 @@ const BANK_COUNT: u64 = 14;
 pub const INITIAL_HEIGHT: u64 = 1;
 
 /// Accounts are identified by their index in opening order.
+#[derive(Clone)]
 pub struct Model {
     region: RegionId,
     initial_count: u64,
     pub account_count: u64,
     pub height: u64,
     accounts_height: u64,
+    /// Distinguishes the roots of the seals after each restore.
+    pub restore_count: u8,
     /// Every value after [`INITIAL_HEIGHT`], by index and height.
     history: BTreeMap<(u64, u64), Account>,
     /// The index of the account that changed last.
@@ -49,6 +52,7 @@ impl Model {
             account_count: initial_count,
             height: INITIAL_HEIGHT,
             accounts_height: INITIAL_HEIGHT,
+            restore_count: 0,
             history: BTreeMap::new(),
             last_changed_index: 0,
         }
@@ -103,10 +107,16 @@ impl Model {
         AccountScan { since_height, height: self.height, accounts }
     }
 
+    pub fn compute_root(&self) -> Hash {
+        let mut root = Hash([self.restore_count; 32]);
+        root.0[..8].copy_from_slice(&self.height.to_le_bytes());
+        root
+    }
+
     pub fn create_head(&self, time_ms: u64) -> Arc<CertifiedHead> {
         let head = Head {
             region: self.region,
-            blocks: TreeHead { size: self.height, root: Hash::default() },
+            blocks: TreeHead { size: self.height, root: self.compute_root() },
             time_ms,
             accounts_height: self.accounts_height,
             totals: BTreeMap::new(),

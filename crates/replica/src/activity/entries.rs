@@ -155,14 +155,15 @@ pub(super) fn visit_entries(block: &ExecutedBlock, mut visit: impl FnMut(Borrowe
     });
 }
 
-/// Returns the time of the parcel of each decision in `block`.
+/// Returns the time that its parcel records for the hold of each decision in `block`.
 fn list_hold_times(block: &ExecutedBlock) -> impl Iterator<Item = u64> {
     let commands = block.block.commands.iter().zip(&block.record.results.commands);
-    commands.flat_map(|pair| match pair {
-        (Command::DeliverHolds(_, channel_batch), CommandResult::Decided(_)) => {
-            std::iter::repeat_n(channel_batch.time_ms, channel_batch.transfers.len())
-        }
-        _ => std::iter::repeat_n(0, 0),
+    let channel_batches = commands.filter_map(|pair| match pair {
+        (Command::DeliverHolds(_, channel_batch), CommandResult::Decided(_)) => Some(channel_batch),
+        _ => None,
+    });
+    channel_batches.flat_map(|channel_batch| {
+        (0..channel_batch.transfers.len()).map(|index| channel_batch.get_time_ms(index))
     })
 }
 

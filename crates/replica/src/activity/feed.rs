@@ -2,7 +2,7 @@
 
 use std::io;
 
-use zledger_types::{BankId, EntryKind, FeedPage};
+use zledger_types::{BankId, EntryKind, FeedPage, encoding::Format};
 
 use super::ActivityReader;
 use super::entries::{Activity, BorrowedEntry, visit_activity};
@@ -26,6 +26,8 @@ impl PageBuilder {
             self.page.has_more = true;
         } else if self.sequence > self.after_sequence {
             self.page.entries.push(entry.to_entry(block));
+            let compute_hash = || block.record.header.compute_hash();
+            self.page.block_hashes.entry(block.height()).or_insert_with(compute_hash);
         }
     }
 }

@@ -9,8 +9,9 @@ use zledger_types::encoding::Format;
 use super::consensus_actor::{NodeWriter, Posting};
 use super::entries::{Activity, visit_activity};
 use super::holds::HoldFinder;
+use super::reader::Segment;
 use super::tree::FANOUT;
-use super::{ActivityIndex, ActivityReader, BalanceChange, Boundary, Version};
+use super::{ActivityIndex, ActivityReader, BalanceChange, Boundary, NAME_PREFIX, Version};
 use crate::history::{ExecutedBlock, History};
 
 /// A segment ends with the block that takes it to this weight. It is the least that a statement
@@ -41,7 +42,8 @@ impl ActivityIndex {
     pub(super) fn index_blocks(&self, history: &History, height: u64) -> io::Result<Progress> {
         let mut slot = self.indexer.lock();
         // After a failure, the next step starts again from the last boundary.
-        let mut indexer = slot.take().unwrap_or_else(|| Indexer::new(&self.get_version()));
+        let mut indexer =
+            slot.take().unwrap_or_else(|| Indexer::new(self.get_version().last_boundary.clone()));
         let (mut reader, mut weight) = (ActivityReader::new(history), 0);
         let mut blocks = history.scan_blocks(indexer.boundary.height + 1..=height);
         while let Some(block) = blocks.next().transpose()? {
@@ -78,24 +80,60 @@ impl ActivityIndex {
     }
 
     fn append_leaf(&self, version: &Version, segments: &[Arc<[BalanceChange]>]) -> io::Result<()> {
-        let mut postings = Vec::with_capacity(segments.iter().map(|changes| changes.len()).sum());
-        for (child, changes) in segments.iter().enumerate() {
-            let create_posting =
-                |&(account, change)| Posting { account, children: 1 << child, change };
-            postings.extend(changes.iter().map(create_posting));
-        }
-        postings.sort_by_key(|posting| posting.account);
         let mut writer = NodeWriter::new(version.tree.levels[0].clone());
-        postings.into_iter().try_for_each(|posting| writer.add_posting(posting))?;
+        list_leaf_postings(segments)
+            .into_iter()
+            .try_for_each(|posting| writer.add_posting(posting))?;
         writer.finish()?;
         self.count_written_bytes(writer.byte_count);
         Ok(())
     }
 }
 
+/// Returns a posting for each change in the `segments` of a leaf, ordered by account.
+pub(super) fn list_leaf_postings(segments: &[Arc<[BalanceChange]>]) -> Vec<Posting> {
+    let mut postings = Vec::with_capacity(segments.iter().map(|changes| changes.len()).sum());
+    for (child, changes) in segments.iter().enumerate() {
+        let create_posting = |&(account, change)| Posting { account, children: 1 << child, change };
+        postings.extend(changes.iter().map(create_posting));
+    }
+    postings.sort_by_key(|posting| posting.account);
+    postings
+}
+
+/// Indexes the blocks of the stored `segment` again, and fails unless it ends with the same counts.
+/// Returns its changes and its weight. `holds` carries a cache from one call to the next.
+pub(super) fn verify_segment(
+    history: &History,
+    reader: &ActivityReader<'_>,
+    Segment { index, start, end }: Segment,
+    holds: &mut Option<Box<HoldFinder>>,
+) -> io::Result<(Vec<BalanceChange>, usize)> {
+    let last_height = end.as_ref().map_or(0, |end| end.height).min(history.get_height());
+    let mut blocks = history.scan_blocks(start.height + 1..=last_height);
+    let mut indexer = Indexer::new(start);
+    if let Some(holds) = holds.take() {
+        indexer.holds = *holds;
+    }
+    while indexer.weight < SEGMENT_WEIGHT
+        && let Some(block) = blocks.next().transpose()?
+    {
+        // The block is verified, so a hold is missing only if a stored boundary is wrong.
+        indexer
+            .add_block(reader, &block)
+            .map_err(|it| io::Error::new(it.kind(), it.to_string()))?;
+    }
+    if indexer.weight < SEGMENT_WEIGHT || Some(indexer.boundary) != end {
+        let message =
+            format!("item {index} of {NAME_PREFIX}-segments was not derived from the blocks");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    *holds = Some(Box::new(indexer.holds));
+    Ok((indexer.changes, indexer.weight))
+}
+
 impl Indexer {
-    fn new(version: &Version) -> Self {
-        let boundary = version.last_boundary.clone();
+    fn new(boundary: Boundary) -> Self {
         Self { boundary, weight: 0, changes: Vec::new(), holds: HoldFinder::new(None) }
     }
 

@@ -71,10 +71,44 @@ impl ActivityMaintainer {
 /// Builds one node from its children.
 struct Merge {
     level: usize,
-    children: Vec<Postings>,
-    /// The next posting of each child that has one, with the child's bit as its `children`.
-    heads: BinaryHeap<Reverse<Posting>>,
+    postings: ChildPostings,
     writer: NodeWriter,
+}
+
+/// The postings of a node's children, ordered by account, each with its child's bit as `children`.
+pub(super) struct ChildPostings {
+    children: Vec<Postings>,
+    /// The next posting of each child that has one.
+    heads: BinaryHeap<Reverse<Posting>>,
+}
+
+impl ChildPostings {
+    /// `child_level` is the level below that of `node`.
+    pub fn open(child_level: &Level, consensus_actor: u64) -> io::Result<Self> {
+        let (mut children, mut heads) = (Vec::new(), BinaryHeap::new());
+        for child in 0..FANOUT {
+            let mut postings = child_level.read_postings(consensus_actor * FANOUT + child)?;
+            let first = postings.next().transpose()?;
+            heads.extend(first.map(|first| Reverse(Posting { children: 1 << child, ..first })));
+            children.push(postings);
+        }
+        Ok(Self { children, heads })
+    }
+}
+
+impl Iterator for ChildPostings {
+    type Item = io::Result<Posting>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let mut head = self.heads.peek_mut()?;
+        let posting @ Posting { children, .. } = head.0;
+        match self.children[children.trailing_zeros() as usize].next() {
+            Some(Ok(next)) => head.0 = Posting { children, ..next },
+            Some(Err(error)) => return Some(Err(error)),
+            None => _ = PeekMut::pop(head),
+        }
+        Some(Ok(posting))
+    }
 }
 
 impl Merge {
@@ -85,34 +119,22 @@ impl Merge {
         let output = match version.tree.levels.get(level) {
             Some(output) => output.clone(),
             None => {
-                let output = Level::open(&index.disk, level, 0)?;
+                let output = Level::open(&index.disk, level, 0, index.owner)?;
                 index.update_version(|version| version.tree.levels.push(output.clone()));
                 output
             }
         };
-        let (mut children, mut heads) = (Vec::new(), BinaryHeap::new());
-        for child in 0..FANOUT {
-            let consensus_actor = output.node_count * FANOUT + child;
-            let mut postings = version.tree.levels[level - 1].read_postings(consensus_actor)?;
-            let first = postings.next().transpose()?;
-            heads.extend(first.map(|first| Reverse(Posting { children: 1 << child, ..first })));
-            children.push(postings);
-        }
-        Ok(Some(Self { level, children, heads, writer: NodeWriter::new(output) }))
+        let postings = ChildPostings::open(&version.tree.levels[level - 1], output.node_count)?;
+        Ok(Some(Self { level, postings, writer: NodeWriter::new(output) }))
     }
 
     /// Returns whether the node is complete.
     fn write_postings(&mut self) -> io::Result<bool> {
         for _ in 0..MERGE_STEP_POSTING_COUNT {
-            let Some(mut head) = self.heads.peek_mut() else {
+            let Some(posting) = self.postings.next().transpose()? else {
                 return self.writer.finish().map(|()| true);
             };
-            let children = head.0.children;
-            self.writer.add_posting(head.0)?;
-            match self.children[children.trailing_zeros() as usize].next().transpose()? {
-                Some(next) => head.0 = Posting { children, ..next },
-                None => _ = PeekMut::pop(head),
-            }
+            self.writer.add_posting(posting)?;
         }
         Ok(false)
     }

@@ -27,9 +27,11 @@ mod maintainer;
 mod reader;
 mod section_scan;
 mod statement;
+mod tail_check;
 #[cfg(test)]
 mod tests;
 mod tree;
+mod verifier;
 
 use std::io;
 use std::sync::Arc;
@@ -39,13 +41,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use zledger_storage::{Disk, RecordFile};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{AccountId, BankId, MAX_REGION_COUNT};
+use zledger_types::{AccountId, BankId, Hash, MAX_REGION_COUNT};
 
 use self::consensus_actor::Level;
 use self::indexer::Indexer;
 pub(crate) use self::maintainer::ActivityMaintainer;
 pub(crate) use self::reader::{ActivityReader, MAX_FOREGROUND_ITEM_COUNT};
 use self::tree::{FANOUT, Tree};
+pub(crate) use self::verifier::ActivityVerifier;
 
 /// Starts the name of every file of the index.
 const NAME_PREFIX: &str = "derived-activity";
@@ -57,7 +60,7 @@ type ChannelCounts = [u64; MAX_REGION_COUNT];
 type BalanceChange = (AccountId, i64);
 
 /// The counts from the start of the chain to the end of a segment.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Boundary {
     /// The height of the segment's last block.
     pub height: u64,
@@ -108,6 +111,7 @@ impl Version {
 
 pub(crate) struct ActivityIndex {
     disk: Arc<dyn Disk>,
+    owner: u64,
     boundaries: RecordFile,
     /// Never locked during I/O.
     version: Mutex<Arc<Version>>,
@@ -118,18 +122,19 @@ pub(crate) struct ActivityIndex {
 
 impl ActivityIndex {
     /// Opens the index as of `node_counts`, a synced result of [`Self::get_node_counts`] or empty.
-    pub fn open(disk: &Arc<dyn Disk>, node_counts: &[u64]) -> io::Result<Self> {
+    pub fn open(disk: &Arc<dyn Disk>, node_counts: &[u64], owner: u64) -> io::Result<Self> {
         let node_counts = if node_counts.is_empty() { &[0] } else { node_counts };
-        let open_level = |(level, &node_count)| Level::open(disk, level, node_count);
+        let open_level = |(level, &node_count)| Level::open(disk, level, node_count, owner);
         let levels = node_counts.iter().enumerate().map(open_level).collect::<io::Result<_>>()?;
         Level::remove_from(&**disk, node_counts.len())?;
         let segment_count = node_counts[0] * FANOUT;
         let name = format!("{NAME_PREFIX}-segments");
-        let boundaries = RecordFile::open(disk.clone(), &name, segment_count)?;
+        let boundaries = RecordFile::open(disk.clone(), &name, segment_count, owner)?;
         let last_boundary = read_boundary_before(&boundaries, segment_count)?;
         let version = Version { last_boundary, tree: Tree { levels }, recent_segments: Vec::new() };
         Ok(Self {
             disk: disk.clone(),
+            owner,
             boundaries,
             version: Mutex::new(Arc::new(version)),
             indexer: Mutex::default(),
@@ -140,6 +145,16 @@ impl ActivityIndex {
     /// Returns the number of nodes on each level of the tree.
     pub fn get_node_counts(&self) -> Vec<u64> {
         self.get_version().tree.levels.iter().map(|level| level.node_count).collect()
+    }
+
+    /// Returns a hash of the end of each file, as of an earlier [`Self::get_node_counts`].
+    pub fn hash_tails(&self, node_counts: &[u64]) -> io::Result<Vec<Hash>> {
+        let segment_count = node_counts.first().map_or(0, |count| count * FANOUT);
+        let mut hashes = vec![self.boundaries.hash_tail(0..segment_count)?];
+        for (level, &node_count) in self.get_version().tree.levels.iter().zip(node_counts) {
+            hashes.extend(level.hash_tails(node_count)?);
+        }
+        Ok(hashes)
     }
 
     /// Makes every earlier result of [`Self::get_node_counts`] durable.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_storage::{ArrayFile, Disk, RecordFile};
-use zledger_types::AccountId;
 use zledger_types::encoding::{Format, Tag};
+use zledger_types::{AccountId, Hash};
 
 use super::NAME_PREFIX;
 
@@ -22,6 +22,14 @@ pub(super) struct Posting {
     pub children: u32,
     /// The wrapping sum of the changes.
     pub change: i64,
+}
+
+impl Posting {
+    /// Adds what the same account did in other children.
+    pub fn add_posting(&mut self, other: Self) {
+        self.children |= other.children;
+        self.change = self.change.wrapping_add(other.change);
+    }
 }
 
 /// Postings of consecutive accounts that are otherwise equal, as a bulk issuance leaves them.
@@ -87,13 +95,23 @@ pub(super) struct Level {
 
 impl Level {
     /// Opens the files and truncates them to `node_count` nodes, or creates them if that is 0.
-    pub fn open(disk: &Arc<dyn Disk>, level: usize, node_count: u64) -> io::Result<Self> {
+    pub fn open(
+        disk: &Arc<dyn Disk>,
+        level: usize,
+        node_count: u64,
+        owner: u64,
+    ) -> io::Result<Self> {
         let name = format!("{NAME_PREFIX}-level-{level}");
-        let node_ends = ArrayFile::open(disk.clone(), &format!("{name}.nodes"), node_count)?;
+        let node_ends = ArrayFile::open(disk.clone(), &format!("{name}.nodes"), node_count, owner)?;
         let page_count = read_first_page_index(&node_ends, node_count)?;
         Ok(Self {
-            pages: RecordFile::open(disk.clone(), &name, page_count)?,
-            last_accounts: ArrayFile::open(disk.clone(), &format!("{name}.keys"), page_count)?,
+            pages: RecordFile::open(disk.clone(), &name, page_count, owner)?,
+            last_accounts: ArrayFile::open(
+                disk.clone(),
+                &format!("{name}.keys"),
+                page_count,
+                owner,
+            )?,
             node_ends,
             node_count,
         })
@@ -115,6 +133,16 @@ impl Level {
         self.node_ends.sync()
     }
 
+    /// Returns a hash of the end of each file, as of `node_count` nodes.
+    pub fn hash_tails(&self, node_count: u64) -> io::Result<[Hash; 3]> {
+        let page_count = read_first_page_index(&self.node_ends, node_count)?;
+        Ok([
+            self.pages.hash_tail(0..page_count)?,
+            self.last_accounts.hash_tail(page_count)?,
+            self.node_ends.hash_tail(node_count)?,
+        ])
+    }
+
     pub fn get_page_count(&self) -> u64 {
         self.last_accounts.len().max(self.node_ends.len())
     }
@@ -127,8 +155,13 @@ impl Level {
         if index >= self.last_accounts.len() {
             return Ok(0);
         }
-        self.last_accounts.read(index)?;
-        Ok(self.pages.read(index)?.len() as u64)
+        let (key, bytes) = (self.last_accounts.read(index)?, self.pages.read(index)?);
+        let last_run = Page::decode(&bytes)?.into_runs().last();
+        if last_run.map(|(_, last, _)| last) != Some(u64::from_le_bytes(key)) {
+            let message = format!("page {index} of a {NAME_PREFIX}-level file has another's key");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(bytes.len() as u64)
     }
 
     pub fn find_posting(
@@ -198,8 +231,7 @@ impl NodeWriter {
     /// Adds postings in the order of their accounts. Those of one account are combined.
     pub fn add_posting(&mut self, posting: Posting) -> io::Result<()> {
         if let Some(pending) = self.pending.as_mut().filter(|it| it.account == posting.account) {
-            pending.children |= posting.children;
-            pending.change = pending.change.wrapping_add(posting.change);
+            pending.add_posting(posting);
             return Ok(());
         }
         self.pending.replace(posting).map_or(Ok(()), |complete| self.append_posting(complete))

@@ -4,7 +4,7 @@ use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use zledger_types::AccountId;
+use zledger_types::{AccountId, RegionView};
 
 use super::tree::{FANOUT, list_children};
 use super::{Boundary, Version, read_boundary_before};
@@ -95,6 +95,11 @@ impl<'a> ActivityReader<'a> {
     /// Returns an upper bound of the blocks' time epochs.
     pub(super) fn get_time_epoch(&self) -> u16 {
         self.history.get_view().administration.time_epoch
+    }
+
+    /// Returns a view that is no older than the reader's height.
+    pub(super) fn get_view(&self) -> Arc<RegionView> {
+        self.history.get_view()
     }
 
     pub(super) fn read_segment(&self, index: u64) -> io::Result<Segment> {

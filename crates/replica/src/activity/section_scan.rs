@@ -8,7 +8,7 @@ use std::io;
 use std::ops::RangeInclusive;
 
 use parking_lot::Mutex;
-use zledger_types::{AccountEntry, AccountId, EntryKind, RegionId};
+use zledger_types::{AccountEntry, AccountId, EntryKind, RegionId, RegionView};
 
 use super::entries::{BorrowedEntry, visit_entries};
 use super::reader::{MAX_FOREGROUND_ITEM_COUNT, MAX_PAGE_WEIGHT};
@@ -20,19 +20,23 @@ const MAX_FOREGROUND_SEGMENT_COUNT: usize = 8;
 
 /// Selects the entries that change an account's balance, or its open holds.
 #[derive(Clone, Copy)]
-pub(super) struct ItemFilter {
+pub(super) struct ItemFilter<'a> {
     pub account: AccountId,
     /// Present in the section of the open holds.
     pub resolved_counts: Option<ChannelCounts>,
+    /// Tells which holds below those counts were skipped. Such a hold never ends.
+    pub view: &'a RegionView,
 }
 
-impl ItemFilter {
+impl ItemFilter<'_> {
     fn is_selected(&self, entry: &BorrowedEntry<'_>) -> bool {
         entry.account == self.account
             && entry.get_movement().is_some()
             && self.resolved_counts.is_none_or(|counts| {
                 let is_open = |(destination, sequence): (RegionId, u64)| {
+                    let channel = self.view.channels.get(destination.index());
                     sequence >= counts[destination.index()]
+                        || channel.is_some_and(|it| it.closure.is_skipped(sequence))
                 };
                 entry.kind == EntryKind::Hold && entry.hold.is_some_and(is_open)
             })

@@ -57,7 +57,8 @@ impl ActivityReader<'_> {
         if cursor.last_height > self.height {
             return Ok(None);
         }
-        let page = StatementPage { entries: Vec::new(), open_holds: Vec::new(), cursor };
+        let page =
+            StatementPage { entries: Vec::new(), open_holds: Vec::new(), cursor, revision: 0 };
         let mut builder = PageBuilder { page, limit, weight: 0, resolved_counts: None };
         if builder.page.cursor.section == StatementSection::Entries
             && self.read_section(&mut builder, &run_workers)?.is_continue()
@@ -77,6 +78,7 @@ impl ActivityReader<'_> {
         }
         let mut page = builder.page;
         let epochs = self.list_epoch_starts(page.cursor.last_height)?;
+        page.revision = page.cursor.query.to_ms.map_or(0, |it| epochs.count_reopenings(it));
         for entry in page.entries.iter_mut().map(|it| &mut it.entry).chain(&mut page.open_holds) {
             entry.time_ms = epochs.get_booking_time_ms(entry.time_ms);
             entry.original_time_ms = entry.original_time_ms.map(|it| it.min(entry.time_ms));
@@ -110,8 +112,12 @@ impl ActivityReader<'_> {
         for block in self.read_blocks(start.height + 1..=cursor.last_height) {
             visit_activity(&*block?, |activity| activity.update_resolved_counts(&mut counts));
         }
+        let mut prefixes = counts;
+        for (prefix, channel) in prefixes.iter_mut().zip(&self.get_view().channels) {
+            *prefix = channel.closure.get_resolved_prefix(*prefix).min(*prefix);
+        }
         let oldest = self.find_segment(0, |end| {
-            end.sent_counts.iter().zip(&counts).any(|(sent, resolved)| sent > resolved)
+            end.sent_counts.iter().zip(&prefixes).any(|(sent, resolved)| sent > resolved)
         })?;
         cursor.next_height = cursor.next_height.max(oldest.start.height + 1);
         Ok(counts)
@@ -127,8 +133,8 @@ impl ActivityReader<'_> {
         let first_index = self.find_segment(0, |end| end.height >= next_height)?.index;
         let mut segments =
             self.list_account_segments(query.account, first_index, next_height..=last_height);
-        let filter =
-            ItemFilter { account: query.account, resolved_counts: builder.resolved_counts };
+        let (resolved_counts, view) = (builder.resolved_counts, &*self.get_view());
+        let filter = ItemFilter { account: query.account, resolved_counts, view };
         loop {
             // With a `direction`, most items may be unlisted, and short scans would be many.
             let listed_count = if query.direction.is_none() { builder.count_items() } else { 0 };
@@ -174,7 +180,7 @@ impl PageBuilder {
     /// Breaks, and changes nothing, if the item belongs to the next page.
     fn add_item(&mut self, entry: AccountEntry) -> ControlFlow<()> {
         let is_full = self.count_items() == self.limit;
-        let StatementPage { entries, open_holds, cursor } = &mut self.page;
+        let StatementPage { entries, open_holds, cursor, .. } = &mut self.page;
         let (direction, (amount, _)) =
             (entry.kind.get_direction().zip(entry.money)).expect("an item changes the balance");
         let is_listed = cursor.query.direction.is_none_or(|filter| filter == direction);

@@ -6,9 +6,10 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use zledger_state::{BlockResults, CommandResult, Ledger};
 use zledger_storage::{Disk, Index, IndexOptions, Log, LogOptions, MemoryDisk};
+use zledger_types::encoding::Format;
 use zledger_types::*;
 
-use super::{ActivityIndex, ActivityMaintainer, ActivityReader};
+use super::{ActivityIndex, ActivityMaintainer, ActivityReader, ActivityVerifier};
 use crate::history::{BlockRecord, ExecutedBlock, Files, History};
 
 const HOME: RegionId = RegionId(0);
@@ -52,14 +53,15 @@ impl Model {
         let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
         Log::format(&disk).unwrap();
         let (_, log) = Log::open(disk.clone(), LogOptions::default()).unwrap();
-        let files = Files::open(&disk, 3, &Default::default()).unwrap();
+        let files = Files::open(&disk, 3, &Default::default(), 1).unwrap();
         let index = Index::open(disk.clone(), "ids", IndexOptions::default()).unwrap();
         let replica_keys = vec![(&SigningKey::from_bytes(&[1; 32])).into()];
         let region = Region { name: "a".to_owned(), banks: BANKS.into(), replica_keys };
-        let view = Ledger::new(Arc::new(Genesis::new(vec![region]).unwrap()), HOME).get_view();
+        let genesis = Arc::new(Genesis::new(vec![region]).unwrap());
+        let view = Ledger::new(genesis.clone(), HOME).get_view();
         Self {
             rng: SmallRng::seed_from_u64(1),
-            history: History::new(log, files, index, &[0; 16], usize::MAX, view),
+            history: History::new(genesis, log, files, index, &[0; 16], usize::MAX, view),
             disk,
             entries: Vec::new(),
             channels: Default::default(),
@@ -161,7 +163,10 @@ impl Model {
             Some(time_ms.min(get_unix_ms(self.block.time_ms)));
         self.event_count += 1;
         self.add_command(
-            Command::DeliverHolds(RegionId(1), HoldBatch { first_sequence: 0, time_ms, transfers }),
+            Command::DeliverHolds(
+                RegionId(1),
+                HoldBatch { time_ms, transfers, ..HoldBatch::default() },
+            ),
             CommandResult::Decided(vec![Refusal { offset: 0, reason: Reason::AccountClosed }]),
         );
     }
@@ -337,6 +342,15 @@ impl Model {
         }
     }
 
+    /// Runs what a pass of the scrub does for the index.
+    fn verify_index(&self) -> std::io::Result<()> {
+        let index = &self.history.files.activity;
+        (0..index.get_max_item_count()).try_for_each(|it| index.verify_items(it).map(drop))?;
+        let mut verifier = ActivityVerifier::new(&self.history);
+        while verifier.verify_next(&self.history)?.is_some() {}
+        Ok(())
+    }
+
     fn run_maintainer(&self, maintainer: &mut ActivityMaintainer, max_step_count: usize) {
         let mut costs = (0..max_step_count).map(|_| maintainer.run_step(&self.history, false));
         costs.any(|cost| cost.unwrap() == 0);
@@ -353,12 +367,23 @@ fn reads_match_the_model_at_any_lag_and_after_restarts() {
         model.check_reads();
         model.run_maintainer(&mut maintainer, 3);
         model.history.files.activity.sync().unwrap();
-        let index = ActivityIndex::open(&model.disk, &node_counts).unwrap();
+        let index = ActivityIndex::open(&model.disk, &node_counts, 1).unwrap();
         (model.history.files.activity, maintainer) = (Arc::new(index), Default::default());
         model.run_maintainer(&mut maintainer, usize::MAX);
         model.check_reads();
     }
     assert_eq!(model.history.files.activity.get_node_counts().len(), 3);
+    model.verify_index().unwrap();
+    let history = &model.history;
+    let read_block = |height| {
+        let block = history.scan_blocks(height..=height).next().unwrap()?;
+        Ok(Some(ExecutedBlock::new(
+            block.block.clone(),
+            BlockRecord::decode(&block.record.encode())?,
+            None,
+        )))
+    };
+    assert!(history.files.activity.matches_blocks(history.get_height(), read_block).unwrap());
 }
 
 #[test]
@@ -392,5 +417,28 @@ fn verification_finds_corruption_in_every_file() {
         assert_eq!(verify().unwrap_err().kind(), std::io::ErrorKind::InvalidData, "{name}");
         file.write_at(offset, &byte).unwrap();
         verify().unwrap();
+    }
+}
+
+#[test]
+fn verification_finds_edits_with_valid_checksums_in_every_file() {
+    /// Its exclusive or with any five bytes keeps a CRC-32 over them.
+    const CRC_POLYNOMIAL: [u8; 5] = [0x41, 0x06, 0x71, 0xdb, 0x01];
+    let mut model = Model::new();
+    (0..1600).for_each(|_| model.append_block());
+    model.run_maintainer(&mut ActivityMaintainer::default(), usize::MAX);
+    model.history.files.activity.sync().unwrap();
+    model.verify_index().unwrap();
+    for name in model.disk.list().unwrap().iter().filter(|it| it.starts_with(super::NAME_PREFIX)) {
+        let (file, mut bytes) = (model.disk.open(name).unwrap(), [0; 5]);
+        // These are in the first item, which follows a header of 32 bytes.
+        for offset in if name.contains('.') { 32..36 } else { 34..50 } {
+            file.read_at(offset, &mut bytes).unwrap();
+            let forged: [u8; 5] = std::array::from_fn(|index| bytes[index] ^ CRC_POLYNOMIAL[index]);
+            file.write_at(offset, &forged).unwrap();
+            let kind = model.verify_index().map_err(|error| error.kind());
+            assert_eq!(kind, Err(std::io::ErrorKind::InvalidData), "{name} at {offset}");
+            file.write_at(offset, &bytes).unwrap();
+        }
     }
 }

@@ -5,10 +5,19 @@
 //! If the rest is heavy, the small submissions get a block of their own. Their receipts then need
 //! only that block, and the rest executes while the next round commits.
 
-use std::collections::VecDeque;
+mod drain_clock;
+mod holds;
 
-use zledger_types::{Block, Command, Control, Now, Position, RegionId, Request};
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
 
+use zledger_types::{
+    AdminAction, Block, Command, Control, Now, Position, RegionId, RegionView, Request, Transfer,
+};
+
+use self::drain_clock::DrainClock;
+use self::holds::{Holds, group_holds};
 use super::admission::RecentKeys;
 use super::intake::{Intake, MAX_SMALL_WEIGHT};
 use super::pacer::Pacer;
@@ -68,6 +77,26 @@ struct Unexecuted {
     arrival_times_us: Vec<u64>,
 }
 
+/// The time of a round's blocks.
+#[derive(Default)]
+pub(super) struct RoundTime {
+    /// A time of 0 pauses ledger time.
+    pub time_ms: u64,
+    /// A local transfer with such a deadline is refused. A parcel of holds waits, and so do the
+    /// later ones from its source.
+    pub undecidable_deadlines_ms: Range<u64>,
+    /// Whether ledger time stands still, because no majority of the clocks agrees.
+    pub is_paused: bool,
+    /// Whether `time_ms` may be in the past, so that no block starts the epoch of a time reset.
+    pub is_behind: bool,
+}
+
+impl RoundTime {
+    fn is_undecidable(&self, transfer: &Transfer) -> bool {
+        transfer.deadline_ms.is_some_and(|it| self.undecidable_deadlines_ms.contains(&it))
+    }
+}
+
 /// The state of one uninterrupted leadership.
 pub(super) struct Batcher {
     region: RegionId,
@@ -76,14 +105,19 @@ pub(super) struct Batcher {
     member_command_height: u64,
     repeats: RepeatFilter,
     intake: Intake,
+    holds: Holds,
     are_submissions_paused: bool,
     /// The next round's time. Without one, a round has only control commands.
-    time_ms: Option<u64>,
+    time: Option<RoundTime>,
     controls: Queue<Command>,
     deliveries: Queue<Command>,
+    /// The deliveries that wait for a deadline to become decidable, in order.
+    deferred_deliveries: Vec<Command>,
+    deferred_sources: BTreeSet<RegionId>,
     unexecuted: VecDeque<Unexecuted>,
     pacer: Pacer,
     signing_point_timer: SigningPointTimer,
+    drain_clock: DrainClock,
 }
 
 impl Batcher {
@@ -95,13 +129,17 @@ impl Batcher {
             member_command_height: 0,
             repeats: RepeatFilter::default(),
             intake,
+            holds: Holds::default(),
             are_submissions_paused: false,
-            time_ms: Some(0),
+            time: Some(RoundTime::default()),
             controls: Queue::new(),
             deliveries: Queue::new(),
+            deferred_deliveries: Vec::new(),
+            deferred_sources: BTreeSet::new(),
             unexecuted: VecDeque::new(),
             pacer: Pacer::new(now.monotonic_us),
             signing_point_timer: SigningPointTimer::new(),
+            drain_clock: DrainClock::new(now),
         }
     }
 
@@ -112,10 +150,46 @@ impl Batcher {
         submission: Submission,
         now: Now,
     ) -> Result<(), SubmitError> {
-        if !self.repeats.record_origin(origin) {
+        if !self.record_origin(origin) {
             return Ok(());
         }
-        self.intake.push_submission(origin, submission, now)
+        self.queue_submission(origin, submission, now)
+    }
+
+    /// Returns whether `origin` is new. Call it in the order in which the submissions arrive.
+    pub fn record_origin(&mut self, origin: Origin) -> bool {
+        self.repeats.record_origin(origin)
+    }
+
+    /// Queues a submission whose `origin` [`Self::record_origin`] has accepted.
+    pub fn queue_submission(
+        &mut self,
+        origin: Origin,
+        submission: Submission,
+        now: Now,
+    ) -> Result<(), SubmitError> {
+        let (covered_height, floor_height) = (submission.covered_height, self.keys.floor_height());
+        let groups = group_holds(&submission.requests, self.region);
+        if !groups.iter().all(|group| self.holds.is_covered(group, covered_height, floor_height)) {
+            return Err(SubmitError::StaleLookup);
+        }
+        self.intake.raise_floor(floor_height);
+        self.intake.push_submission(origin, submission, now)?;
+        self.holds.record_arrival(origin, groups);
+        Ok(())
+    }
+
+    /// `read_outboxes` returns a view that includes `executed_height`, and its `max_buffered_count`.
+    pub fn record_outboxes(
+        &mut self,
+        executed_height: u64,
+        read_outboxes: impl FnOnce() -> (Arc<RegionView>, u64),
+    ) {
+        self.holds.record_execution(executed_height, || {
+            let outboxes = read_outboxes();
+            self.drain_clock.record_settings(&outboxes.0.administration);
+            outboxes
+        });
     }
 
     /// While set, submissions stay queued and rounds have only commands.
@@ -124,12 +198,37 @@ impl Batcher {
     }
 
     /// Sets the time of the next round. `None` keeps submissions and deliveries queued.
-    pub fn set_time(&mut self, time_ms: Option<u64>) {
-        self.time_ms = time_ms;
+    pub fn set_time(&mut self, time: Option<RoundTime>) {
+        if let Some(time) = &time
+            && !(time.undecidable_deadlines_ms.is_empty() && self.deferred_deliveries.is_empty())
+        {
+            self.defer_undecidable_deliveries(time);
+        }
+        self.time = time;
+    }
+
+    /// Divides all deliveries between the queue and `deferred_deliveries`.
+    fn defer_undecidable_deliveries(&mut self, time: &RoundTime) {
+        let mut commands = self.deliveries.take(usize::MAX);
+        commands.append(&mut self.deferred_deliveries);
+        let mut deferred_sources = BTreeSet::new();
+        for command in commands {
+            if let Command::DeliverHolds(source, channel_batch) = &command
+                && (deferred_sources.contains(source)
+                    || channel_batch.transfers.iter().any(|it| time.is_undecidable(it)))
+            {
+                deferred_sources.insert(*source);
+                self.deferred_deliveries.push(command);
+            } else {
+                let weight = command.get_weight();
+                self.deliveries.push(command, weight);
+            }
+        }
+        self.deferred_sources = deferred_sources;
     }
 
     pub fn has_time(&self) -> bool {
-        self.time_ms.is_some()
+        self.time.is_some()
     }
 
     /// The gateway and the mirror bound how many commands they have outstanding.
@@ -137,6 +236,9 @@ impl Batcher {
         let weight = command.get_weight();
         match command {
             Command::Control(_) => self.controls.push(command, weight),
+            Command::DeliverHolds(source, _) if self.deferred_sources.contains(&source) => {
+                self.deferred_deliveries.push(command);
+            }
             _ => self.deliveries.push(command, weight),
         }
     }
@@ -166,7 +268,8 @@ impl Batcher {
 
     /// Returns the time from which there is a reason to propose a block.
     pub fn get_due_time_us(&self) -> u64 {
-        let mut due_time_us = self.signing_point_timer.get_due_time_us();
+        let mut due_time_us =
+            self.signing_point_timer.get_due_time_us().min(self.drain_clock.get_due_time_us());
         if self.can_take_submissions() {
             due_time_us = due_time_us.min(self.intake.get_due_time_us());
         }
@@ -219,19 +322,27 @@ impl Batcher {
             self.pacer.record_bulk_work();
         }
 
-        let time_ms = self.time_ms.unwrap_or(0);
+        let time_ms = self.time.as_ref().map_or(0, |it| it.time_ms);
         let mut blocks = vec![Block { time_ms, ..Block::default() }; last + 1];
         let mut responses = Vec::with_capacity(small.len() + large.len());
         for (parts, index) in [(small, 0), (large, last)] {
             let height = height + index as u64;
             for part in parts {
                 let Some((header, admitted)) = self.intake.admit_part(part, now) else { continue };
-                let result =
-                    admitted.and_then(|it| self.assign_positions(it, height, &mut blocks[index]));
+                let result = admitted.and_then(|it| {
+                    self.assign_positions(header.origin, it, height, &mut blocks[index])
+                });
                 responses.extend(self.intake.record_result(header, height, result));
             }
         }
+        responses.iter().for_each(|&(origin, _)| self.holds.record_response(origin, last_height));
         self.keys.evict();
+        for request in blocks.iter().flat_map(|block| &block.requests) {
+            if let Request::Administer(it) = request {
+                self.drain_clock.record_action(&it.action, now);
+            }
+        }
+        commands.extend(self.drain_clock.poll_control(now).map(Command::Control));
         blocks[last].commands = commands;
         blocks[last].is_signing_point = self.record_round(&blocks, delivery_weight, now);
         (blocks, responses)
@@ -251,16 +362,22 @@ impl Batcher {
 
     fn assign_positions(
         &mut self,
+        origin: Origin,
         submission: Submission,
         height: u64,
         block: &mut Block,
     ) -> Result<AssignedPositions, SubmitError> {
         let is_member_command = submission.is_member_command();
-        let Submission { covered_height, requests } = submission;
+        let has_conflict = self.keys.has_guarded_key(origin, &submission);
+        let Submission { covered_height, requests, .. } = submission;
         if covered_height < self.keys.floor_height()
+            || has_conflict
             || (is_member_command && covered_height < self.member_command_height)
         {
             return Err(SubmitError::StaleLookup);
+        }
+        if self.has_undecidable_deadline(&requests) {
+            return Err(SubmitError::UndecidableDeadline);
         }
         if is_member_command {
             self.member_command_height = height;
@@ -270,15 +387,37 @@ impl Batcher {
             let key = request.get_key();
             let position = key.map_or(next, |key| self.keys.admit(key, covered_height, next));
             if position == next {
-                // A replica that has not executed a revocation may still accept the credential.
-                if matches!(&request, Request::Administer(it) if it.action.is_revocation()) {
+                if matches!(&request, Request::Administer(it) if outdates_checks(&it.action)) {
                     self.keys.raise_floor(height);
+                }
+                if let Request::Transfer(transfer) = &request {
+                    self.keys.record_payment(origin, transfer, height);
                 }
                 block.requests.push(request);
             }
             position
         });
         Ok(AssignedPositions { height, positions: positions.collect() })
+    }
+
+    /// Only the destination judges the deadline of a cross-region transfer. Before protocol version 4,
+    /// a drain limit's end counts from its block's time, so it could have passed already while that time is
+    /// paused. A time reset would be acknowledged without effect while that time is behind.
+    fn has_undecidable_deadline(&self, requests: &[Request]) -> bool {
+        let Some(time) = &self.time else { return false };
+        requests.iter().any(|request| match request {
+            Request::Transfer(it) => {
+                time.is_undecidable(it) && it.credit_account.region() == self.region
+            }
+            Request::Administer(it) => match it.action {
+                AdminAction::LimitDrain { duration_ms: 1.., .. } => {
+                    time.is_paused && self.drain_clock.needs_ledger_time()
+                }
+                AdminAction::ResetTime => time.is_behind,
+                _ => false,
+            },
+            _ => false,
+        })
     }
 
     /// Returns the weight taken. A delivery may depend on any earlier control command.
@@ -315,11 +454,19 @@ impl Batcher {
             Command::DeliverHolds(..) | Command::Control(Control::SetLinkState(..)) => {
                 PendingContent::ChannelBatches
             }
-            Command::DeliverOutcomes(..) => PendingContent::Events,
+            Command::DeliverOutcomes(..) | Command::DeliverFinalOutcomes(..) => {
+                PendingContent::Events
+            }
             Command::Control(_) => PendingContent::Nothing,
         });
         requests.chain(commands).max().unwrap_or(PendingContent::Nothing)
     }
+}
+
+/// Returns whether a replica that has not executed `action` may accept a write that it forbids.
+fn outdates_checks(action: &AdminAction) -> bool {
+    action.is_revocation()
+        || matches!(action, AdminAction::SetLimits(_) | AdminAction::SetLinkSettings(_))
 }
 
 #[cfg(test)]

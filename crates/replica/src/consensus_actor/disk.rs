@@ -1,34 +1,29 @@
 //! The node's reactions to the condition of its disk.
 
 use std::io;
-use std::sync::atomic::Ordering;
 
-use zledger_consensus::{DiskOrigin, Status};
+use zledger_consensus::RecoveryState;
 use zledger_types::{Command, Control, DiskAttestation, QuarantineKind};
 
-use super::leadership_transfer::SlowDiskDetector;
 use super::{ConsensusActor, ConsensusActorMessage};
 use crate::Ports;
 use crate::context::Context;
 use crate::health::create_quarantine_error;
+use crate::rejoin_record::{record_creation, record_rejoin};
 
 /// An attestation is sent to the leader again if it is not executed within this time.
 const ATTESTATION_RETRY_US: u64 = 3_000_000;
-/// A new leader hands over if it needs longer than this to execute the blocks that it inherited.
-const MAX_LEADER_LOG_REPLAY_US: u64 = 2_000_000;
 
 #[derive(Default)]
 pub(super) struct DiskState {
-    detector: SlowDiskDetector,
-    /// Since when this replica leads without having executed the earlier terms' blocks.
-    replaying_since_us: Option<u64>,
-    has_transferred_for_log_replay: bool,
+    has_stored_creation: bool,
     has_stored_proof: bool,
     next_attestation_us: u64,
 }
 
 impl ConsensusActor {
-    /// Runs before consensus emits messages, so that none claims a trust that a restart would lose.
+    /// Runs before consensus emits messages, so that none claims a trust that a restart would lose,
+    /// unless it is that of an attestation.
     pub(super) fn poll_disk(&mut self, ports: &impl Ports) -> io::Result<()> {
         let (health, status) = (&self.context.health, self.consensus.get_status());
         health.check_running()?;
@@ -39,20 +34,17 @@ impl ConsensusActor {
             );
             return Err(create_quarantine_error(QuarantineKind::Divergence, cause));
         }
-        if status.is_recovered && !std::mem::replace(&mut self.disk.has_stored_proof, true) {
-            health.update_identity(|identity| identity.origin = DiskOrigin::Existing)?;
+        if self.consensus.get_recovery_state() == RecoveryState::Unverified
+            && !std::mem::replace(&mut self.disk.has_stored_creation, true)
+        {
+            record_creation(health)?;
         }
-        if status.is_leader && health.is_stopping.load(Ordering::Relaxed) {
-            self.consensus.transfer_leadership();
+        if self.consensus.has_lasting_proof()
+            && !std::mem::replace(&mut self.disk.has_stored_proof, true)
+        {
+            record_rejoin(&self.context, status.durable_index)?;
         }
         let now_us = ports.now().monotonic_us;
-        if self.disk.detector.observe(&status, now_us) {
-            self.consensus.transfer_leadership();
-            if !self.consensus.get_status().is_leader {
-                tracing::warn!(status.term, "handed over the leadership because the disk is slow");
-            }
-        }
-        self.transfer_leadership_during_log_replay(&status, now_us);
         if let Some(leader) = status.leader.filter(|_| now_us >= self.disk.next_attestation_us) {
             self.disk.next_attestation_us = now_us + ATTESTATION_RETRY_US;
             if let Some(attestation) = self.prepare_attestation()? {
@@ -85,21 +77,6 @@ impl ConsensusActor {
                 .update_identity(|identity| identity.unrecorded_attestation.clone_from(&signed))?;
         }
         Ok(signed)
-    }
-
-    /// A leader proposes nothing until it has executed its log, which takes long while it rebuilds
-    /// derived data. It hands over only once, because every replica may be in that position.
-    fn transfer_leadership_during_log_replay(&mut self, status: &Status, now_us: u64) {
-        let disk = &mut self.disk;
-        if self.context.history.get_height() + 1 >= status.term_start_index {
-            disk.replaying_since_us = None;
-        } else if now_us - *disk.replaying_since_us.get_or_insert(now_us)
-            >= MAX_LEADER_LOG_REPLAY_US
-            && !disk.has_transferred_for_log_replay
-        {
-            self.consensus.transfer_leadership();
-            disk.has_transferred_for_log_replay = !self.consensus.get_status().is_leader;
-        }
     }
 
     pub(super) fn attest_disk(&mut self) {

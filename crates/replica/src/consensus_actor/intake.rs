@@ -28,7 +28,7 @@ pub(super) struct Part {
 /// What relates a [`Part`] to its submission.
 #[derive(Clone, Copy)]
 pub(super) struct PartHeader {
-    origin: Origin,
+    pub origin: Origin,
     /// The sender, and the number of openings in the whole submission.
     openings: (BankId, u64),
     is_first: bool,
@@ -65,6 +65,11 @@ impl Intake {
 
     pub fn advance(&mut self, executed_height: u64) {
         self.openings.advance(executed_height);
+    }
+
+    /// Records that the limiter is outdated until `height` is executed.
+    pub fn raise_floor(&mut self, height: u64) {
+        self.openings.raise_floor(height);
     }
 
     pub fn push_submission(
@@ -112,12 +117,13 @@ impl Intake {
     }
 
     fn schedule_parts(&mut self, whole: Part, part_size: usize, get_time_ns: impl Fn(u64) -> u64) {
-        let Submission { covered_height, requests } = whole.submission;
+        let Submission { covered_height, requests, guarded_keys } = whole.submission;
         let (mut remaining, mut index) = (requests.into_iter(), 0);
         while remaining.len() > 0 {
             let requests = remaining.by_ref().take(part_size).collect();
             let (is_first, is_last) = (index == 0, remaining.len() == 0);
-            let submission = Submission { covered_height, requests };
+            let guarded_keys = guarded_keys.clone();
+            let submission = Submission { covered_height, requests, guarded_keys };
             let header = PartHeader { is_first, is_last, ..whole.header };
             let part = Part { header, submission, ..whole };
             self.scheduled.insert((get_time_ns(index), self.scheduled_count), part);

@@ -9,12 +9,13 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures_channel::oneshot;
 use zledger_consensus::{Configuration, MemberMask};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AdminAction, Block, Command, Control, EndorsedMemberSet, MemberSet, Membership, Now,
+    AdminAction, Block, Command, Control, EndorsedMemberSet, MemberSet, Membership, Now, Position,
     ReplicaSignature, Request,
 };
 
@@ -23,22 +24,32 @@ use crate::Ports;
 
 /// How long a leader tries to hand over to a successor that has yet to be sent all entries.
 const TRANSFER_TIMEOUT_US: u64 = 1_000_000;
+const ENDORSEMENT_OVERDUE_US: u64 = 2_000_000;
 
 /// An operator's request to the node.
 pub enum MembershipInput {
-    /// Asks for the members that are proven and keep up. Only a leader that accepts writes answers.
+    /// Asks for the members that are proven, keep up, can sign, and reply after this request.
+    /// Only a leader that accepts writes answers.
     ListCurrent(oneshot::Sender<MemberMask>),
-    /// Hands the leadership over to one of these replicas.
-    TransferLeadership(MemberMask),
+    /// Hands the leadership over to one of these replicas, as the command at the position asks.
+    TransferLeadership(MemberMask, Position),
 }
 
 #[derive(Default)]
 pub(super) struct MembershipState {
     next_poll_us: u64,
+    /// The last time at which no set was pending.
+    pending_since_us: u64,
     /// The number of the pending set, and the valid signatures of it by replica.
     endorsements: (u32, BTreeMap<u8, ReplicaSignature>),
     /// The candidates for the leadership, and the time at which to give up.
     transfer: Option<(MemberMask, u64)>,
+    /// The last command that started a transfer.
+    transfer_position: Option<Position>,
+    /// The liveness check of each unanswered [`MembershipInput::ListCurrent`].
+    requested_checks: Vec<((u64, u64), oneshot::Sender<MemberMask>)>,
+    /// The liveness check that precedes the proposal of the endorsed set.
+    proposal_check: Option<(u64, u64)>,
 }
 
 impl MembershipState {
@@ -67,12 +78,19 @@ impl ConsensusActor {
             MembershipInput::ListCurrent(reply)
                 if self.consensus.get_status().is_leader && self.resumption.is_none() =>
             {
-                _ = reply.send(self.consensus.list_current());
+                let check = self.consensus.start_liveness_check();
+                self.membership.requested_checks.extend(check.map(|check| (check, reply)));
             }
             MembershipInput::ListCurrent(_) => {}
-            MembershipInput::TransferLeadership(candidates) => {
-                self.membership.transfer =
-                    Some((candidates, now.monotonic_us + TRANSFER_TIMEOUT_US));
+            // A command acts once, and only on the leadership that recorded it.
+            MembershipInput::TransferLeadership(candidates, position) => {
+                if position.height >= self.consensus.get_status().term_start_index
+                    && Some(position) > self.membership.transfer_position
+                {
+                    self.membership.transfer_position = Some(position);
+                    self.membership.transfer =
+                        Some((candidates, now.monotonic_us + TRANSFER_TIMEOUT_US));
+                }
             }
         }
     }
@@ -93,8 +111,14 @@ impl ConsensusActor {
         }
     }
 
-    /// Does its work once in each tick.
+    /// Answers the finished liveness checks, and does its other work once in each tick.
     pub(super) fn poll_membership(&mut self, now: Now, ports: &impl Ports) {
+        for (check, reply) in std::mem::take(&mut self.membership.requested_checks) {
+            match self.consensus.poll_liveness_check(check) {
+                Some(current) => _ = reply.send(self.leadership_transfer.filter_signers(current)),
+                None => self.membership.requested_checks.push((check, reply)),
+            }
+        }
         if now.monotonic_us < self.membership.next_poll_us {
             return;
         }
@@ -108,7 +132,13 @@ impl ConsensusActor {
         if let Some(pending) = &membership.pending {
             self.send_endorsement(&membership, pending, ports);
             self.propose_endorsed_set(&membership, pending, now);
+        } else {
+            (self.membership.pending_since_us, self.membership.proposal_check) =
+                (now.monotonic_us, None);
         }
+        let is_overdue =
+            now.monotonic_us - self.membership.pending_since_us >= ENDORSEMENT_OVERDUE_US;
+        self.context.is_endorsement_overdue.store(is_overdue, Ordering::Relaxed);
     }
 
     /// Signing needs no check beyond execution: the block that derived `pending` is committed.
@@ -132,6 +162,21 @@ impl ConsensusActor {
         }
     }
 
+    /// Returns whether a majority of `set` has answered a heartbeat that an earlier call sent.
+    fn confirm_majority(&mut self, set: &MemberSet) -> bool {
+        let has_majority = |current: MemberMask| {
+            let current = self.leadership_transfer.filter_signers(current);
+            set.list_voters().filter(|&it| current.contains(it)).count() >= set.get_majority()
+        };
+        let check = &mut self.membership.proposal_check;
+        if check.is_none() && has_majority(self.consensus.list_current()) {
+            *check = self.consensus.start_liveness_check();
+        }
+        let current = check.and_then(|check| self.consensus.poll_liveness_check(check));
+        check.take_if(|_| current.is_some());
+        current.is_some_and(has_majority)
+    }
+
     fn propose_endorsed_set(&mut self, membership: &Membership, pending: &MemberSet, now: Now) {
         let signatures = self.membership.get_signatures(pending);
         if signatures.len() < membership.get_current().get_majority()
@@ -141,12 +186,10 @@ impl ConsensusActor {
         }
         // Replicas may have failed since the command's check. The entry takes effect at once, and
         // would then stop a region that the old voters can still run.
-        let current = self.consensus.list_current();
-        if pending.list_voters().filter(|&it| current.contains(it)).count() < pending.get_majority()
-        {
+        let signatures = signatures.values().copied().collect();
+        if !self.confirm_majority(pending) {
             return;
         }
-        let signatures = signatures.values().copied().collect();
         let endorsed = Arc::new(EndorsedMemberSet { set: pending.clone(), signatures });
         let commands = vec![Command::Control(Control::RecordMemberSet(endorsed))];
         // The seal replaces the heads that the gateway withheld while the set was pending.

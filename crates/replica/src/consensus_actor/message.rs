@@ -1,12 +1,17 @@
 //! The node's inputs, and the messages between the nodes of one region.
 
+use std::sync::Arc;
+
+use futures_channel::oneshot;
 use serde::{Deserialize, Serialize};
 use zledger_types::{
-    Command, DiskAttestation, LimitRefusal, Position, ProtocolVersion, ReplicaSignature, Request,
+    Command, DiskAttestation, LimitRefusal, PaymentKey, Position, ProtocolVersion,
+    ReplicaSignature, Request,
 };
 
 use super::MembershipInput;
 use super::clock::ClockMessage;
+use super::leadership_transfer::Fitness;
 use super::pending::SubmitReply;
 use crate::executor::Query;
 use crate::message::find_entry_version;
@@ -19,6 +24,11 @@ pub enum ConsensusInput {
     Disconnected(u8),
     /// The connection to the replica has agreed on the version, or has ended.
     PeerVersion(u8, Option<ProtocolVersion>),
+    /// Whether the last handshake with the replica failed because its release supports no version
+    /// from [`ProtocolVersion::MIN_PEER`] on.
+    PeerOutdated(u8, bool),
+    /// Whether the replica's port accepts connections, which it does from the start of its process.
+    PeerListening(u8, bool),
     /// The write batches up to this number are durable.
     Persisted(u64),
     /// The executor has advanced.
@@ -36,6 +46,13 @@ pub enum ConsensusInput {
     Read {
         /// The query, which is dropped at the deadline.
         query: Query,
+        /// The monotonic time at which to give up.
+        deadline_us: u64,
+    },
+    /// Replies once a majority of the voters has answered a new request for their clocks.
+    CheckClock {
+        /// The reply, which is dropped after the deadline.
+        reply: oneshot::Sender<()>,
         /// The monotonic time at which to give up.
         deadline_us: u64,
     },
@@ -58,10 +75,13 @@ pub struct Leadership {
 
 /// Requests whose keys are not in the chain up to `covered_height`, and whose sender's credential
 /// is not revoked up to there.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Submission {
     pub(crate) covered_height: u64,
     pub(crate) requests: Vec<Request>,
+    /// The sender's secondary keys that no other submission may have above `covered_height`.
+    #[serde(skip)]
+    pub(crate) guarded_keys: Arc<[PaymentKey]>,
 }
 
 /// The positions that the leader assigned to a submission.
@@ -80,12 +100,14 @@ pub enum SubmitError {
     NoLeader,
     /// The bank's share of the leader's queue is full.
     Overloaded,
-    /// The leader cannot check all keys above `covered_height`.
+    /// The leader cannot check all keys above `covered_height`, or has proposed a guarded one.
     StaleLookup,
     /// The leader changed, or did not commit by the deadline, or ordered only the first requests.
     Unknown,
     /// The bank has reached one of its limits.
     Limited(LimitRefusal),
+    /// The leader cannot tell whether the deadline of a local transfer has passed.
+    UndecidableDeadline,
 }
 
 /// A message between the nodes of one region.
@@ -110,18 +132,48 @@ pub enum ConsensusActorMessage {
     Endorsement(u32, Box<ReplicaSignature>),
     /// A sample of a replica's clock.
     Clock(ClockMessage),
+    /// `Consensus`, with the creation time of the sender's cluster.
+    ClusterConsensus(u64, zledger_consensus::Message),
+    /// A `Forward` whose submission has guarded keys.
+    GuardedForward {
+        /// The sender's term.
+        term: u64,
+        /// Identifies the submission at the sender.
+        submission_id: u64,
+        /// The requests.
+        submission: Submission,
+        /// The guarded keys, which the encoding of `submission` lacks.
+        keys: Vec<PaymentKey>,
+    },
+    /// How well the sender could lead.
+    Fitness(Fitness),
+    /// The percentage of the recent time in which the sender did not run.
+    Starvation(u8),
 }
 
 impl ConsensusActorMessage {
     pub(crate) fn get_version(&self) -> ProtocolVersion {
         match self {
+            Self::Consensus(message) if message.is_log_end() || message.is_attestation_notice() => {
+                ProtocolVersion::V3
+            }
             Self::Consensus(message) => find_entry_version(message.get_entries()),
             Self::Forward { submission, .. } => {
                 ProtocolVersion::find_highest(submission.requests.iter().map(Request::get_version))
             }
+            Self::GuardedForward { submission, .. } => {
+                let versions = submission.requests.iter().map(Request::get_version);
+                ProtocolVersion::find_highest(versions).max(ProtocolVersion::V3)
+            }
             Self::Answer(_, Err(SubmitError::Limited(_))) => ProtocolVersion::V2,
+            Self::Answer(_, Err(SubmitError::UndecidableDeadline)) => ProtocolVersion::V3,
             Self::Answer(..) | Self::Attestation(_) | Self::Endorsement(..) => ProtocolVersion::V1,
-            Self::Clock(_) => ProtocolVersion::V2,
+            Self::Fitness(_) => ProtocolVersion::V3,
+            Self::Starvation(_) => ProtocolVersion::V4,
+            Self::ClusterConsensus(_, message) => {
+                find_entry_version(message.get_entries()).max(ProtocolVersion::V3)
+            }
+            Self::Clock(message) => message.get_version(),
         }
     }
 }

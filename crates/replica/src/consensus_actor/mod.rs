@@ -5,6 +5,8 @@ mod admission;
 mod batcher;
 mod block_time;
 pub(crate) mod clock;
+mod clock_check;
+mod cluster;
 mod disk;
 mod dispatch;
 mod fanout;
@@ -37,6 +39,9 @@ use self::block_time::ClockState;
 use self::disk::DiskState;
 use self::fanout::Fanout;
 use self::intake::Intake;
+use self::leadership_transfer::HandoverState;
+pub use self::leadership_transfer::Reachability;
+pub(crate) use self::leadership_transfer::Resource;
 pub use self::membership::MembershipInput;
 use self::membership::MembershipState;
 pub use self::message::{
@@ -45,7 +50,7 @@ pub use self::message::{
 use self::pending::PendingSubmissions;
 use self::reads::Reads;
 pub(crate) use self::resumption::HeadVerdict;
-use self::resumption::UnconfirmedResumption;
+use self::resumption::{PauseState, UnconfirmedResumption};
 use crate::context::Context;
 use crate::settings::TICK_US;
 use crate::{Actor, GatewayInput, MirrorInput, PeerMessage, Ports};
@@ -73,6 +78,8 @@ pub struct ConsensusActor {
     reads: Reads,
     /// The last block that was passed to the executor.
     dispatched_height: u64,
+    /// The last block that was searched for the cluster's creation time.
+    identified_height: u64,
     /// The payload size of the last block that this replica proposed.
     proposed_bytes: usize,
     /// The last height and the payload size of each dispatch that is not yet executed.
@@ -80,10 +87,14 @@ pub struct ConsensusActor {
     unexecuted_bytes: u64,
     next_tick_us: u64,
     next_expiry_us: u64,
+    /// Since when this replica has known no leader.
+    leaderless_since_us: Option<u64>,
     clock: ClockState,
     disk: DiskState,
+    leadership_transfer: HandoverState,
     membership: MembershipState,
     resumption: Option<UnconfirmedResumption>,
+    pause: PauseState,
 }
 
 impl ConsensusActor {
@@ -97,25 +108,36 @@ impl ConsensusActor {
             leader_state: None,
             submissions: PendingSubmissions::new(seed >> 1),
             reads: Reads::default(),
+            identified_height: 0,
             proposed_bytes: 0,
             unexecuted: VecDeque::new(),
             unexecuted_bytes: 0,
             next_tick_us: 0,
             next_expiry_us: 0,
+            leaderless_since_us: None,
             clock: ClockState::default(),
             disk: DiskState::default(),
+            leadership_transfer: HandoverState::default(),
             membership: MembershipState::default(),
             resumption: None,
+            pause: PauseState::default(),
         }
     }
 
     fn handle_message(&mut self, from: u8, message: ConsensusActorMessage, ports: &impl Ports) {
         match message {
             ConsensusActorMessage::Consensus(message) => {
-                self.consensus.handle_message(from, message)
+                self.handle_consensus_message(from, None, message)
+            }
+            ConsensusActorMessage::ClusterConsensus(time_ms, message) => {
+                self.handle_consensus_message(from, Some(time_ms), message)
             }
             ConsensusActorMessage::Clock(message) => {
                 self.handle_clock_message(from, message, ports)
+            }
+            ConsensusActorMessage::Fitness(fitness) => self.handle_fitness(from, fitness, ports),
+            ConsensusActorMessage::Starvation(percent) => {
+                self.handle_starvation(from, percent, ports)
             }
             ConsensusActorMessage::Attestation(attestation) => {
                 self.propose_attestation(attestation)
@@ -126,18 +148,14 @@ impl ConsensusActor {
             ConsensusActorMessage::Answer(submission_id, response) => {
                 self.submissions.handle_response(submission_id, response)
             }
+            ConsensusActorMessage::GuardedForward { term, submission_id, mut submission, keys } => {
+                submission.guarded_keys = keys.into();
+                let message = ConsensusActorMessage::Forward { term, submission_id, submission };
+                self.handle_message(from, message, ports);
+            }
             ConsensusActorMessage::Forward { term, submission_id, submission } => {
                 self.fanout.record_submission(from, ports.now().monotonic_us);
-                let result = match &mut self.leader_state {
-                    Some((leadership, batcher)) if leadership.term == term => {
-                        batcher.push_submission((from, submission_id), submission, ports.now())
-                    }
-                    // The sender fails the submission when it learns of the new term or leader.
-                    _ => Ok(()),
-                };
-                if let Err(error) = result {
-                    self.send_response(((from, submission_id), Err(error)), ports);
-                }
+                self.receive_submission(term, (from, submission_id), submission, ports);
             }
         }
     }
@@ -151,12 +169,7 @@ impl ConsensusActor {
     }
 
     fn send_response(&mut self, ((replica, submission_id), response): Answer, ports: &impl Ports) {
-        let is_limited = matches!(response, Err(SubmitError::Limited(_)));
         self.send_message(replica, ConsensusActorMessage::Answer(submission_id, response), ports);
-        // A replica of protocol version 1 gets only this second answer, and any other ignores it.
-        if is_limited {
-            self.send_response(((replica, submission_id), Err(SubmitError::Overloaded)), ports);
-        }
     }
 
     fn tick(&mut self, now: Now) {
@@ -167,8 +180,24 @@ impl ConsensusActor {
         }
         if now.monotonic_us >= self.next_expiry_us {
             self.next_expiry_us = now.monotonic_us + EXPIRY_INTERVAL_US;
-            self.submissions.fail_expired(now.monotonic_us);
-            self.reads.drop_expired(now.monotonic_us);
+            let cutoff_us = self.compute_expiry_cutoff_us(now.monotonic_us);
+            self.submissions.fail_expired(cutoff_us);
+            self.reads.drop_expired(cutoff_us);
+        }
+    }
+
+    /// Returns the latest deadline that counts as expired. After a whole request timeout without a
+    /// leader, all do: a client that stopped waiting could not tell that its write was never sent.
+    fn compute_expiry_cutoff_us(&mut self, now_us: u64) -> u64 {
+        if self.consensus.get_status().leader.is_some() {
+            self.leaderless_since_us = None;
+            return now_us;
+        }
+        let duration_us = now_us - *self.leaderless_since_us.get_or_insert(now_us);
+        if duration_us >= self.context.settings.get_request_timeout_us() {
+            u64::MAX
+        } else {
+            now_us
         }
     }
 
@@ -177,6 +206,9 @@ impl ConsensusActor {
         let status = self.consensus.get_status();
         let previous = self.leader_state.as_ref().map(|(leadership, _)| *leadership);
         let is_same_epoch = self.epoch == (status.term, status.leader);
+        if status.leader.is_some() && status.rejoin_wait.is_none() {
+            self.context.joined_commit_index.get_or_init(|| status.commit_index);
+        }
         *self.context.consensus_status.lock() = status;
         if is_same_epoch && previous.is_some() == status.is_leader {
             return status;
@@ -184,7 +216,7 @@ impl ConsensusActor {
         tracing::info!(status.term, status.leader, "the leadership changed");
         self.epoch = (status.term, status.leader);
         self.submissions.fail_sent();
-        self.clock.leadership_start_us = ports.now().monotonic_us;
+        self.clock.confirmation_start_us = None;
         let leadership = Leadership { term: status.term, start_height: status.last_index };
         let leadership = status.is_leader.then_some(leadership);
         self.leader_state = leadership.map(|leadership| {
@@ -206,11 +238,13 @@ impl ConsensusActor {
     }
 
     fn flush_consensus(&mut self, ports: &impl Ports) -> io::Result<()> {
+        self.identify_cluster()?;
         let output = self.consensus.poll_output()?;
         if let Some(watermark) = output.watermark {
             ports.store_watermark(&StoredWatermark(watermark).encode())?;
         }
         if let Some(batch) = output.write {
+            self.context.log_syncs.record_request(batch.number, ports.now().monotonic_us);
             ports.send(batch);
         }
         let (now_us, consensus) = (ports.now().monotonic_us, &self.consensus);
@@ -220,8 +254,11 @@ impl ConsensusActor {
             self.fanout.push(to, message.get_urgency(), message, now_us);
         }
         self.fanout.release(now_us, |to, message| {
-            ports
-                .send((to, PeerMessage::ConsensusActor(ConsensusActorMessage::Consensus(message))));
+            let message = match self.context.cluster_id.get_creation_time_ms() {
+                Some(time_ms) => ConsensusActorMessage::ClusterConsensus(time_ms, message),
+                None => ConsensusActorMessage::Consensus(message),
+            };
+            ports.send((to, PeerMessage::ConsensusActor(message)));
         });
         if let Some(grant) = output.read {
             self.reads.handle_grant(grant);
@@ -234,12 +271,29 @@ impl Actor for ConsensusActor {
     type Input = ConsensusInput;
 
     fn handle(&mut self, input: ConsensusInput, ports: &impl Ports) -> io::Result<()> {
+        self.identify_cluster()?;
         match input {
-            ConsensusInput::Message(from, _) if self.context.is_suspended => {
+            ConsensusInput::Message(from, message) if self.context.is_suspended => {
                 self.context.heard_replicas.lock().insert(from);
+                // A gap that the candidate cannot fill needs a leader, whose election would
+                // otherwise wait for this voter.
+                if let ConsensusActorMessage::Consensus(message)
+                | ConsensusActorMessage::ClusterConsensus(_, message) = message
+                    && self.context.peers_lacking_gap.lock().contains(&from)
+                    && let Some(index) = self.context.repair_commit_index
+                    && let Some(reply) = message.create_abstention(self.context.incarnation, index)
+                {
+                    self.send_message(from, ConsensusActorMessage::Consensus(reply), ports);
+                }
             }
             ConsensusInput::PeerVersion(replica, version) => {
                 self.context.peer_versions.set_version(replica, version);
+            }
+            ConsensusInput::PeerOutdated(replica, is_outdated) => {
+                self.context.peer_versions.set_outdated(replica, is_outdated);
+            }
+            ConsensusInput::PeerListening(replica, is_listening) => {
+                self.consensus.set_connected(replica, is_listening);
             }
             // Dropping a reply fails the client's request.
             _ if self.context.is_suspended => {}
@@ -260,10 +314,12 @@ impl Actor for ConsensusActor {
             ConsensusInput::Read { query, deadline_us } => {
                 self.consensus.request_read(self.reads.insert(query, deadline_us));
             }
-            ConsensusInput::Propose(leadership, command) => match &mut self.leader_state {
-                Some((current, batcher)) if *current == leadership => batcher.push_command(command),
-                _ => {}
-            },
+            ConsensusInput::CheckClock { reply, deadline_us } => {
+                self.receive_reader(reply, deadline_us, ports.now());
+            }
+            ConsensusInput::Propose(leadership, command) => {
+                self.receive_command(leadership, command, ports.now());
+            }
         }
         Ok(())
     }
@@ -273,17 +329,21 @@ impl Actor for ConsensusActor {
             return Ok(Some(ports.now().monotonic_us + 100 * TICK_US));
         }
         let now = ports.now();
+        self.detect_pause(now);
         self.tick(now);
         self.poll_clock(now, ports);
         self.poll_membership(now, ports);
         loop {
             self.poll_disk(ports)?;
+            self.poll_handover(ports);
             let status = self.update_role(ports);
             self.dispatch_committed(status, ports)?;
             if !self.poll_resumption(ports.now().monotonic_us) {
                 self.forward_submissions(status, ports);
             }
+            let probe_time_us = self.poll_clock_waiters(ports).unwrap_or(u64::MAX);
             let due_time_us = self.propose_blocks(ports.now(), ports).unwrap_or(u64::MAX);
+            let due_time_us = due_time_us.min(probe_time_us);
             self.flush_consensus(ports)?;
             // Flushing can commit entries, change the role or grant reads.
             if self.consensus.get_status() == status

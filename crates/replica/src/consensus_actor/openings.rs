@@ -26,19 +26,23 @@ impl Counts {
 
 /// The openings that the leader has accepted, and that its [`Limiter`] may not have counted.
 pub(super) struct Openings {
-    /// The end of the log when the leadership began.
-    start_height: u64,
+    /// The end of the log when the leadership began, or a later change of the limits.
+    floor_height: u64,
     executed_height: u64,
     banks: BTreeMap<BankId, Counts>,
 }
 
 impl Openings {
-    pub fn new(start_height: u64) -> Self {
-        Self { start_height, executed_height: 0, banks: BTreeMap::new() }
+    pub fn new(floor_height: u64) -> Self {
+        Self { floor_height, executed_height: 0, banks: BTreeMap::new() }
     }
 
     pub fn advance(&mut self, executed_height: u64) {
         self.executed_height = executed_height;
+    }
+
+    pub fn raise_floor(&mut self, height: u64) {
+        self.floor_height = self.floor_height.max(height);
     }
 
     /// Returns false if the check of `count` openings as of `covered_height` must be repeated.
@@ -52,7 +56,7 @@ impl Openings {
         let total_count =
             count + counts.queued_count + counts.count_unexecuted(self.executed_height);
         counts.queued_count == 0 && covered_height >= counts.last_height
-            || self.executed_height >= self.start_height
+            || self.executed_height >= self.floor_height
                 && limiter.check_accounts(bank, total_count).is_ok()
     }
 

@@ -1,24 +1,25 @@
 //! Replay pacing. A log cannot reorder, so deliveries are throttled before they are proposed.
 //!
-//! The pacer learns the normal p99 latency of local requests. During a replay, each period lowers
-//! the rate in proportion to the share of requests that were well above that, and adds a constant.
-//! It settles where that share is inverse to the rate, about 3% at 500,000/s. It stays above
-//! twice the rate at which new deliveries become due, so a backlog always shrinks. See
-//! `journal/replay-pacing.md`.
+//! The pacer learns the normal p99 latency of local requests. A replay starts at the floor, and
+//! gets faster only while under 0.5% of its local requests have been well above that latency. The
+//! floor is over twice the rate at which new deliveries become due, so a backlog always shrinks.
+//! See `journal/bug-067-drain-latency.md`.
 
 use std::collections::VecDeque;
 
 const PERIOD_US: u64 = 50_000;
 /// A local request is slow above this percentage of the normal p99.
 const SLOW_PERCENT: u64 = 150;
-/// The increase per period. Rates are in holds and outcomes per second.
-const RATE_INCREASE: f64 = 10_000.0;
-/// The relative decrease per period, as a multiple of the share of slow requests.
-const DECREASE_GAIN: f64 = 0.7;
-/// The largest relative decrease per period, which bounds the effect of one stall.
-const MAX_DECREASE: f64 = 0.2;
-/// Without a backlog, the rate returns to this.
-const INITIAL_RATE: f64 = 250_000.0;
+/// The share of requests that may be slow: half of what a p99 allows.
+const SLOW_SHARE: f64 = 0.005;
+/// The most slow requests that earlier fast ones can offset.
+const MAX_SLOW_BUDGET: f64 = 10.0;
+/// The floor without arrivals. Rates are in holds and outcomes per second.
+const MIN_RATE: f64 = 50_000.0;
+/// The increase per period.
+const RATE_INCREASE: f64 = 2_500.0;
+/// What a period that decreases the rate leaves of it.
+const DECREASE_FACTOR: f64 = 0.8;
 /// The token bucket holds this much time at the current rate, which bounds a round's deliveries.
 const BURST_SECONDS: f64 = 0.01;
 /// The time constant of the average arrival rate.
@@ -30,6 +31,11 @@ pub(super) struct Pacer {
     /// Negative after a delivery that was larger than the balance.
     tokens: f64,
     refilled_at_us: u64,
+    /// Whether deliveries were waiting at `refilled_at_us`.
+    had_backlog: bool,
+    /// The requests that may still be slow. After an excess it is negative, until enough fast
+    /// requests have restored [`SLOW_SHARE`].
+    slow_budget: f64,
     arrival_count: Option<u64>,
     arrival_rate: f64,
     normal: NormalLatency,
@@ -49,9 +55,11 @@ struct Period {
 impl Pacer {
     pub fn new(now_us: u64) -> Self {
         Self {
-            rate: INITIAL_RATE,
+            rate: MIN_RATE,
             tokens: 0.0,
             refilled_at_us: now_us,
+            had_backlog: false,
+            slow_budget: 0.0,
             arrival_count: None,
             arrival_rate: 0.0,
             normal: NormalLatency::default(),
@@ -80,10 +88,10 @@ impl Pacer {
         let elapsed_seconds = (now_us - self.refilled_at_us) as f64 / 1e6;
         let refill =
             |rate: f64, seconds: f64| (self.tokens + rate * elapsed_seconds).min(rate * seconds);
-        // The floor holds even if there is only one round per period.
-        self.tokens =
-            refill(self.rate, BURST_SECONDS).max(refill(self.get_floor(), PERIOD_US as f64 / 1e6));
-        self.refilled_at_us = now_us;
+        // The floor holds even if there is only one round per period. Idle time is not saved up.
+        let floor_seconds = if self.had_backlog { PERIOD_US as f64 / 1e6 } else { 0.0 };
+        self.tokens = refill(self.rate, BURST_SECONDS).max(refill(self.get_floor(), floor_seconds));
+        (self.refilled_at_us, self.had_backlog) = (now_us, has_backlog);
         self.period.has_backlog |= has_backlog;
         if now_us >= self.period.start_us + PERIOD_US {
             let next = Period { start_us: now_us, ..Period::default() };
@@ -112,54 +120,58 @@ impl Pacer {
         is_allowed
     }
 
-    /// Returns twice the arrival rate, plus the rate at which the loop settles if all requests
-    /// are slow.
     fn get_floor(&self) -> f64 {
-        2.0 * self.arrival_rate + RATE_INCREASE / MAX_DECREASE
+        2.0 * self.arrival_rate + MIN_RATE
     }
 
     fn close_period(&mut self, period: Period, now_us: u64) {
         let seconds = (now_us - period.start_us) as f64 / 1e6;
-        let is_at_floor = self.rate <= self.get_floor() + RATE_INCREASE;
         self.arrival_rate = (self.arrival_rate * ARRIVAL_SECONDS + period.arrival_count as f64)
             / (ARRIVAL_SECONDS + seconds);
-        if period.has_backlog {
-            let limit_us = self.normal.p99_us * SLOW_PERCENT / 100;
-            let slow_count = period.latencies_us.iter().filter(|&&us| us > limit_us).count();
-            let slow_share = slow_count as f64 / period.latencies_us.len().max(1) as f64;
-            // A rate that was not used has not been tested.
-            let is_used = period.delivered_weight as f64 >= self.rate * seconds / 2.0;
-            self.rate *= 1.0 - (slow_share * DECREASE_GAIN).min(MAX_DECREASE);
-            self.rate += if is_used { RATE_INCREASE } else { 0.0 };
-        } else {
-            self.rate += (INITIAL_RATE - self.rate).clamp(-RATE_INCREASE, RATE_INCREASE);
+        let (has_slow_request, has_budget) = match self.normal.p99_us {
+            Some(p99_us) => (self.update_budget(&period, p99_us), self.slow_budget >= 0.0),
+            // Without a normal latency, only a period without requests is known to be harmless.
+            None => (!period.latencies_us.is_empty(), period.latencies_us.is_empty()),
+        };
+        // A rate that was not used has not been tested.
+        let is_used = period.delivered_weight as f64 >= self.rate * seconds / 2.0;
+        if !period.has_backlog {
+            self.rate -= RATE_INCREASE;
+        } else if has_slow_request && !has_budget {
+            self.rate *= DECREASE_FACTOR;
+        } else if has_budget && is_used {
+            self.rate += RATE_INCREASE;
         }
         self.rate = self.rate.max(self.get_floor());
-        // Latency that remains at the floor has another cause, such as a slower host or more load.
-        if (!period.has_backlog || is_at_floor) && !period.has_bulk_work {
+        // Even at the floor, a replay's latency is not the normal one.
+        if !period.has_backlog && !period.has_bulk_work {
             self.normal.extend(period.latencies_us);
         }
+    }
+
+    /// Charges the period's slow requests to the budget, and returns whether there was one.
+    fn update_budget(&mut self, period: &Period, normal_p99_us: u64) -> bool {
+        let limit_us = normal_p99_us * SLOW_PERCENT / 100;
+        let is_slow = |&&latency_us: &&u64| period.has_backlog && latency_us > limit_us;
+        let slow_count = period.latencies_us.iter().filter(is_slow).count();
+        let change = period.latencies_us.len() as f64 * SLOW_SHARE - slow_count as f64;
+        self.slow_budget = (self.slow_budget + change).min(MAX_SLOW_BUDGET);
+        slow_count > 0
     }
 }
 
 /// The lower quartile of the p99 latencies of recent windows, some of which background work slowed.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct NormalLatency {
-    p99_us: u64,
+    p99_us: Option<u64>,
     window: Vec<u64>,
     window_p99s_us: VecDeque<u64>,
 }
 
-impl Default for NormalLatency {
-    fn default() -> Self {
-        Self { p99_us: Self::INITIAL_P99_US, window: Vec::new(), window_p99s_us: VecDeque::new() }
-    }
-}
-
 impl NormalLatency {
-    /// Applies to a leader that is elected during a replay, or has had few requests.
-    const INITIAL_P99_US: u64 = 5_000;
     const WINDOW_SIZE: usize = 2_000;
+    /// Fewer windows may all show the delays of the leader's election.
+    const MIN_WINDOW_COUNT: usize = 8;
     const WINDOW_COUNT: usize = 255;
 
     fn extend(&mut self, latencies_us: Vec<u64>) {
@@ -170,7 +182,8 @@ impl NormalLatency {
             if self.window_p99s_us.len() > Self::WINDOW_COUNT {
                 self.window_p99s_us.pop_front();
             }
-            self.p99_us = select_percentile(&mut Vec::from(self.window_p99s_us.clone()), 25);
+            self.p99_us = (self.window_p99s_us.len() >= Self::MIN_WINDOW_COUNT)
+                .then(|| select_percentile(&mut Vec::from(self.window_p99s_us.clone()), 25));
         }
     }
 }

@@ -21,8 +21,12 @@ impl ConsensusActor {
                 self.submissions.handle_response(submission_id, Err(SubmitError::StaleLookup));
                 continue;
             }
-            let message =
-                ConsensusActorMessage::Forward { term: status.term, submission_id, submission };
+            let (term, keys) = (status.term, submission.guarded_keys.to_vec());
+            let message = if keys.is_empty() {
+                ConsensusActorMessage::Forward { term, submission_id, submission }
+            } else {
+                ConsensusActorMessage::GuardedForward { term, submission_id, submission, keys }
+            };
             self.send_message(leader, message, ports);
         }
     }
@@ -37,14 +41,20 @@ impl ConsensusActor {
         {
             batcher.record_arrivals(arrival_count);
         }
-        batcher.advance(now, self.context.history.get_height());
+        let executed_height = self.context.history.get_height();
+        batcher.advance(now, executed_height);
+        batcher.record_outboxes(executed_height, || {
+            let view = self.context.history.get_view();
+            let capacity = self.context.get_link_settings(&view).max_buffered_count;
+            (view, capacity)
+        });
         self.context.pacer_rate.store(batcher.get_pacer_rate(), Ordering::Relaxed);
         if !can_start_round {
             return None;
         }
         if !batcher.has_time() || batcher.get_due_time_us() <= now.monotonic_us {
-            let time_ms = self.choose_block_time(now);
-            self.leader_state.as_mut()?.1.set_time(time_ms);
+            let time = self.choose_round_time(now);
+            self.leader_state.as_mut()?.1.set_time(time);
         }
         let (_, batcher) = self.leader_state.as_mut()?;
         let due_time_us = batcher.get_due_time_us();

@@ -4,10 +4,14 @@
 //! If more disks were rolled back than the quorum rule tolerates, only another region may remember
 //! the lost blocks, and a new write could spend their money again. The period is delimited by two
 //! log entries, so that it outlasts a change of leader, and a later restart does not repeat it.
+//!
+//! Such an election also commits what its winner appended earlier. So a leader that was paused holds
+//! writes until a quorum has confirmed that it still leads.
 
 use std::sync::atomic::Ordering;
 
 use zledger_consensus::{Entry, Resumption};
+use zledger_types::Now;
 
 use super::ConsensusActor;
 
@@ -33,7 +37,25 @@ pub(super) struct UnconfirmedResumption {
     executed_at_us: Option<u64>,
 }
 
+#[derive(Default)]
+pub(super) struct PauseState {
+    previous_poll: Option<Now>,
+    /// The term and the round of the heartbeats that followed a pause, until a quorum has answered.
+    liveness_check: Option<(u64, u64)>,
+}
+
 impl ConsensusActor {
+    /// Starts a liveness check if this leader has not run for an election timeout. A suspension of
+    /// its machine shows only on the wall clock.
+    pub(super) fn detect_pause(&mut self, now: Now) {
+        let Some(previous) = self.pause.previous_poll.replace(now) else { return };
+        let elapsed_ms = (now.monotonic_ms().saturating_sub(previous.monotonic_ms()))
+            .max(now.unix_ms.saturating_sub(previous.unix_ms));
+        if elapsed_ms >= self.context.settings.election_timeout_ms {
+            self.pause.liveness_check = self.consensus.start_liveness_check();
+        }
+    }
+
     /// Takes committed entries, in order.
     pub(super) fn track_resumption(&mut self, entries: &[Entry]) {
         for entry in entries {
@@ -76,8 +98,9 @@ impl ConsensusActor {
         }
         let is_waiting = self.resumption.is_some() || is_alarm_pending;
         self.context.is_waiting_for_regions.store(is_waiting, Ordering::Relaxed);
+        self.pause.liveness_check.take_if(|check| !self.consensus.is_awaiting_quorum(*check));
         if let Some((_, batcher)) = &mut self.leader_state {
-            batcher.set_submissions_paused(is_waiting);
+            batcher.set_submissions_paused(is_waiting || self.pause.liveness_check.is_some());
         }
         is_waiting
     }

@@ -5,7 +5,7 @@ use zledger_storage::{Disk, MemoryDisk};
 use zledger_types::{Genesis, Region, Signer, SigningKey, TreeHead};
 
 use super::*;
-use crate::{DiskOrigin, Effect, Replica, ReplicaConfig, Settings, format_directory};
+use crate::{DiskOrigin, Effect, KeyDirectory, Replica, ReplicaConfig, Settings, format_directory};
 
 #[derive(Clone, Default)]
 struct RecordingPorts(Rc<RefCell<Vec<Effect>>>);
@@ -39,7 +39,16 @@ fn open_host(ports: &RecordingPorts) -> GatewayActor {
     let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
     format_directory(&disk, &signer, DiskOrigin::Existing, [0; 16]).unwrap();
     let settings = Settings::default();
-    let config = ReplicaConfig { genesis, signer, settings, disk, watermark: None, incarnation: 1 };
+    let config = ReplicaConfig {
+        genesis,
+        signer,
+        settings,
+        disk,
+        key_directory: KeyDirectory::new(MemoryDisk::new()),
+        watermark: None,
+        recorded_set: None,
+        incarnation: 1,
+    };
     Replica::open(config, ports.clone()).unwrap().gateway
 }
 

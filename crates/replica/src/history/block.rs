@@ -1,5 +1,6 @@
 //! An executed block, and the evidence that can be made from it.
 
+use std::borrow::Cow;
 use std::fmt::Display;
 use std::io;
 use std::ops::Range;
@@ -92,12 +93,24 @@ impl ExecutedBlock {
         self.record.header.height
     }
 
-    /// Returns the cost of executing or caching the block, in units of one transfer.
+    /// Returns the cost of executing the block, in units of one transfer.
     pub fn get_weight(&self) -> usize {
         const EMPTY_BLOCK_WEIGHT: usize = 8;
         let requests = self.block.requests.iter().map(|request| request.get_weight());
         let commands = self.block.commands.iter().map(Command::get_weight);
         EMPTY_BLOCK_WEIGHT + requests.chain(commands).sum::<usize>()
+    }
+
+    /// Returns the memory that the decoded block occupies, in units of one transfer.
+    pub fn estimate_memory_weight(&self) -> usize {
+        /// A head's counters for one currency and channel encode to as few as 11 bytes, and
+        /// occupy as much memory as a transfer.
+        const CONTROL_BYTES_PER_UNIT: usize = 8;
+        let control_sizes = self.block.commands.iter().map(|command| match command {
+            Command::Control(control) => Event::Control(Cow::Borrowed(control)).encode().len(),
+            _ => 0,
+        });
+        self.get_weight() + control_sizes.sum::<usize>() / CONTROL_BYTES_PER_UNIT
     }
 
     /// Calls `visit` with the index of each event and the event.
@@ -126,6 +139,18 @@ impl ExecutedBlock {
             (tree.head() == self.record.header.events).then_some(tree)
         };
         (self.tree.get_or_init(build_tree).as_ref()).ok_or_else(|| self.create_mismatch_error())
+    }
+
+    /// Compares the block's `time_ms` and `is_sealed` with its header. `previous_time_ms` is that
+    /// of the previous header, or 0.
+    pub fn verify_time_and_seal(&self, previous_time_ms: u64) -> io::Result<()> {
+        let (block, header) = (&self.block, &self.record.header);
+        let time_ms = previous_time_ms.max(block.time_ms);
+        if (header.time_ms, header.is_signing_point) != (time_ms, block.is_signing_point) {
+            let cause = "its time or its seal does not match its header";
+            return Err(create_rewritten_block_error(self.height(), cause));
+        }
+        Ok(())
     }
 
     /// Returns the audit path of one event. It hashes only a small part of a stored block.

@@ -6,10 +6,14 @@
 mod block;
 mod event_path;
 mod files;
+mod index_recovery;
 mod outcomes;
+mod payments;
 mod reader;
 mod resolutions;
 mod scan;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::io;
@@ -18,18 +22,18 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use siphasher::sip::SipHasher13;
-use zledger_consensus::{Entry, LogSource};
+use zledger_consensus::LogSource;
 use zledger_storage::{Index, LogReader};
 use zledger_types::encoding::Format;
-use zledger_types::{Checkpoint, Event, Hash, Position, RegionView, RequestKey};
+use zledger_types::{Checkpoint, Genesis, Hash, Position, RegionView, RequestKey};
 
 pub use self::block::decode_block;
 pub(crate) use self::block::{BlockRecord, ExecutedBlock, create_rewritten_block_error};
 pub(crate) use self::files::{
-    DERIVED_PREFIX, Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, SnapshotLayout,
+    Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, SnapshotLayout, is_derived_name,
 };
+pub(crate) use self::index_recovery::IndexRecovery;
 pub(crate) use self::reader::{HistoryReader, LoadedBlock, Side};
-use self::resolutions::Resolution;
 
 const EVENT_INDEX_BITS: u32 = 17;
 
@@ -38,7 +42,7 @@ fn pack_position(position: Position) -> u64 {
     position.height << EVENT_INDEX_BITS | u64::from(position.index)
 }
 
-fn unpack_position(packed: u64) -> Position {
+pub(crate) fn unpack_position(packed: u64) -> Position {
     Position {
         height: packed >> EVENT_INDEX_BITS,
         index: (packed % (1 << EVENT_INDEX_BITS)) as u32,
@@ -55,9 +59,12 @@ struct BlockCache {
 pub(crate) struct History {
     pub log: LogReader,
     pub files: Files,
-    /// Maps the keyed hash of a side and a request key to the position of its first event.
+    /// Maps the keyed hash of a side and a request key to the position of its first event, and
+    /// that of a secondary key to the position of each of its events.
     pub index: Index,
     index_hasher: SipHasher13,
+    genesis: Arc<Genesis>,
+    pub index_recovery: IndexRecovery,
     cache: Mutex<BlockCache>,
     max_cache_weight: usize,
     /// Stored after the block is in `files`, `index` and `cache`, and under the lock of `view` if
@@ -69,6 +76,7 @@ pub(crate) struct History {
 impl History {
     /// `files` end at `view.height`.
     pub fn new(
+        genesis: Arc<Genesis>,
         log: LogReader,
         files: Files,
         index: Index,
@@ -77,6 +85,8 @@ impl History {
         view: RegionView,
     ) -> Self {
         Self {
+            genesis,
+            index_recovery: IndexRecovery::new(&index, index_secret, view.height),
             log,
             files,
             index,
@@ -120,13 +130,15 @@ impl History {
         new_view: Option<Arc<RegionView>>,
         durable_height: u64,
     ) -> io::Result<()> {
+        self.index_recovery.check_block(block.height(), header_hash)?;
         for checkpoint in checkpoints {
             self.files.checkpoints.append(&checkpoint.encode(), checkpoint.compute_hash())?;
         }
         self.files.blocks.append(&block.record.encode(), header_hash)?;
-        self.index_events(&block)?;
+        self.insert_keys(&block);
+        self.append_resolutions(&block)?;
         self.append_received_outcomes(&block)?;
-        let (height, weight) = (block.height(), block.get_weight());
+        let (height, weight) = (block.height(), block.estimate_memory_weight());
         let (mut cache, mut evicted) = (self.cache.lock(), Vec::new());
         cache.blocks.push_back((Arc::new(block), weight));
         cache.weight += weight;
@@ -147,21 +159,27 @@ impl History {
         Ok(())
     }
 
-    /// Returns the executed block at `height`.
+    /// Returns the executed block at `height`, verified as a whole.
     pub fn read_block(&self, height: u64) -> io::Result<Arc<ExecutedBlock>> {
+        let block = self.read_block_unhashed(height)?;
+        block.get_tree()?;
+        Ok(block)
+    }
+
+    /// Verifies only the header. The caller must verify each event that it uses.
+    fn read_block_unhashed(&self, height: u64) -> io::Result<Arc<ExecutedBlock>> {
         if let Some(block) = self.get_cached_block(height) {
             return Ok(block);
         }
-        self.read_results(&self.log.read_entries(height, height + 1, 0)?[0]).map(Arc::new)
-    }
-
-    /// Reads the stored results of the executed block in `entry`, without the cache.
-    pub fn read_results(&self, entry: &Entry) -> io::Result<ExecutedBlock> {
-        ExecutedBlock::decode(entry, &self.files.blocks.records.read(entry.index - 1)?)
+        let entry = &self.log.read_entries(height, height + 1, 0)?[0];
+        let block =
+            Arc::new(ExecutedBlock::decode(entry, &self.files.blocks.records.read(height - 1)?)?);
+        self.verify_headers(std::slice::from_ref(&block))?;
+        Ok(block)
     }
 
     pub fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {
-        Ok(Checkpoint::decode(&self.files.checkpoints.records.read(number - 1)?)?)
+        Ok(Checkpoint::decode(&self.files.checkpoints.read_verified_record(number - 1)?)?)
     }
 
     fn get_cached_block(&self, height: u64) -> Option<Arc<ExecutedBlock>> {
@@ -177,29 +195,27 @@ impl History {
         self.index_hasher.hash(&bytes)
     }
 
-    fn index_events(&self, block: &ExecutedBlock) -> io::Result<()> {
-        let event_count = block.record.header.events.size as usize;
-        let (mut pairs, mut resolutions) = (Vec::with_capacity(event_count), Vec::new());
+    fn insert_keys(&self, block: &ExecutedBlock) {
+        self.index.insert(block.height(), &self.list_pairs(block));
+    }
+
+    /// Returns the pairs that the index has for `block`.
+    pub fn list_pairs(&self, block: &ExecutedBlock) -> Vec<(u64, u64)> {
+        let mut pairs = Vec::with_capacity(block.record.header.events.size as usize);
         block.visit_events(|index, event| {
-            let position = Position { height: block.height(), index };
-            match event {
-                Event::Release { destination, first_sequence, count } => {
-                    let resolution = Resolution { position, is_refund: false };
-                    resolutions.push((destination, first_sequence + u64::from(count), resolution));
-                }
-                Event::Refund { sequence, transfer, .. } => {
-                    let resolution = Resolution { position, is_refund: true };
-                    resolutions.push((transfer.credit_account.region(), sequence + 1, resolution));
-                }
-                event => pairs.extend(
-                    Side::get_key(&event)
-                        .map(|(side, key)| (self.hash_key(side, key), pack_position(position))),
-                ),
-            }
+            let position = pack_position(Position { height: block.height(), index });
+            let hash = Side::get_key(&event).map(|(side, key)| self.hash_key(side, key));
+            let hashes = hash.into_iter().chain(self.hash_payment_keys(&event));
+            pairs.extend(hashes.map(|hash| (hash, position)));
         });
-        self.index.insert(block.height(), &pairs);
-        resolutions.into_iter().try_for_each(|(destination, end_sequence, resolution)| {
-            self.files.peers[destination.index()].resolutions.append(end_sequence, resolution)
-        })
+        pairs
+    }
+
+    fn append_resolutions(&self, block: &ExecutedBlock) -> io::Result<()> {
+        block.list_resolutions().into_iter().try_for_each(
+            |(destination, end_sequence, resolution)| {
+                self.files.peers[destination.index()].resolutions.append(end_sequence, resolution)
+            },
+        )
     }
 }

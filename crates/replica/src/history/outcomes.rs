@@ -16,19 +16,30 @@ use zledger_types::{
 
 use super::{ExecutedBlock, History};
 
+impl ExecutedBlock {
+    /// Returns each outcome parcel that the block applied, with the region that it came from.
+    pub fn list_received_outcomes(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = (RegionId, &OutcomeBatch)> {
+        self.block.commands.iter().zip(&self.record.results.commands).filter_map(
+            |pair| match pair {
+                (Command::DeliverOutcomes(peer, channel_batch), CommandResult::Resolved(_)) => {
+                    Some((*peer, channel_batch))
+                }
+                _ => None,
+            },
+        )
+    }
+}
+
 impl History {
     /// Appends the outcome parcels that `block` applied. The state machine applies each parcel of
     /// a stream once and in order, so the copy has the same leaves as the original.
     pub(super) fn append_received_outcomes(&self, block: &ExecutedBlock) -> io::Result<()> {
-        for pair in block.block.commands.iter().zip(&block.record.results.commands) {
-            if let (Command::DeliverOutcomes(peer, channel_batch), CommandResult::Resolved(_)) =
-                pair
-            {
-                let copy = &self.files.peers[peer.index()].received_outcomes;
-                copy.append(&channel_batch.encode(), channel_batch.compute_hash())?;
-            }
-        }
-        Ok(())
+        block.list_received_outcomes().try_for_each(|(peer, channel_batch)| {
+            let copy = &self.files.peers[peer.index()].received_outcomes;
+            copy.append(&channel_batch.encode(), channel_batch.compute_hash())
+        })
     }
 
     /// Proves the decision on `transfer`, which this region holds as `sequence`, against the root
@@ -76,8 +87,8 @@ impl History {
     }
 
     fn read_outcomes(&self, peer: RegionId, index: u64) -> io::Result<OutcomeBatch> {
-        let records = &self.files.peers[peer.index()].received_outcomes.records;
-        Ok(OutcomeBatch::decode(&records.read(index)?)?)
+        let copy = &self.files.peers[peer.index()].received_outcomes;
+        Ok(OutcomeBatch::decode(&copy.read_verified_record(index)?)?)
     }
 }
 

@@ -4,13 +4,12 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use zledger_merkle::prove_inclusion;
+use zledger_merkle::{prove_inclusion, prove_range};
 use zledger_types::{
-    CredentialId, Event, EventProof, MAX_REGION_COUNT, Outcome, Position, RegionId, RegionView,
-    RequestKey, Status, Transfer,
+    CredentialId, Event, EventProof, EventRangeProof, MAX_CHANNEL_BATCH_SIZE, MAX_REGION_COUNT,
+    Outcome, Position, RegionId, RegionView, RequestKey, Status,
 };
 
-use super::resolutions::Resolution;
 use super::{ExecutedBlock, History, unpack_position};
 
 /// The number of blocks that one reader keeps, which suits lookups in about the order of the chain.
@@ -52,7 +51,7 @@ impl LoadedBlock {
             loaded.block.get_tree()?;
             return Ok(loaded.clone());
         }
-        let block = history.read_block(position.height)?;
+        let block = history.read_block_unhashed(position.height)?;
         block.prove_event(position.index)?;
         Ok(Self { block, verified_index: position.index })
     }
@@ -64,7 +63,7 @@ impl LoadedBlock {
 
 /// A short-lived view of the history up to one height.
 pub(crate) struct HistoryReader<'a> {
-    history: &'a History,
+    pub(super) history: &'a History,
     view: Arc<RegionView>,
     height: u64,
     recent_blocks: Vec<Arc<ExecutedBlock>>,
@@ -78,6 +77,7 @@ pub(crate) struct HistoryReader<'a> {
 impl<'a> HistoryReader<'a> {
     pub fn new(history: &'a History) -> Self {
         let (height, view) = history.get_height_and_view();
+        let height = if history.index_recovery.covers_height(height) { height } else { 0 };
         Self {
             history,
             view,
@@ -197,17 +197,12 @@ impl<'a> HistoryReader<'a> {
             Event::Request { outcome: Outcome::Held { .. }, .. } => {
                 match self.find_resolution(event)? {
                     None => Status::Held,
-                    Some(Resolution { is_refund: false, .. }) => Status::Settled,
-                    Some(Resolution { position, .. }) => {
-                        match self.read_block(position)?.get_event(position.index)? {
-                            Event::Refund { reason, .. } => Status::Refunded(reason),
-                            other => unreachable!("{other:?} is indexed as a refund"),
-                        }
-                    }
+                    Some((_, status)) => status,
                 }
             }
             Event::Decision { sequence, ref transfer, refusal: Some(reason) } => {
-                let is_refunded = self.is_resolved_at_source(transfer, sequence);
+                let source = transfer.debit_account.region();
+                let is_refunded = self.view.is_refusal_refunded(source, sequence);
                 if is_refunded { Status::Refunded(reason) } else { Status::Held }
             }
             _ => Status::Settled,
@@ -238,11 +233,51 @@ impl<'a> HistoryReader<'a> {
         (position, event): &(Position, Event<'_>),
         height: u64,
     ) -> io::Result<Vec<EventProof>> {
-        let resolution = self.find_resolution(event)?.map(|resolution| resolution.position);
+        let resolution = self.find_resolution(event)?.map(|(position, _)| position);
         (std::iter::once(*position).chain(resolution))
             .filter(|position| position.height <= height)
             .map(|position| self.prove_event(position, height))
             .collect()
+    }
+
+    /// See [`GatewayStore::prove_decisions`](zledger_geo::GatewayStore::prove_decisions).
+    pub fn prove_decisions(
+        &mut self,
+        source: RegionId,
+        key: RequestKey,
+        next_keys: &[RequestKey],
+        height: u64,
+    ) -> io::Result<Option<EventRangeProof>> {
+        if self.height < height {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        let found = self.find_first_event(Side::Destination, Some(source), key)?;
+        let Some((position, _)) = found.filter(|(position, _)| position.height <= height) else {
+            return Ok(None);
+        };
+        let block = self.read_block(position)?;
+        let (header, mut events) = (block.record.header, Vec::new());
+        let keys = std::iter::once(&key).chain(next_keys).take(MAX_CHANNEL_BATCH_SIZE);
+        for (index, &key) in (position.index..header.events.size as u32).zip(keys) {
+            let event = block.get_event(index)?;
+            if !matches!(&event, Event::Decision { transfer, .. }
+                if transfer.get_key() == key && transfer.debit_account.region() == source)
+            {
+                break;
+            }
+            events.push(event.into_owned());
+        }
+        let (start, headers) = (u64::from(position.index), &self.history.files.blocks.tree);
+        let Ok(event_hashes) =
+            prove_range(block.get_tree()?, start..start + events.len() as u64, header.events.size);
+        let header_hashes = prove_range(headers, position.height - 1..position.height, height)?;
+        Ok(Some(EventRangeProof {
+            events,
+            first_index: position.index,
+            event_hashes,
+            header,
+            header_hashes,
+        }))
     }
 
     fn prove_event(&mut self, position: Position, height: u64) -> io::Result<EventProof> {
@@ -260,8 +295,9 @@ impl<'a> HistoryReader<'a> {
         })
     }
 
-    /// Returns the release or refund of `event`, if that is a hold and is resolved.
-    fn find_resolution(&mut self, event: &Event<'_>) -> io::Result<Option<Resolution>> {
+    /// Returns the position of the release or refund of `event`, and the resulting status, if that
+    /// is a hold and is resolved. The status comes from the verified event at that position.
+    fn find_resolution(&mut self, event: &Event<'_>) -> io::Result<Option<(Position, Status)>> {
         let (&Event::Request { outcome: Outcome::Held { sequence }, .. }, Some(transfer)) =
             (event, event.get_transfer())
         else {
@@ -269,16 +305,32 @@ impl<'a> HistoryReader<'a> {
         };
         let peer = transfer.credit_account.region().index();
         let resolutions = &self.history.files.peers[peer].resolutions;
-        let is_resolved = sequence < self.view.peers[peer].resolved_count;
-        is_resolved
-            .then(|| resolutions.find(sequence, &mut self.resolution_hints[peer]))
-            .transpose()
-    }
-
-    fn is_resolved_at_source(&self, transfer: &Transfer, sequence: u64) -> bool {
-        let head = self.view.foreign_heads.get_head(transfer.debit_account.region());
-        let channel =
-            head.and_then(|head| head.channels.get(transfer.credit_account.region().index()));
-        channel.is_some_and(|channel| sequence < channel.resolved_count)
+        if !self.view.is_resolved(transfer.credit_account.region(), sequence) {
+            return Ok(None);
+        }
+        let position = resolutions.find(sequence, &mut self.resolution_hints[peer])?.position;
+        let create_mismatch_error = || {
+            let message =
+                format!("derived-resolutions-{peer} has a wrong position for hold {sequence}");
+            io::Error::new(io::ErrorKind::InvalidData, message)
+        };
+        if !(1..=self.history.get_height()).contains(&position.height) {
+            return Err(create_mismatch_error());
+        }
+        let status = match self.read_block(position)?.get_event(position.index)? {
+            Event::Release { destination, first_sequence: first, count }
+                if destination.index() == peer
+                    && (first..first + u64::from(count)).contains(&sequence) =>
+            {
+                Status::Settled
+            }
+            Event::Refund { transfer: refunded, reason, .. }
+                if refunded.get_key() == transfer.get_key() =>
+            {
+                Status::Refunded(reason)
+            }
+            _ => return Err(create_mismatch_error()),
+        };
+        Ok(Some((position, status)))
     }
 }

@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use zledger_storage::{ArrayFile, Disk};
-use zledger_types::Position;
+use zledger_types::{Event, Hash, Position, RegionId};
 
-use super::{pack_position, unpack_position};
+use super::{ExecutedBlock, pack_position, unpack_position};
 
 /// Clients mostly ask about recent holds, whose items are still in the file's write buffer. A search
 /// without a hint first tries the suffixes of these lengths.
@@ -25,13 +25,39 @@ pub(crate) struct Resolution {
     pub is_refund: bool,
 }
 
+impl ExecutedBlock {
+    /// Returns the destination, the end sequence and the resolution of each release and refund.
+    pub fn list_resolutions(&self) -> Vec<(RegionId, u64, Resolution)> {
+        let mut resolutions = Vec::new();
+        self.visit_events(|index, event| {
+            let position = Position { height: self.height(), index };
+            match event {
+                Event::Release { destination, first_sequence, count } => {
+                    let resolution = Resolution { position, is_refund: false };
+                    resolutions.push((destination, first_sequence + u64::from(count), resolution));
+                }
+                Event::Refund { sequence, transfer, .. } => {
+                    let resolution = Resolution { position, is_refund: true };
+                    resolutions.push((transfer.credit_account.region(), sequence + 1, resolution));
+                }
+                _ => {}
+            }
+        });
+        resolutions
+    }
+}
+
 impl Resolutions {
-    pub fn open(disk: Arc<dyn Disk>, name: &str, length: u64) -> io::Result<Self> {
-        ArrayFile::open(disk, name, length).map(Self)
+    pub fn open(disk: Arc<dyn Disk>, name: &str, length: u64, owner: u64) -> io::Result<Self> {
+        ArrayFile::open(disk, name, length, owner).map(Self)
     }
 
     pub fn len(&self) -> u64 {
         self.0.len()
+    }
+
+    pub fn hash_tail(&self, length: u64) -> io::Result<Hash> {
+        self.0.hash_tail(length)
     }
 
     pub fn sync(&self) -> io::Result<()> {
@@ -69,7 +95,8 @@ impl Resolutions {
         self.0.read_range(indexes).map(drop)
     }
 
-    fn read(&self, index: u64) -> io::Result<(u64, Resolution)> {
+    /// Returns the end sequence and the resolution in the item at `index`.
+    pub fn read(&self, index: u64) -> io::Result<(u64, Resolution)> {
         let item = self.0.read(index)?;
         let (&[end_sequence, position], &[is_refund]) = item.as_chunks() else {
             unreachable!("17 bytes are two words and a byte")
@@ -87,7 +114,7 @@ mod tests {
 
     #[test]
     fn every_sequence_maps_to_its_range_from_any_hint() {
-        let file = Resolutions::open(Arc::new(MemoryDisk::default()), "file", 0).unwrap();
+        let file = Resolutions::open(Arc::new(MemoryDisk::default()), "file", 0, 1).unwrap();
         let mut expected = Vec::new();
         for (height, count) in (1..).zip([3, 1, 1, 9, 1, 4, 2].repeat(20)) {
             let resolution =

@@ -4,16 +4,18 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use zledger_consensus::LogSource;
+use zledger_consensus::{Entry, LogSource};
+use zledger_merkle::{prove_range, verify_range};
+use zledger_types::encoding::Format;
 
-use super::{ExecutedBlock, History};
+use super::{ExecutedBlock, History, create_rewritten_block_error};
 
 /// The most blocks, and the most stored bytes after the first block, that are read at once.
 const MAX_BATCH_BLOCK_COUNT: u64 = 256;
 const MAX_BATCH_BYTES: u64 = 128 << 10;
 
 impl History {
-    /// Iterates over the executed blocks at `heights`, and ends after an error.
+    /// Iterates over the executed blocks at `heights`, verified as a whole, and ends after an error.
     pub fn scan_blocks(
         &self,
         heights: RangeInclusive<u64>,
@@ -47,10 +49,46 @@ impl History {
         drop(cache);
         // A block that is not cached is durable.
         let end_height = first_cached_height.min(first_height + max_count);
-        let entries = self.log.read_entries(first_height, end_height, MAX_BATCH_BYTES)?;
-        let indexes = first_height - 1..first_height - 1 + entries.len() as u64;
+        self.decode_entries(&self.log.read_entries(first_height, end_height, MAX_BATCH_BYTES)?)
+    }
+
+    /// Verifies consecutive executed `entries`, at least one, for a caller that will execute them
+    /// again. That also depends on the fields of a block that are in no event.
+    pub fn verify_entries(&self, entries: &[Entry]) -> io::Result<()> {
+        let mut previous_time_ms = match entries[0].index - 1 {
+            0 => 0,
+            height => self.read_block_unhashed(height)?.record.header.time_ms,
+        };
+        for block in self.decode_entries(entries)? {
+            block.verify_time_and_seal(previous_time_ms)?;
+            previous_time_ms = block.record.header.time_ms;
+        }
+        Ok(())
+    }
+
+    /// Returns the verified blocks of consecutive executed `entries`, at least one.
+    fn decode_entries(&self, entries: &[Entry]) -> io::Result<Vec<Arc<ExecutedBlock>>> {
+        let indexes = entries[0].index - 1..entries[entries.len() - 1].index;
         let records = self.files.blocks.records.read_range(indexes)?;
         let pairs = entries.iter().zip(&records);
-        pairs.map(|(entry, record)| ExecutedBlock::decode(entry, record).map(Arc::new)).collect()
+        let blocks =
+            pairs.map(|(entry, record)| ExecutedBlock::decode(entry, record).map(Arc::new));
+        let blocks = blocks.collect::<io::Result<Vec<_>>>()?;
+        self.verify_headers(&blocks)?;
+        blocks.iter().try_for_each(|block| block.get_tree().map(drop))?;
+        Ok(blocks)
+    }
+
+    /// Checks that the headers of consecutive `blocks`, at least one, lead to the root of the
+    /// header tree, which is in memory.
+    pub(super) fn verify_headers(&self, blocks: &[Arc<ExecutedBlock>]) -> io::Result<()> {
+        let (tree, first_index) = (&self.files.blocks.tree, blocks[0].height() - 1);
+        let leaves = Vec::from_iter(blocks.iter().map(|block| block.record.header.compute_hash()));
+        let (head, last_height) = (tree.head(), first_index + leaves.len() as u64);
+        let proof = prove_range(tree, first_index..last_height, head.size)?;
+        verify_range(&leaves, first_index, &proof, &head).map_err(|_| {
+            let cause = format!("a header up to height {last_height} is not in the header tree");
+            create_rewritten_block_error(first_index + 1, cause)
+        })
     }
 }

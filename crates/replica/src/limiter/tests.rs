@@ -114,6 +114,33 @@ fn old_blocks_are_charged_at_their_own_times() {
 }
 
 #[test]
+fn replay_with_a_clock_that_is_behind_is_no_burst() {
+    let mut ledger = TestLedger::new();
+    ledger.set_limit(Limit::RejectionBurst, 2000);
+    let start_ms = ledger.now.unix_ms + 3_600_000;
+    for index in 0..20 {
+        ledger.execute_at(start_ms + index * 1000, build_transfers(HEAVY, 0, 900));
+    }
+    assert_eq!(ledger.list_limits(), [None, None]);
+    ledger.execute_at(start_ms + 20_000, build_transfers(HEAVY, 0, 2500));
+    assert_eq!(ledger.list_limits(), [Some(Limit::RejectionBurst), None]);
+}
+
+#[test]
+fn catch_up_after_a_replay_with_a_clock_that_is_behind_is_no_burst() {
+    let mut ledger = TestLedger::new();
+    ledger.set_limit(Limit::RejectionBurst, 2000);
+    let start_ms = ledger.now.unix_ms + 3_600_000;
+    ledger.execute_at(start_ms, build_transfers(HEAVY, 0, 900));
+    // The voters' samples correct the estimate.
+    ledger.now.unix_ms = start_ms + 20_000;
+    for index in 1..=20 {
+        ledger.execute_at(start_ms + index * 1000, build_transfers(HEAVY, 0, 900));
+    }
+    assert_eq!(ledger.list_limits(), [None, None]);
+}
+
+#[test]
 fn operator_is_never_refused() {
     let mut ledger = TestLedger::new();
     ledger.set_limit(Limit::WriteBurst, 0);

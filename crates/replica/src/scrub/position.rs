@@ -5,37 +5,49 @@
 
 use std::io;
 
-use zledger_merkle::hash_leaf;
-use zledger_storage::Disk;
-use zledger_types::Hash;
+use zledger_merkle::compute_tree_head;
+use zledger_storage::{Disk, TreeFile};
 use zledger_types::encoding::{Format, Tag};
 
 use super::Stage;
+use crate::hint_file::{load_hint, store_hint};
 use crate::history::SCRUB_POSITION_NAME;
-
-/// Exceeds the hash and a [`Stage`] with the largest frontier.
-const MAX_FILE_BYTES: u64 = 4096;
 
 impl Format for Stage {
     const TAG: Tag = Tag::ScrubPosition;
 }
 
-/// Returns `None` if no intact position is stored.
-pub(super) fn load_position(disk: &dyn Disk) -> Option<Stage> {
-    let file = disk.open(SCRUB_POSITION_NAME).ok()?;
-    let mut bytes = vec![0; file.get_length().ok()?.min(MAX_FILE_BYTES) as usize];
-    file.read_at(0, &mut bytes).ok()?;
-    let (hash, encoding) = bytes.split_first_chunk()?;
-    (Hash(*hash) == hash_leaf(encoding)).then(|| Stage::decode(encoding).ok())?
+/// Returns `None` unless an intact position in the history of `header_tree` is stored.
+pub(super) fn load_position(disk: &dyn Disk, header_tree: &TreeFile) -> Option<Stage> {
+    let mut stage = Stage::decode(&load_hint(disk, SCRUB_POSITION_NAME)?).ok()?;
+    if let Stage::Blocks { end_height, chain, .. } = &mut stage {
+        let head = chain.headers.head();
+        if head.size > header_tree.len() {
+            // The remaining blocks are above the snapshot, so this start executes them again.
+            *end_height = 0;
+        } else if compute_tree_head(header_tree, head.size).ok()? != head {
+            return None;
+        }
+    }
+    Some(stage)
 }
 
 pub(super) fn store_position(disk: &dyn Disk, stage: &Stage) -> io::Result<()> {
-    let file = disk.open(SCRUB_POSITION_NAME).or_else(|_| disk.create(SCRUB_POSITION_NAME))?;
-    let bytes = [&stage.compute_hash().0[..], &stage.encode()].concat();
-    file.write_at(0, &bytes)?;
-    file.set_length(bytes.len() as u64)
+    store_hint(disk, SCRUB_POSITION_NAME, &stage.encode()).map(drop)
 }
 
 pub(super) fn remove_position(disk: &dyn Disk) -> io::Result<()> {
     disk.remove(SCRUB_POSITION_NAME)
+}
+
+#[cfg(test)]
+mod tests {
+    use zledger_types::encoding::FormatSamples;
+
+    use super::*;
+
+    #[test]
+    fn released_variants_are_unchanged() {
+        FormatSamples::default().add_local::<Stage>().assert_compatible("scrub.txt");
+    }
 }

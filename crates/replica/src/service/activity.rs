@@ -1,14 +1,19 @@
 //! Feeds and statements. They need a majority of the region, and no other region.
 
 use std::io;
+use std::sync::atomic::Ordering;
 
 use zledger_types::{
     BankId, FeedPage, LedgerTime, ServiceError, StatementCursor, StatementPage, StatementQuery,
+    get_unix_ms,
 };
 
 use super::Service;
 use crate::Ports;
 use crate::activity::{ActivityReader, Boundary, MAX_FOREGROUND_ITEM_COUNT};
+
+/// How far slow samples and the clocks' tolerance can put an estimate behind a correct ledger time.
+const MAX_ESTIMATE_LAG_MS: u64 = 6000;
 
 impl<P: Ports> Service<P> {
     /// Reads, linearizably, from 1 to `limit` entries of `bank` after `after_sequence`.
@@ -47,10 +52,36 @@ impl<P: Ports> Service<P> {
         })?;
         let epoch = self.get_administration().time_epoch;
         let end = query.to_ms.map(|unix_ms| LedgerTime { epoch, unix_ms }.pack());
-        self.read_activity(
+        let cursor = self.read_activity(
             |boundary| end.is_some_and(|end| boundary.time_ms >= end),
             |reader| reader.open_statement(query, account.currency),
-        )
+        )?;
+        let end_ms = query.to_ms.unwrap_or(u64::MAX);
+        let is_closed = cursor.is_closed
+            && (self.has_period_ended(end_ms)? || {
+                self.check_clock().await?;
+                self.has_period_ended(end_ms)?
+            });
+        Ok(StatementCursor { is_closed, ..cursor })
+    }
+
+    /// Returns whether `end_ms`, which ledger time has reached, is in the past. Otherwise a time
+    /// reset would reopen the period.
+    fn has_period_ended(&self, end_ms: u64) -> Result<bool, ServiceError> {
+        let clock = self.context.clock.lock().estimate_time(self.ports.now());
+        let ledger_ms = get_unix_ms(self.context.executed_time_ms.load(Ordering::Relaxed));
+        let lag_ms = clock.region_skew_ms.unwrap_or(0).min(0).unsigned_abs();
+        let earliest_ms = clock.bounds.map(|it| it.earliest_ms).filter(|&it| it > 0);
+        let now_ms = earliest_ms.unwrap_or(clock.unix_ms) + lag_ms;
+        if end_ms <= now_ms || ledger_ms <= now_ms + MAX_ESTIMATE_LAG_MS {
+            Ok(true)
+        } else if clock.bounds.is_some_and(|it| end_ms <= it.latest_ms) {
+            let cause =
+                "the region's time is unconfirmed, and may be before or after the period's end";
+            Err(ServiceError::Unavailable(cause.to_owned()))
+        } else {
+            Ok(false)
+        }
     }
 
     /// Reads up to `limit` items after `cursor`, which may come from any replica of the region.

@@ -1,6 +1,7 @@
 //! The operator's attestation of this replica's disk.
 
 use std::io;
+use std::sync::atomic::Ordering;
 
 use zledger_types::DiskAttestation;
 use zledger_types::encoding::Format;
@@ -26,6 +27,12 @@ impl<P: Ports> Service<P> {
             format!("(region, replica, incarnation) is {actual:?}; expected {expected:?}")
         } else if !context.keys.has_signed(statement.compute_hash(), &attestation.signature) {
             "the signature is invalid for each of the replica's keys".to_owned()
+        } else if context.health.is_waiting_for_read.load(Ordering::Relaxed) {
+            tracing::warn!(statement.reason, "an operator ended the wait for unreadable data");
+            context.health.must_give_up_read.store(true, Ordering::Relaxed);
+            "the disk is not attested yet: the replica now gives up the data that it cannot read, \
+             and restarts as behind. Repeat the command then"
+                .to_owned()
         } else if let Some(reason) = &*context.suspension_reason.lock() {
             format!("the replica is waiting for {reason}")
         } else if context.consensus_status.lock().is_recovered {

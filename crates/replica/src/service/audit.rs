@@ -22,6 +22,8 @@ const LEADER_TIMEOUT_US: u64 = 1_000_000;
 const MAX_PAGE_WEIGHT: usize = 32_768;
 /// About 1 MB with three regions.
 const MAX_PAGE_CHECKPOINT_COUNT: usize = 256;
+/// A page also ends once it has this size. Heads grow with the counts of regions and currencies.
+const MAX_PAGE_BYTES: usize = 1 << 20;
 
 impl<P: Ports> Service<P> {
     /// Reads the highest head that the region's leader has certified. It needs no other region.
@@ -99,11 +101,7 @@ impl<P: Ports> Service<P> {
         let history = &self.context.history;
         let page = self.ports.run_at_low_priority(|| match tree {
             AuditTree::Blocks => encode_blocks(history, range),
-            AuditTree::Checkpoints => {
-                let numbers = range.take(MAX_PAGE_CHECKPOINT_COUNT);
-                let checkpoints = numbers.map(|number| history.read_checkpoint(number));
-                Ok(CheckpointPage(checkpoints.collect::<io::Result<_>>()?).encode())
-            }
+            AuditTree::Checkpoints => encode_checkpoints(history, range),
         });
         page.map_err(|error| self.create_storage_error(error))
     }
@@ -147,16 +145,30 @@ impl<P: Ports> Service<P> {
 }
 
 fn encode_blocks(history: &History, heights: RangeInclusive<u64>) -> io::Result<Vec<u8>> {
-    let (mut blocks, mut weight) = (Vec::new(), 0);
+    let (mut blocks, mut weight, mut byte_count) = (Vec::new(), 0, 0);
     for height in heights {
         let block = history.read_block(height)?;
         weight += block.get_weight();
+        byte_count += BlockPage(vec![export_block(&block)]).encode().len();
         blocks.push(block);
-        if weight >= MAX_PAGE_WEIGHT {
+        if weight >= MAX_PAGE_WEIGHT || byte_count >= MAX_PAGE_BYTES {
             break;
         }
     }
     Ok(BlockPage(blocks.iter().map(|block| export_block(block)).collect()).encode())
+}
+
+fn encode_checkpoints(history: &History, numbers: RangeInclusive<u64>) -> io::Result<Vec<u8>> {
+    let (mut checkpoints, mut byte_count) = (Vec::new(), 0);
+    for number in numbers.take(MAX_PAGE_CHECKPOINT_COUNT) {
+        let checkpoint = history.read_checkpoint(number)?;
+        byte_count += checkpoint.encode().len();
+        checkpoints.push(checkpoint);
+        if byte_count >= MAX_PAGE_BYTES {
+            break;
+        }
+    }
+    Ok(CheckpointPage(checkpoints).encode())
 }
 
 fn export_block(block: &ExecutedBlock) -> ExportedBlock<'_> {

@@ -10,13 +10,13 @@ use zledger_types::{AuditTree, BankId, Cut, ServiceError};
 use super::Service;
 use crate::{CallInput, LogPage, Ports};
 
-/// About a millisecond of work.
+/// Bounds the time for which the verification of a page occupies its thread.
 const MAX_PAGE_BYTES: u64 = 1 << 20;
 const MAX_PAGE_ENTRY_COUNT: u64 = 8192;
 
 impl<P: Ports> Service<P> {
     /// Returns the encoded [`LogPage`] of the first committed entries in `heights`, which is not
-    /// empty and counts from 1. They are copied undecoded, on a thread that no transfer waits for.
+    /// empty and counts from 1. They are read and verified on a thread that no transfer waits for.
     pub async fn read_log(&self, heights: RangeInclusive<u64>) -> Result<Vec<u8>, ServiceError> {
         let (first, last) = heights.into_inner();
         self.wait_for_revocations().await?;
@@ -28,10 +28,17 @@ impl<P: Ports> Service<P> {
                 "block {first} is not yet on this disk"
             )));
         }
-        let ((sender, receiver), log) = (oneshot::channel(), self.context.history.log.clone());
+        let ((sender, receiver), context) = (oneshot::channel(), self.context.clone());
         let read = move || {
-            let entries = log.read_entries(first, end, MAX_PAGE_BYTES);
-            _ = sender.send(entries.map(|entries| LogPage(entries).encode()));
+            let history = &context.history;
+            let page = history.log.read_entries(first, end, MAX_PAGE_BYTES).and_then(|entries| {
+                history.verify_entries(&entries)?;
+                Ok(LogPage(entries).encode())
+            });
+            // The replica must be quarantined even if the client has disconnected.
+            if let Err(Err(error)) = sender.send(page) {
+                context.health.record_read_error(&error);
+            }
         };
         self.ports.send(CallInput::Run(BankId::TREASURY, Box::new(read)));
         let page = receiver.await.map_err(|_| {
@@ -40,9 +47,10 @@ impl<P: Ports> Service<P> {
         page.map_err(|error| self.create_storage_error(error))
     }
 
-    /// Reads, linearizably, the highest head of each other region in this region's chain.
+    /// Reads, linearizably, the [heads](zledger_types::RegionView::collect_required_heads) of the
+    /// other regions in this region's chain.
     pub async fn read_recorded_heads(&self) -> Result<Cut, ServiceError> {
-        self.read_state(self.get_deadline_us(), |ledger| ledger.get_view().collect_known_heads())
+        self.read_state(self.get_deadline_us(), |ledger| ledger.get_view().collect_required_heads())
             .await
     }
 }

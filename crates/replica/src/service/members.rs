@@ -3,12 +3,13 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures_channel::oneshot;
-use zledger_consensus::MemberMask;
+use zledger_consensus::{LogSource, MemberMask, is_restored_between};
 use zledger_types::{
     AdminAction, Enrollment, LATEST_HEIGHT, MemberChange, MemberChangeError, MemberSet, Membership,
-    Request, ServiceError, Signer,
+    Request, RequestResult, ServiceError, Signer, Status,
 };
 
 use super::Service;
@@ -22,15 +23,40 @@ impl<P: Ports> Service<P> {
     }
 
     /// Returns member sets that suffice to verify all that the region signed before this call.
+    /// It fails while a set is pending, so that a caller who retries gets the result of its change.
+    /// If that set is overdue and replaces no key, the endorsed ones are returned.
     pub async fn read_membership(&self) -> Result<Arc<Membership>, ServiceError> {
         self.wait_until_current().await?;
         let membership = self.get_membership();
-        match &membership.pending {
-            None => Ok(membership),
-            Some(set) => {
-                Err(ServiceError::Unavailable(MemberChangeError::Pending(set.number).to_string()))
-            }
+        let has_same_keys = |pending: &MemberSet| {
+            let mut members = membership.get_current().members.iter();
+            members.all(|(replica, old)| {
+                pending.members.get(replica).is_none_or(|it| it.key == old.key)
+            })
+        };
+        let is_overdue = self.context.is_endorsement_overdue.load(Ordering::Relaxed);
+        if !(is_overdue && membership.pending.as_ref().is_some_and(has_same_keys)) {
+            require_endorsed(&membership)?;
         }
+        Ok(membership)
+    }
+
+    /// Returns whether the replica has executed a restore's block after the current set of
+    /// `membership`. A log that cannot be read shows none.
+    pub fn is_restored_since(&self, membership: &Membership) -> bool {
+        let history = &self.context.history;
+        let terms = [membership.get_current().height, history.get_height()]
+            .map(|height| history.log.get_term(height.min(history.log.get_last_index())));
+        matches!(terms, [Ok(earlier), Ok(later)] if is_restored_between(earlier, later))
+    }
+
+    /// Makes the replica answer no client, because a member set that it lacks has removed it.
+    pub fn mark_removed(&self) {
+        self.context.is_removed.store(true, Ordering::Relaxed);
+    }
+
+    fn is_marked_removed(&self) -> bool {
+        self.context.is_removed.load(Ordering::Relaxed)
     }
 
     /// Takes the replica's keys from `store` from now on. Call it before any actor runs.
@@ -66,23 +92,33 @@ impl<P: Ports> Service<P> {
         }
     }
 
-    /// Acts on `requests` if they are a recorded command to transfer the leadership.
-    pub(super) fn start_leadership_transfer(&self, requests: &[Request]) {
-        if let Some(&AdminAction::TransferLeadership(successor)) = find_action(requests) {
+    /// Acts on `requests` if they are a settled command to transfer the leadership.
+    pub(super) fn start_leadership_transfer(
+        &self,
+        requests: &[Request],
+        results: &[RequestResult],
+    ) {
+        if let Some(&AdminAction::TransferLeadership(successor)) = find_action(requests)
+            && let [RequestResult::Recorded { status: Status::Settled, position, .. }] = *results
+        {
             let candidates =
                 (0..=u8::MAX).filter(|&it| successor.is_none_or(|chosen| chosen == it));
-            let input = MembershipInput::TransferLeadership(candidates.collect());
+            let input = MembershipInput::TransferLeadership(candidates.collect(), position);
             self.ports.send(ConsensusInput::Membership(input));
         }
     }
 
-    /// Fails unless this replica leads a majority, and the region would keep one after `change`.
+    /// Fails unless this replica leads a majority, and the region would keep one after `change`,
+    /// or if a removal would leave two voters. The chain has such removals of earlier releases.
     /// A change that does not apply passes, so that its id gets a recorded outcome.
     async fn check_member_change(&self, change: &MemberChange) -> Result<(), ServiceError> {
         let (membership, current) = self.read_current_members().await?;
         let Ok(successor) = membership.derive_successor(change, LATEST_HEIGHT) else {
             return Ok(());
         };
+        if [membership.get_current(), &successor].map(|it| it.list_voters().count()) == [3, 2] {
+            return Err(ServiceError::Unsupported(MemberChangeError::TwoVoters.to_string()));
+        }
         if let MemberChange::Promote(learner) = change {
             require_current(current, *learner)?;
         }
@@ -107,12 +143,18 @@ impl<P: Ports> Service<P> {
     pub(super) fn is_member(&self) -> bool {
         let membership = self.get_membership();
         membership.get_signing_set(LATEST_HEIGHT).members.contains_key(&self.context.replica())
+            && !self.is_marked_removed()
     }
 
     /// Returns a key that may sign for the executed block at `height`.
     pub(super) fn get_signer(&self, height: u64) -> Result<Arc<Signer>, ServiceError> {
-        let signer = self.context.keys.find_for_height(&self.get_membership(), height);
-        signer.ok_or_else(|| {
+        let membership = self.get_membership();
+        // Nobody can verify a learner's signature until its promotion is endorsed. An alarm refuses
+        // a removed replica's writes with a more specific error.
+        let may_sign = membership.get_current().get_voter_key(self.context.replica()).is_some()
+            && (!self.is_marked_removed() || self.context.get_history_alarm_kind().is_some());
+        let signer = self.context.keys.find_for_height(&membership, height);
+        signer.filter(|_| may_sign).ok_or_else(|| {
             let cause = self.get_membership_wait().unwrap_or("a valid signing key");
             ServiceError::Unavailable(format!("the replica is waiting for {cause}; use another"))
         })
@@ -122,12 +164,15 @@ impl<P: Ports> Service<P> {
     pub(super) fn get_membership_wait(&self) -> Option<&'static str> {
         let (membership, replica) = (self.get_membership(), self.context.replica());
         let set = membership.get_signing_set(LATEST_HEIGHT);
+        let is_used = u16::from(replica) < membership.history.get_next_index(set.region);
         match set.members.get(&replica) {
-            None if u16::from(replica) < membership.history.get_next_index(set.region) => {
+            member if self.is_marked_removed() || (member.is_none() && is_used) => {
                 Some("an operator to stop it, because it was removed from its region")
             }
             None => Some("its addition to its region by `zledger admin add-replica`"),
-            Some(member) if !member.is_voter => Some("its promotion from learner to voter"),
+            Some(_) if membership.get_current().get_voter_key(replica).is_none() => {
+                Some("its promotion from learner to voter")
+            }
             Some(_) if self.context.keys.find_in_set(set).is_some() => None,
             Some(_) if self.context.get_history_alarm_kind().is_some() => {
                 Some("the member set that lists its signing_key, which its region's rollback lost")
@@ -142,6 +187,7 @@ impl<P: Ports> Service<P> {
     /// can wait for as long as the leader is cut off.
     async fn read_current_members(&self) -> Result<(Arc<Membership>, MemberMask), ServiceError> {
         let membership = self.read_membership().await?;
+        require_endorsed(&membership)?;
         let (sender, receiver) = oneshot::channel();
         self.ports.send(ConsensusInput::Membership(MembershipInput::ListCurrent(sender)));
         let current = receiver.await.map_err(|_| {
@@ -160,6 +206,12 @@ fn find_action(requests: &[Request]) -> Option<&AdminAction> {
         [Request::Administer(request)] => Some(&request.action),
         _ => None,
     }
+}
+
+fn require_endorsed(membership: &Membership) -> Result<(), ServiceError> {
+    membership.pending.as_ref().map_or(Ok(()), |set| {
+        Err(ServiceError::Unavailable(MemberChangeError::Pending(set.number).to_string()))
+    })
 }
 
 fn require_current(current: MemberMask, replica: u8) -> Result<(), ServiceError> {

@@ -15,6 +15,7 @@ mod reads;
 mod reconciliation;
 mod status;
 mod versions;
+mod write_monitor;
 mod writes;
 
 use std::io;
@@ -24,6 +25,7 @@ use futures_channel::oneshot;
 use zledger_state::Ledger;
 use zledger_types::{BankId, ServiceError};
 
+use self::write_monitor::WriteMonitor;
 use crate::calls::{Address, Call, CallResult};
 use crate::context::Context;
 use crate::history::{History, HistoryReader, LoadedBlock};
@@ -37,11 +39,12 @@ const MAX_INLINE_ITEM_COUNT: usize = 16;
 pub struct Service<P> {
     context: Arc<Context>,
     ports: P,
+    write_monitor: Arc<WriteMonitor>,
 }
 
 impl<P: Ports> Service<P> {
     pub(crate) fn new(context: Arc<Context>, ports: P) -> Self {
-        Self { context, ports }
+        Self { context, ports, write_monitor: Arc::default() }
     }
 
     fn get_deadline_us(&self) -> u64 {
@@ -92,6 +95,10 @@ impl<P: Ports> Service<P> {
         loaded_blocks: &mut Vec<LoadedBlock>,
         work: impl Fn(&mut HistoryReader<'_>) -> io::Result<T>,
     ) -> Result<T, ServiceError> {
+        // A write looks its keys up without a read barrier, and must not trust a rewritten log.
+        if !self.context.is_execution_confirmed() {
+            self.wait_until_current().await?;
+        }
         if item_count > MAX_INLINE_ITEM_COUNT {
             return self.read_history(item_count, work);
         }

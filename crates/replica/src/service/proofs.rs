@@ -93,6 +93,10 @@ impl<P: Ports> Service<P> {
                 prove_candidates(it, region, key, source, number)
             })
         };
+        // Until a restarted replica has verified its id index, a lookup finds nothing.
+        if HistoryReader::new(&self.context.history).height() == 0 {
+            self.wait_until_current().await?;
+        }
         let known = self.context.history.get_view().global.get_checkpoint_number();
         if number.is_some() || known == 0 {
             let number = self.resolve_checkpoint(number).await?;

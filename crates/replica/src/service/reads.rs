@@ -5,17 +5,19 @@ use std::io;
 use futures_channel::oneshot;
 use zledger_state::Ledger;
 use zledger_types::{
-    Account, AccountId, BankId, Position, Receipt, RemoteAccount, RequestKey, ServiceError,
-    TransferId, TransferRecord,
+    Account, AccountId, BankId, LinkMode, PaymentLookup, PaymentRecords, Position, Receipt,
+    RegionId, RemoteAccount, RequestKey, ServiceError, TransferId, TransferRecord,
 };
 
 use super::Service;
 use crate::calls::{Address, Call, CallResult};
 use crate::history::HistoryReader;
-use crate::{ExecutorInput, Ports};
+use crate::{CallInput, ExecutorInput, Ports};
 
 /// How long one mirror holder may take before the next is asked.
 const MIRROR_REPLICA_TIMEOUT_US: u64 = 500_000;
+/// The time that one transfer id and its echo take on a link of 256 kbit/s.
+const USED_ID_TRANSMISSION_US: u64 = 1_000;
 /// A lookup of more accounts than this waits until the executor has no block to execute.
 const MAX_SMALL_LOOKUP_SIZE: usize = 64;
 
@@ -60,12 +62,10 @@ impl<P: Ports> Service<P> {
                 min_checkpoint.max(1)
             )));
         }
-        // This replica comes first if it is a holder, and the others spread their reads.
-        let mut mirror_replicas = context.mirror.list_mirror_replicas();
-        let own_index = mirror_replicas.iter().position(|&holder| holder == context.replica());
-        let first_index =
-            own_index.unwrap_or(usize::from(context.replica()) % mirror_replicas.len().max(1));
-        mirror_replicas.rotate_left(first_index);
+        // This replica comes first. A majority of the voters has the checkpoint.
+        let mut mirror_replicas: Vec<_> =
+            view.membership.get_current().members.keys().copied().collect();
+        mirror_replicas.sort_by_key(|holder| holder.wrapping_sub(context.replica()));
         for replica in mirror_replicas.into_iter().map(Some) {
             let (holder, call) =
                 (Address { region: context.region(), replica }, Call::ReadMirror(id, checkpoint));
@@ -91,6 +91,63 @@ impl<P: Ports> Service<P> {
         let keys: Vec<_> = ids.into_iter().map(|id| RequestKey { bank, id }).collect();
         self.read_blocks(bank, keys.len(), &mut Vec::new(), |reader| find_transfers(&keys, reader))
             .await
+    }
+
+    /// Reads payments of the sender `bank` as far as this replica has executed, which includes
+    /// whatever an earlier linearizable read has seen.
+    pub async fn find_payments(
+        &self,
+        bank: BankId,
+        lookup: PaymentLookup,
+    ) -> Result<PaymentRecords, ServiceError> {
+        let item_count = lookup.ids.len() + lookup.keys.len();
+        let item_count = lookup.keys.values().fold(item_count, |count, &limit| count.max(limit));
+        self.read_blocks(bank, item_count, &mut Vec::new(), |it| it.find_payments(bank, &lookup))
+            .await
+    }
+
+    /// Returns those of `ids` under which `bank` has sent a transfer from another region. It fails
+    /// unless each of those answers.
+    pub async fn find_remotely_used_ids(
+        &self,
+        bank: BankId,
+        ids: Vec<TransferId>,
+    ) -> Result<Vec<TransferId>, ServiceError> {
+        let (context, view) = (&self.context, self.context.history.get_view());
+        let regions = || context.genesis.region_ids().filter(|&it| it != context.region());
+        let create_error = |region| {
+            let name = context.genesis.get_region_name(region);
+            ServiceError::Unavailable(format!("{name} has not answered"))
+        };
+        if let Some(region) = regions().find(|&it| !self.is_connected_to(it)) {
+            return Err(create_error(region));
+        }
+        // It covers the callee's read, the round trip and one retransmission, and the ids.
+        let timeout_us = context.settings.get_request_timeout_us()
+            + 2 * 1000 * context.get_link_settings(&view).enter_rtt_ms
+            + ids.len() as u64 * USED_ID_TRANSMISSION_US;
+        let start_call = |region| {
+            let (to, (reply, receiver)) = (Address { region, replica: None }, oneshot::channel());
+            let call = Call::FindUsedIds(bank, ids.clone());
+            self.ports.send(CallInput::Start { to, call, timeout_us, reply });
+            (region, receiver)
+        };
+        let mut used_ids = Vec::new();
+        for (region, receiver) in Vec::from_iter(regions().map(start_call)) {
+            match receiver.await {
+                Ok(CallResult::UsedIds(ids)) => used_ids.extend(ids),
+                _ => return Err(create_error(region)),
+            }
+        }
+        Ok(used_ids)
+    }
+
+    /// Returns whether `region` is another one, whose link is neither autonomous nor stopped.
+    fn is_connected_to(&self, region: RegionId) -> bool {
+        let (own_region, view) = (self.context.region(), self.context.history.get_view());
+        region != own_region
+            && view.peers[region.index()].link.mode != LinkMode::Autonomous
+            && [region, own_region].iter().all(|it| view.peers[it.index()].alarm.is_none())
     }
 
     /// Creates the receipt of a position that [`Self::read_transfers`] returned for `bank`.
@@ -132,9 +189,7 @@ fn find_transfers(
 ) -> io::Result<Vec<Vec<TransferRecord>>> {
     let mut records = vec![Vec::new(); keys.len()];
     for (key_index, position, event) in reader.find_transfer_events(keys)? {
-        let transfer = event.get_transfer().expect("only transfers are found").clone();
-        let status = reader.get_status(&event)?;
-        records[key_index].push(TransferRecord { transfer, status, position });
+        records[key_index].extend(reader.create_record(position, &event)?);
     }
     Ok(records)
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
 use zledger_types::{
-    ChannelSummary, ClockStatus, Currency, Head, LinkStatus, Now, RegionId, RegionView,
-    ReplicaStatus, Stream, TimeSource, get_unix_ms,
+    ChannelView, ClockStatus, Currency, Head, LinkMode, LinkStatus, Now, ProtocolVersion, RegionId,
+    RegionView, ReplicaStatus, Stream, TimeSource, get_unix_ms,
 };
 
 use super::Service;
@@ -16,6 +16,10 @@ const MAX_READY_LAG: u64 = 1000;
 /// A leader seals at least once a second. Heartbeats need no disk, so a replica keeps its leader
 /// while its disk hangs, or while a majority's do.
 const MAX_READY_EXECUTION_AGE_MS: u64 = 10_000;
+/// A replica executes what the others have committed, so it stays current while its own log hangs.
+/// Seals make it sync every second, also in an idle region. A majority that is slower than this
+/// exceeds the limit above anyway, so slow disks take no region out of service that could commit.
+const MAX_READY_SYNC_TIME_US: u64 = 1000 * MAX_READY_EXECUTION_AGE_MS;
 
 impl<P: Ports> Service<P> {
     /// Returns the index of the region's leader.
@@ -64,7 +68,9 @@ impl<P: Ports> Service<P> {
             protocol_version: view.administration.protocol_version,
             storage: context.health.get_status(now.monotonic_ms()),
             limits: context.limiter.get_status(now),
-            links: self.list_links(&view, head.as_ref(), clock.unix_ms),
+            log_syncs: context.log_syncs.get_status(now.monotonic_us),
+            writes: self.write_monitor.get_status(now.monotonic_us),
+            links: self.list_links(&view, clock.unix_ms),
             clock,
             alarms: alarms.collect(),
         }
@@ -81,10 +87,11 @@ impl<P: Ports> Service<P> {
         }
     }
 
-    fn list_links(&self, view: &RegionView, head: Option<&Head>, now_ms: u64) -> Vec<LinkStatus> {
+    fn list_links(&self, view: &RegionView, now_ms: u64) -> Vec<LinkStatus> {
         let context = &self.context;
         let round_trips_ms = context.round_trips_ms.lock().clone();
         let link_settings = context.get_link_settings(view);
+        let ledger_ms = get_unix_ms(context.executed_time_ms.load(Ordering::Relaxed));
         let get_age_ms = |time_ms| now_ms.saturating_sub(time_ms);
         let peers = context.genesis.region_ids().zip(&view.peers);
         let peers = peers.filter(|(region, _)| *region != context.region());
@@ -98,11 +105,9 @@ impl<P: Ports> Service<P> {
             received_count: peer.decided_count,
             buffered_parcel_count: self.count_buffered_channel_batches(view, region),
             oldest_held_age_ms: peer.oldest_held_time_ms.map(get_age_ms),
-            buffered_amounts: head
-                .map(|head| sum_buffered_amounts(&head.channels[region.index()]))
-                .unwrap_or_default(),
+            buffered_amounts: sum_buffered_amounts(&view.channels[region.index()]),
             max_buffered_count: link_settings.max_buffered_count,
-            drain_limit: view.administration.get_drain_limit(region, now_ms),
+            drain_limit: view.administration.get_drain_limit(region, now_ms.max(ledger_ms)),
         });
         links.collect()
     }
@@ -122,24 +127,75 @@ impl<P: Ports> Service<P> {
         }
         let consensus = *self.context.consensus_status.lock();
         let lag = consensus.commit_index.saturating_sub(self.context.history.get_height());
+        if consensus.leader.is_none()
+            && let Some(cause) = self.context.peer_versions.describe_outdated_replicas()
+        {
+            return Some(format!("a leader; {cause}"));
+        }
+        if consensus.leader.is_none()
+            && let Some(reason) = self.context.cluster_id.describe_wait()
+        {
+            let rejoin = consensus.rejoin_wait.map(|wait| format!("its rejoin ({wait}), and "));
+            return Some(rejoin.unwrap_or_default() + &reason);
+        }
+        let sync_time_us = self.context.log_syncs.get_sync_time_us(self.ports.now().monotonic_us);
         let membership_wait = self.get_membership_wait().map(str::to_owned);
         match (consensus.rejoin_wait, consensus.leader) {
             // Nobody contacts a replica that is no member, so every other reason would follow.
             (_, None) if !self.is_member() => membership_wait,
             (Some(wait), _) => Some(format!("its rejoin ({wait})")),
             (None, None) => Some("a leader, which needs a majority of the region".to_owned()),
+            _ if let count @ 1.. = self.context.history.index_recovery.count_unindexed_blocks() => {
+                Some(format!("its id index, which lacks {count} stored blocks"))
+            }
             _ if lag > MAX_READY_LAG => Some(format!("the execution of {lag} blocks")),
             _ if membership_wait.is_some() => membership_wait,
             _ if self.context.is_waiting_for_regions.load(Ordering::Relaxed) => {
                 Some("the other regions to confirm that its region has lost no history".to_owned())
             }
-            _ if !self.context.is_execution_confirmed() => {
-                Some("a certified head that confirms its stored state".to_owned())
+            _ if consensus.is_leader
+                && self.context.is_waiting_for_time.load(Ordering::Relaxed) =>
+            {
+                Some("the other regions to confirm its region's time".to_owned())
             }
-            _ => (self.measure_execution_age_ms() > MAX_READY_EXECUTION_AGE_MS).then(|| {
-                format!("a new block; it has applied no seal in {MAX_READY_EXECUTION_AGE_MS} ms")
+            _ if !self.context.is_execution_confirmed() => Some(
+                "a certified head that confirms its stored state, and its peers' accounts"
+                    .to_owned(),
+            ),
+            _ if self.measure_execution_age_ms() > MAX_READY_EXECUTION_AGE_MS => Some(format!(
+                "a new block; it has applied no seal in {MAX_READY_EXECUTION_AGE_MS} ms"
+            )),
+            _ if sync_time_us > MAX_READY_SYNC_TIME_US => {
+                Some(format!("its disk; a sync of its log takes {} s", sync_time_us / 1_000_000))
+            }
+            _ if self.is_view_stale_for_copies() => Some(format!("the execution of {lag} blocks")),
+            _ => self.find_uncopied_origin().map(|origin| {
+                let name = self.context.genesis.get_region_name(origin);
+                format!("a copy of the accounts of {name}, whose link is autonomous")
             }),
         }
+    }
+
+    /// Returns whether an origin is uncopied and the view predates this replica's join. Such a view
+    /// may not show that the origin's link is autonomous.
+    fn is_view_stale_for_copies(&self) -> bool {
+        let (context, height) = (&self.context, self.context.history.get_height());
+        context.joined_commit_index.get().is_none_or(|&index| height < index)
+            && !context.uncopied_origins.lock().is_empty()
+    }
+
+    /// Returns a region whose accounts this replica must copy from a peer before another disk is
+    /// replaced. Before protocol version 3, the peers may be unable to answer.
+    fn find_uncopied_origin(&self) -> Option<RegionId> {
+        let view = self.context.history.get_view();
+        let is_stopped = |region: RegionId| view.peers[region.index()].alarm.is_some();
+        let can_copy = view.administration.protocol_version >= ProtocolVersion::V3
+            && view.readable_checkpoint > 0
+            && !is_stopped(self.context.region());
+        self.context.uncopied_origins.lock().iter().copied().find(|&origin| {
+            let mode = view.peers[origin.index()].link.mode;
+            can_copy && mode == LinkMode::Autonomous && !is_stopped(origin)
+        })
     }
 
     /// Returns the time since the last seal was executed.
@@ -149,7 +205,7 @@ impl<P: Ports> Service<P> {
     }
 }
 
-fn sum_buffered_amounts(channel: &ChannelSummary) -> BTreeMap<Currency, u128> {
+fn sum_buffered_amounts(channel: &ChannelView) -> BTreeMap<Currency, u128> {
     let flows = channel.flows.iter();
     flows
         .map(|(&currency, it)| (currency, it.sent.amount - it.released.amount - it.refunded.amount))

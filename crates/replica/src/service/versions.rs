@@ -62,7 +62,7 @@ impl<P: Ports> Service<P> {
             let CallResult::MemberVersions(members) =
                 self.call(to, Call::ReadMemberVersions, VERSION_CALL_TIMEOUT_US).await?
             else {
-                let cause = format!("{name} is unreachable, or its leader runs an older release");
+                let cause = format!("{name} is unreachable, or runs a release before 0.3");
                 return Err(ServiceError::Unavailable(name_obstacle(cause)));
             };
             for (replica, supported) in members {

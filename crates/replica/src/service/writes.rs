@@ -9,14 +9,24 @@ use std::ops::Range;
 
 use futures_channel::oneshot;
 use zledger_types::{
-    Acknowledgement, AdminAction, BankId, CredentialId, LATEST_HEIGHT, LimitRefusal, Position,
-    ReceiptMode, RegionId, Request, RequestResult, ServiceError, Signer,
+    Acknowledgement, AdminAction, BankId, ChannelView, CredentialId, LATEST_HEIGHT, LimitRefusal,
+    Position, Precondition, ReceiptMode, RegionId, Request, RequestResult, ServiceError, Signer,
 };
 
 use super::Service;
+use super::write_monitor::WriteTimer;
 use crate::consensus_actor::{Submission, SubmitError};
 use crate::history::{ExecutedBlock, HistoryReader, LoadedBlock, Side};
 use crate::{ConsensusInput, Ports};
+
+/// What a write has learned about the log's records of its requests.
+#[derive(Default)]
+struct Records {
+    /// Whether a lookup has found the key of one.
+    has_earlier: bool,
+    /// Whether a leader may have proposed one for this write.
+    may_have_new: bool,
+}
 
 impl<P: Ports> Service<P> {
     /// Records `requests`, whose total weight is at most `MAX_BATCH_SIZE`, in order, and before
@@ -27,7 +37,19 @@ impl<P: Ports> Service<P> {
         requests: Vec<Request>,
         mode: ReceiptMode,
     ) -> Result<Acknowledgement, ServiceError> {
-        let (mut may_be_recorded, mut loaded_blocks) = (false, Vec::new());
+        self.submit_conditionally(credential, requests, mode, Precondition::default()).await
+    }
+
+    /// Like [`Self::submit`], but records a new request only while `precondition` holds.
+    pub async fn submit_conditionally(
+        &self,
+        credential: CredentialId,
+        requests: Vec<Request>,
+        mode: ReceiptMode,
+        precondition: Precondition,
+    ) -> Result<Acknowledgement, ServiceError> {
+        let timer = WriteTimer::start(self, &requests);
+        let (mut records, mut loaded_blocks) = (Records::default(), Vec::new());
         let bank = requests.first().map_or(BankId::TREASURY, Request::get_sender);
         let result = async {
             self.get_signer(LATEST_HEIGHT)?;
@@ -36,32 +58,48 @@ impl<P: Ports> Service<P> {
                     credential,
                     bank,
                     &requests,
+                    &precondition,
                     &mut loaded_blocks,
-                    &mut may_be_recorded,
+                    &mut records,
                 )
                 .await?;
             let signer =
                 self.get_signer(positions.iter().map(|it| it.height).max().unwrap_or(0))?;
-            self.start_leadership_transfer(&requests);
-            self.read_blocks(bank, requests.len(), &mut loaded_blocks, |reader| {
-                acknowledge_requests(&requests, (&positions, has_resends), mode, &signer, reader)
-            })
-            .await
+            let acknowledgement =
+                self.read_blocks(bank, requests.len(), &mut loaded_blocks, |reader| {
+                    acknowledge_requests(
+                        &requests,
+                        (&positions, has_resends),
+                        mode,
+                        &signer,
+                        reader,
+                    )
+                });
+            acknowledgement
+                .await
+                .inspect(|it| self.start_leadership_transfer(&requests, &it.results))
         }
         .await;
-        result.map_err(|error| match error {
+        let result = result.map_err(|error| match error {
             ServiceError::Unavailable(cause)
             | ServiceError::Overloaded(cause)
             | ServiceError::Limited(LimitRefusal { detail: cause, .. })
             | ServiceError::Stopped(cause)
             | ServiceError::Unsupported(cause)
+            | ServiceError::PreconditionFailed(cause)
             | ServiceError::Revoked(cause)
-                if may_be_recorded =>
+                if records.may_have_new =>
             {
                 ServiceError::UnknownOutcome(cause)
             }
+            // The sender must not conclude that the payment is unpaid.
+            ServiceError::Unavailable(cause) if records.has_earlier => {
+                ServiceError::UnknownOutcome(format!("an earlier request has this id, and {cause}"))
+            }
             error => error,
-        })
+        });
+        timer.finish(result.as_ref().err());
+        result
     }
 
     /// Returns, for each request, the executed position of the first request with its key, and
@@ -71,28 +109,40 @@ impl<P: Ports> Service<P> {
         credential: CredentialId,
         bank: BankId,
         requests: &[Request],
+        precondition: &Precondition,
         loaded_blocks: &mut Vec<LoadedBlock>,
-        may_be_recorded: &mut bool,
+        records: &mut Records,
     ) -> Result<(Vec<Position>, bool), ServiceError> {
         let deadline_us = self.get_deadline_us();
         // Its sender is not listed yet. Execution rejects it if that credential is revoked.
         let is_self_issuance =
             matches!(requests, [Request::Administer(it)] if it.is_self_issuance());
-        let mut limit_refusal = None;
+        let (mut limit_refusal, mut is_lookup_current) = (None, false);
         loop {
             let lookup = self.read_blocks(bank, requests.len(), loaded_blocks, |reader| {
                 (is_self_issuance || !reader.is_revoked(credential))
                     .then(|| look_up(requests, reader))
                     .transpose()
             });
-            let Some((known, submission)) = lookup.await? else {
+            let Some((known, mut submission)) = lookup.await? else {
                 return Err(ServiceError::Revoked(format!("credential {credential} is revoked")));
             };
+            records.has_earlier |= known.iter().any(Option::is_some);
+            // The records of an earlier attempt would fail the precondition.
+            if !(records.may_have_new && submission.requests.is_empty()) {
+                self.apply_precondition(bank, precondition, &mut submission)?;
+            }
             self.check_versions(&submission.requests).await?;
             self.check_member_command(&submission.requests).await?;
-            self.check_own_history(&submission.requests)?;
-            self.check_disk_limit(&submission.requests)?;
-            self.check_channels(bank, &submission.requests)?;
+            let admission = (self.check_own_history(&submission.requests))
+                .and_then(|()| self.check_disk_limit(&submission.requests))
+                .and_then(|()| self.check_channels(bank, &submission.requests));
+            // An older lookup can have missed a resend, or the end of the refusal's cause.
+            if admission.is_err() && !std::mem::replace(&mut is_lookup_current, true) {
+                self.read_state(deadline_us, |_| ()).await?;
+                continue;
+            }
+            admission?;
             if let Some(refusal) = limit_refusal.take()
                 && !submission.requests.is_empty()
             {
@@ -108,7 +158,7 @@ impl<P: Ports> Service<P> {
                     let (reply, receiver) = oneshot::channel();
                     self.ports.send(ConsensusInput::Submit { submission, deadline_us, reply });
                     let result = receiver.await.unwrap_or(Err(SubmitError::Unknown));
-                    *may_be_recorded |= matches!(result, Ok(_) | Err(SubmitError::Unknown));
+                    records.may_have_new |= matches!(result, Ok(_) | Err(SubmitError::Unknown));
                     result
                 };
             match result {
@@ -127,6 +177,17 @@ impl<P: Ports> Service<P> {
                     limit_refusal = Some(refusal);
                     self.read_state(deadline_us, |_| ()).await?;
                 }
+                Err(SubmitError::UndecidableDeadline) => {
+                    if std::mem::replace(&mut is_lookup_current, true) {
+                        return Err(ServiceError::Unavailable(
+                            "the region's time is paused or unconfirmed, so it cannot tell whether \
+                             a transfer's deadline or a drain limit's end has passed. A time reset \
+                             is also refused while the clocks are behind the other regions'"
+                                .to_owned(),
+                        ));
+                    }
+                    self.read_state(deadline_us, |_| ()).await?;
+                }
                 Err(SubmitError::NoLeader) => return Err(self.describe_unavailability()),
                 Err(SubmitError::Unknown | SubmitError::StaleLookup) => {
                     if self.ports.now().monotonic_us >= deadline_us {
@@ -138,11 +199,30 @@ impl<P: Ports> Service<P> {
         }
     }
 
+    /// Checks `precondition` up to at least the lookup of `submission`. The leader checks the rest.
+    fn apply_precondition(
+        &self,
+        bank: BankId,
+        precondition: &Precondition,
+        submission: &mut Submission,
+    ) -> Result<(), ServiceError> {
+        submission.guarded_keys = precondition.keys.clone();
+        let is_met = precondition.keys.is_empty()
+            || self.read_history(precondition.keys.len(), |reader| {
+                reader.meets_precondition(bank, precondition)
+            })?;
+        let cause = "payments with the same ids may have been recorded meanwhile";
+        is_met.then_some(()).ok_or_else(|| ServiceError::PreconditionFailed(cause.to_owned()))
+    }
+
     /// Refuses all but an operator's commands once the region is known to have lost or forked its
     /// history, because money that it has forgotten to debit could be spent again. An operator can
-    /// accept that risk, but not ahead of the alarm.
+    /// freeze accounts, and then accept that risk, but not ahead of the alarm.
     fn check_own_history(&self, requests: &[Request]) -> Result<(), ServiceError> {
-        let is_command = |request| matches!(request, &Request::Administer(_));
+        let is_command = |request: &Request| match request {
+            Request::ChangeAccount(change) => change.is_by_operator,
+            request => matches!(request, Request::Administer(_)),
+        };
         let is_resumption = matches!(requests, [Request::Administer(request)]
             if request.action == AdminAction::ResumeLocalWrites);
         match self.context.get_history_alarm_kind() {
@@ -194,9 +274,13 @@ impl<P: Ports> Service<P> {
             }
             let limit = context.get_link_settings(&view).max_buffered_count;
             if !view.channels[region.index()].can_buffer(bank, new_count, limit) {
+                let cause = match ChannelView::default().can_buffer(bank, new_count, limit) {
+                    true => "has used".to_owned(),
+                    false => format!("must split this batch: its {new_count} new transfers exceed"),
+                };
                 return Err(ServiceError::Overloaded(format!(
-                    "bank {} has used its share of the outbox for {}, whose max_buffered_count \
-                     is {limit} transfers",
+                    "bank {} {cause} its share of the outbox for {}, whose max_buffered_count is \
+                     {limit} transfers",
                     bank.0,
                     get_name(region)
                 )));
@@ -274,5 +358,5 @@ fn look_up(
     })?;
     let unknown = requests.iter().zip(&known).filter(|(_, position)| position.is_none());
     let requests = unknown.map(|(request, _)| request.clone()).collect();
-    Ok((known, Submission { covered_height: reader.height(), requests }))
+    Ok((known, Submission { covered_height: reader.height(), requests, ..Submission::default() }))
 }

@@ -1,9 +1,14 @@
-//! Disks that fail, fill up or are slow.
+//! Disks that fail, fill up or are slow, and leaders that cannot serve.
 
-use zledger_replica::Recovery;
-use zledger_storage::Fault;
-use zledger_types::{ServiceError, Status};
+use std::sync::Arc;
 
+use zledger_consensus::HardState;
+use zledger_replica::{ConsensusInput, Ports, Recovery};
+use zledger_storage::{Disk, Fault, Log, find_stream_end};
+use zledger_types::{AdminAction, MemoryStatus, ServiceError, Status};
+
+use crate::corruption::{list_segments, read_file};
+use crate::members::build_command;
 use crate::region::{Machine, Region, build_transfer, get_account};
 
 #[test]
@@ -86,4 +91,151 @@ fn new_leader_that_is_still_executing_its_log_hands_over() {
     region.wait_until("the other replica leads", |region| is_leader(region, other));
     region.start(leader);
     region.send_transfers(8);
+}
+
+#[test]
+fn replica_that_is_still_executing_its_log_hands_over_after_every_election() {
+    let mut region = Region::create(3, 0);
+    let stalled = (region.wait_for_leader() + 1) % 3;
+    region.machines[stalled].is_executor_stalled = true;
+    for id_byte in 2..5 {
+        region.send_transfers(8);
+        let leader = region.wait_for_leader();
+        let action = AdminAction::TransferLeadership(Some(stalled as u8));
+        region.submit(leader, build_command(id_byte, action)).unwrap();
+        region.wait_until("it leads", |it| it.get_status(stalled).leader == Some(stalled as u8));
+        wait_for_handover(&mut region, stalled);
+    }
+}
+
+#[track_caller]
+fn wait_for_handover(region: &mut Region, leader: usize) -> usize {
+    region.wait_until("another replica leads", |region| {
+        region.get_status(leader).leader.is_some_and(|it| it != leader as u8)
+    });
+    let successor = region.wait_for_leader();
+    assert!(!region.machines[successor].is_executor_stalled, "the successor executes no block");
+    successor
+}
+
+#[test]
+fn leader_whose_execution_stalls_hands_over_to_a_replica_that_executes() {
+    let mut region = Region::create(5, 0);
+    let leader = region.wait_for_leader();
+    let term = region.get_status(leader).term;
+    for index in [leader, (leader + 1) % 5] {
+        region.machines[index].is_executor_stalled = true;
+    }
+    wait_for_handover(&mut region, leader);
+    assert_eq!(region.get_status(leader).term, term + 1);
+    region.send_transfers(8);
+}
+
+#[test]
+fn leader_whose_background_reads_stall_hands_over_to_a_replica_that_reads() {
+    let mut region = Region::create(5, 0);
+    let leader = region.wait_for_leader();
+    let term = region.get_status(leader).term;
+    for index in [leader, (leader + 1) % 5] {
+        region.machines[index].are_calls_stalled = true;
+    }
+    region.run_for(9000);
+    assert_eq!(region.get_status(leader).term, term);
+    assert_ne!(wait_for_handover(&mut region, leader), (leader + 1) % 5);
+    assert_eq!(region.get_status(leader).term, term + 1);
+    region.send_transfers(8);
+}
+
+#[test]
+fn stopping_leader_avoids_successors_that_are_still_executing() {
+    for offset in [1, 2] {
+        let mut region = Region::create(3, 0);
+        let leader = region.wait_for_leader();
+        let term = region.get_status(leader).term;
+        region.machines[(leader + offset) % 3].is_executor_stalled = true;
+        region.run_for(2000);
+        region.get_service(leader).begin_shutdown();
+        wait_for_handover(&mut region, leader);
+        assert_eq!(region.get_status(leader).term, term + 1);
+        region.send_transfers(8);
+    }
+}
+
+#[test]
+fn leader_hands_over_only_if_it_has_much_less_memory_than_a_follower() {
+    let mut region = Region::create(3, 400);
+    let leader = region.wait_for_leader();
+    let term = region.get_status(leader).term;
+    let set_memory = |region: &Region, offset: usize, available_bytes| {
+        let memory = MemoryStatus { available_bytes, total_bytes: 8 << 30 };
+        region.get_service((leader + offset) % 3).record_memory(memory);
+    };
+    (0..3).for_each(|offset| set_memory(&region, offset, 8000 + 1000 * offset as u64));
+    region.run_for(30_000);
+    assert_eq!(region.get_status(leader).term, term);
+    set_memory(&region, 2, 4 << 30);
+    let result = region.submit((leader + 2) % 3, vec![build_transfer(400, get_account(0, 2))]);
+    assert!(matches!(result, Err(ServiceError::Limited(_))), "{result:?}");
+    assert_eq!(wait_for_handover(&mut region, leader), (leader + 2) % 3);
+    region.send_transfers(8);
+}
+
+/// Cuts the power of a region of three, and turns the last written 4 KiB of `damaged_count` logs
+/// into garbage.
+fn destroy_last_physical_sectors(damaged_count: usize) -> Region {
+    let mut region = Region::create(3, 100);
+    let locate_end = |region: &Region, index: usize| {
+        let disk = &region.machines[index].disk;
+        let name = list_segments(disk).pop().unwrap();
+        (find_stream_end(&read_file(disk, &name)), name)
+    };
+    while !region.list_indexes().all(|index| (5000..7500).contains(&locate_end(&region, index).0)) {
+        region.send_transfers(4);
+    }
+    region.list_indexes().for_each(|index| region.cut_power(index, 0));
+    for index in 0..damaged_count {
+        let file = region.machines[index].disk.open(&locate_end(&region, index).1).unwrap();
+        file.write_at(4096, &[0xa5; 4096]).unwrap();
+    }
+    region.start_all();
+    region.run_for(15_000);
+    region
+}
+
+#[test]
+fn destroyed_physical_sector_of_a_minority_loses_nothing() {
+    let mut region = destroy_last_physical_sectors(1);
+    // Two unverified disks of three are no quorum.
+    (1..3).for_each(|index| region.machines[index].ports.send(ConsensusInput::AttestDisk));
+    region.check_history();
+}
+
+#[test]
+fn destroyed_physical_sector_of_every_voter_loses_nothing() {
+    let mut region = destroy_last_physical_sectors(3);
+    assert!(region.list_indexes().all(|index| region.get_status(index).storage.damage_count > 0));
+    assert!(region.is_ready(0), "acknowledged entries are on no disk");
+    region.check_history();
+}
+
+/// If a batch and its copy are both destroyed, no disk shows that it was not acknowledged.
+#[test]
+fn power_cut_that_destroys_every_unsynced_sector_of_every_voter_loses_nothing() {
+    let mut region = Region::create(3, 100);
+    region.kill_all();
+    for index in region.list_indexes() {
+        let disk = region.machines[index].disk.clone();
+        let (mut writer, _) = Log::open(Arc::new(disk.clone()), region.settings.log).unwrap();
+        let hard_state = writer.get_hard_state();
+        writer.append(&HardState { term: hard_state.term + 1, ..hard_state }, &[]).unwrap();
+        disk.set_fault(Some(Fault::FailAfter(2)));
+        writer.sync().unwrap_err();
+        assert!(disk.destroy_unsynced_sectors(index as u64, usize::MAX) >= 2);
+        region.cut_power(index, 0);
+    }
+    region.start_all();
+    region.run_for(15_000);
+    assert!(region.list_indexes().all(|index| !region.is_ready(index)));
+    region.machines.iter().for_each(|machine| machine.ports.send(ConsensusInput::AttestDisk));
+    region.check_history();
 }

@@ -2,13 +2,21 @@
 
 mod corruption;
 mod devices;
+mod foreign_files;
+mod host_record;
 mod limits;
+mod log_pages;
 mod members;
+mod monitoring;
 mod old_blocks;
+mod other_cluster;
+mod preconditions;
 mod quarantine;
+mod read_errors;
 mod region;
 mod rejoin;
 mod repair;
 mod resumption;
 mod revocation;
 mod snapshots;
+mod used_ids;

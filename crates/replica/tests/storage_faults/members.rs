@@ -1,21 +1,24 @@
-//! Commands about members whose check becomes outdated while they wait.
+//! Commands about members that are resent, or whose check becomes outdated while they wait.
 
+use std::io;
 use std::pin::pin;
 use std::task::{Context, Waker};
 
+use zledger_replica::KeyStore;
 use zledger_types::{
-    AdminAction, AdminRequest, CredentialId, MemberChange, ReceiptMode, Request, ServiceError,
-    Status, TransferId,
+    AdminAction, AdminRequest, CredentialId, Endpoints, MemberChange, ReceiptMode, Request,
+    RequestResult, ServiceError, SigningKey, Status, TransferId,
 };
 
 use crate::region::Region;
 
+pub fn build_command(id_byte: u8, action: AdminAction) -> Vec<Request> {
+    let (id, operator) = (TransferId([id_byte; 16]), CredentialId::default());
+    vec![Request::Administer(Box::new(AdminRequest { id, operator, action }))]
+}
+
 fn build_removal(replica: usize) -> Vec<Request> {
-    vec![Request::Administer(Box::new(AdminRequest {
-        id: TransferId([2; 16]),
-        operator: CredentialId::default(),
-        action: AdminAction::ChangeMembers(MemberChange::Remove(replica as u8)),
-    }))]
+    build_command(2, AdminAction::ChangeMembers(MemberChange::Remove(replica as u8)))
 }
 
 fn count_voters(region: &Region, index: usize) -> usize {
@@ -90,11 +93,143 @@ fn recorded_removal_takes_effect_only_while_the_new_set_has_a_majority() {
 
 #[test]
 fn resend_of_a_recorded_removal_gets_its_outcome_from_a_follower() {
-    let mut region = Region::create(3, 0);
+    let mut region = Region::create(4, 0);
     region.run_for(200);
     let leader = region.wait_for_leader();
-    let (follower, removed) = ((leader + 1) % 3, (leader + 2) % 3);
+    let (follower, removed) = ((leader + 1) % 4, (leader + 2) % 4);
     let expected = region.submit(leader, build_removal(removed)).unwrap();
     region.run_for(200);
     assert_eq!(region.submit(follower, build_removal(removed)).unwrap(), expected);
+}
+
+/// One follower of five voters is down. Another is isolated `delay_ms` after the leader got the
+/// removal of a third.
+#[test]
+fn removal_counts_no_follower_that_has_just_become_silent() {
+    for delay_ms in (0..).step_by(5) {
+        let mut region = Region::create(5, 4);
+        region.run_for(200);
+        let leader = region.wait_for_leader();
+        let [silent, removed, dead] = [1, 2, 3].map(|offset| (leader + offset) % 5);
+        region.kill(dead);
+        let (service, requests) = (region.get_service(leader), build_removal(removed));
+        let mut command = pin!(service.submit(Default::default(), requests, ReceiptMode::Shared));
+        for _ in 0..delay_ms / 5 {
+            assert!(command.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending());
+            region.run_for(5);
+        }
+        let is_recorded = service.get_membership().pending.is_some();
+        region.machines[silent].is_isolated = true;
+        let result = region.run_to_completion(command);
+        assert!(delay_ms > 0 || matches!(result, Err(ServiceError::Unavailable(_))), "{result:?}");
+        region.run_for(2000);
+        region.send_transfers(4);
+        assert_eq!(count_voters(&region, leader), 5, "after {delay_ms} ms");
+        if is_recorded {
+            break;
+        }
+    }
+}
+
+#[test]
+fn resent_or_conflicting_command_does_not_move_the_leadership() {
+    let mut region = Region::create(3, 0);
+    region.run_for(200);
+    let initial = region.wait_for_leader();
+    let (first, second) = ((initial + 1) % 3, (initial + 2) % 3);
+    for (id_byte, successor, is_conflict, expected_leader) in [
+        (2, first, false, first),
+        (3, second, false, second),
+        (2, first, false, second),
+        (2, initial, true, second),
+    ] {
+        let leader = region.wait_for_leader();
+        let service = region.get_service(leader);
+        let requests =
+            build_command(id_byte, AdminAction::TransferLeadership(Some(successor as u8)));
+        let command = service.submit(Default::default(), requests, ReceiptMode::Shared);
+        let results = region.run_to_completion(command).unwrap().results;
+        assert_eq!(results == [RequestResult::Conflict], is_conflict);
+        region.run_for(2000);
+        assert_eq!(region.wait_for_leader(), expected_leader);
+    }
+}
+
+/// Records the removal of one follower among five voters, and kills two others. Returns the leader.
+fn create_pending_removal() -> (Region, usize) {
+    let mut region = Region::create(5, 4);
+    region.run_for(200);
+    let leader = region.wait_for_leader();
+    region.submit(leader, build_removal((leader + 1) % 5)).unwrap();
+    region.kill((leader + 2) % 5);
+    region.kill((leader + 3) % 5);
+    region.run_for(3000);
+    (region, leader)
+}
+
+#[test]
+fn endorsed_sets_are_readable_while_a_removal_stays_pending() {
+    let (mut region, leader) = create_pending_removal();
+    let service = region.get_service(leader);
+    assert!(region.run_to_completion(service.read_membership()).unwrap().pending.is_some());
+}
+
+/// The pending set is signed, so that any other successor would be a fork.
+#[test]
+fn pending_set_that_has_lost_its_majority_admits_no_other_change() {
+    let (mut region, leader) = create_pending_removal();
+    let change = MemberChange::Remove((leader as u8 + 2) % 5);
+    let error =
+        region.submit(leader, build_command(3, AdminAction::ChangeMembers(change))).unwrap_err();
+    assert!(error.to_string().contains("member set 1 is not endorsed yet"), "{error}");
+}
+
+#[test]
+fn removal_that_leaves_two_voters_is_refused_and_the_region_survives_a_loss() {
+    let mut region = Region::create(3, 4);
+    region.run_for(200);
+    let leader = region.wait_for_leader();
+    let error = region.submit(leader, build_removal((leader + 2) % 3)).unwrap_err();
+    assert!(
+        matches!(&error, ServiceError::Unsupported(it) if it.contains("leave 2 voters")),
+        "{error}"
+    );
+    region.kill((leader + 1) % 3);
+    region.run_for(3000);
+    region.send_transfers(4);
+    assert_eq!(region.get_service(leader).get_membership().pending, None);
+    assert_eq!(count_voters(&region, leader), 3);
+}
+
+#[test]
+fn removal_counts_no_voter_that_has_lost_its_key() {
+    let mut region = Region::create(5, 4);
+    let leader = region.wait_for_leader();
+    region.kill((leader + 3) % 5);
+    let keyless = (leader + 1) % 5;
+    region.get_service(keyless).attach_key_store(ReplacedKey).unwrap();
+    region.run_for(2000);
+    let error = region.submit(leader, build_removal((leader + 2) % 5)).unwrap_err();
+    assert!(error.to_string().contains("would have no majority"), "{error}");
+}
+
+/// Has one key, which no member set lists.
+struct ReplacedKey;
+
+impl KeyStore for ReplacedKey {
+    fn load_keys(&self) -> io::Result<Vec<SigningKey>> {
+        Ok(vec![self.generate_key()])
+    }
+
+    fn save_keys(&self, _: &[SigningKey]) -> io::Result<()> {
+        Err(io::ErrorKind::ReadOnlyFilesystem.into())
+    }
+
+    fn generate_key(&self) -> SigningKey {
+        SigningKey::from_bytes(&[99; 32])
+    }
+
+    fn get_endpoints(&self) -> Option<Endpoints> {
+        None
+    }
 }

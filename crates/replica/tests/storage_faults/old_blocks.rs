@@ -92,6 +92,7 @@ fn small_lookup_verifies_each_event_of_an_old_block() {
         let mut region = create_region(2);
         region.kill(0);
         rewrite_first_transfer(&region.machines[0].disk);
+        region.machines[0].is_maintenance_stalled = true;
         region.start(0);
         region.wait_for_leader();
         let ids = numbers.iter().map(|&number| TransferId((number as u128).to_le_bytes()));

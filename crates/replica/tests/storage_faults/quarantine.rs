@@ -1,9 +1,10 @@
 //! A record that was rewritten with valid checksums is never served.
 
 use zledger_replica::DiskOrigin;
-use zledger_types::QuarantineKind;
+use zledger_storage::Disk;
+use zledger_types::{AuditTree, BankId, QuarantineKind, TransferId};
 
-use crate::corruption::{remove_files, rewrite_first_transfer};
+use crate::corruption::{remove_files, rewrite_first_transfer, rewrite_log};
 use crate::region::{Region, assert_waiting, build_transfer, get_account};
 
 #[test]
@@ -42,9 +43,26 @@ fn rewritten_record_quarantines_the_replica_until_its_directory_is_replaced() {
 }
 
 #[test]
+fn quarantine_survives_read_errors_in_both_identity_files() {
+    let mut region = Region::create(3, 300);
+    region.kill(0);
+    let disk = region.machines[0].disk.clone();
+    rewrite_first_transfer(&disk);
+    region.start(0);
+    region.run_for(3000);
+    assert!(region.get_status(0).storage.quarantine.is_some());
+    let names = disk.list().unwrap();
+    ["identity", "identity.copy"].iter().for_each(|name| disk.make_unreadable(name, 0).unwrap());
+    region.cut_power(0, 0);
+    region.start(0);
+    assert_waiting(&mut region, 0, "Keep its data directory");
+    assert_eq!(disk.list().unwrap(), names);
+}
+
+#[test]
 fn resend_of_a_rewritten_transfer_is_not_answered_from_it() {
     let mut region = Region::create(3, 300);
-    region.settings.scrub_bytes_per_second = 0;
+    region.machines[0].is_maintenance_stalled = true;
     region.kill(0);
     rewrite_first_transfer(&region.machines[0].disk);
     region.start(0);
@@ -52,4 +70,69 @@ fn resend_of_a_rewritten_transfer_is_not_answered_from_it() {
     assert!(region.submit(0, vec![build_transfer(0, get_account(0, 2))]).is_err());
     let quarantine = region.get_status(0).storage.quarantine.unwrap();
     assert_eq!(quarantine.kind, QuarantineKind::RewrittenBlock);
+}
+
+/// Changes the id of transfer 77 in the log of the stopped replica 0.
+fn rewrite_transfer_id(region: &Region) {
+    let [old, new] = [77_u128, 7777].map(u128::to_le_bytes);
+    rewrite_log(&region.machines[0].disk, &old, &new);
+}
+
+fn read_payee_balance(region: &mut Region) -> u64 {
+    let leader = region.wait_for_leader();
+    let service = region.get_service(leader);
+    let accounts = region.run_to_completion(service.read_accounts(vec![get_account(0, 2)]));
+    accounts.unwrap()[0].unwrap().available
+}
+
+#[test]
+fn no_kind_of_read_uses_a_rewritten_block() {
+    for kind in ["resend", "lookup", "feed", "export"] {
+        let mut region = Region::create(3, 600);
+        region.kill(0);
+        rewrite_transfer_id(&region);
+        region.wait_for_leader();
+        region.machines[0].is_maintenance_stalled = true;
+        region.start(0);
+        region.wait_until("replica 0 is ready", |region| region.is_ready(0));
+        let (service, numbers) = (region.get_service(0), 70..100);
+        let is_refused = match kind {
+            "resend" => {
+                let requests = numbers.map(|number| build_transfer(number, get_account(0, 2)));
+                region.submit(0, requests.collect()).is_err()
+            }
+            "lookup" => {
+                let ids = numbers.map(|number| TransferId((number as u128).to_le_bytes()));
+                region.run_to_completion(service.read_transfers(BankId(1), ids.collect())).is_err()
+            }
+            "feed" => region.run_to_completion(service.read_feed(BankId(1), 0, 500)).is_err(),
+            _ => region.run_to_completion(service.read_page(AuditTree::Blocks, 1..=120)).is_err(),
+        };
+        assert!(is_refused, "{kind}");
+        region.run_for(100);
+        assert_eq!(read_payee_balance(&mut region), 600, "{kind}");
+        let quarantine = region.get_status(0).storage.quarantine.unwrap();
+        assert_eq!(quarantine.kind, QuarantineKind::RewrittenBlock);
+    }
+}
+
+#[test]
+fn resend_is_not_looked_up_in_an_execution_that_no_head_has_confirmed() {
+    let mut region = Region::create(3, 300);
+    // The leader must have proposed every block above the replica's height.
+    region.kill(0);
+    region.wait_for_leader();
+    region.start(0);
+    region.run_for(1000);
+    region.kill(0);
+    rewrite_transfer_id(&region);
+    ["snapshot", "derived"].iter().for_each(|it| remove_files(&region.machines[0].disk, it));
+    region.wait_for_leader();
+    region.machines[0].is_isolated = true;
+    region.start(0);
+    region.run_for(100);
+    region.machines[0].is_isolated = false;
+    assert!(region.submit(0, vec![build_transfer(77, get_account(0, 2))]).is_err());
+    region.run_for(1000);
+    assert_eq!(read_payee_balance(&mut region), 300);
 }

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use zledger_replica::{
-    Actor, ConsensusInput, DiskOrigin, Effect, Ports, Recovery, Replica, ReplicaConfig, Service,
-    Settings, format_directory,
+    Actor, ConsensusInput, DiskOrigin, Effect, GatewayInput, KeyDirectory, Leadership, Ports,
+    Recovery, Replica, ReplicaConfig, Service, Settings, format_directory,
 };
 use zledger_storage::{Disk, LogOptions, MemoryDisk};
 use zledger_types::{
@@ -27,6 +27,12 @@ pub const LOG_OPTIONS: LogOptions =
 #[derive(Clone, Default)]
 pub struct TestPorts {
     now_us: Rc<Cell<u64>>,
+    booted_at_us: Rc<Cell<u64>>,
+    /// The time that all clocks have missed.
+    frozen_us: Rc<Cell<u64>>,
+    pub uptime_offset_ms: Rc<Cell<u64>>,
+    pub clock_offset_ms: Rc<Cell<i64>>,
+    pub leadership: Rc<Cell<Option<Leadership>>>,
     effects: Rc<RefCell<Vec<Effect>>>,
     pub watermark: Rc<RefCell<Option<Vec<u8>>>>,
 }
@@ -41,11 +47,26 @@ impl Ports for TestPorts {
     }
 
     fn now(&self) -> Now {
-        Now { monotonic_us: self.now_us.get(), unix_ms: self.now_us.get() / 1000 }
+        let monotonic_us = self.now_us.get() - self.frozen_us.get();
+        let unix_ms = (monotonic_us / 1000).saturating_add_signed(self.clock_offset_ms.get());
+        Now { monotonic_us, unix_ms }
+    }
+
+    fn get_uptime_ms(&self) -> u64 {
+        (self.now().monotonic_us - self.booted_at_us.get()) / 1000 + self.uptime_offset_ms.get()
+    }
+
+    fn get_boot_id(&self) -> u32 {
+        // Another uptime offset stands for another machine.
+        (1 + self.booted_at_us.get() / 1000 + self.uptime_offset_ms.get()) as u32
     }
 
     fn send(&self, effect: impl Into<Effect>) {
-        self.effects.borrow_mut().push(effect.into());
+        let effect = effect.into();
+        if let Effect::Gateway(GatewayInput::Leadership(leadership)) = effect {
+            self.leadership.set(leadership);
+        }
+        self.effects.borrow_mut().push(effect);
     }
 
     fn store_watermark(&self, watermark: &[u8]) -> io::Result<()> {
@@ -60,6 +81,8 @@ impl Ports for TestPorts {
 
 pub struct Machine {
     pub disk: MemoryDisk,
+    /// The directory of the signing key.
+    pub key_disk: MemoryDisk,
     pub ports: TestPorts,
     pub signer: Arc<Signer>,
     pub replica: Option<Replica<TestPorts>>,
@@ -68,8 +91,14 @@ pub struct Machine {
     /// The log is synced only at multiples of this.
     pub sync_interval_ms: u64,
     pub is_executor_stalled: bool,
+    /// Stops the scrub, snapshots and the background work of the indexes.
+    pub is_maintenance_stalled: bool,
     /// Whether its messages to and from the other replicas are dropped.
     pub is_isolated: bool,
+    /// The replicas to which its messages are dropped.
+    pub unreachable_peers: Vec<usize>,
+    /// Whether the replies to its requests for a log repair are delayed.
+    pub are_calls_stalled: bool,
 }
 
 pub struct Region {
@@ -113,6 +142,7 @@ impl Region {
         let now_us = Rc::<Cell<u64>>::default();
         let create_machine = |replica| Machine {
             disk: MemoryDisk::new(),
+            key_disk: MemoryDisk::new(),
             ports: TestPorts { now_us: now_us.clone(), ..TestPorts::default() },
             signer: Arc::new(Signer {
                 ledger: genesis.id(),
@@ -124,7 +154,10 @@ impl Region {
             recovery: None,
             sync_interval_ms: 1,
             is_executor_stalled: false,
+            is_maintenance_stalled: false,
             is_isolated: false,
+            unreachable_peers: Vec::new(),
+            are_calls_stalled: false,
         };
         let mut settings = Settings {
             snapshot_interval: 300,
@@ -137,13 +170,20 @@ impl Region {
         let machines = (0..replica_count).map(create_machine).collect();
         let mut region =
             Self { machines, settings, genesis, now_us, start_count: 0, positions: vec![] };
-        for index in region.list_indexes() {
-            region.format(index, DiskOrigin::Existing);
-        }
-        region.start_all();
-        region.fund_accounts();
-        region.send_transfers(transfer_count);
+        region.create_cluster(transfer_count);
         region
+    }
+
+    /// Reboots and formats every machine, and acknowledges `transfer_count` transfers.
+    pub fn create_cluster(&mut self, transfer_count: usize) {
+        for index in self.list_indexes() {
+            self.cut_power(index, 0);
+            self.format(index, DiskOrigin::Existing);
+        }
+        self.positions.clear();
+        self.start_all();
+        self.fund_accounts();
+        self.send_transfers(transfer_count);
     }
 
     pub fn list_indexes(&self) -> std::ops::Range<usize> {
@@ -167,6 +207,8 @@ impl Region {
             settings: self.settings.clone(),
             disk: Arc::new(machine.disk.clone()),
             watermark: machine.ports.watermark.borrow().clone(),
+            key_directory: KeyDirectory::new(machine.key_disk.clone()),
+            recorded_set: None,
             incarnation: self.start_count << 32,
         };
         machine.replica = Some(Replica::open(config, machine.ports.clone())?);
@@ -195,11 +237,13 @@ impl Region {
         self.list_indexes().for_each(|index| self.kill(index));
     }
 
-    /// Drops the unsynced writes and the marker.
+    /// Drops the unsynced writes and the marker, and resets the uptime.
     pub fn cut_power(&mut self, index: usize, seed: u64) {
         self.kill(index);
         self.machines[index].disk.crash(seed);
+        self.machines[index].key_disk.crash(seed);
         self.machines[index].ports.watermark.take();
+        self.machines[index].ports.booted_at_us.set(self.machines[index].ports.now().monotonic_us);
     }
 
     pub fn get_service(&self, index: usize) -> Service<TestPorts> {
@@ -221,6 +265,24 @@ impl Region {
         };
         self.wait_until("there is a leader", |region| find_leader(region).is_some());
         find_leader(self).unwrap()
+    }
+
+    /// Lets time pass while no replica runs.
+    pub fn pause_for(&mut self, duration_ms: u64) {
+        self.now_us.set(self.now_us.get() + 1000 * duration_ms);
+    }
+
+    /// Runs `work` while the machine `index` is paused with all its clocks stopped.
+    pub fn freeze_during(&mut self, index: usize, work: impl FnOnce(&mut Self)) {
+        let (replica, start_us) = (self.machines[index].replica.take(), self.now_us.get());
+        work(self);
+        let machine = &mut self.machines[index];
+        machine.ports.frozen_us.update(|it| it + self.now_us.get() - start_us);
+        machine.replica = replica;
+    }
+
+    pub fn get_true_time_ms(&self) -> u64 {
+        self.now_us.get() / 1000
     }
 
     pub fn run_for(&mut self, duration_ms: u64) {
@@ -317,13 +379,9 @@ impl Region {
     pub fn check_history(&mut self) {
         self.wait_until_repaired();
         let count = self.positions.len();
-        let requests =
-            Vec::from_iter((0..count).map(|number| build_transfer(number, get_account(0, 2))));
-        let expected =
-            Vec::from_iter(self.positions.iter().map(|&position| (Status::Settled, position)));
         let (height, mut chains) = (self.get_status(0).height, Vec::new());
         for index in self.list_indexes() {
-            assert_eq!(self.submit(index, requests.clone()).unwrap(), expected, "replica {index}");
+            self.check_resends(index);
             let service = self.get_service(index);
             let read = service.read_accounts(vec![get_account(0, 1), get_account(0, 2)]);
             let accounts = self.run_to_completion(read).unwrap().into_iter().flatten();
@@ -336,6 +394,16 @@ impl Region {
             chains.iter().all(|chain| *chain == chains[0]),
             "the headers at height {height} differ"
         );
+    }
+
+    /// Checks that the replica answers a resend of each transfer with its acknowledged position.
+    #[track_caller]
+    pub fn check_resends(&mut self, index: usize) {
+        let numbers = 0..self.positions.len();
+        let requests = numbers.map(|number| build_transfer(number, get_account(0, 2))).collect();
+        let expected =
+            Vec::from_iter(self.positions.iter().map(|&position| (Status::Settled, position)));
+        assert_eq!(self.submit(index, requests).unwrap(), expected, "replica {index}");
     }
 
     fn run_step(&mut self) {
@@ -354,12 +422,21 @@ impl Region {
 
     fn run_replica(&mut self, index: usize) -> io::Result<()> {
         let is_isolated = self.machines[index].is_isolated;
-        let reachable = Vec::from_iter(self.machines.iter().map(|machine| {
-            let is_reachable = machine.replica.is_some() && !machine.is_isolated && !is_isolated;
+        let reachable = Vec::from_iter(self.machines.iter().enumerate().map(|(peer, machine)| {
+            let is_reachable = machine.replica.is_some()
+                && !machine.is_isolated
+                && !is_isolated
+                && !self.machines[index].unreachable_peers.contains(&peer);
             is_reachable.then(|| machine.ports.clone())
         }));
         let Machine {
-            replica: Some(replica), ports, sync_interval_ms, is_executor_stalled, ..
+            replica: Some(replica),
+            ports,
+            sync_interval_ms,
+            is_executor_stalled,
+            is_maintenance_stalled,
+            are_calls_stalled,
+            ..
         } = &mut self.machines[index]
         else {
             return Ok(());
@@ -372,6 +449,7 @@ impl Region {
                 Effect::Executor(input) => replica.executor.handle(input, ports)?,
                 Effect::Gateway(input) => replica.gateway.handle(input, ports)?,
                 Effect::Mirror(input) => replica.mirror.handle(input, ports)?,
+                Effect::Call(input) if *are_calls_stalled => ports.send(input),
                 Effect::Call(input) => replica.calls.handle(input, ports)?,
                 Effect::Snapshot(input) => replica.maintenance.handle(input, ports)?,
                 Effect::Peer((to, message)) => {
@@ -391,7 +469,7 @@ impl Region {
         replica.gateway.poll(ports)?;
         replica.mirror.poll(ports)?;
         replica.calls.poll(ports)?;
-        replica.maintenance.poll(ports).map(drop)
+        if *is_maintenance_stalled { Ok(()) } else { replica.maintenance.poll(ports).map(drop) }
     }
 }
 

@@ -80,6 +80,7 @@ fn identity_that_a_start_has_read_survives_a_power_cut() {
         let disk = region.machines[0].disk.clone();
         disk.open(names[0]).unwrap().write_at(0, &updated).unwrap();
         region.machines[0].ports.watermark.take();
+        region.machines[0].key_disk = MemoryDisk::new();
         region.start(0);
         region.cut_power(0, seed);
         for name in names {
@@ -122,7 +123,7 @@ fn attestation_takes_effect_without_a_leader_and_is_recorded_after_the_election(
     region.list_indexes().for_each(|index| region.cut_power(index, 0));
     [0, 1].into_iter().for_each(|index| region.start(index));
     region.run_for(3000);
-    assert_waiting(&mut region, 0, "to start or be attested");
+    assert_waiting(&mut region, 0, "waiting for voters [2]");
 
     let sign = |region: &Region, index: usize, incarnation| {
         let reason = format!("replica {index} was not restored");
@@ -150,4 +151,40 @@ fn attestation_takes_effect_without_a_leader_and_is_recorded_after_the_election(
         let expected = &attestation.encode()[2..];
         assert_eq!(chain.windows(expected.len()).filter(|window| *window == expected).count(), 1);
     }
+}
+
+#[test]
+fn disk_that_was_attested_without_an_election_is_behind_again_after_a_reboot() {
+    let mut region = Region::create(3, 20);
+    region.kill_all();
+    region.machines[0].disk = MemoryDisk::new();
+    region.format(0, DiskOrigin::Replaced);
+    region.start(0);
+    crate::resumption::attest_disk(&region, 0);
+    region.run_for(3000);
+    assert_waiting(&mut region, 0, "a leader");
+    region.cut_power(0, 0);
+    region.start(0);
+    region.run_for(3000);
+    assert_waiting(&mut region, 0, "0 proven, 0 unverified, 1 behind");
+}
+
+/// Only the latest blocks show whether a link is autonomous, so that a mirror must be copied first.
+#[test]
+fn replaced_disk_without_mirrors_is_not_ready_before_it_has_executed_the_log() {
+    let mut region = Region::create(3, 100);
+    let leader = region.wait_for_leader();
+    let (replaced, other) = ((leader + 1) % 3, (leader + 2) % 3);
+    // Without the other follower, the rejoin cannot end before the executor stalls.
+    [replaced, other].into_iter().for_each(|index| region.kill(index));
+    region.format(replaced, DiskOrigin::Replaced);
+    region.start(replaced);
+    region.wait_until("it has a seal", |region| region.get_status(replaced).head_age_ms.is_some());
+    region.machines[replaced].is_executor_stalled = true;
+    region.start(other);
+    region.run_for(3000);
+    let reason = region.get_status(replaced).waiting_for.unwrap_or_default();
+    assert!(reason.starts_with("the execution of"), "replica {replaced} waits for {reason:?}");
+    region.machines[replaced].is_executor_stalled = false;
+    region.wait_until("it is ready", |region| region.is_ready(replaced));
 }

@@ -1,10 +1,14 @@
 //! A replica repairs damaged files, from its own log or from its peers.
 
+use std::sync::Arc;
+
+use zledger_consensus::{Entry, HardState, LogSource};
 use zledger_replica::DiskOrigin;
-use zledger_storage::Disk;
+use zledger_storage::{Disk, Log, LogOptions, MemoryDisk};
 use zledger_types::{ServiceError, Status};
 
-use crate::corruption::{Corruption, corrupt_file, list_segments, remove_files};
+use crate::corruption::{Corruption, corrupt_file, list_segments, read_file, remove_files};
+use crate::read_errors::make_log_unreadable;
 use crate::region::{Region, assert_waiting, build_transfer, get_account};
 
 fn corrupt_every_file(corruption: Corruption, is_running: bool) {
@@ -181,9 +185,6 @@ fn flipped_bit_in_the_last_sector_of_every_log_needs_no_operator() {
 /// The other replica cannot elect a leader alone, so no leader can tell this one to give up.
 #[test]
 fn pair_recovers_from_damage_to_entries_that_only_one_replica_has() {
-    use zledger_consensus::Entry;
-    use zledger_storage::{Disk, Log};
-
     let mut region = Region::create(2, 10);
     region.kill_all();
     let disk = region.machines[0].disk.clone();
@@ -207,4 +208,118 @@ fn pair_recovers_from_damage_to_entries_that_only_one_replica_has() {
     region.start_all();
     region.check_history();
     assert!(region.get_status(0).storage.damage_count > 0);
+}
+
+#[test]
+fn scrub_advances_if_each_process_verifies_less_than_a_mebibyte() {
+    let mut region = Region::create(1, 300);
+    region.settings.scrub_bytes_per_second = 0;
+    region.start(0);
+    region.run_for(600_000);
+    remove_files(&region.machines[0].disk, "derived-scrub-position");
+    region.settings.scrub_bytes_per_second = 1 << 20;
+    let has_finished_pass = (0..60).any(|_| {
+        region.start(0);
+        region.run_for(500);
+        region.get_status(0).storage.scrub_pass_count > 0
+    });
+    assert!(has_finished_pass);
+}
+
+#[test]
+fn file_that_is_removed_before_its_rename_or_removal_does_not_stop_the_replica() {
+    for prefix in ["log-", "derived-ids.run-"] {
+        let mut region = Region::create(3, 100);
+        region.settings.scrub_bytes_per_second = 0;
+        let follower = (region.wait_for_leader() + 1) % 3;
+        region.start(follower);
+        let disk = region.machines[follower].disk.clone();
+        match prefix {
+            "log-" => disk.remove(list_segments(&disk).last().unwrap()).unwrap(),
+            _ => remove_files(&disk, prefix),
+        }
+        region.send_transfers(880);
+        assert_eq!(region.machines[follower].recovery, None, "{prefix}");
+        region.wait_until("the follower is ready", |region| region.is_ready(follower));
+        region.check_resends(follower);
+    }
+}
+
+#[test]
+fn transient_read_errors_in_every_log_need_no_operator() {
+    for (replica_count, must_restart) in [(1, false), (1, true), (3, false), (3, true)] {
+        let mut region = Region::create(replica_count, 100);
+        region.list_indexes().for_each(|index| make_log_unreadable(&region, index));
+        if must_restart {
+            region.start_all();
+        }
+        region.run_for(20_000);
+        region.machines.iter().for_each(|machine| machine.disk.clear_read_errors());
+        region.check_history();
+    }
+}
+
+#[test]
+fn unreadable_log_of_a_minority_is_replaced_at_once_and_then_removed() {
+    let mut region = Region::create(3, 100);
+    make_log_unreadable(&region, 0);
+    region.start(0);
+    region.run_for(10_000);
+    assert!(region.is_ready(0));
+    let mut names = region.machines[0].disk.list().unwrap();
+    names.retain(|name| ["damaged-", "repair-", "retained-"].iter().any(|it| name.starts_with(it)));
+    assert_eq!(names, [""; 0]);
+    region.check_history();
+}
+
+/// A replica that catches up stores no commit index with the entries that it copies.
+#[test]
+fn damage_around_changes_of_leader_is_repaired_after_every_disk_was_replaced() {
+    const TERM_COUNT: usize = 7;
+    for gap_count in [3, 6] {
+        let mut region = Region::create(3, 0);
+        region.settings.log.initial_segment_bytes = 1 << 17;
+        region.settings.log.max_segment_bytes = 1 << 17;
+        for _ in 0..TERM_COUNT {
+            region.send_transfers(120);
+            let leader = region.wait_for_leader();
+            region.start(leader);
+            region.run_for(1000);
+        }
+        region.kill_all();
+        for index in region.list_indexes() {
+            let disk = &region.machines[index].disk;
+            copy_log_without_commit_indexes(disk, region.settings.log);
+            let (name, file) = ("log-0000000000", disk.open("log-0000000000").unwrap());
+            let bytes = read_file(disk, name);
+            // A sector boundary can split a reference, but not those of two neighbors.
+            let find_transfer = |number: usize| {
+                let texts = [number, number + 1].map(|it| format!("transfer {it:04}").into_bytes());
+                bytes.windows(13).position(|window| texts.iter().any(|it| it == window)).unwrap()
+            };
+            for term in (1..=gap_count).skip(index).step_by(3) {
+                let (start, end) = (find_transfer(120 * term - 2), find_transfer(120 * term));
+                file.write_at(start as u64, &vec![0xff; end - start]).unwrap();
+            }
+        }
+        region.start_all();
+        region.check_history();
+    }
+}
+
+/// Writes the log again as a catch-up does, with one entry in each batch.
+fn copy_log_without_commit_indexes(disk: &MemoryDisk, options: LogOptions) {
+    let shared: Arc<dyn Disk> = Arc::new(disk.clone());
+    let (writer, reader) = Log::open(shared.clone(), options).unwrap();
+    let entries = reader.read_entries(1, reader.get_last_index() + 1, u64::MAX).unwrap();
+    let hard_state = writer.get_hard_state();
+    remove_files(disk, "log");
+    Log::format(&shared).unwrap();
+    let (mut writer, _) = Log::open(shared, options).unwrap();
+    for entry in entries {
+        writer.append(&HardState { commit_index: 0, ..hard_state }, &[entry]).unwrap();
+        writer.sync().unwrap();
+    }
+    writer.append(&hard_state, &[]).unwrap();
+    writer.sync().unwrap();
 }

@@ -1,8 +1,11 @@
 //! A region that resumes without a proven quorum, while the other region is unreachable.
 
+mod clocks;
+
 use zledger_consensus::LogSource;
+use zledger_replica::DiskOrigin;
 use zledger_storage::{Log, MemoryDisk};
-use zledger_types::{QuarantineKind, ServiceError};
+use zledger_types::{DiskAttestation, DiskStatement, QuarantineKind, RegionId, ServiceError};
 
 use crate::corruption::{Corruption, corrupt_file, list_segments};
 use crate::region::{LOG_OPTIONS, Region, build_transfer, get_account};
@@ -41,8 +44,8 @@ fn writes_wait_for_an_unreachable_region_once_and_across_a_failover() {
     region.check_history();
 }
 
-/// Returns a region in which replicas 2 to 6 have resumed without 200 transfers that the stopped
-/// replicas 0 and 1 have.
+/// Returns a region in which replicas 2 to 6 have resumed on false attestations, without 200
+/// transfers that the stopped replicas 0 and 1 have.
 fn lose_history() -> Region {
     let mut region = Region::create(7, 4);
     let backups = [2, 3].map(|index| (index, region.machines[index].disk.deep_copy()));
@@ -51,9 +54,19 @@ fn lose_history() -> Region {
     region.run_for(2000);
     region.list_indexes().for_each(|index| region.cut_power(index, 0));
     backups.into_iter().for_each(|(index, disk)| region.machines[index].disk = disk);
-    (2..7).for_each(|index| region.start(index));
+    for index in 2..7 {
+        region.start(index);
+        attest_disk(&region, index);
+    }
     region.wait_for_leader();
     region
+}
+
+pub fn attest_disk(region: &Region, index: usize) {
+    let (service, reason) = (region.get_service(index), "mistaken".to_owned());
+    let incarnation = service.get_incarnation();
+    let statement = DiskStatement { region: RegionId(0), incarnation, time_ms: 1, reason };
+    service.attest_disk(DiskAttestation::new(statement, &region.machines[index].signer)).unwrap();
 }
 
 fn read_log(disk: &MemoryDisk) -> Vec<zledger_consensus::Entry> {
@@ -97,4 +110,91 @@ fn late_replica_repairs_its_log_only_from_the_same_history() {
         let reason = region.get_status(0).waiting_for.unwrap();
         assert!(reason.contains("the repair of its log"), "{reason}");
     }
+}
+
+/// The damaged entries were never committed and exist nowhere else, so their repair needs a leader.
+#[test]
+fn election_after_a_power_cut_does_not_wait_for_a_repair_that_needs_a_leader() {
+    let mut region = Region::create(5, 4);
+    let leader = usize::from(region.get_status(0).leader.unwrap());
+    region.list_indexes().for_each(|index| region.cut_power(index, 0));
+    let disk = region.machines[leader].disk.clone();
+    let last = read_log(&disk).pop().unwrap();
+    let (mut writer, _) = Log::open(std::sync::Arc::new(disk.clone()), LOG_OPTIONS).unwrap();
+    let segment_count = list_segments(&disk).len();
+    for index in (last.index + 1..).take_while(|_| list_segments(&disk).len() < segment_count + 3) {
+        let payload = vec![1; 1000].into();
+        let entry = zledger_consensus::Entry { index, payload, ..last.clone() };
+        writer.append(&writer.get_hard_state(), &[entry]).unwrap();
+        writer.sync().unwrap();
+    }
+    drop(writer);
+    corrupt_file(&disk, &list_segments(&disk)[segment_count], Corruption::FlippedBits, 50);
+    region.start_all();
+    region.wait_until("the repair has ended", |region| region.is_ready(leader));
+    region.check_history();
+}
+
+#[test]
+fn election_after_a_power_cut_waits_for_a_repair_that_peers_can_complete() {
+    let mut region = Region::create(5, 200);
+    region.run_for(500);
+    let leader = region.wait_for_leader();
+    let backups =
+        [1, 2].map(|it| (leader + it) % 5).map(|it| (it, region.machines[it].disk.deep_copy()));
+    [3, 4].into_iter().for_each(|offset| region.kill((leader + offset) % 5));
+    region.send_transfers(4);
+    region.list_indexes().for_each(|index| region.cut_power(index, 0));
+    backups.into_iter().for_each(|(index, disk)| region.machines[index].disk = disk);
+    let disk = region.machines[leader].disk.clone();
+    corrupt_file(&disk, &list_segments(&disk)[0], Corruption::FlippedBits, 50);
+    region.machines[leader].are_calls_stalled = true;
+    region.start_all();
+    region.run_for(5000);
+    region.machines[leader].are_calls_stalled = false;
+    region.wait_until("the repair has ended", |region| region.is_ready(leader));
+    region.check_history();
+}
+
+/// The leader is isolated, and paused if `is_paused`, while the others settle transfers and lose their
+/// disks. It gets a transfer when it next runs, and is reconnected to a falsely attested empty disk.
+fn assert_write_waits_after_false_attestation(is_paused: bool) {
+    let mut region = Region::create(3, 4);
+    region.run_for(15_000);
+    let leader = region.wait_for_leader();
+    let followers = [1, 2].map(|offset| (leader + offset) % 3);
+    let submit_transfer =
+        |region: &mut Region| region.submit(leader, vec![build_transfer(100, get_account(0, 2))]);
+    region.machines[leader].is_isolated = true;
+    if !is_paused {
+        submit_transfer(&mut region).unwrap_err();
+    }
+    let paused_replica = region.machines[leader].replica.take();
+    region.send_transfers(4);
+    followers.into_iter().for_each(|index| region.cut_power(index, 0));
+    region.format(followers[0], DiskOrigin::Replaced);
+    region.start(followers[0]);
+    attest_disk(&region, followers[0]);
+    region.run_for(100);
+    region.machines[leader].replica = paused_replica;
+    region.machines[leader].is_isolated = false;
+    let result = submit_transfer(&mut region);
+    region.run_for(2000);
+    let read = region.get_service(leader);
+    let accounts = region.run_to_completion(read.read_accounts(vec![get_account(0, 2)])).unwrap();
+    let available = accounts.into_iter().flatten().next().unwrap().available;
+    assert_eq!(available, 4, "a transfer settled before the other regions answered: {result:?}");
+    assert!(is_waiting_for_regions(&region, leader));
+}
+
+#[test]
+fn paused_leader_accepts_no_write_beside_an_attested_disk() {
+    assert_write_waits_after_false_attestation(true);
+}
+
+/// A known issue: the entry is indistinguishable from one that the lost disks have acknowledged.
+#[test]
+#[should_panic(expected = "a transfer settled before the other regions answered")]
+fn uncommitted_write_of_a_deposed_leader_waits_after_a_false_attestation() {
+    assert_write_waits_after_false_attestation(false);
 }

@@ -143,6 +143,9 @@ impl Checker {
                 Command::DeliverOutcomes(peer, outcomes) => {
                     self.deliver_outcomes(*peer, outcomes, &mut events)?;
                 }
+                Command::DeliverFinalOutcomes(..) => {
+                    fail!(ExactlyOnce, "region {region} ended holds by a final head")
+                }
                 Command::Control(control) => {
                     self.apply_control(region, control)?;
                     events.push(&Event::Control(Cow::Borrowed(control)));

@@ -71,6 +71,20 @@ impl Checker {
         channels.map(|channel| channel.holds.len() as u64 - channel.count_resolved(u64::MAX)).sum()
     }
 
+    /// Returns the deadlines that the channel's next parcel can have, once every decided hold is resolved.
+    pub fn list_next_deadlines_ms(
+        &self,
+        from: RegionId,
+        to: RegionId,
+    ) -> impl Iterator<Item = u64> {
+        let channel = &self.channels[from.index()][to.index()];
+        let open = channel.holds[channel.count_resolved(u64::MAX) as usize..].iter();
+        let undecided = open.take_while(|hold| hold.decision.is_none());
+        undecided
+            .take(zledger_types::MAX_CHANNEL_BATCH_SIZE)
+            .filter_map(|hold| hold.transfer.deadline_ms)
+    }
+
     /// Returns the oldest transfer of a channel that was decided, if `source` still holds it.
     pub fn find_undelivered_outcome(&self, source: RegionId) -> Option<&Transfer> {
         let channels = self.channels[source.index()].iter();

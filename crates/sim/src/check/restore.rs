@@ -2,7 +2,7 @@
 //!
 //! The model keeps the checkpoints that those blocks committed, so each must recur unchanged.
 
-use zledger_consensus::Entry;
+use zledger_consensus::{Entry, Resumption};
 use zledger_merkle::Frontier;
 use zledger_replica::decode_block;
 use zledger_types::encoding::Format;
@@ -11,6 +11,18 @@ use zledger_types::{Command, Control, RegionId};
 use super::Checker;
 
 impl Checker {
+    /// Returns whether `region` had an unproven election after its first block with a payload, and
+    /// above its head in the latest checkpoint that it knows.
+    pub fn may_have_lost_vote(&self, region: RegionId) -> bool {
+        let chain = &self.chains[region.index()];
+        let checkpoint = self.get_checkpoint(chain.checkpoint_tree.size());
+        let covered_height = checkpoint.map_or(0, |it| it.cut.get_height(region));
+        chain.entries.iter().skip_while(|entry| entry.payload.is_empty()).any(|entry| {
+            entry.index > covered_height
+                && Resumption::from_entry(entry) == Some(Resumption::Unconfirmed)
+        })
+    }
+
     /// Returns the commands after the last seal of `region`, or `None` if it has no seal, or if a
     /// later block changes an account or a member set.
     pub fn list_controls_after_signing_point(&self, region: RegionId) -> Option<Vec<Control>> {

@@ -1,9 +1,10 @@
 //! Administration commands: a rejected one changes nothing, and an operator always remains.
 
+use zledger_state::Ledger;
 use zledger_types::Outcome::{Rejected, Settled};
 use zledger_types::*;
 
-use crate::region::{A, B, TestRegion};
+use crate::region::{A, B, TestRegion, create_genesis};
 
 const FIRST: CredentialId = CredentialId([1; 32]);
 const SECOND: CredentialId = CredentialId([2; 32]);
@@ -55,8 +56,8 @@ fn time_reset_ends_drain_limits_and_lets_the_unix_time_go_back() {
 }
 
 #[test]
-fn drain_limit_names_a_peer_and_expires() {
-    let mut region = TestRegion::new(A, &[]);
+fn drain_limit_names_a_peer_and_expires_by_ledger_time_before_version_4() {
+    let mut region = create_version_3_region();
     let mut pause = |source, duration_ms| {
         let action = AdminAction::LimitDrain { source, transfers_per_second: 0, duration_ms };
         region.submit(create_command(FIRST, action))
@@ -68,4 +69,32 @@ fn drain_limit_names_a_peer_and_expires() {
     let is_paused =
         |source, time_ms| region.ledger.administration().get_drain_limit(source, time_ms).is_some();
     assert_eq!([is_paused(B, 1499), is_paused(B, 1500), is_paused(A, 1000)], [true, false, false]);
+}
+
+fn create_version_3_region() -> TestRegion {
+    let regions = create_genesis().regions().to_vec();
+    let genesis = Genesis::with_protocol_version(regions, ProtocolVersion::V3).unwrap();
+    TestRegion { ledger: Ledger::new(genesis.into(), A), ..TestRegion::new(A, &[]) }
+}
+
+#[test]
+fn activation_turns_the_rest_of_a_drain_limit_into_a_countdown() {
+    let mut region = create_version_3_region();
+    let action =
+        AdminAction::LimitDrain { source: None, transfers_per_second: 7, duration_ms: 500 };
+    region.submit(create_command(FIRST, action));
+    region.time_ms += 200;
+    region.submit(create_command(FIRST, AdminAction::ActivateProtocolVersion(ProtocolVersion::V4)));
+    region.time_ms += 3_600_000;
+    for (elapsed_ms, remaining_ms, idle_ms) in
+        [(0, Some(300), 0), (299, Some(1), 299), (1, None, 0)]
+    {
+        let commands = vec![Command::Control(Control::CountDownDrainLimits(elapsed_ms))];
+        region.execute(Block { commands, ..Block::default() });
+        let (administration, now_ms) = (region.ledger.administration(), region.time_ms);
+        let limit = administration.get_drain_limit(B, now_ms);
+        assert_eq!(limit.map(|it| it.expires_at_ms - now_ms), remaining_ms);
+        // A delivery since the last count has used the allowance.
+        assert_eq!([0, 1].map(|count| administration.get_drain_idle_ms(B, count)), [idle_ms, 0]);
+    }
 }

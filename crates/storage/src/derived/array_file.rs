@@ -4,6 +4,8 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use zledger_merkle::{Hash, hash_leaf};
+
 use super::block_file::BlockFile;
 use crate::Disk;
 use crate::error::create_input_error;
@@ -24,9 +26,11 @@ impl<const N: usize> ArrayFile<N> {
 
     /// Opens the file and truncates it to `length` items, which must have been synced. Creates it
     /// if `length` is 0.
-    pub fn open(disk: Arc<dyn Disk>, name: &str, length: u64) -> io::Result<Self> {
+    pub fn open(disk: Arc<dyn Disk>, name: &str, length: u64, owner: u64) -> io::Result<Self> {
         let byte_length = length.saturating_mul(Self::BLOCK_SIZE);
-        Ok(Self { blocks: Arc::new(BlockFile::open(&*disk, name, MAGIC, N as u64, byte_length)?) })
+        Ok(Self {
+            blocks: Arc::new(BlockFile::open(&*disk, name, MAGIC, N as u64, byte_length, owner)?),
+        })
     }
 
     /// Appends `item`. Does I/O only if 32 MiB were appended without a sync.
@@ -47,6 +51,12 @@ impl<const N: usize> ArrayFile<N> {
         let offsets = (indexes.start..=indexes.end).map(|index| index * Self::BLOCK_SIZE);
         let blocks = self.blocks.read_blocks(&offsets.collect::<Vec<_>>())?;
         Ok(blocks.iter().map(|block| get_array(block, 0)).collect())
+    }
+
+    /// Returns the hash of the last items before `length`, which tells this file from another.
+    pub fn hash_tail(&self, length: u64) -> io::Result<Hash> {
+        const ITEM_COUNT: u64 = 256;
+        Ok(hash_leaf(self.read_range(length.saturating_sub(ITEM_COUNT)..length)?.as_flattened()))
     }
 
     /// Returns the number of items.

@@ -8,20 +8,25 @@ use bytes::{Bytes, BytesMut};
 use parking_lot::Mutex;
 
 use crate::Disk;
+use crate::disk::PHYSICAL_SECTOR_SIZE;
 use crate::error::FailureLatch;
 use crate::format::{
-    CHECKSUM_SIZE, HEADER_SIZE, Magic, StoredFile, compute_checksum, strip_checksum,
+    CHECKSUM_SIZE, HEADER_SIZE, Magic, StoredFile, compute_checksum, encode_header, strip_checksum,
 };
 
 /// The buffer grows by chunks of this size, so an append never copies earlier data.
 const CHUNK_SIZE: usize = 64 << 10;
 /// If no sync drains the buffer before it reaches this size, the appender writes it.
 const MAX_BUFFERED_BYTES: u64 = 32 << 20;
+/// The unit of read-ahead. Larger reads of a cold outbox delay the log's syncs during a drain.
+const READ_AHEAD_BYTES: u64 = 256 << 10;
 
 /// Offsets exclude the file header.
 #[derive(Debug)]
 pub(super) struct BlockFile {
     file: StoredFile,
+    /// The header that `open` left in the file.
+    header: Vec<u8>,
     /// Never locked during I/O.
     buffer: Mutex<Buffer>,
     /// Serializes the writes of the buffer to the file.
@@ -48,16 +53,19 @@ impl BlockFile {
         magic: Magic,
         item_size: u64,
         length: u64,
+        owner: u64,
     ) -> io::Result<Self> {
         let file = if length == 0 {
-            let file = StoredFile::create(disk, name, magic, [item_size, 0])?;
+            let file = StoredFile::create(disk, name, magic, [item_size, owner])?;
             disk.sync_directory()?;
             file
         } else {
-            open_truncated(disk, name, magic, item_size, length)?
+            open_truncated(disk, name, magic, item_size, length, owner)?
         };
+        file.disable_read_ahead();
         Ok(Self {
             file,
+            header: encode_header(magic, [item_size, owner]),
             buffer: Mutex::new(Buffer { active_offset: length, ..Buffer::default() }),
             write_lock: Mutex::default(),
             synced_length: Mutex::new(length),
@@ -93,9 +101,32 @@ impl BlockFile {
     pub fn read_block(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
         let (file_offset, position) = (HEADER_SIZE.saturating_add(range.start), [0, range.start]);
         let buffered_block = self.buffer.lock().get_range(&range).map(<[u8]>::to_vec);
-        match buffered_block {
-            Some(block) => self.file.verify_block(file_offset, block, position),
-            None => self.file.read_block(file_offset, (range.end - range.start) as usize, position),
+        let block = buffered_block.map_or_else(|| self.read_written_bytes(range), Ok)?;
+        self.file.verify_block(file_offset, block, position)
+    }
+
+    /// The header is read last, because a copy over the file writes it first.
+    fn read_written_bytes(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let size = (range.end - range.start) as usize;
+        let bytes = self.file.read_bytes(HEADER_SIZE.saturating_add(range.start), size)?;
+        let mut header = [0; HEADER_SIZE as usize];
+        self.file.read_exact(0, &mut header)?;
+        if self.header != header {
+            return Err(self
+                .file
+                .create_corruption_error(0, "the header changed after the file was opened"));
+        }
+        self.read_ahead(range);
+        Ok(bytes)
+    }
+
+    /// Prefetches the unit after the one that a read of `range` has entered. The rule has no state,
+    /// so it serves any number of sequential readers, such as a backlog's sender and its executor.
+    fn read_ahead(&self, range: Range<u64>) {
+        let [first, last] = [range.start, range.end].map(|offset| offset / READ_AHEAD_BYTES);
+        if first < last {
+            let start = HEADER_SIZE + (last + 1) * READ_AHEAD_BYTES;
+            self.file.prefetch_range(start..start + READ_AHEAD_BYTES);
         }
     }
 
@@ -108,7 +139,7 @@ impl BlockFile {
         if !offsets.is_sorted() || end > self.buffer.lock().get_start_offset() {
             return ranges.map(|range| self.read_block(range).map(Bytes::from)).collect();
         }
-        let bytes = Bytes::from(self.file.read_bytes(HEADER_SIZE + start, (end - start) as usize)?);
+        let bytes = Bytes::from(self.read_written_bytes(start..end)?);
         let verify_block = |range: Range<u64>| {
             let block = &bytes[(range.start - start) as usize..(range.end - start) as usize];
             let data = strip_checksum([0, range.start], block).ok_or_else(|| {
@@ -129,13 +160,14 @@ impl BlockFile {
         Ok(())
     }
 
-    /// Frees the disk space of the bytes before `offset`.
+    /// Frees the whole sectors before `offset`. To zero a part of a sector, the file system would
+    /// have to read it, and an unreadable one would then count as a failed write.
     pub fn discard_before(&self, offset: u64) -> io::Result<()> {
         let written_length = self.buffer.lock().get_start_offset();
-        match offset.min(written_length) {
-            0 => Ok(()),
-            end => self.file.deallocate(HEADER_SIZE..HEADER_SIZE + end),
-        }
+        let sector_size = PHYSICAL_SECTOR_SIZE as u64;
+        let start = HEADER_SIZE.next_multiple_of(sector_size);
+        let end = (HEADER_SIZE + offset.min(written_length)) / sector_size * sector_size;
+        if start < end { self.file.deallocate(start..end) } else { Ok(()) }
     }
 
     /// Writes everything appended so far, and returns the length that covers it.
@@ -161,8 +193,9 @@ fn open_truncated(
     magic: Magic,
     item_size: u64,
     length: u64,
+    owner: u64,
 ) -> io::Result<StoredFile> {
-    let (file, [stored_item_size, _]) = StoredFile::open(disk, name, magic)?;
+    let (file, [stored_item_size, stored_owner]) = StoredFile::open(disk, name, magic)?;
     if stored_item_size != item_size {
         let cause = format!("item size is {stored_item_size}, expected {item_size}");
         return Err(file.create_corruption_error(0, cause));
@@ -171,7 +204,13 @@ fn open_truncated(
     if actual < expected {
         return Err(file.create_corruption_error(actual, format!("expected {expected} bytes")));
     }
+    // The truncation and the next append change a part of the last physical sector, which a device
+    // refuses if that is unreadable.
+    file.read_exact(expected - 1, &mut [0])?;
     file.set_length(expected)?;
+    if stored_owner != owner {
+        file.write_header(magic, [item_size, owner])?;
+    }
     Ok(file)
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use zledger_merkle::{Hash, hash_leaf};
 
 use super::ArrayFile;
 use super::block_file::BlockFile;
@@ -30,10 +31,10 @@ pub struct RecordFile {
 impl RecordFile {
     /// Opens the file and truncates it to `length` records, which must have been synced. Creates
     /// it if `length` is 0.
-    pub fn open(disk: Arc<dyn Disk>, name: &str, length: u64) -> io::Result<Self> {
-        let end_offsets = ArrayFile::open(disk.clone(), &format!("{name}.offsets"), length)?;
+    pub fn open(disk: Arc<dyn Disk>, name: &str, length: u64, owner: u64) -> io::Result<Self> {
+        let end_offsets = ArrayFile::open(disk.clone(), &format!("{name}.offsets"), length, owner)?;
         let byte_length = read_start_offset(&end_offsets, length)?;
-        let records = Arc::new(BlockFile::open(&*disk, name, MAGIC, 0, byte_length)?);
+        let records = Arc::new(BlockFile::open(&*disk, name, MAGIC, 0, byte_length, owner)?);
         Ok(Self { records, end_offsets, first_index: Arc::default() })
     }
 
@@ -58,6 +59,13 @@ impl RecordFile {
         let offsets = start_of_file.into_iter().chain(ends.into_iter().map(u64::from_le_bytes));
         let result = self.records.read_blocks(&offsets.collect::<Vec<_>>());
         self.check_retained(indexes.start).and(result)
+    }
+
+    /// Returns the hash of the last records of `indexes`, which tells this file from another.
+    pub fn hash_tail(&self, indexes: Range<u64>) -> io::Result<Hash> {
+        const RECORD_COUNT: u64 = 16;
+        let start = indexes.start.max(indexes.end.saturating_sub(RECORD_COUNT));
+        Ok(hash_leaf(&self.read_range(start.min(indexes.end)..indexes.end)?.concat()))
     }
 
     /// Runs after a read, which a concurrent discard may have made fail.

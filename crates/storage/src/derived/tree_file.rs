@@ -33,8 +33,8 @@ pub struct TreeFile {
 impl TreeFile {
     /// Opens the file and truncates it to `length` leaves, which must have been synced. Creates it
     /// if `length` is 0.
-    pub fn open(disk: Arc<dyn Disk>, name: &str, length: u64) -> io::Result<Self> {
-        let nodes = ArrayFile::open(disk, name, count_nodes(length))?;
+    pub fn open(disk: Arc<dyn Disk>, name: &str, length: u64, owner: u64) -> io::Result<Self> {
+        let nodes = ArrayFile::open(disk, name, count_nodes(length), owner)?;
         let frontier = Arc::new(Mutex::new(read_frontier(&nodes, length)?));
         Ok(Self { nodes, frontier, cache: Arc::new(Mutex::new([LevelCache::default(); _])) })
     }
@@ -70,6 +70,19 @@ impl TreeFile {
     pub fn read_nodes(&self, indexes: Range<u64>) -> io::Result<Vec<Hash>> {
         let nodes = self.nodes.read_range(count_nodes(indexes.start)..count_nodes(indexes.end))?;
         Ok(nodes.into_iter().map(Hash).collect())
+    }
+
+    /// Returns the leaves at `indexes`, or `None` unless each node that was appended with them is
+    /// the hash of its stored children.
+    pub fn read_consistent_leaves(&self, indexes: Range<u64>) -> io::Result<Option<Vec<Hash>>> {
+        let (stored, mut computed) = (self.read_nodes(indexes.clone())?, Vec::new());
+        let mut frontier = read_frontier(&self.nodes, indexes.start)?;
+        let leaves = Vec::from_iter(indexes.map(|_| {
+            let leaf = stored[computed.len()];
+            frontier.push_with(leaf, |node| computed.push(node));
+            leaf
+        }));
+        Ok((computed == stored).then_some(leaves))
     }
 
     /// Makes all earlier appends durable, without blocking the appender.

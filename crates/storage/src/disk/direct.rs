@@ -24,7 +24,7 @@ pub(super) struct DirectWriter(fs::File);
 impl DirectWriter {
     /// Returns `None` unless the file system accepts direct writes of single sectors.
     pub fn open(file: &fs::File) -> Option<Self> {
-        // The alignments are 0 if the kernel does not report them, or has no direct I/O here.
+        // The alignments are 0 before Linux 6.1, or if the file system has no direct I/O.
         let status = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN).ok()?;
         let is_supported = (1..=SECTOR_SIZE as u32).contains(&status.stx_dio_offset_align)
             && status.stx_dio_mem_align <= PAGE_SIZE as u32;

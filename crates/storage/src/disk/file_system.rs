@@ -6,15 +6,19 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::{fmt, fs, io};
 
+use rustix::io::Errno;
+
 use super::direct::DirectWriter;
 use super::{Disk, File, validate_name};
+use crate::error::{create_read_error, is_read_error};
 
-/// A directory that this process holds an exclusive lock on.
+/// A directory that this process holds an exclusive lock on, unless it is shared.
 #[derive(Debug)]
 pub struct FileSystemDisk {
     path: PathBuf,
     /// Holds the lock.
     directory: fs::File,
+    are_files_writable: bool,
     failure_handler: FailureHandler,
 }
 
@@ -36,13 +40,20 @@ impl FailureHandler {
         path: &Path,
         result: io::Result<T>,
     ) -> io::Result<T> {
-        use rustix::io::Errno;
-
         result.map_err(|error| {
-            let is_disk_failure = match Errno::from_io_error(&error) {
+            let errno = Errno::from_io_error(&error);
+            let is_disk_failure = match errno {
                 Some(Errno::IO | Errno::ROFS | Errno::UCLEAN) => true,
                 Some(Errno::NOSPC | Errno::DQUOT) => false,
                 _ => operation == "sync",
+            };
+            // The file system has the name, but cannot reach the file.
+            let is_unreachable =
+                matches!(errno, Some(Errno::BADMSG | Errno::STALE | Errno::LOOP | Errno::NXIO));
+            let error = if is_unreachable && operation == "open" {
+                classify_read_error(error)
+            } else {
+                error
             };
             let error = add_context(operation, path)(error);
             if is_disk_failure {
@@ -56,18 +67,31 @@ impl FailureHandler {
 impl FileSystemDisk {
     /// Opens and locks the existing directory at `path`.
     pub fn new(path: impl Into<PathBuf>) -> io::Result<Self> {
-        let path = path.into();
-        let directory = fs::File::open(&path).map_err(add_context("open", &path))?;
-        match directory.try_lock() {
-            Ok(()) => {
-                Ok(Self { path, directory, failure_handler: FailureHandler(Arc::new(|_| ())) })
-            }
-            Err(fs::TryLockError::Error(error)) => Err(add_context("lock", &path)(error)),
+        let disk = Self::open_shared(path)?;
+        let path = &disk.path;
+        match disk.directory.try_lock() {
+            Ok(()) => Ok(disk),
+            Err(fs::TryLockError::Error(error)) => Err(add_context("lock", path)(error)),
             Err(fs::TryLockError::WouldBlock) => {
                 let message = format!("directory {} is locked by another process", path.display());
                 Err(io::Error::new(io::ErrorKind::ResourceBusy, message))
             }
         }
+    }
+
+    /// Opens the existing directory at `path` without a lock, for files that no other process uses.
+    pub fn open_shared(path: impl Into<PathBuf>) -> io::Result<Self> {
+        let path = path.into();
+        let directory = fs::File::open(&path).map_err(add_context("open", &path))?;
+        let failure_handler = FailureHandler(Arc::new(|_| ()));
+        Ok(Self { path, directory, are_files_writable: true, failure_handler })
+    }
+
+    /// Returns whether writes to the file `name` can bypass the page cache.
+    pub fn supports_direct_writes(&self, name: &str) -> io::Result<bool> {
+        let path = self.resolve_name(name)?;
+        let file = fs::File::open(&path).map_err(add_context("open", &path))?;
+        Ok(DirectWriter::open(&file).is_some())
     }
 
     /// Calls `handler` before returning the error of a failed sync, or of a modification that the
@@ -80,18 +104,32 @@ impl FileSystemDisk {
         self
     }
 
+    /// Opens files only for reading, which a file system that is mounted read-only permits.
+    pub fn with_read_only_files(mut self) -> Self {
+        self.are_files_writable = false;
+        self
+    }
+
     fn resolve_name(&self, name: &str) -> io::Result<PathBuf> {
         validate_name(name)?;
         Ok(self.path.join(name))
     }
 
+    /// A device's error is a disk failure for a writer. A reader only loses that one file.
+    fn check_open_result<T>(&self, path: &Path, result: io::Result<T>) -> io::Result<T> {
+        let result = result.map_err(|error| match Errno::from_io_error(&error) {
+            Some(Errno::IO | Errno::UCLEAN) if !self.are_files_writable => {
+                classify_read_error(error)
+            }
+            _ => error,
+        });
+        self.failure_handler.check_result("open", path, result)
+    }
+
     fn open_with(&self, name: &str, options: &mut fs::OpenOptions) -> io::Result<Arc<dyn File>> {
         let path = self.resolve_name(name)?;
-        let file = self.failure_handler.check_result(
-            "open",
-            &path,
-            options.read(true).write(true).open(&path),
-        )?;
+        let result = options.read(true).write(self.are_files_writable).open(&path);
+        let file = self.check_open_result(&path, result)?;
         Ok(Arc::new(FileSystemFile {
             path,
             file,
@@ -174,14 +212,9 @@ impl FileSystemFile {
 
 impl File for FileSystemFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        // A sector that the device cannot read is repaired like one with a wrong checksum.
-        let classify = |error| match rustix::io::Errno::from_io_error(&error) {
-            Some(rustix::io::Errno::IO) => io::Error::new(io::ErrorKind::InvalidData, error),
-            _ => error,
-        };
         self.file
             .read_exact_at(buffer, offset)
-            .map_err(classify)
+            .map_err(classify_read_error)
             .map_err(add_context("read", &self.path))
     }
 
@@ -195,7 +228,17 @@ impl File for FileSystemFile {
 
     fn bypass_cache(&self) {
         self.bypasses_cache.store(true, Ordering::Relaxed);
+        self.disable_read_ahead();
+    }
+
+    fn disable_read_ahead(&self) {
         _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random);
+    }
+
+    fn prefetch_range(&self, range: std::ops::Range<u64>) {
+        if let size @ Some(_) = std::num::NonZero::new(range.end.saturating_sub(range.start)) {
+            _ = rustix::fs::fadvise(&self.file, range.start, size, rustix::fs::Advice::WillNeed);
+        }
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -203,7 +246,12 @@ impl File for FileSystemFile {
     }
 
     fn get_length(&self) -> io::Result<u64> {
-        Ok(self.file.metadata().map_err(add_context("stat", &self.path))?.len())
+        Ok(self
+            .file
+            .metadata()
+            .map_err(classify_read_error)
+            .map_err(add_context("stat", &self.path))?
+            .len())
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
@@ -236,9 +284,42 @@ impl File for FileSystemFile {
     }
 }
 
+/// A file that cannot be read is repaired like one with a wrong checksum, unless the cause is a
+/// passing lack of resources.
+fn classify_read_error(error: io::Error) -> io::Error {
+    match Errno::from_io_error(&error) {
+        None | Some(Errno::NOMEM | Errno::NOBUFS | Errno::AGAIN | Errno::INTR) => error,
+        Some(_) => create_read_error(error.to_string()),
+    }
+}
+
 /// Returns a function that adds `operation` and `path` to an error and keeps its kind.
 fn add_context(operation: &str, path: &Path) -> impl Fn(io::Error) -> io::Error {
     move |error| {
-        io::Error::new(error.kind(), format!("cannot {operation} {}: {error}", path.display()))
+        let message = format!("cannot {operation} {}: {error}", path.display());
+        match is_read_error(&error) {
+            true => create_read_error(message),
+            false => io::Error::new(error.kind(), message),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unreadable_inode_is_damage_only_on_a_read_only_disk() {
+        let directory = tempfile::tempdir().unwrap();
+        let list_damage_flags = |disk: FileSystemDisk| {
+            [Errno::IO, Errno::UCLEAN, Errno::ACCESS, Errno::MFILE].map(|errno| {
+                let result = disk.check_open_result::<()>(Path::new("identity"), Err(errno.into()));
+                result.unwrap_err().kind() == io::ErrorKind::InvalidData
+            })
+        };
+        let open_disk = || FileSystemDisk::new(directory.path()).unwrap();
+        assert_eq!(list_damage_flags(open_disk()), [false; 4]);
+        let flags = list_damage_flags(open_disk().with_read_only_files());
+        assert_eq!(flags, [true, true, false, false]);
     }
 }

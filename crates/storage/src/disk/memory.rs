@@ -1,6 +1,6 @@
 //! A deterministic in-memory [`Disk`] that models power loss and I/O errors.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::{fmt, io, mem};
@@ -9,7 +9,8 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use super::{Disk, File, SECTOR_SIZE, validate_name};
+use super::{Disk, File, PHYSICAL_SECTOR_SIZE, SECTOR_SIZE, validate_name};
+use crate::error::create_read_error;
 
 /// An injected failure. It lasts until [`MemoryDisk::set_fault`] or [`MemoryDisk::crash`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,6 +22,8 @@ pub enum Fault {
     FailSync,
     /// Operations that would grow a file fail with [`io::ErrorKind::StorageFull`].
     StorageFull,
+    /// Every read of a file fails, while writes succeed.
+    FailReads,
 }
 
 /// An in-memory directory for tests and simulation. Clones refer to the same directory.
@@ -53,6 +56,33 @@ impl MemoryDisk {
             });
         }
         *state = DiskState::from_names(names, state.crash_count + 1);
+    }
+
+    /// Models a device that is interrupted while it rewrites physical sectors: in each file, up to
+    /// `max_count` of those with unsynced writes become garbage or zeros. [`Self::crash`] must
+    /// follow. Returns how many were destroyed.
+    pub fn destroy_unsynced_sectors(&self, seed: u64, max_count: usize) -> usize {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let state = self.state.lock();
+        let inodes = state.names.values();
+        inodes.map(|inode| inode.lock().destroy_unsynced_sectors(&mut rng, max_count)).sum()
+    }
+
+    /// Fails each read of the physical sector at `offset`, until a write replaces all of it.
+    pub fn make_unreadable(&self, name: &str, offset: usize) -> io::Result<()> {
+        self.fail_reads(name, offset, u64::MAX)
+    }
+
+    /// Like [`Self::make_unreadable`], but fails at most `read_count` reads.
+    pub fn fail_reads(&self, name: &str, offset: usize, read_count: u64) -> io::Result<()> {
+        let inode = self.state.lock().get_inode(name)?;
+        inode.lock().unreadable_offsets.insert(offset - offset % PHYSICAL_SECTOR_SIZE, read_count);
+        Ok(())
+    }
+
+    /// Ends every [`Self::make_unreadable`], as after a transient fault of the device.
+    pub fn clear_read_errors(&self) {
+        self.state.lock().names.values().for_each(|inode| inode.lock().unreadable_offsets.clear());
     }
 
     /// Returns an independent directory with the current contents, all of them durable.
@@ -210,6 +240,8 @@ struct Inode {
     earlier_lengths: Vec<usize>,
     /// By sector offset, oldest first. Bytes that are absent from a version are zero.
     earlier_sectors: BTreeMap<usize, Vec<Vec<u8>>>,
+    /// The offsets of the physical sectors that cannot be read, and how many more reads fail.
+    unreadable_offsets: BTreeMap<usize, u64>,
 }
 
 impl Inode {
@@ -236,6 +268,24 @@ impl Inode {
             self.resize(end);
         }
         self.data[offset..end].copy_from_slice(data);
+        self.unreadable_offsets.retain(|&it, _| it < offset || it + PHYSICAL_SECTOR_SIZE > end);
+    }
+
+    fn destroy_unsynced_sectors(&mut self, rng: &mut SmallRng, max_count: usize) -> usize {
+        let offsets = self.earlier_sectors.keys().filter(|&&offset| offset < self.data.len());
+        let offsets = offsets.map(|offset| offset - offset % PHYSICAL_SECTOR_SIZE);
+        let mut offsets = Vec::from_iter(BTreeSet::from_iter(offsets));
+        let count = max_count.min(offsets.len());
+        for _ in 0..count {
+            let start = offsets.swap_remove(rng.random_range(0..offsets.len()));
+            let range = start..self.data.len().min(start + PHYSICAL_SECTOR_SIZE);
+            self.earlier_sectors.retain(|offset, _| !range.contains(offset));
+            match rng.random_bool(0.25) {
+                true => self.data[range].fill(0),
+                false => rng.fill(&mut self.data[range]),
+            }
+        }
+        count
     }
 
     /// `select_version` gets the number of earlier versions, and returns `None` for the current.
@@ -299,12 +349,21 @@ impl File for MemoryFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.lock_disk()?;
         state.read_bytes += buffer.len() as u64;
-        let inode = self.inode.lock();
+        let inode = &mut *self.inode.lock();
         let source = inode.data.get(offset as usize..).and_then(|data| data.get(..buffer.len()));
         let source = source.ok_or_else(|| {
             let message = format!("{} has no {} bytes at offset {offset}", self.name, buffer.len());
             io::Error::new(io::ErrorKind::UnexpectedEof, message)
         })?;
+        if state.fault == Some(Fault::FailReads) {
+            return Err(create_read_error(format!("injected read failure on {}", self.name)));
+        }
+        let start = offset as usize - offset as usize % PHYSICAL_SECTOR_SIZE;
+        let mut sectors = inode.unreadable_offsets.range_mut(start..offset as usize + buffer.len());
+        if let Some((it, read_count)) = sectors.find(|(_, read_count)| **read_count > 0) {
+            *read_count -= 1;
+            return Err(create_read_error(format!("{} is unreadable at offset {it}", self.name)));
+        }
         buffer.copy_from_slice(source);
         Ok(())
     }

@@ -6,15 +6,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::{fmt, io};
 
 use super::manifest::Manifest;
 use super::memtable::Memtable;
 use super::merge::Merge;
-use super::run::Run;
+use super::run::{Run, RunDescriptor};
 use super::run_writer::RunWriter;
 use super::version::Version;
-use super::{Flush, Pair, Shared};
+use super::{Flush, Pair, Shared, mix_key};
+use crate::format::remove_obsolete_file;
 
 /// Does the background work of an [`Index`](super::Index).
 #[derive(Clone)]
@@ -37,7 +39,8 @@ enum Priority {
 
 /// What a job replaces with its output.
 enum Input {
-    Flush(Flush),
+    /// With the fingerprint of its height.
+    Flush(Flush, u64),
     Runs(Vec<Arc<Run>>),
 }
 
@@ -62,11 +65,19 @@ impl IndexMaintainer {
 
     /// Writes and syncs at most [`step_entries`](super::IndexOptions::step_entries) entries of the
     /// most urgent job. Returns whether more work remains. After a failure, every later call fails.
-    pub fn run_step(&self) -> io::Result<bool> {
+    ///
+    /// `get_fingerprint` returns a value that identifies all entries up to a height. While their
+    /// source is not durable it returns `None`, and the flush of that height waits.
+    pub fn run_step(
+        &self,
+        get_fingerprint: impl Fn(u64) -> io::Result<Option<u64>>,
+    ) -> io::Result<bool> {
         let mut jobs = self.shared.jobs.lock();
         self.shared.failure.run_guarded(|| {
             self.preallocate_memtable();
-            let Some((priority, input)) = self.select_input() else { return Ok(false) };
+            let Some((priority, input)) = self.select_input(&get_fingerprint)? else {
+                return Ok(false);
+            };
             let mut job = match jobs.started.remove(&priority) {
                 Some(job) => job,
                 None => self.start_job(&mut jobs, input)?,
@@ -77,7 +88,7 @@ impl IndexMaintainer {
                 let output = job.writer.map(RunWriter::finish).transpose()?;
                 self.install_output(&job.input, output, jobs.next_run_id)?;
             }
-            Ok(self.select_input().is_some())
+            Ok(self.select_input(&get_fingerprint)?.is_some())
         })
     }
 
@@ -90,10 +101,20 @@ impl IndexMaintainer {
 
     /// Returns the most urgent work. The inputs of a started job stay until it is installed, so
     /// its priority is selected again.
-    fn select_input(&self) -> Option<(Priority, Input)> {
-        if let Some(flush) = self.shared.ingest.lock().pending_flushes.front() {
-            return Some((Priority::Flush, Input::Flush(flush.clone())));
+    fn select_input(
+        &self,
+        get_fingerprint: impl Fn(u64) -> io::Result<Option<u64>>,
+    ) -> io::Result<Option<(Priority, Input)>> {
+        let flush = self.shared.ingest.lock().pending_flushes.front().cloned();
+        if let Some(flush) = flush
+            && let Some(fingerprint) = get_fingerprint(flush.height)?
+        {
+            return Ok(Some((Priority::Flush, Input::Flush(flush, fingerprint))));
         }
+        Ok(self.select_merge())
+    }
+
+    fn select_merge(&self) -> Option<(Priority, Input)> {
         let (options, version) = (&self.shared.options, self.shared.version.load());
         let (tier, runs) = (version.list_tiers(options))
             .find_map(|(tier, runs)| Some((tier, runs.get(..options.merge_fanout)?)))?;
@@ -103,7 +124,7 @@ impl IndexMaintainer {
 
     fn start_job(&self, jobs: &mut Jobs, input: Input) -> io::Result<Job> {
         let (remaining_count, pairs): (u64, Box<dyn Iterator<Item = _> + Send>) = match &input {
-            Input::Flush(flush) => {
+            Input::Flush(flush, _) => {
                 let pairs =
                     flush.memtable.as_deref().map_or(vec![], Memtable::collect_sorted_pairs);
                 (pairs.len() as u64, Box::new(pairs.into_iter().map(Ok)))
@@ -114,9 +135,24 @@ impl IndexMaintainer {
         };
         let (disk, name, id) = (&*self.shared.disk, &self.shared.name, jobs.next_run_id);
         jobs.next_run_id += 1;
-        let writer =
-            (remaining_count > 0).then(|| RunWriter::create(disk, name, id, remaining_count));
+        let descriptor = RunDescriptor {
+            id,
+            page_count: 0,
+            fingerprint: self.compute_run_fingerprint(&input),
+            has_bound_pages: self.shared.binds_pages.load(Ordering::Relaxed),
+        };
+        let writer = (remaining_count > 0)
+            .then(|| RunWriter::create(disk, name, descriptor, remaining_count));
         Ok(Job { input, pairs, remaining_count, writer: writer.transpose()? })
+    }
+
+    /// Two runs have the same fingerprint only if they have the same pairs.
+    fn compute_run_fingerprint(&self, input: &Input) -> u64 {
+        let parts = match input {
+            Input::Flush(_, end) => vec![self.shared.ingest.lock().durable_fingerprint, *end],
+            Input::Runs(runs) => runs.iter().map(|run| run.descriptor.fingerprint).collect(),
+        };
+        parts.iter().fold(parts.len() as u64, |hash, part| mix_key(hash ^ part))
     }
 
     /// Replaces `input` with `output`: in the manifest, then for lookups, then in the directory.
@@ -127,29 +163,36 @@ impl IndexMaintainer {
         next_run_id: u64,
     ) -> io::Result<()> {
         let shared = &*self.shared;
-        let (durable_height, merged_runs) = match input {
-            Input::Flush(flush) => (flush.height, &[][..]),
-            Input::Runs(runs) => (shared.ingest.lock().durable_height, &runs[..]),
+        let (durable_height, fingerprint, merged_runs) = match input {
+            Input::Flush(flush, fingerprint) => (flush.height, *fingerprint, &[][..]),
+            Input::Runs(runs) => {
+                let ingest = shared.ingest.lock();
+                (ingest.durable_height, ingest.durable_fingerprint, &runs[..])
+            }
         };
         let previous = shared.version.load_full();
         let mut runs: Vec<_> = previous.runs.iter().map(|cached| cached.run.clone()).collect();
-        runs.retain(|run| merged_runs.iter().all(|merged| merged.id != run.id));
+        runs.retain(|run| merged_runs.iter().all(|merged| !Arc::ptr_eq(merged, run)));
         runs.extend(output.map(Arc::new));
-        let listed_runs = runs.iter().map(|run| (run.id, run.page_count)).collect();
-        Manifest { durable_height, next_run_id, runs: listed_runs }
-            .store(&*shared.disk, &shared.name)?;
+        let listed_runs = runs.iter().map(|run| run.descriptor).collect();
+        let discarded_height = shared.discarded_height;
+        let stored_height = shared.ingest.lock().durable_height;
+        Manifest { durable_height, fingerprint, discarded_height, next_run_id, runs: listed_runs }
+            .store(&*shared.disk, &shared.name, stored_height)?;
         let runs = previous.allocate_filter_cache(runs, shared.options.filter_cache_bytes);
 
         let mut ingest = shared.ingest.lock();
         let mut memtables = shared.version.load().memtables.clone();
-        if let Input::Flush(flush) = input {
+        if let Input::Flush(flush, _) = input {
             memtables.drain(..usize::from(flush.memtable.is_some()));
             ingest.pending_flushes.pop_front();
-            ingest.durable_height = durable_height;
+            (ingest.durable_height, ingest.durable_fingerprint) = (durable_height, fingerprint);
         }
         shared.version.store(Arc::new(Version { memtables, runs }));
         drop(ingest);
-        merged_runs.iter().try_for_each(|run| shared.disk.remove(run.file.get_name()))
+        merged_runs
+            .iter()
+            .try_for_each(|run| remove_obsolete_file(&*shared.disk, run.file.get_name()))
     }
 }
 

@@ -49,12 +49,15 @@ impl Memtable {
         self.length.store(length + pairs.len(), Ordering::Release);
     }
 
-    pub fn lookup_key(&self, key: u64, mut on_value: impl FnMut(u64)) {
+    /// Reports the values of `key` while `on_value` returns true.
+    pub fn lookup_key(&self, key: u64, mut on_value: impl FnMut(u64) -> bool) {
         let mut link = self.get_head(key).load(Ordering::Acquire);
         while let Some(index) = link.checked_sub(1) {
             let slot = &self.slots[index as usize];
-            if slot.key.load(Ordering::Relaxed) == key {
-                on_value(slot.value.load(Ordering::Relaxed));
+            if slot.key.load(Ordering::Relaxed) == key
+                && !on_value(slot.value.load(Ordering::Relaxed))
+            {
+                return;
             }
             link = slot.next_link.load(Ordering::Relaxed);
         }

@@ -4,10 +4,10 @@ use std::{io, mem};
 
 use super::data_page::DataPageBuilder;
 use super::filter_page::{FilterPage, PARTITIONS_PER_PAGE, Probe, get_partition};
-use super::run::{MAGIC, Run, format_run_name};
+use super::run::{MAGIC, Run, RunDescriptor, format_run_name};
 use super::{PAGE_SIZE, Pair};
 use crate::Disk;
-use crate::format::{StoredFile, store_checksum};
+use crate::format::{HEADER_SIZE, StoredFile, store_checksum};
 
 pub(super) struct RunWriter {
     run: Run,
@@ -24,19 +24,26 @@ pub(super) struct RunWriter {
 
 /// Completed pages that wait to be written to consecutive positions.
 struct PageOutput {
-    run_id: u64,
+    checksum_id: u64,
     next_page_index: u64,
     pages: Vec<[u8; PAGE_SIZE]>,
 }
 
 impl RunWriter {
     /// Starts a run that will get exactly `pair_count` pairs, at least one.
-    pub fn create(disk: &dyn Disk, index_name: &str, id: u64, pair_count: u64) -> io::Result<Self> {
+    pub fn create(
+        disk: &dyn Disk,
+        index_name: &str,
+        descriptor: RunDescriptor,
+        pair_count: u64,
+    ) -> io::Result<Self> {
+        let (id, checksum_id) = (descriptor.id, descriptor.get_checksum_id());
         let name = format_run_name(index_name, id);
         let file = StoredFile::create(disk, &name, MAGIC, [id, pair_count])?;
-        let run = Run { file, id, pair_count, page_count: 0 };
+        file.write_at(HEADER_SIZE, &descriptor.fingerprint.to_le_bytes())?;
+        let run = Run { file, descriptor, pair_count };
         let create_output =
-            |next_page_index| PageOutput { run_id: id, next_page_index, pages: Vec::new() };
+            |next_page_index| PageOutput { checksum_id, next_page_index, pages: Vec::new() };
         Ok(Self {
             filter_page_count: run.get_filter_page_count(),
             filter_page: Box::default(),
@@ -73,7 +80,8 @@ impl RunWriter {
         self.advance_to_partition(self.filter_page_count * PARTITIONS_PER_PAGE - 1);
         self.filter_output.add_page(self.filter_page.0);
         self.sync_pages()?;
-        Ok(Run { page_count: self.data_output.next_page_index, ..self.run })
+        self.run.descriptor.page_count = self.data_output.next_page_index;
+        Ok(self.run)
     }
 
     fn complete_data_page(&mut self) {
@@ -95,7 +103,7 @@ impl RunWriter {
 
 impl PageOutput {
     fn add_page(&mut self, mut page: [u8; PAGE_SIZE]) {
-        store_checksum([self.run_id, self.next_page_index], &mut page);
+        store_checksum([self.checksum_id, self.next_page_index], &mut page);
         self.pages.push(page);
         self.next_page_index += 1;
     }

@@ -31,10 +31,18 @@ impl Version {
     pub fn lookup_keys(
         &self,
         keys: &[u64],
+        limit: usize,
         on_match: &mut impl FnMut(usize, u64),
     ) -> io::Result<()> {
         for (key_index, &key) in keys.iter().enumerate() {
-            let mut on_value = |value| on_match(key_index, value);
+            let mut count = 0;
+            let mut on_value = |value| {
+                count += 1;
+                if count <= limit {
+                    on_match(key_index, value);
+                }
+                count < limit
+            };
             for memtable in &self.memtables {
                 memtable.lookup_key(key, &mut on_value);
             }
@@ -66,12 +74,13 @@ impl Version {
         mut runs: Vec<Arc<Run>>,
         cache_bytes: u64,
     ) -> Vec<CachedRun> {
-        runs.sort_by_key(|run| (run.pair_count, run.id));
+        runs.sort_by_key(|run| (run.pair_count, run.descriptor.id));
         let mut remaining_page_count = cache_bytes / PAGE_SIZE as u64;
         let allocate_pages = |run: Arc<Run>| {
             let page_count = run.get_filter_page_count().min(remaining_page_count);
             remaining_page_count -= page_count;
-            let previous = self.runs.iter().find(|cached| cached.run.id == run.id);
+            let previous =
+                self.runs.iter().find(|cached| cached.run.descriptor.id == run.descriptor.id);
             let mut pages = previous.map_or(Vec::new(), |cached| cached.filter_pages.to_vec());
             pages.resize_with(page_count as usize, OnceLock::new);
             CachedRun { run, filter_pages: pages.into() }

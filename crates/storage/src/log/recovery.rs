@@ -2,7 +2,8 @@
 //!
 //! The stream of an unsealed segment ends at the first sector that is not full, and is valid up to
 //! its last commit record. What follows is a torn batch only if every sector is valid or zero and
-//! none was written after more of the stream had been synced.
+//! none was written after more of the stream had been synced. What a power loss destroyed is
+//! [restored](super::tail_copy) before that.
 
 use std::io;
 use std::sync::Arc;
@@ -18,8 +19,10 @@ use super::sector::{
     PAYLOAD_SIZE, align_to_sector, decode_sector, get_file_length, get_file_offset,
 };
 use super::segment::{Segment, SegmentName};
+use super::tail_copy::{RestoredTail, StreamTail, TailSlots, get_tail_offset, restore_tail};
+use super::writer::WriterState;
 use crate::Disk;
-use crate::disk::SECTOR_SIZE;
+use crate::disk::{PHYSICAL_SECTOR_SIZE, SECTOR_SIZE};
 use crate::error::create_corruption_error;
 
 /// Sectors per read. Small enough to stay in the processor's cache.
@@ -28,13 +31,14 @@ const SCAN_SECTOR_COUNT: u64 = 512;
 pub(super) fn recover_log(
     disk: &dyn Disk,
     options: &LogOptions,
-) -> io::Result<(DurableState, HardState)> {
+) -> io::Result<(DurableState, WriterState)> {
     // After a process crash, the directory that is listed here may not be durable yet.
     disk.sync_directory()?;
     let names = list_contiguous_segments(disk)?;
     let mut catalog = Catalog::default();
     // The result of the previous segment, if that was scanned.
     let mut previous = Some((HardState::default(), Layout::default()));
+    let mut restored_damage = None;
     for (position, &name) in names.iter().enumerate() {
         if let Some(first_index) = name.first_index {
             catalog.add_segment(first_index, name.sequence);
@@ -45,17 +49,23 @@ pub(super) fn recover_log(
             Some(previous) => previous,
             None => Segment::open(disk, names[position - 1])?.read_footer()?,
         };
-        let scan = SectorScan::run(Segment::open(disk, name)?)?;
+        let RestoredTail { corruption, patch, .. } = restore_tail(disk, name)?;
+        if patch.is_some() {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, corruption.unwrap_or_default()));
+        }
+        restored_damage = restored_damage.or(corruption);
+        let mut scan = SectorScan::run(Segment::open(disk, name)?)?;
         let replay = Replay::run(&scan, hard_state, layout.last_index)?;
         if !replay.is_signing_point {
             let preallocated_names = &names[position + 1..];
-            let hard_state = replay.hard_state;
-            return Ok((
-                resume_segment(disk, options, scan, replay, preallocated_names, catalog)?,
-                hard_state,
-            ));
+            let (state, writer_state) =
+                resume_segment(disk, options, scan, replay, preallocated_names, catalog)?;
+            return Ok((state, WriterState { restored_damage, ..writer_state }));
         }
-        scan.rewrite_tail(replay.end_offset)?;
+        let length = get_file_length(replay.end_offset);
+        scan.rewrite_tail(replay.end_offset, length, None)?;
+        scan.segment.file.set_length(length)?;
+        scan.segment.file.sync()?;
         scan.segment.rename_as_sealed(disk, replay.layout.get_first_index())?;
         catalog.add_segment(replay.layout.get_first_index(), name.sequence);
         previous = Some((replay.hard_state, replay.layout));
@@ -87,21 +97,28 @@ fn create_missing_segment_error(sequence: u64) -> io::Error {
 fn resume_segment(
     disk: &dyn Disk,
     options: &LogOptions,
-    scan: SectorScan,
+    mut scan: SectorScan,
     replay: Replay,
     preallocated_names: &[SegmentName],
     catalog: Catalog,
-) -> io::Result<DurableState> {
+) -> io::Result<(DurableState, WriterState)> {
     for &name in preallocated_names {
-        if SectorScan::run(Segment::open(disk, name)?)?.written_length > get_file_length(0) {
+        let spare = SectorScan::run(Segment::open(disk, name)?)?;
+        if spare.written_length > get_file_length(0) || spare.slots_offset.is_some() {
             let cause = format!("the seal is missing, but {name} has data");
             return Err(scan.segment.create_corruption_error(replay.end_offset, cause));
         }
     }
-    // A formatted segment has only its header.
-    let size = options.get_segment_size(scan.segment.sequence);
-    scan.segment.write_zeros(scan.segment.file.get_length()?..size)?;
-    scan.rewrite_tail(replay.end_offset)?;
+    // A formatted segment has only its header. That shares a physical sector with the start of the
+    // stream, so it can change only while the copy of the stream's end starts there.
+    let can_enlarge = get_tail_offset(scan.durable_offset) == 0;
+    let size = if can_enlarge { options.get_segment_size(scan.segment.sequence) } else { 0 };
+    // A batch with a torn seal can exceed the size.
+    let size = size.max(scan.segment.min_length).max(get_file_length(replay.end_offset));
+    let new_min_length = Some(size).filter(|&size| can_enlarge && size > scan.segment.min_length);
+    let (tail, slots) = scan.rewrite_tail(replay.end_offset, size, new_min_length)?;
+    let hard_state = replay.hard_state;
+    let writer_state = WriterState { hard_state, tail, slots, restored_damage: None };
     for name in preallocated_names.iter().rev() {
         disk.remove(&name.to_string())?;
         disk.sync_directory()?;
@@ -109,7 +126,8 @@ fn resume_segment(
     let stream_offset = align_to_sector(replay.end_offset);
     let bytes = &scan.stream[stream_offset as usize..replay.end_offset as usize];
     let tail = Tail { stream_offset, bytes: Bytes::copy_from_slice(bytes) };
-    Ok(DurableState { catalog, segment: Arc::new(scan.segment), layout: replay.layout, tail })
+    let segment = Arc::new(scan.segment);
+    Ok((DurableState { catalog, segment, layout: replay.layout, tail }, writer_state))
 }
 
 /// What all sectors of a segment say.
@@ -119,15 +137,17 @@ struct SectorScan {
     stream: Bytes,
     /// The greatest stream length that some sector proves to have been durable.
     durable_offset: u64,
-    /// The file offset after the last sector that is not zero.
+    /// The file offset after the last sector that has a payload.
     written_length: u64,
+    /// The file offset of the first valid sector that has none.
+    slots_offset: Option<u64>,
 }
 
 impl SectorScan {
     fn run(segment: Segment) -> io::Result<Self> {
         let sector_count = segment.file.get_length()? / SECTOR_SIZE as u64 - 1;
         let (mut stream, mut durable_offset, mut written_length) = (vec![], 0, get_file_length(0));
-        let mut buffer = Vec::new();
+        let (mut buffer, mut slots_offset) = (Vec::new(), None);
         for first_index in (0..sector_count).step_by(SCAN_SECTOR_COUNT as usize) {
             let count = SCAN_SECTOR_COUNT.min(sector_count - first_index);
             buffer.resize(count as usize * SECTOR_SIZE, 0);
@@ -142,20 +162,51 @@ impl SectorScan {
                     stream.extend_from_slice(sector.payload);
                 }
                 durable_offset = sector.durable_offset.max(durable_offset);
-                written_length = get_file_offset(index + 1);
+                match sector.payload {
+                    [] => _ = slots_offset.get_or_insert(get_file_offset(index)),
+                    _ => written_length = get_file_offset(index + 1),
+                }
             }
         }
-        Ok(Self { segment, stream: stream.into(), durable_offset, written_length })
+        Ok(Self { segment, stream: stream.into(), durable_offset, written_length, slots_offset })
     }
 
-    /// Durably erases the stream after `end_offset`. Also writes the last batch again, because it
-    /// may be only in the page cache, and even be marked clean there after a failed sync.
-    fn rewrite_tail(&self, end_offset: u64) -> io::Result<()> {
-        let start_offset = align_to_sector(self.durable_offset);
-        let last_batch = &self.stream[start_offset as usize..end_offset as usize];
-        self.segment.write_stream(self.durable_offset, last_batch)?;
-        self.segment.write_zeros(get_file_length(end_offset)..self.written_length)?;
-        self.segment.file.sync()
+    /// Durably erases the stream after `end_offset`, fills the file up to `size`, and gives it new
+    /// slots. Also writes the last batch again, because it may be only in the page cache, and even
+    /// be marked clean there after a failed sync.
+    ///
+    /// The stream and the slots are never unsynced together, so one of them survives a power loss.
+    fn rewrite_tail(
+        &mut self,
+        end_offset: u64,
+        size: u64,
+        new_min_length: Option<u64>,
+    ) -> io::Result<(StreamTail, TailSlots)> {
+        let (segment, durable_offset) = (&mut self.segment, self.durable_offset);
+        let size = size.next_multiple_of(PHYSICAL_SECTOR_SIZE as u64);
+        let length = segment.file.get_length()?;
+        segment.file.sync()?;
+        if length > size {
+            segment.file.set_length(size)?;
+            segment.file.sync()?;
+        }
+        let start_offset = get_tail_offset(durable_offset);
+        segment.min_length = new_min_length.unwrap_or(segment.min_length);
+        let bytes = self.stream[start_offset as usize..end_offset as usize].to_vec();
+        let mut tail = StreamTail { start_offset, bytes, durable_offset };
+        let slots = TailSlots::create(segment, size, &tail)?;
+        segment.file.sync()?;
+
+        segment.write_stream(durable_offset, tail.get_suffix(align_to_sector(durable_offset)))?;
+        let must_fill = length < size || self.slots_offset.is_some_and(|offset| offset < size);
+        let zeros_end = if must_fill { size } else { self.written_length.min(size) };
+        segment.write_zeros(get_file_length(end_offset)..zeros_end)?;
+        if new_min_length.is_some() {
+            segment.write_header()?;
+        }
+        segment.file.sync()?;
+        tail.mark_durable();
+        Ok((tail, slots))
     }
 }
 

@@ -2,13 +2,16 @@
 //!
 //! The segments from the first damaged one on are renamed to `damaged-log-*`, and new segments
 //! take their sequence numbers. The damaged ones are removed only when the new ones are complete,
-//! so an entry that may be the last copy is always readable. An empty file names the phase:
+//! and are [retained](retention) if those may lack entries. So an entry that may be the last copy is
+//! never destroyed. An empty file names the phase:
 //!
 //! | File | A restart |
 //! |---|---|
 //! | `repair-renaming` | Renames the damaged segments back |
 //! | `repair-copying-SEQUENCE` | First removes the new segments, from that sequence number on |
-//! | Neither | Removes any damaged segment |
+//! | Neither | Removes or retains any damaged segment |
+
+mod retention;
 
 use std::io;
 use std::ops::Range;
@@ -16,7 +19,7 @@ use std::ops::Range;
 use zledger_consensus::{Entry, HardState};
 
 use super::segment::{Segment, SegmentName};
-use super::{Log, LogOptions, LogWriter, Salvage};
+use super::{Log, LogOptions, LogWriter, Salvage, TermEnds};
 use crate::Disk;
 use crate::disk::SECTOR_SIZE;
 use crate::error::{create_corruption_error, create_input_error};
@@ -74,6 +77,18 @@ impl LogRepair {
         &self.salvage
     }
 
+    /// Treats the unconfirmed entries as intact that `logs` show to be part of this log. Each of
+    /// `logs` describes a state that the log of some replica of the same region had.
+    pub fn confirm_entries(&mut self, logs: &[TermEnds]) {
+        self.salvage.confirm_entries(logs);
+    }
+
+    /// Takes the intact end of the log as its true end. The caller must know from another record
+    /// that no later entry or vote was acknowledged.
+    pub fn confirm_tail(&mut self) {
+        self.salvage.confirm_tail();
+    }
+
     /// Copies about 4 MiB of intact entries, unless the next entry is missing.
     pub fn run_step(&mut self) -> io::Result<RepairStep> {
         Ok(match self.salvage.find_intact_entry(self.next_index) {
@@ -100,11 +115,37 @@ impl LogRepair {
     }
 
     /// Replaces the damaged log with the entries so far. Before [`RepairStep::Complete`], this
-    /// discards the intact entries after the missing one.
+    /// drops the intact entries after the missing one. If it does, or if the tail is lost, the damaged
+    /// segments stay until [`Self::remove_retained_segments`].
     pub fn finish(&mut self) -> io::Result<()> {
         self.append_entries(&[])?;
-        change_phase(&*self.salvage.disk, &self.phase_name, None)?;
-        remove_corrupted_segments(&*self.salvage.disk)
+        let salvage = &self.salvage;
+        let must_retain = salvage.has_lost_tail() || self.next_index <= salvage.get_last_index();
+        let sequence = salvage.intact_count as u64;
+        retention::commit_repair(&*salvage.disk, &self.phase_name, sequence, must_retain)
+    }
+
+    /// Returns whether [`Self::remove_retained_segments`] would remove anything.
+    pub fn has_removable_segments(disk: &dyn Disk) -> io::Result<bool> {
+        retention::has_removable_generations(disk)
+    }
+
+    /// Makes every later [`Self::remove_retained_segments`] do nothing.
+    pub fn keep_retained_segments(disk: &dyn Disk) -> io::Result<()> {
+        retention::make_generations_permanent(disk)
+    }
+
+    /// Removes the segments that repairs have retained. The log in `disk` must be open, and have
+    /// every committed entry that they may hold.
+    pub fn remove_retained_segments(disk: &dyn Disk) -> io::Result<()> {
+        retention::remove_generations(disk)
+    }
+
+    /// Returns the log to its files before the latest repair that retained them, or returns `false`
+    /// if there is none. This drops all later entries and is not atomic, so `disk` must be a copy.
+    pub fn revert_to_retained_segments(disk: &dyn Disk) -> io::Result<bool> {
+        undo_unfinished_repair(disk)?;
+        retention::revert_generation(disk)
     }
 
     fn append_entries(&mut self, entries: &[Entry]) -> io::Result<()> {
@@ -120,24 +161,28 @@ impl LogRepair {
 pub(super) fn check_no_repair(disk: &dyn Disk) -> io::Result<()> {
     match find_phase_name(disk)? {
         Some(name) => Err(create_corruption_error(&name, 0, "the log's repair is unfinished")),
-        None => remove_corrupted_segments(disk),
+        None => retention::clean_up_segments(disk),
     }
 }
 
 pub(super) fn undo_unfinished_repair(disk: &dyn Disk) -> io::Result<()> {
-    let Some(phase_name) = find_phase_name(disk)? else { return remove_corrupted_segments(disk) };
+    let Some(phase_name) = find_phase_name(disk)? else {
+        return retention::clean_up_segments(disk);
+    };
     if let Some(sequence) = parse_copying_name(&phase_name) {
-        for name in SegmentName::list_all(disk)?.iter().filter(|name| name.sequence >= sequence) {
-            disk.remove(&name.to_string())?;
-        }
+        remove_segments_from(disk, sequence)?;
         change_phase(disk, &phase_name, Some(RENAMING_NAME))?;
     }
     for name in disk.list()? {
-        if let Some(original_name) = name.strip_prefix(CORRUPTED_PREFIX) {
-            disk.rename(&name, original_name)?;
+        if let Some(original_name) = parse_damaged_name(&name) {
+            disk.rename(&name, &original_name.to_string())?;
         }
     }
     change_phase(disk, RENAMING_NAME, None)
+}
+
+pub(super) fn parse_damaged_name(name: &str) -> Option<SegmentName> {
+    SegmentName::parse(name.strip_prefix(CORRUPTED_PREFIX)?)
 }
 
 fn parse_copying_name(name: &str) -> Option<u64> {
@@ -158,8 +203,7 @@ fn change_phase(disk: &dyn Disk, old_name: &str, new_name: Option<&str>) -> io::
     disk.sync_directory()
 }
 
-fn remove_corrupted_segments(disk: &dyn Disk) -> io::Result<()> {
-    let names = disk.list()?;
-    let mut corrupted = names.iter().filter(|name| name.starts_with(CORRUPTED_PREFIX));
-    corrupted.try_for_each(|name| disk.remove(name))
+fn remove_segments_from(disk: &dyn Disk, sequence: u64) -> io::Result<()> {
+    let mut names = SegmentName::list_all(disk)?.into_iter().filter(|it| it.sequence >= sequence);
+    names.try_for_each(|name| disk.remove(&name.to_string()))
 }

@@ -6,7 +6,8 @@
 //! something that looks like a record, because clients choose the payloads.
 //!
 //! A gap may have replaced entries before it. Those are kept only if they were committed, or have
-//! the term of the first entry after the gap, so that one leader's log contains both.
+//! the term of the first entry after the gap, so that one leader's log contains both. The others
+//! are [unconfirmed](super::unconfirmed).
 //!
 //! Valid checksums do not make a segment intact. Its name and its seal must also describe its
 //! records, or else reads would fail again after every recovery.
@@ -18,10 +19,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zledger_consensus::{Entry, HardState};
 
+use super::TermEnds;
 use super::damaged_stream::CorruptedStream;
 use super::layout::{Layout, MAX_SPAN_SIZE, Span};
+use super::patch::Patch;
 use super::record::{Record, decode_record, get_record_size};
 use super::segment::{Segment, SegmentName};
+use super::tail_copy::{RestoredTail, restore_tail};
 use crate::Disk;
 use crate::format::StoredFile;
 
@@ -36,17 +40,25 @@ pub struct Salvage {
     /// The first index for which those segments have no current entry.
     pub(super) first_copied_index: u64,
     /// Ascending by index.
-    runs: Vec<Run>,
+    pub(super) runs: Vec<Run>,
+    /// The runs with entries that a later gap may have replaced.
+    pub(super) unconfirmed_runs: Vec<Run>,
+    /// The state of the log before each such gap.
+    pub(super) earlier_states: Vec<TermEnds>,
     hard_state: HardState,
     position: StreamPosition,
     is_corrupted: bool,
+    /// One for each of `segments`.
+    patches: Vec<Patch>,
+    /// The index in `segments` and the file range of each read that the device failed.
+    failed_reads: Vec<(usize, Range<u64>)>,
 }
 
 /// Consecutive entries of one term in one range of a segment's stream.
-#[derive(Debug)]
-struct Run {
-    indexes: Range<u64>,
-    term: u64,
+#[derive(Clone, Debug)]
+pub(super) struct Run {
+    pub indexes: Range<u64>,
+    pub term: u64,
     segment_index: usize,
     bytes: Range<u64>,
 }
@@ -82,16 +94,29 @@ impl Salvage {
             intact_count: 0,
             first_copied_index: 1,
             runs: Vec::new(),
+            unconfirmed_runs: Vec::new(),
+            earlier_states: Vec::new(),
             hard_state: HardState::default(),
             position: StreamPosition::Complete,
             is_corrupted: false,
+            patches: Vec::new(),
+            failed_reads: Vec::new(),
         };
         let (mut end, mut next_sequence) = (StreamEnd::SigningPoint, 0);
         for name in names {
-            let stream = CorruptedStream::read(&*salvage.disk, name)?;
+            let tail = match name.first_index {
+                None => restore_tail(&*salvage.disk, name)?,
+                Some(_) => RestoredTail::default(),
+            };
+            salvage.is_corrupted |= tail.corruption.is_some();
+            let patch = tail.patch.unwrap_or_default();
+            let stream = CorruptedStream::read(&*salvage.disk, name, &patch)?;
             let is_successor = name.sequence == next_sequence;
             let is_spare = end == StreamEnd::Unwritten && stream.boundaries.is_empty();
             next_sequence = name.sequence + 1;
+            let ranges = tail.unreadable_ranges.iter().chain(&stream.unreadable_ranges);
+            salvage.failed_reads.extend(ranges.map(|it| (salvage.segments.len(), it.clone())));
+            salvage.patches.push(patch);
             salvage.segments.push((name.sequence, name.to_string()));
             salvage.is_corrupted |= stream.has_corruption || !is_successor;
             if is_spare {
@@ -111,6 +136,7 @@ impl Salvage {
         if end != StreamEnd::Unwritten {
             salvage.record_gap();
         }
+        salvage.confirm_entries(&[]);
         Ok(salvage)
     }
 
@@ -123,6 +149,27 @@ impl Salvage {
     /// missing entries restores everything that the replica acknowledged.
     pub fn has_lost_tail(&self) -> bool {
         self.position != StreamPosition::Complete
+    }
+
+    pub(super) fn confirm_tail(&mut self) {
+        self.position = StreamPosition::Complete;
+    }
+
+    /// Returns whether the device failed a read of the scan. Those bytes may be intact.
+    pub fn has_read_error(&self) -> bool {
+        !self.failed_reads.is_empty()
+    }
+
+    /// Repeats the last failed read of the scan, and one other that `attempt_count` selects, because
+    /// only some sectors may be permanently unreadable. Returns whether either now succeeds.
+    pub fn retry_failed_reads(&self, attempt_count: usize) -> bool {
+        let Some((last, others)) = self.failed_reads.split_last() else { return false };
+        let other = attempt_count.checked_rem(others.len()).map(|index| &others[index]);
+        [last].into_iter().chain(other).any(|(segment_index, range)| {
+            let mut buffer = vec![0; (range.end - range.start) as usize];
+            let file = self.disk.open(&self.segments[*segment_index].1);
+            file.and_then(|file| file.read_at(range.start, &mut buffer)).is_ok()
+        })
     }
 
     /// Returns the last readable hard state.
@@ -152,7 +199,8 @@ impl Salvage {
             }
             let (sequence, name) = &self.segments[run.segment_index];
             let file = StoredFile::open_unverified(&*self.disk, name)?;
-            let segment = Segment { sequence: *sequence, file };
+            let file = self.patches[run.segment_index].apply_to(file);
+            let segment = Segment { sequence: *sequence, min_length: 0, file };
             let mut stream = Bytes::from(segment.read_stream(run.bytes.clone())?);
             byte_count += stream.len() as u64;
             while let Ok(record) = decode_record(&mut stream) {
@@ -243,6 +291,9 @@ impl Salvage {
         if let StreamPosition::AfterGap(commit_index) = self.position {
             self.position = StreamPosition::AfterEntry;
             if self.runs.last().is_some_and(|run| run.term != entry.term) {
+                self.earlier_states.push(TermEnds::from_runs(&self.runs));
+                let uncommitted_runs = self.list_runs_from(commit_index + 1).to_vec();
+                self.unconfirmed_runs.extend(uncommitted_runs);
                 self.remove_entries_from(commit_index + 1);
             }
         }

@@ -1,13 +1,14 @@
 //! Stores a segment's byte stream in individually checksummed sectors.
 //!
-//! A power loss leaves each sector in a version that was once written, or zero. So a sector that
-//! is neither valid nor zero is corrupt, even in the last batch. Each sector also records how much
-//! of the stream was durable when it was written, which proves that an earlier gap is not a tear.
+//! A tear leaves each sector in a version that was once written, or zero. Any other sector is
+//! corrupt, even in the last batch, unless the [copies](super::tail_copy) prove that it held nothing
+//! acknowledged. Each sector also records how much of the stream was durable when it was written,
+//! which proves that an earlier gap is not a tear.
 //!
 //! A batch starts by rewriting the partly filled sector of the previous one, so nothing is padded.
 
 use crate::disk::SECTOR_SIZE;
-use crate::format::{CHECKSUM_SIZE, get_array, store_checksum, strip_checksum};
+use crate::format::{CHECKSUM_SIZE, Position, get_array, store_checksum, strip_checksum};
 
 /// Durable offset (4) and payload length (2).
 const PREFIX_SIZE: usize = 6;
@@ -19,6 +20,8 @@ pub(super) struct Sector<'a> {
     /// The stream was durable up to this offset before the sector was written.
     pub durable_offset: u64,
     pub payload: &'a [u8],
+    /// The bytes after the payload.
+    pub padding: &'a [u8],
 }
 
 /// Returns the index of the sector that holds `stream_offset`.
@@ -41,32 +44,61 @@ pub(super) fn get_file_length(stream_length: u64) -> u64 {
     get_file_offset(stream_length.div_ceil(PAYLOAD_SIZE as u64))
 }
 
+/// Returns the offset after the last sector with a payload in `file`, the contents of a segment.
+/// Fault injection uses it to skip the preallocated space and the slots. Nothing is verified.
+pub fn find_stream_end(file: &[u8]) -> usize {
+    let has_payload = |sector: &[u8]| sector[4..PREFIX_SIZE] != [0; 2];
+    let last_index = file.chunks_exact(SECTOR_SIZE).rposition(has_payload);
+    last_index.map_or(0, |index| (index + 1) * SECTOR_SIZE)
+}
+
 pub(super) fn encode_sectors(
     sequence: u64,
     first_sector_index: u64,
     durable_offset: u64,
     stream: &[u8],
 ) -> Vec<u8> {
+    let payloads = stream.chunks(PAYLOAD_SIZE).zip(first_sector_index..);
+    let encode = |(data, index): (&[u8], u64)| {
+        encode_sector([sequence, index], durable_offset, data.len(), data)
+    };
+    Vec::from_iter(payloads.map(encode)).into_flattened()
+}
+
+/// Encodes sectors that have no payload, and hold `data` in their padding.
+pub(super) fn encode_padding(
+    sequence: u64,
+    first_sector_index: u64,
+    durable_offset: u64,
+    data: &[u8],
+) -> Vec<u8> {
+    let chunks = data.chunks(PAYLOAD_SIZE).zip(first_sector_index..);
+    let encode = |(data, index)| encode_sector([sequence, index], durable_offset, 0, data);
+    Vec::from_iter(chunks.map(encode)).into_flattened()
+}
+
+/// The first `payload_length` bytes of `data` are the payload, and the others are padding.
+pub(super) fn encode_sector(
+    position: Position,
+    durable_offset: u64,
+    payload_length: usize,
+    data: &[u8],
+) -> [u8; SECTOR_SIZE] {
     let durable_offset =
         u32::try_from(durable_offset).expect("segment and batch sizes are bounded");
-    let mut sectors = vec![[0; SECTOR_SIZE]; stream.len().div_ceil(PAYLOAD_SIZE)];
-    let payloads = stream.chunks(PAYLOAD_SIZE);
-    for ((sector, payload), index) in sectors.iter_mut().zip(payloads).zip(first_sector_index..) {
-        sector[..4].copy_from_slice(&durable_offset.to_le_bytes());
-        sector[4..PREFIX_SIZE].copy_from_slice(&(payload.len() as u16).to_le_bytes());
-        sector[PREFIX_SIZE..][..payload.len()].copy_from_slice(payload);
-        store_checksum([sequence, index], sector);
-    }
-    sectors.into_flattened()
+    let mut sector = [0; SECTOR_SIZE];
+    sector[..4].copy_from_slice(&durable_offset.to_le_bytes());
+    sector[4..PREFIX_SIZE].copy_from_slice(&(payload_length as u16).to_le_bytes());
+    sector[PREFIX_SIZE..][..data.len()].copy_from_slice(data);
+    store_checksum(position, &mut sector);
+    sector
 }
 
 pub(super) fn decode_sector(sequence: u64, index: u64, sector: &[u8]) -> Option<Sector<'_>> {
     let data = strip_checksum([sequence, index], sector)?;
     let payload_length = usize::from(u16::from_le_bytes(get_array(data, 4)));
-    Some(Sector {
-        durable_offset: u32::from_le_bytes(get_array(data, 0)).into(),
-        payload: data[PREFIX_SIZE..].get(..payload_length)?,
-    })
+    let (payload, padding) = data[PREFIX_SIZE..].split_at_checked(payload_length)?;
+    Some(Sector { durable_offset: u32::from_le_bytes(get_array(data, 0)).into(), payload, padding })
 }
 
 /// Restores a sector that differs in one bit from a valid or zero one. Returns whether it did.
@@ -78,10 +110,15 @@ pub(super) fn correct_flipped_bit(sequence: u64, index: u64, sector: &mut [u8]) 
         sector.fill(0);
         return true;
     }
-    (0..8 * sector.len()).any(|bit| {
-        sector[bit / 8] ^= 1 << (bit % 8);
-        let is_valid = decode_sector(sequence, index, sector).is_some();
-        sector[bit / 8] ^= u8::from(!is_valid) << (bit % 8);
+    flip_bit_until_valid(sector, |sector| decode_sector(sequence, index, sector).is_some())
+}
+
+/// Flips the bit of `block` after which it `is_valid`. Returns `false` if there is none.
+pub(super) fn flip_bit_until_valid(block: &mut [u8], is_valid: impl Fn(&[u8]) -> bool) -> bool {
+    (0..8 * block.len()).any(|bit| {
+        block[bit / 8] ^= 1 << (bit % 8);
+        let is_valid = is_valid(block);
+        block[bit / 8] ^= u8::from(!is_valid) << (bit % 8);
         is_valid
     })
 }

@@ -14,7 +14,7 @@ use super::sector::{
 };
 use crate::Disk;
 use crate::disk::SECTOR_SIZE;
-use crate::format::{Magic, StoredFile, get_array};
+use crate::format::{Magic, StoredFile, encode_header, get_array};
 
 const MAGIC: Magic = *b"ZLLOGSEG";
 const TEMPORARY_NAME: &str = "log.tmp";
@@ -35,13 +35,15 @@ impl SegmentName {
         Ok(names)
     }
 
-    fn parse(name: &str) -> Option<Self> {
+    /// Accepts only the exact form that is written, so that no other file passes as a segment.
+    pub fn parse(name: &str) -> Option<Self> {
         let numbers = name.strip_prefix("log-")?;
         let (sequence, first_index) = match numbers.split_once('-') {
             Some((sequence, first_index)) => (sequence, Some(first_index.parse().ok()?)),
             None => (numbers, None),
         };
         Some(Self { sequence: sequence.parse().ok()?, first_index })
+            .filter(|parsed| parsed.to_string() == name)
     }
 }
 
@@ -55,6 +57,8 @@ impl Display for SegmentName {
 #[derive(Debug)]
 pub(super) struct Segment {
     pub sequence: u64,
+    /// The least length of the file that [`Self::open`] accepts.
+    pub min_length: u64,
     pub file: StoredFile,
 }
 
@@ -65,11 +69,16 @@ impl Segment {
         file.bypass_cache();
         file.allocate(size)?;
         file.publish_as(disk, SegmentName { sequence, first_index: None }.to_string())?;
-        Ok(Self { sequence, file })
+        Ok(Self { sequence, min_length: size, file })
     }
 
     pub fn open(disk: &dyn Disk, name: SegmentName) -> io::Result<Self> {
-        let (file, [sequence, size]) = StoredFile::open(disk, &name.to_string(), MAGIC)?;
+        Self::from_file(StoredFile::open_unverified(disk, &name.to_string())?, name)
+    }
+
+    /// Verifies the header and the length of `file`.
+    pub fn from_file(file: StoredFile, name: SegmentName) -> io::Result<Self> {
+        let [sequence, size] = file.read_header(MAGIC)?;
         file.bypass_cache();
         if sequence != name.sequence {
             return Err(file.create_corruption_error(0, format!("header has sequence {sequence}")));
@@ -79,7 +88,16 @@ impl Segment {
             let cause = format!("the length is not a multiple of {SECTOR_SIZE} of at least {size}");
             return Err(file.create_corruption_error(length, cause));
         }
-        Ok(Self { sequence, file })
+        Ok(Self { sequence, min_length: size, file })
+    }
+
+    pub fn encode_header(sequence: u64, min_length: u64) -> Vec<u8> {
+        encode_header(MAGIC, [sequence, min_length])
+    }
+
+    /// Stores `min_length`, without a sync. The file must durably have that length.
+    pub fn write_header(&self) -> io::Result<()> {
+        self.file.write_header(MAGIC, [self.sequence, self.min_length])
     }
 
     /// Gives the segment its sealed name. Recovery repeats the rename if a crash reverts it.

@@ -7,12 +7,14 @@ use bytes::Bytes;
 use zledger_consensus::{Entry, HardState};
 
 use super::LogReader;
-use super::layout::Span;
+use super::layout::{Layout, Span};
 use super::reader::Tail;
 use super::record::{encode_commit, encode_entry, encode_footer};
 use super::sector::{align_to_sector, get_file_length};
 use super::segment::Segment;
+use super::tail_copy::{StreamTail, TailSlots};
 use crate::Disk;
+use crate::disk::PHYSICAL_SECTOR_SIZE;
 use crate::error::{FailureLatch, create_input_error};
 
 /// Limit of the bytes between two syncs. It keeps the offsets in a segment within 32 bits.
@@ -26,6 +28,15 @@ const RETAINED_BUFFER_BYTES: usize = 1 << 20;
 pub struct LogWriter {
     batch: Batch,
     failure: FailureLatch,
+    restored_damage: Option<String>,
+}
+
+/// What a recovery passes to the writer.
+pub(super) struct WriterState {
+    pub hard_state: HardState,
+    pub tail: StreamTail,
+    pub slots: TailSlots,
+    pub restored_damage: Option<String>,
 }
 
 /// The appends since the last sync, and their destination.
@@ -34,11 +45,9 @@ struct Batch {
     disk: Arc<dyn Disk>,
     reader: LogReader,
     segment: Arc<Segment>,
-    segment_size: u64,
-    /// The durable length of the segment's stream.
-    durable_offset: u64,
-    /// The stream from the start of the sector that holds `durable_offset`.
-    buffer: Vec<u8>,
+    /// The appended records, and the durable bytes that share a physical sector with them.
+    tail: StreamTail,
+    slots: TailSlots,
     /// One for each entry.
     spans: Vec<Span>,
     last_index: u64,
@@ -47,25 +56,35 @@ struct Batch {
 }
 
 impl LogWriter {
-    pub(super) fn new(
-        disk: Arc<dyn Disk>,
-        reader: LogReader,
-        hard_state: HardState,
-    ) -> io::Result<Self> {
+    pub(super) fn new(disk: Arc<dyn Disk>, reader: LogReader, state: WriterState) -> Self {
+        let WriterState { hard_state, tail, slots, restored_damage } = state;
         let state = reader.get_state().read();
         let batch = Batch {
             disk,
             reader: reader.clone(),
             segment: state.segment.clone(),
-            segment_size: state.segment.file.get_length()?,
-            durable_offset: state.tail.stream_offset + state.tail.bytes.len() as u64,
-            buffer: state.tail.bytes.to_vec(),
+            tail,
+            slots,
             spans: Vec::new(),
             last_index: state.layout.last_index,
             hard_state,
             is_dirty: false,
         };
-        Ok(Self { batch, failure: FailureLatch::default() })
+        Self { batch, failure: FailureLatch::default(), restored_damage }
+    }
+
+    /// Repeats a torn seal if the stream exceeds the segment's size, because a truncation to that
+    /// size would be undetected.
+    pub(super) fn seal_overfull_segment(&mut self) -> io::Result<()> {
+        let batch = &mut self.batch;
+        batch.is_dirty |= get_file_length(batch.tail.get_end_offset()) > batch.segment.min_length;
+        self.sync()
+    }
+
+    /// Describes any damage at the end of the log that [`Log::open`](super::Log::open) undid
+    /// without a loss.
+    pub fn get_restored_damage(&self) -> Option<&str> {
+        self.restored_damage.as_deref()
     }
 
     /// Returns the hard state of the latest [`append`](Self::append), or else the recovered one.
@@ -80,9 +99,9 @@ impl LogWriter {
         let batch = &mut self.batch;
         batch.validate_entries(entries)?;
         for entry in entries {
-            let start = batch.get_end_offset();
-            encode_entry(entry, &mut batch.buffer);
-            let bytes = start..batch.get_end_offset();
+            let start = batch.tail.get_end_offset();
+            encode_entry(entry, &mut batch.tail.bytes);
+            let bytes = start..batch.tail.get_end_offset();
             batch.spans.push(Span { first_index: entry.index, term: entry.term, bytes });
             batch.last_index = entry.index;
         }
@@ -91,21 +110,17 @@ impl LogWriter {
         Ok(())
     }
 
-    /// Makes all buffered appends durable and readable, atomically, with one write and one
-    /// `fdatasync`. After a failure, every later call fails.
+    /// Makes all buffered appends durable and readable, atomically. That takes one `fdatasync`,
+    /// unless they exceed a slot or fill the segment. After a failure, every later call fails.
     pub fn sync(&mut self) -> io::Result<()> {
         self.failure.run_guarded(|| self.batch.commit())
     }
 }
 
 impl Batch {
-    fn get_end_offset(&self) -> u64 {
-        align_to_sector(self.durable_offset) + self.buffer.len() as u64
-    }
-
     fn validate_entries(&self, entries: &[Entry]) -> io::Result<()> {
         let mut allowed_indexes = 1..=self.last_index + 1;
-        let mut size = self.buffer.len();
+        let mut size = self.tail.bytes.len();
         for entry in entries {
             if !allowed_indexes.contains(&entry.index) {
                 let message = format!("entry index {} is not in {allowed_indexes:?}", entry.index);
@@ -125,49 +140,81 @@ impl Batch {
         if !self.is_dirty {
             return Ok(());
         }
-        encode_commit(&self.hard_state, &mut self.buffer);
-        if get_file_length(self.get_end_offset()) < self.segment_size {
-            self.write_buffer()?;
+        encode_commit(&self.hard_state, &mut self.tail.bytes);
+        if get_file_length(self.tail.get_end_offset()) < self.segment.min_length {
+            self.write_with_copy()?;
             self.publish_entries();
         } else {
             self.seal_segment()?;
         }
-        self.buffer.shrink_to(RETAINED_BUFFER_BYTES);
+        self.tail.bytes.shrink_to(RETAINED_BUFFER_BYTES);
         self.is_dirty = false;
         Ok(())
     }
 
-    fn write_buffer(&self) -> io::Result<()> {
-        self.segment.write_stream(self.durable_offset, &self.buffer)?;
-        self.segment.file.sync()
+    fn write_stream(&self) -> io::Result<()> {
+        let offset = self.tail.durable_offset;
+        self.segment.write_stream(offset, self.tail.get_suffix(align_to_sector(offset)))
+    }
+
+    fn write_with_copy(&mut self) -> io::Result<()> {
+        self.write_stream()?;
+        if !self.slots.can_hold(&self.tail) {
+            self.segment.file.sync()?;
+            self.tail.mark_durable();
+        }
+        self.slots.write_copy(&self.segment, &self.tail)?;
+        self.segment.file.sync()?;
+        self.tail.mark_durable();
+        Ok(())
     }
 
     fn publish_entries(&mut self) {
-        let end_offset = self.get_end_offset();
+        let end_offset = self.tail.get_end_offset();
         let stream_offset = align_to_sector(end_offset);
-        self.buffer.drain(..(stream_offset - align_to_sector(self.durable_offset)) as usize);
-        self.durable_offset = end_offset;
         self.reader.get_preallocator().record_progress(get_file_length(end_offset));
-        let tail = Tail { stream_offset, bytes: Bytes::copy_from_slice(&self.buffer) };
+        let bytes = Bytes::copy_from_slice(self.tail.get_suffix(stream_offset));
         let mut state = self.reader.get_state().write();
         self.spans.drain(..).for_each(|span| state.layout.add_entry(span));
-        state.tail = tail;
+        state.tail = Tail { stream_offset, bytes };
     }
 
-    /// Writes the batch together with the seal. The write reaches or passes the end of the file,
-    /// so the seal ends in the file's last sector.
+    /// Writes the batch together with the seal, and truncates the file after that. The batch needs
+    /// no copy, because the truncation removes the slots before it is acknowledged.
     fn seal_segment(&mut self) -> io::Result<()> {
         let next_segment = Arc::new(self.reader.get_preallocator().take_segment()?);
         let mut layout = self.reader.get_state().read().layout.clone();
         self.spans.drain(..).for_each(|span| layout.add_entry(span));
-        encode_footer(&self.hard_state, &layout, &mut self.buffer);
-        self.write_buffer()?;
+        let length = self.append_seal(&layout);
+        if length > self.slots.get_file_offset() {
+            self.slots = TailSlots::create(&self.segment, length, &self.tail.copy_durable_part())?;
+            self.segment.file.sync()?;
+        }
+        self.write_stream()?;
+        self.segment.file.sync()?;
+        self.segment.file.set_length(length)?;
+        self.tail = StreamTail::default();
+        self.slots = TailSlots::create(&next_segment, next_segment.min_length, &self.tail)?;
+        self.segment.file.sync()?;
+        next_segment.file.sync()?;
         self.segment.rename_as_sealed(&*self.disk, layout.get_first_index())?;
-        self.segment_size = next_segment.file.get_length()?;
         self.segment = next_segment.clone();
-        self.durable_offset = 0;
-        self.buffer.clear();
         self.reader.rotate_segment(layout, next_segment);
         Ok(())
+    }
+
+    /// Returns the file length that the sealed stream occupies. Repeated commit records make that a
+    /// multiple of the physical sector size, because a truncation rewrites a partial one.
+    fn append_seal(&mut self, layout: &Layout) -> u64 {
+        let mut signing_point = Vec::new();
+        encode_footer(&self.hard_state, layout, &mut signing_point);
+        loop {
+            let length = get_file_length(self.tail.get_end_offset() + signing_point.len() as u64);
+            if length.is_multiple_of(PHYSICAL_SECTOR_SIZE as u64) {
+                self.tail.bytes.extend(signing_point);
+                return length;
+            }
+            encode_commit(&self.hard_state, &mut self.tail.bytes);
+        }
     }
 }

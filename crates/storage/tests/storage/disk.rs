@@ -74,3 +74,16 @@ fn injected_faults_fail_operations_and_spare_copies() {
     assert_eq!(read_file(&disk, "file"), b"old");
     assert_eq!(read_file(&copy, "file"), b"new");
 }
+
+#[test]
+fn file_that_cannot_be_opened_or_read_is_corrupt() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = FileSystemDisk::new(directory.path()).unwrap();
+    std::os::unix::fs::symlink("loop", directory.path().join("loop")).unwrap();
+    let (path, mode) = (directory.path().join("pipe"), rustix::fs::Mode::RWXU);
+    rustix::fs::mkfifoat(rustix::fs::CWD, path, mode).unwrap();
+    let error = disk.open("pipe").unwrap().read_at(0, &mut [0]).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::InvalidData, "{error}");
+    assert_eq!(disk.open("loop").unwrap_err().kind(), ErrorKind::InvalidData);
+    assert_eq!(disk.open("missing").unwrap_err().kind(), ErrorKind::NotFound);
+}

@@ -52,7 +52,7 @@ fn check_contents(index: &Index, height: u64) -> io::Result<()> {
 
 fn flush_index(index: &Index, height: u64) {
     index.request_flush(height);
-    while index.get_maintainer().run_step().unwrap() {}
+    while index.get_maintainer().run_step(|height| Ok(Some(height))).unwrap() {}
     assert_eq!(index.get_durable_height(), height);
 }
 
@@ -78,7 +78,7 @@ fn run_until_failure(disk: &MemoryDisk, durable: &mut u64, rng: &mut SmallRng) -
             index.request_flush(height);
         }
         if rng.random_bool(0.4) {
-            let result = index.get_maintainer().run_step();
+            let result = index.get_maintainer().run_step(|height| Ok(Some(height)));
             *durable = index.get_durable_height();
             result.inspect_err(|_| check_contents(&index, height.max(*durable)).unwrap())?;
         }
@@ -95,6 +95,21 @@ fn crash_keeps_exactly_the_entries_up_to_the_durable_height() {
             assert_injected(&run_until_failure(&disk, &mut durable_height, rng).unwrap_err());
             crash_randomly(&disk, rng);
         }
+    }
+}
+
+#[test]
+fn lookup_with_a_limit_reports_that_many_values_of_each_key() {
+    let index = Index::open(share_disk(&MemoryDisk::new()), "ids", OPTIONS).unwrap();
+    let insert_pairs = |height: u64| index.insert(height, &[(1, height), (1, height << 32)]);
+    (1..=1000).for_each(insert_pairs);
+    flush_index(&index, 1000);
+    (1001..=1010).for_each(insert_pairs);
+    index.insert(1011, &[(2, 0)]);
+    for (limit, expected_counts) in [(1, [1, 1, 0]), (513, [513, 1, 0]), (5000, [2020, 1, 0])] {
+        let mut counts = [0; 3];
+        index.lookup_batch_with_limit(&[1, 2, 3], limit, |it, _| counts[it] += 1).unwrap();
+        assert_eq!(counts, expected_counts);
     }
 }
 
@@ -164,7 +179,7 @@ fn runs_stay_bounded_if_only_flushes_and_a_backlog_get_steps() {
         index.insert(height, &generate_pairs(height));
         index.request_flush(height);
         while index.get_durable_height() < height || index.is_backlogged() {
-            maintainer.run_step().unwrap();
+            maintainer.run_step(|height| Ok(Some(height))).unwrap();
         }
     }
     let file_count = disk.list().unwrap().len();
@@ -196,7 +211,7 @@ fn lookup_sees_each_insert_once_during_flushes_and_merges() {
         thread::scope(|inner_scope| {
             inner_scope.spawn(|| {
                 while !writer.is_finished() {
-                    index.get_maintainer().run_step().unwrap();
+                    index.get_maintainer().run_step(|height| Ok(Some(height))).unwrap();
                 }
             });
             let mut rng = SmallRng::seed_from_u64(0);
@@ -208,4 +223,26 @@ fn lookup_sees_each_insert_once_during_flushes_and_merges() {
             }
         });
     });
+}
+
+#[test]
+fn scan_reports_each_pair_once_while_runs_are_merged() {
+    const HEIGHT: u64 = 2000;
+    let index = Index::open(share_disk(&create_filled_index(HEIGHT)), "ids", OPTIONS).unwrap();
+    let (mut next_key, mut height, mut actual) = (Some(0), HEIGHT, Vec::new());
+    let mut expected = Vec::from_iter((1..=HEIGHT).flat_map(generate_pairs));
+    while let Some(first_key) = next_key {
+        next_key = index.scan_pairs(first_key, |key, value| actual.push((key, value))).unwrap().1;
+        for _ in 0..200 {
+            height += 1;
+            let pairs = generate_pairs(height);
+            expected.extend(pairs.iter().filter(|pair| next_key.is_some_and(|key| pair.0 >= key)));
+            index.insert(height, &pairs);
+        }
+        flush_index(&index, height);
+    }
+    assert!(height > HEIGHT + 600, "the scan has several steps");
+    actual.sort_unstable();
+    expected.sort_unstable();
+    assert!(actual == expected);
 }

@@ -7,9 +7,11 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use zledger_consensus::{Entry, HardState, LogSource};
 use zledger_storage::{
-    Disk, Fault, FileSystemDisk, Log, LogOptions, LogReader, LogWriter, MemoryDisk,
+    Disk, Fault, FileSystemDisk, Log, LogOptions, LogReader, LogWriter, MemoryDisk, ScrubCursor,
+    find_stream_end,
 };
 
+use crate::destroyed_sectors::PHYSICAL_SECTOR_SIZE;
 use crate::support::*;
 
 const OPTIONS: LogOptions =
@@ -81,6 +83,30 @@ fn reopen_and_read(disk: &MemoryDisk) -> io::Result<Model> {
     Ok(Model { hard_state: writer.get_hard_state(), entries: read_all(&reader)? })
 }
 
+/// Asserts that the damage at `offset` of `name` is reported: as an error that changes nothing, or
+/// after the end of the active segment was restored to `expected`.
+#[track_caller]
+fn assert_damage_reported(disk: &MemoryDisk, name: &str, offset: usize, expected: &Model) {
+    let corrupted_bytes = read_file(disk, name);
+    let is_active = disk.list().unwrap().last().is_some_and(|last| last == name);
+    let result = Log::open(share_disk(disk), OPTIONS).and_then(|(writer, reader)| {
+        let entries = read_all(&reader)?;
+        assert!(Model { hard_state: writer.get_hard_state(), entries } == *expected);
+        // Only the scrub reads the commit records that pad a seal to a physical sector.
+        if !is_active && offset + PHYSICAL_SECTOR_SIZE >= corrupted_bytes.len() {
+            let mut cursor = ScrubCursor::default();
+            while reader.verify_next(&mut cursor)?.is_some() {}
+        }
+        Ok(writer.get_restored_damage().is_some_and(|corruption| corruption.starts_with(name)))
+    });
+    if is_active && matches!(result, Ok(true)) {
+        assert!(reopen_and_read(disk).unwrap() == *expected);
+    } else {
+        assert_corruption(result, name);
+        assert!(read_file(disk, name) == corrupted_bytes);
+    }
+}
+
 fn check_random_read(reader: &LogReader, model: &Model, rng: &mut SmallRng) {
     assert_eq!(reader.get_last_index(), model.entries.len() as u64);
     if model.entries.is_empty() {
@@ -144,12 +170,13 @@ fn crash_keeps_synced_batches_and_the_last_batch_atomically() {
 #[test]
 fn flipped_bit_in_any_sector_is_reported() {
     let original = create_filled_log(22);
+    let expected = reopen_and_read(&original.deep_copy()).unwrap();
     for name in original.list().unwrap() {
         let length = read_file(&original, &name).len();
         for offset in (0..32).chain((512..length).step_by(97)) {
             let disk = original.deep_copy();
             flip_bit(&disk, &name, offset);
-            assert_corruption(reopen_and_read(&disk), &name);
+            assert_damage_reported(&disk, &name, offset, &expected);
         }
     }
 }
@@ -157,19 +184,17 @@ fn flipped_bit_in_any_sector_is_reported() {
 #[test]
 fn zeroed_sector_before_the_last_batch_is_reported() {
     let original = create_filled_log(30);
+    let expected = reopen_and_read(&original.deep_copy()).unwrap();
     let names = original.list().unwrap();
     for name in &names {
-        let bytes = read_file(&original, name);
-        let mut last_sector = bytes.iter().rposition(|&byte| byte != 0).unwrap() / 512;
+        let mut last_sector = find_stream_end(&read_file(&original, name)) / 512 - 1;
         if Some(name) == names.last() {
             last_sector -= 2;
         }
         for sector in 0..=last_sector {
             let disk = original.deep_copy();
             disk.open(name).unwrap().write_at(sector as u64 * 512, &[0; 512]).unwrap();
-            let corrupted_bytes = read_file(&disk, name);
-            assert_corruption(reopen_and_read(&disk), name);
-            assert_eq!(read_file(&disk, name), corrupted_bytes);
+            assert_damage_reported(&disk, name, sector * 512, &expected);
         }
     }
 }
@@ -181,7 +206,10 @@ fn missing_or_truncated_segment_is_reported() {
     for name in original.list().unwrap() {
         let disk = original.deep_copy();
         let file = disk.open(&name).unwrap();
-        file.set_length(file.get_length().unwrap() - 512).unwrap();
+        // The slots after the active segment's size hold only copies.
+        let is_active = Some(&name) == disk.list().unwrap().last();
+        let length = if is_active { OPTIONS.max_segment_bytes } else { file.get_length().unwrap() };
+        file.set_length(length - 512).unwrap();
         assert_corruption(reopen_and_read(&disk), &name);
         disk.remove(&name).unwrap();
         assert_corruption(reopen_and_read(&disk), &name[..14]);
@@ -189,15 +217,31 @@ fn missing_or_truncated_segment_is_reported() {
 }
 
 #[test]
+fn active_segment_that_is_truncated_inside_its_slots_loses_nothing() {
+    let original = create_filled_log(30);
+    let expected = reopen_and_read(&original.deep_copy()).unwrap();
+    let name = original.list().unwrap().pop().unwrap();
+    let file_length = original.open(&name).unwrap().get_length().unwrap();
+    for length in (OPTIONS.max_segment_bytes..file_length).step_by(512) {
+        let disk = original.deep_copy();
+        disk.open(&name).unwrap().set_length(length).unwrap();
+        assert!(reopen_and_read(&disk).unwrap() == expected, "length {length}");
+    }
+}
+
+#[test]
 fn remains_of_a_torn_batch_are_erased() {
     let (disk, mut writer, _) = create_log();
     writer.append(&HardState::default(), &[create_entry(1, 2000)]).unwrap();
-    writer.sync().unwrap();
+    disk.set_fault(Some(Fault::FailAfter(1)));
+    assert_injected(&writer.sync().unwrap_err());
+    disk.set_fault(None);
     let name = &disk.list().unwrap()[0];
     disk.open(name).unwrap().write_at(1024, &[0; 512]).unwrap();
     assert_eq!(reopen_and_read(&disk).unwrap(), Model::default());
     disk.crash(0);
-    assert!(read_file(&disk, name)[512..].iter().all(|&byte| byte == 0));
+    let bytes = read_file(&disk, name);
+    assert!(find_stream_end(&bytes) == 512 && bytes[512..4096].iter().all(|&byte| byte == 0));
 }
 
 #[test]
@@ -213,9 +257,9 @@ fn failed_sync_is_not_retried() {
 }
 
 #[test]
-fn batch_costs_one_write_and_one_sync() {
+fn batch_costs_two_writes_and_one_sync() {
     let (disk, mut writer, _) = create_log();
-    disk.set_fault(Some(Fault::FailAfter(2)));
+    disk.set_fault(Some(Fault::FailAfter(3)));
     let hard_state = HardState { term: 1, vote: Some(2), commit_index: 1, configuration_index: 1 };
     writer.append(&hard_state, &[create_entry(1, 900), create_entry(2, 900)]).unwrap();
     writer.sync().unwrap();

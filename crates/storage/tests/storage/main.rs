@@ -1,8 +1,10 @@
 //! Seeded crash, corruption and concurrency tests against simple models.
 
 mod derived;
+mod destroyed_sectors;
 mod disk;
 mod index;
+mod index_upgrade;
 mod log;
 mod repair;
 mod snapshot;

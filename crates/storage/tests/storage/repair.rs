@@ -4,7 +4,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use zledger_consensus::{Entry, HardState, LogSource};
 use zledger_storage::{
-    Disk, Log, LogOptions, LogRepair, MemoryDisk, RepairStep, Salvage, ScrubCursor,
+    Disk, Log, LogOptions, LogRepair, MemoryDisk, RepairStep, Salvage, ScrubCursor, find_stream_end,
 };
 
 use crate::support::*;
@@ -129,10 +129,95 @@ fn repair_restores_the_log_or_reports_a_lost_tail_despite_crashes() {
         } else {
             assert_eq!((hard_state, &entries), (log.hard_state, expected), "seed {seed}");
         }
-        assert!(disk.list().unwrap().iter().all(|name| name.starts_with("log")), "seed {seed}");
+        let has_only_log = || disk.list().unwrap().iter().all(|name| name.starts_with("log"));
+        assert!(salvage.has_lost_tail() || has_only_log(), "seed {seed}");
+        LogRepair::remove_retained_segments(&disk).unwrap();
+        assert!(has_only_log(), "seed {seed}");
         counts[usize::from(salvage.has_lost_tail())] += 1;
     }
     assert!(counts.iter().all(|&count| count > 300), "{counts:?}");
+}
+
+/// Each round makes the log unreadable from a random segment on, until its repair is finished.
+#[test]
+fn unreadable_segments_are_retained_despite_crashes_and_later_repairs() {
+    for seed in 0..300 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let log = WrittenLog::generate(rng);
+        let (disk, expected) = (&log.disk, read_log(&log.disk).unwrap());
+        for _ in 0..rng.random_range(1..4) {
+            let mut names = disk.list().unwrap();
+            names.retain(|name| name.starts_with("log-"));
+            for name in &names[rng.random_range(0..names.len())..] {
+                let offsets = (0..read_file(disk, name).len()).step_by(4096);
+                offsets.for_each(|offset| disk.make_unreadable(name, offset).unwrap());
+            }
+            schedule_failure(disk, rng, 60);
+            _ = log.repair(disk).inspect_err(assert_injected);
+            crash_randomly(disk, rng);
+            log.repair(disk).unwrap();
+            disk.clear_read_errors();
+        }
+        let copy = disk.deep_copy();
+        while LogRepair::revert_to_retained_segments(&copy).unwrap() {}
+        assert!(read_log(&copy).unwrap() == expected, "seed {seed}: the repair destroyed entries");
+
+        let repaired = read_log(disk).unwrap();
+        schedule_failure(disk, rng, 12);
+        _ = LogRepair::remove_retained_segments(disk).inspect_err(assert_injected);
+        crash_randomly(disk, rng);
+        assert_eq!(read_log(disk).unwrap(), repaired, "seed {seed}");
+        let copy = disk.deep_copy();
+        while LogRepair::revert_to_retained_segments(&copy).unwrap() {
+            let (_, entries) = read_log(&copy).unwrap();
+            assert!(log.states.iter().any(|state| state.starts_with(&entries)), "seed {seed}");
+        }
+        LogRepair::remove_retained_segments(disk).unwrap();
+        assert!(disk.list().unwrap().iter().all(|name| name.starts_with("log")), "seed {seed}");
+    }
+}
+
+/// The last batch starts in an unreadable physical sector, and one other sector fails some reads.
+fn check_transient_read_errors(last_payload_size: usize) {
+    let original = MemoryDisk::new();
+    Log::format(&share_disk(&original)).unwrap();
+    let options = LogOptions { initial_segment_bytes: 16_384, ..OPTIONS };
+    let (mut writer, _) = Log::open(share_disk(&original), options).unwrap();
+    for (index, size) in (1..).zip([600, 600, last_payload_size]) {
+        let entry = Entry { index, term: 1, payload: vec![7; size].into(), ..Entry::default() };
+        writer.append(&HardState { term: 1, ..HardState::default() }, &[entry]).unwrap();
+        writer.sync().unwrap();
+    }
+    let (name, expected) = ("log-0000000000", read_log(&original.deep_copy()).unwrap().1);
+    let mut patched_count = 0;
+    for offset in (4096..read_file(&original, name).len()).step_by(4096) {
+        for read_count in (1..10).chain([u64::MAX]) {
+            let disk = original.deep_copy();
+            disk.make_unreadable(name, 0).unwrap();
+            disk.fail_reads(name, offset, read_count).unwrap();
+            _ = read_log(&disk);
+            let salvage = Salvage::scan(share_disk(&disk)).unwrap();
+            // The older slot must supply the earlier batches, in case the errors are permanent.
+            let entries = salvage.read_entries(1..u64::MAX, u64::MAX).unwrap();
+            patched_count += usize::from(salvage.has_lost_tail() && entries == expected[..2]);
+            disk.clear_read_errors();
+            let salvage = Salvage::scan(share_disk(&disk)).unwrap();
+            let entries = salvage.read_entries(1..u64::MAX, u64::MAX).unwrap();
+            assert!(entries == expected, "{read_count} failed reads at {offset} destroy a batch");
+        }
+    }
+    assert!(patched_count > 0);
+}
+
+#[test]
+fn transient_read_errors_in_the_last_batch_and_its_copy_lose_nothing() {
+    check_transient_read_errors(600);
+}
+
+/// The newer slot does not hold the start of the batch, so the older one must not be written there.
+#[test]
+fn transient_read_errors_in_a_batch_that_exceeds_its_slot_lose_nothing() {
+    check_transient_read_errors(10_000);
 }
 
 #[test]
@@ -173,8 +258,7 @@ fn one_flipped_bit_needs_no_peer_and_loses_no_tail() {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let mut log = WrittenLog::generate(rng);
         for name in log.disk.list().unwrap() {
-            let last_offset =
-                read_file(&log.disk, &name).iter().rposition(|&byte| byte != 0).unwrap();
+            let last_offset = find_stream_end(&read_file(&log.disk, &name)) - 1;
             let offsets = [last_offset, rng.random_range(0..=last_offset)];
             flip_bit(&log.disk, &name, offsets[seed as usize % 2]);
         }
@@ -196,6 +280,38 @@ fn segment_whose_name_has_a_wrong_first_index_is_repaired() {
             assert!(Salvage::scan(share_disk(&disk)).unwrap().is_corrupted(), "seed {seed}");
             assert!(!log.repair(&disk).unwrap(), "seed {seed}");
             assert_eq!(read_log(&disk).unwrap(), expected, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn truncation_of_a_first_or_repaired_segment_loses_the_tail() {
+    for seed in 0..100 {
+        let log = WrittenLog::generate(&mut SmallRng::seed_from_u64(seed));
+        for _ in 0..2 {
+            let disk = log.disk.deep_copy();
+            let name = disk.list().unwrap().pop().unwrap();
+            disk.open(&name).unwrap().set_length(512).unwrap();
+            assert_corruption(read_log(&disk), &name);
+            assert!(Salvage::scan(share_disk(&disk)).unwrap().has_lost_tail(), "seed {seed}");
+            log.repair(&log.disk).unwrap();
+        }
+    }
+}
+
+#[test]
+fn zeroed_active_segment_loses_the_tail_and_a_zeroed_spare_does_not() {
+    for seed in 0..100 {
+        let log = WrittenLog::generate(&mut SmallRng::seed_from_u64(seed));
+        let (_, reader) = Log::open(share_disk(&log.disk), OPTIONS).unwrap();
+        reader.get_preallocator().run_step(0).unwrap();
+        let names = log.disk.list().unwrap();
+        let [.., active, spare] = &names[..] else { panic!("{names:?} lacks a spare") };
+        for name in [active, spare] {
+            let disk = log.disk.deep_copy();
+            disk.open(name).unwrap().write_at(0, &vec![0; read_file(&disk, name).len()]).unwrap();
+            let salvage = Salvage::scan(share_disk(&disk)).unwrap();
+            assert_eq!(salvage.has_lost_tail(), name == active, "seed {seed}, {name}");
         }
     }
 }

@@ -1,9 +1,11 @@
 //! What happened to accounts, as feeds and statements report it.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Format, Tag};
-use crate::{AccountId, Amount, Currency, Position, Reason, Reference, Tally, TransferId};
+use crate::{AccountId, Amount, Currency, Hash, Position, Reason, Reference, Tally, TransferId};
 
 /// The part that one account has in an event.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,6 +84,8 @@ pub enum Direction {
 pub struct FeedPage {
     /// The entries.
     pub entries: Vec<AccountEntry>,
+    /// The header hash of each block that has one of the entries, by height.
+    pub block_hashes: BTreeMap<u64, Hash>,
     /// Whether more entries are known to follow.
     pub has_more: bool,
 }
@@ -173,4 +177,6 @@ pub struct StatementPage {
     pub open_holds: Vec<AccountEntry>,
     /// The state after this page.
     pub cursor: StatementCursor,
+    /// How often a time reset has reopened the period.
+    pub revision: u16,
 }

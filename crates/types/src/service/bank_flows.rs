@@ -34,7 +34,7 @@ impl BankReport {
         self.cursors.iter().enumerate().all(|(index, cursors)| {
             let channel = head.and_then(|head| head.channels.get(index));
             let (sent_count, resolved_count) =
-                channel.map_or((0, 0), |channel| (channel.sent_count, channel.resolved_count));
+                channel.map_or((0, 0), |channel| (channel.sent_count, channel.count_endings()));
             cursors.sent_count <= sent_count && cursors.resolved_count <= resolved_count
         })
     }
@@ -80,6 +80,6 @@ impl BankFlows {
 pub struct OldestHold {
     /// The transfer.
     pub transfer: Transfer,
-    /// The time of its parcel, which is at most one seal interval before its own block.
+    /// The Unix time of its block.
     pub time_ms: u64,
 }

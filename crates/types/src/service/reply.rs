@@ -146,6 +146,10 @@ pub struct ReplicaStatus {
     pub clock: crate::ClockStatus,
     /// The banks' usage of their limits.
     pub limits: crate::LimitStatus,
+    /// The syncs of the log.
+    pub log_syncs: crate::SyncStatus,
+    /// The writes of the replica's own clients.
+    pub writes: crate::WriteStatus,
 }
 
 /// What a replica's process knows about its certificates and sockets.
@@ -220,4 +224,8 @@ pub enum ServiceError {
     /// Nothing was changed, because the sender has reached a limit (HTTP 429).
     #[error("{}", .0.detail)]
     Limited(crate::LimitRefusal),
+    /// Nothing was changed, because the write's [`Precondition`](crate::Precondition) no longer
+    /// holds (HTTP 503).
+    #[error("{0}")]
+    PreconditionFailed(String),
 }

@@ -77,6 +77,7 @@ impl Network {
             listen: route.target,
             region: id.0,
             replica: id.1,
+            min_version: 1,
             max_version: 2,
             authenticator: None,
             peers: vec![PeerRegion {

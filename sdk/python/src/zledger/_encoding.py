@@ -10,7 +10,7 @@ from typing import TypeVar
 from .errors import InvalidReceiptError
 
 FIRST_VERSION = 1
-LATEST_VERSION = 2
+LATEST_VERSION = 4
 HASH_BYTES = 32
 CONTINUATION_BIT = 0x80
 

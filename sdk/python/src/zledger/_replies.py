@@ -3,10 +3,10 @@
 from dataclasses import dataclass
 from datetime import datetime, timedelta
 from uuid import UUID
-from xml.etree.ElementTree import ParseError
 
 from defusedxml import ElementTree
 
+from ._xml_tree import parse_message
 from .errors import InvalidReplyError
 from .events import EPOCH
 from .models import Account, Problem, Reply, Transfer
@@ -113,10 +113,8 @@ def check_reconciliation(report: Reconciliation, region: str, bank: int | None) 
 
 
 def check_status_report(report: bytes, message: bytes) -> None:
-    """Compare the `MsgId`, unless `message` is in an encoding that only the server reads."""
-    try:
-        message_id = ElementTree.fromstring(message).findtext(".//{*}GrpHdr/{*}MsgId")
-    except (ParseError, ValueError, LookupError):
-        return
+    """Compare the `MsgId`, unless `message` is malformed."""
+    element = parse_message(message)
+    message_id = None if element is None else element.findtext("GrpHdr/MsgId")
     original_id = ElementTree.fromstring(report).findtext(".//{*}OrgnlGrpInfAndSts/{*}OrgnlMsgId")
     check_field("MsgId", (original_id or "").strip(), message_id and message_id.strip())

@@ -1,8 +1,11 @@
 """One call: attempts of the same bytes against a region's replicas until a reply is final."""
 
+import queue
 import random
+import threading
 import time
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from http import HTTPStatus
 
@@ -21,8 +24,14 @@ MIN_UPLOAD_BYTES_PER_SECOND = 32_000
 MIN_BACKOFF_SECONDS = 0.002
 MAX_BACKOFF_SECONDS = 0.5
 DEFAULT_RETRY_AFTER_SECONDS = 1
-# After these replies, an earlier attempt with an unknown outcome may still have passed.
-TIME_DEPENDENT_CODES = ("overloaded", "forbidden", "channel_stopped")
+# After a failure that took this long, a probe of the other replicas selects the next one. Trying
+# them in sequence could spend the whole timeout on a minority.
+SLOW_FAILURE_SECONDS = 1.0
+# A linearizable read for every role. A replica without a majority refuses it after 3 s.
+PROBE_PATH = "/v1/member-sets"
+PROBE_TIMEOUT_SECONDS = 4.0
+# The most by which a refusal is expected to take longer than the previous one.
+MAX_REFUSAL_MARGIN_SECONDS = 1.0
 NO_EFFECT_CODES = ("unavailable", "request_timeout")
 
 
@@ -84,20 +93,35 @@ class Transport:
 class _Attempts:
     def __init__(self, http: httpx.Client, region: _Region, call: Call, timeout: float) -> None:
         self._http, self._region, self._call, self._timeout = http, region, call, timeout
-        self._start_time = time.monotonic()
+        self._start_time = self._attempt_time = time.monotonic()
         self._silence_seconds = INITIAL_SILENCE_SECONDS + call.wait_seconds
         self._is_sent = False
         self._may_have_applied = False
+        self._failure_count = 0
+        self._refusal_seconds: float | None = None
         self._last_failure = "no attempt was made"
 
     def run_until_final(self) -> bytes:
-        while self._get_remaining_seconds() > 0:
+        while self._get_remaining_seconds() > self._get_reserved_seconds():
+            self._attempt_time = time.monotonic()
             result = self._run_attempt(self._region.preferred_index)
             if isinstance(result, bytes):
                 return result
             time.sleep(max(0, min(result, self._get_remaining_seconds())))
         cause = f"timed out after {self._timeout} s; last failure: {self._last_failure}"
         raise self._select_error(UnavailableError(cause))
+
+    def _get_reserved_seconds(self) -> float:
+        """Return the time before the timeout in which no attempt starts.
+
+        An attempt that the timeout interrupts has an unknown outcome. So a write that a whole
+        majority has failed without effect starts none whose refusal would come too late.
+        """
+        is_definite = self._call.is_write and not self._may_have_applied
+        has_majority_failed = self._failure_count > len(self._region.urls) // 2
+        if self._refusal_seconds is None or not (is_definite and has_majority_failed):
+            return 0
+        return self._refusal_seconds + min(self._timeout / 10, MAX_REFUSAL_MARGIN_SECONDS)
 
     def _run_attempt(self, index: int) -> bytes | float:
         """Return the reply's body, or the seconds to wait before the next attempt."""
@@ -122,6 +146,7 @@ class _Attempts:
 
     def _handle_problem(self, index: int, problem: Problem, retry_after: str) -> float:
         if problem.code in NO_EFFECT_CODES:
+            self._refusal_seconds = time.monotonic() - self._attempt_time
             return self._record_failure(index, str(problem), may_have_applied=False)
         if problem.status == HTTPStatus.TOO_MANY_REQUESTS:
             seconds = int(retry_after) if retry_after.isdecimal() else DEFAULT_RETRY_AFTER_SECONDS
@@ -129,19 +154,50 @@ class _Attempts:
             if delay < self._get_remaining_seconds():
                 self._last_failure = str(problem)
                 return delay
-        if problem.code in TIME_DEPENDENT_CODES:
-            raise self._select_error(RefusedError(problem))
-        if problem.status >= HTTPStatus.INTERNAL_SERVER_ERROR and self._call.is_write:
+        is_server_error = problem.status >= HTTPStatus.INTERNAL_SERVER_ERROR
+        if is_server_error and self._call.is_write and problem.code != "channel_stopped":
             return self._record_failure(index, str(problem), may_have_applied=True)
-        raise RefusedError(problem)
+        # A refusal describes only its own attempt. Only a conflict shows that none can apply.
+        if problem.code == "id_conflict":
+            raise RefusedError(problem)
+        raise self._select_error(RefusedError(problem))
 
     def _record_failure(self, index: int, cause: str, *, may_have_applied: bool) -> float:
         """Back off in proportion to the time spent, so that retries add little to an outage."""
         self._region.report_failure(index)
         self._may_have_applied |= may_have_applied
+        self._failure_count += 1
         self._last_failure = f"{self._region.urls[index]}: {cause}"
+        if time.monotonic() - self._attempt_time >= SLOW_FAILURE_SECONDS:
+            self._probe_other_replicas(index)
         backoff = (time.monotonic() - self._start_time) / 8
         return min(max(backoff, MIN_BACKOFF_SECONDS), MAX_BACKOFF_SECONDS) * random.uniform(0.5, 1)
+
+    def _probe_other_replicas(self, failed_index: int) -> None:
+        """Prefer the first replica that serves a read, or else one that replies at all."""
+        indexes = [index for index in range(len(self._region.urls)) if index != failed_index]
+        timeout = min(PROBE_TIMEOUT_SECONDS, self._get_remaining_seconds())
+        if len(indexes) <= 1 or timeout <= 0:
+            return
+        replies: queue.SimpleQueue[tuple[int, httpx.Response | None]] = queue.SimpleQueue()
+
+        def send_probe(index: int) -> None:
+            response = None
+            # A probe can outlive the call, and then fails in any way if the client is closed.
+            with suppress(Exception):
+                response = self._http.get(self._region.urls[index] + PROBE_PATH, timeout=timeout)
+            replies.put((index, response))
+
+        deadline = time.monotonic() + timeout
+        for index in indexes:
+            threading.Thread(target=send_probe, args=(index,), daemon=True).start()
+        with suppress(queue.Empty):
+            for _ in indexes:
+                index, response = replies.get(timeout=max(0, deadline - time.monotonic()))
+                if response is not None:
+                    self._region.preferred_index = index
+                    if not response.is_server_error:
+                        return
 
     def _select_error(self, definite_error: ZledgerError) -> ZledgerError:
         if self._call.is_write and self._may_have_applied:

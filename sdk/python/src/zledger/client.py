@@ -26,6 +26,7 @@ from ._replies import (
     get_region,
 )
 from ._transport import Call, Transport
+from ._xml_encoding import decode_document
 from .config import Config
 from .errors import (
     InvalidReplyError,
@@ -35,7 +36,7 @@ from .errors import (
     UnknownKeyError,
     ZledgerError,
 )
-from .iso20022 import StatusReport, add_missing_receipts, check_proven_statuses, parse_status_report
+from .iso20022 import StatusReport, check_proven_statuses, parse_status_report
 from .models import (
     Account,
     AccountAction,
@@ -92,7 +93,6 @@ class Client:
             config.get_state_directory(), self._trust_root.ledger_id, config.get_credential_name()
         )
         self._next_refresh_times: dict[str, float] = {}
-        self._member_set_numbers: dict[str, int] = {}
         self._transport = Transport(config)
 
     def __enter__(self) -> Self:
@@ -139,6 +139,7 @@ class Client:
 
     def change_account(self, account: str, action: AccountAction, change_id: UUID) -> Outcome:
         """Freeze, unfreeze or close `account`. `change_id` is the idempotency key."""
+        change_id = UUID(str(change_id))
         path, body = f"{_format_account_path(account)}/{action}", {"id": str(change_id)}
         call = Call(get_region(account), path, body=json.dumps(body).encode(), is_write=True)
         return self._execute_write(call, action, account, {"id": change_id, "account": account})
@@ -155,15 +156,16 @@ class Client:
         """Send a pacs.008, pacs.009 or pacs.028 to the payer's `region`, and return its pacs.002.
 
         The ledger derives the ids from the message, so resending the same message is safe. Each
-        status is verified against its receipt.
+        status is verified against its receipt. A message that Python cannot decode is not sent,
+        and raises `ValueError`.
         """
+        decode_document(message)
         call = Call(region, "/v1/iso20022", {}, message, "application/xml", is_write=True)
         deadline = time.monotonic() + self._timeout
         body = self._transport.execute_call(call, self._timeout)
         with _report_unknown_outcome():
             report = parse_status_report(body)
             check_status_report(body, message)
-            report = add_missing_receipts(report, lambda it: self.get_transfer(region, it))
             events = self._verify_receipts(report.receipts, region, deadline)
             check_proven_statuses(report, message, events)
             if any(item.outcome for item in report.transactions):
@@ -289,8 +291,9 @@ class Client:
         return _parse_document(self._transport.execute_call(call, self._timeout), model)
 
     def _send_request(self, account: str, path: str, operation: str, request: Request) -> Outcome:
-        call = Call(get_region(account), path, body=_encode_request(request), is_write=True)
-        return self._execute_write(call, operation, dict(request)["id"], dict(request))
+        body, fields = _encode_request(request)
+        call = Call(get_region(account), path, body=body, is_write=True)
+        return self._execute_write(call, operation, fields["id"], fields)
 
     def _execute_write(
         self, call: Call, operation: str, reply_id: object, fields: Mapping[str, object]
@@ -314,7 +317,8 @@ class Client:
                 f"a batch needs 1 to {MAX_BATCH_ITEMS} requests of one region; "
                 f"it has {len(requests)} of {regions}"
             )
-        items = b'{"items":[%b]}' % b",".join(map(_encode_request, requests))
+        bodies, sent_fields = zip(*map(_encode_request, requests), strict=True)
+        items = b'{"items":[%b]}' % b",".join(bodies)
         call = Call(regions[0], path, {"receipts": "shared"}, items, is_write=True)
         deadline = time.monotonic() + self._timeout
         body = self._transport.execute_call(call, self._timeout)
@@ -323,10 +327,10 @@ class Client:
             if len(reply.results) != len(requests):
                 raise InvalidReplyError(f"{len(reply.results)} results for {len(requests)} items")
             events = self._verify_receipts(reply.receipts, call.region, deadline)
-            for request, result in zip(requests, reply.results, strict=True):
-                check_field("id", result.id, dict(request)["id"])
+            for fields, result in zip(sent_fields, reply.results, strict=True):
+                check_field("id", result.id, fields["id"])
                 if isinstance(result, Outcome):
-                    events.check_result(result, operation, dict(request))
+                    events.check_result(result, operation, fields)
             if reply.receipts:
                 self._keep_reply(body)
         return reply.results
@@ -342,19 +346,19 @@ class Client:
                     region, min(deadline - now, MEMBER_SET_REFRESH_TIMEOUT_SECONDS)
                 )
         try:
-            return ProvenEvents(receipts, self._trust_root)
+            return ProvenEvents(receipts, self._trust_root, region)
         except UnknownKeyError:
             self._fetch_member_sets(region, deadline - time.monotonic())
-        return ProvenEvents(receipts, self._trust_root)
+        return ProvenEvents(receipts, self._trust_root, region)
 
     def _fetch_member_sets(self, region: str, timeout: float) -> None:
         body = self._transport.execute_call(Call(region, "/v1/member-sets"), timeout)
         reply = _parse_document(body, MemberSets)
         # Saved first, because other threads keep receipts as soon as the keys are known.
-        if self._receipt_file and reply.number != self._member_set_numbers.get(region, 0):
+        if self._receipt_file:
+            self._trust_root.verify_member_sets(reply.sets)
             self._receipt_file.save_member_sets(region, reply.number, body)
-        self._trust_root.add_member_sets(reply.sets)
-        self._member_set_numbers[region] = reply.number
+        self._trust_root.follow_region(region, reply.sets)
 
     def _keep_reply(self, body: bytes) -> None:
         if self._receipt_file:
@@ -377,8 +381,13 @@ def _parse_document(body: bytes, model: type[Document]) -> Document:
         raise InvalidReplyError(str(error)) from error
 
 
-def _encode_request(request: Request) -> bytes:
-    return request.model_dump_json(exclude_none=True).encode()
+def _encode_request(request: Request) -> tuple[bytes, Mapping[str, object]]:
+    """Return the body, and the fields that it encodes, which the receipt must equal.
+
+    The caller's own values need not: a time in a daylight saving transition equals no UTC time.
+    """
+    body = request.model_dump_json(exclude_none=True).encode()
+    return body, dict(type(request).model_validate_json(body))
 
 
 def _format_account_path(account: str) -> str:

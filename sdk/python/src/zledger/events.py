@@ -4,6 +4,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, replace
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
+from typing import cast
 from uuid import UUID
 
 from ._currencies import CURRENCIES
@@ -43,6 +44,18 @@ class Event:
     reason: str | None
     payment: Iso20022Payment | None = None
     """The ids of an ISO 20022 payment, from protocol version 2."""
+    is_decision: bool = False
+    """Whether the transfer's destination recorded this, and not its source."""
+
+    def is_foreign_to(self, region: str) -> bool:
+        """Return whether the event is about an account that `region` does not hold."""
+        if self.operation == "bulk_issuance":
+            accounts = [it for it, _ in cast("list[tuple[str, Decimal]]", self.fields["items"])]
+        else:
+            side = "credit_account" if self.is_decision else "debit_account"
+            name = {"transfer": side, "open": "id"}.get(self.operation, "account")
+            accounts = [str(self.fields[name])]
+        return any(not account.startswith(f"{region}:") for account in accounts)
 
 
 class EventDecoder:
@@ -79,7 +92,8 @@ class EventDecoder:
     def _read_decision(self) -> Event:
         self._reader.read_integer()
         fields, refusal = self._read_transfer(), self._reader.read_optional(self._read_reason)
-        return Event("transfer", fields, Status.REFUNDED if refusal else Status.SETTLED, refusal)
+        status = Status.REFUNDED if refusal else Status.SETTLED
+        return Event("transfer", fields, status, refusal, is_decision=True)
 
     def _read_transfer(self) -> Fields:
         return {
@@ -94,10 +108,10 @@ class EventDecoder:
     def _read_reference(self) -> str | None:
         """Return the text of a reference, which for a payment is its `EndToEndId`."""
         reader = self._reader
-        kind = reader.read_variant((None, "text", "payment", "literal"))
+        kind = reader.read_variant((None, "text", "payment", "literal", "payment_with_origin"))
         if kind in ("payment", "literal"):
             reader.raise_version(2)
-        if kind != "payment":
+        if kind in (None, "text", "literal"):
             return reader.read_text() if kind else None
         message_type, end_to_end_id = reader.read_variant(MESSAGE_TYPES), reader.read_text()
         self._payment = Iso20022Payment(
@@ -108,6 +122,13 @@ class EventDecoder:
             uetr=reader.read_optional(self._read_id),
             rejection_code=self._read_rejection_code(),
         )
+        if kind == "payment_with_origin":
+            reader.raise_version(3)
+            _message_digest = reader.read_bytes(8)
+            _content_digest = reader.read_bytes(8)
+            _settlement_day = reader.read_optional(reader.read_integer)
+            _is_flagged = reader.read_boolean()
+            _sibling_count = reader.read_integer()
         return end_to_end_id
 
     def _read_rejection_code(self) -> str | None:

@@ -1,9 +1,6 @@
 """The pacs.002 status report that answers an ISO 20022 message, and its verification."""
 
-import re
-from collections.abc import Callable
-from contextlib import suppress
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from decimal import Decimal, InvalidOperation
 from uuid import UUID
 from xml.etree.ElementTree import Element, ParseError
@@ -11,23 +8,23 @@ from xml.etree.ElementTree import Element, ParseError
 from defusedxml import DefusedXmlException, ElementTree
 from pydantic import ValidationError
 
+from ._xml_tree import XML_WHITESPACE, parse_message
 from .errors import InvalidReceiptError, InvalidReplyError
 from .events import Event
-from .models import BatchReply, Outcome, Status, Transfer
+from .models import BatchReply, Outcome, Status
 from .receipts import ProvenEvents
 
 STATUS_CODES = {Status.SETTLED: "ACSC", Status.HELD: "PDNG"}
 # The statuses that have no record, and so no receipt.
 UNRECORDED_CODES = {
-    "PDNG": {"AG09", "NARR"},
-    "RJCT": {"AM01", "AM02", "AM05", "AM11", "AM12", "FF01"},
+    "PDNG": {"AG09", "DUPL", "NARR"},
+    "RJCT": {"AG03", "AM01", "AM02", "AM05", "AM11", "AM12", "FF01"},
 }
-XML_WHITESPACE = " \t\r\n"
 
 
 @dataclass(frozen=True)
 class TransactionStatus:
-    """The status of one transaction: `ACSC`, `PDNG`, or `RJCT` with a reason code."""
+    """A transaction's status: `ACSC`, `PDNG` or `RJCT`. `PDNG` with a `reason` is no hold."""
 
     end_to_end_id: str | None
     uetr: str | None
@@ -44,6 +41,7 @@ class StatusReport:
     """A pacs.002. A message that is rejected as a whole has its code in `group_reason`."""
 
     group_status: str | None
+    """`None` for a mix of pending and rejected payments."""
     group_reason: str | None
     transactions: list[TransactionStatus]
     xml: bytes = field(repr=False)
@@ -77,7 +75,9 @@ def parse_status_report(xml: bytes) -> StatusReport:
 def check_proven_statuses(report: StatusReport, message: bytes, events: ProvenEvents) -> None:
     """Check that `events` prove each status in `report` for its transaction in `message`."""
     statuses = {item.status for item in report.transactions} or {"RJCT"}
-    if report.group_status != (statuses.pop() if len(statuses) == 1 else "PART"):
+    # Before protocol version 4, a mix without a settled payment is `PART` too.
+    mixed = {"PART"} if "ACSC" in statuses else {"PART", None}
+    if report.group_status not in (statuses if len(statuses) == 1 else mixed):
         raise InvalidReplyError(f"GrpSts {report.group_status} is not that of the transactions")
     payments = _list_payments(message)
     if payments and len(report.transactions) not in (0, len(payments)):
@@ -100,29 +100,6 @@ def check_proven_statuses(report: StatusReport, message: bytes, events: ProvenEv
         used_positions.add(position)
 
 
-def add_missing_receipts(
-    report: StatusReport, get_transfer: Callable[[UUID], Transfer]
-) -> StatusReport:
-    """Return `report` with the outcomes and receipts that a replica of release 0.1 omits."""
-    if report.receipts:
-        return report
-    transactions, receipts = list(report.transactions), []
-    for index, item in enumerate(transactions):
-        if item.transfer_id and item.reason != "AM05":
-            transfer = get_transfer(item.transfer_id)
-            # A hold can have ended since the report.
-            is_held = item.status == "PDNG"
-            outcome = Outcome(
-                id=str(transfer.id),
-                status=Status.HELD if is_held else transfer.status,
-                reason=None if is_held else transfer.reason,
-                position=transfer.position,
-            )
-            transactions[index] = replace(item, outcome=outcome)
-            receipts.append(transfer.receipt or "")
-    return replace(report, transactions=transactions, receipts=receipts)
-
-
 def _describe_ids(event: Event) -> str:
     """Return a text with the event's UETR, wherever its protocol version and route keep that."""
     uetr = event.payment.uetr if event.payment else event.fields["reference"]
@@ -131,20 +108,10 @@ def _describe_ids(event: Event) -> str:
 
 def _list_payments(message: bytes) -> list[Element]:
     """Return each `CdtTrfTxInf` of a document in any form that the ledger accepts."""
-    with suppress(ParseError, ValueError, LookupError):
-        return _find_payments(ElementTree.fromstring(message))
-    # Expat refuses white space before the declaration, and encodings with several bytes.
-    declared = re.match(rb"\s*<\?xml[^>]*encoding=.([\w.:-]+)", message)
-    for encoding in (declared[1].decode() if declared else "utf-8", "utf-8-sig", "utf-16"):
-        with suppress(ParseError, ValueError, LookupError):
-            text = re.sub(r"^\s*<\?xml[^>]*>", "", message.decode(encoding))
-            return _find_payments(ElementTree.fromstring(text))
-    raise InvalidReplyError("the message cannot be parsed, so the report cannot be compared")
-
-
-def _find_payments(root: Element) -> list[Element]:
-    messages = (element for element in root.iter() if element.find("{*}GrpHdr") is not None)
-    return next(messages, root).findall("{*}CdtTrfTxInf")
+    element = parse_message(message)
+    if element is None:
+        raise InvalidReplyError("the message of the report has no GrpHdr")
+    return element.findall("CdtTrfTxInf")
 
 
 def _is_event_of(payment: Element, event: Event) -> bool:

@@ -1,10 +1,13 @@
 """Verifies receipts offline, and keeps them in a file."""
 
 import fcntl
+import hashlib
+import json
 import mmap
 import os
 import tempfile
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import dataclass
 from datetime import datetime
 from os import PathLike
@@ -14,7 +17,7 @@ from typing import BinaryIO
 from ._encoding import Reader, Tag, compute_range_root, decode_base64
 from .errors import InvalidReceiptError
 from .events import Event, EventDecoder, read_block_time
-from .models import Outcome, Position, Status, Transfer
+from .models import MemberSets, Outcome, Position, Status, Transfer
 from .trust_root import Signature, TrustRoot
 
 
@@ -67,13 +70,22 @@ def _read_header(reader: Reader, trust_root: TrustRoot) -> _Header:
 class ProvenEvents:
     """The events of one reply's receipts."""
 
-    def __init__(self, receipts: Iterable[str | None], trust_root: TrustRoot) -> None:
-        """Verify each of `receipts`."""
-        self._events = {
-            (receipt.region, receipt.height, index): event
-            for receipt in (verify_receipt(text, trust_root) for text in receipts if text)
-            for index, event in enumerate(receipt.events, receipt.first_index)
-        }
+    def __init__(
+        self, receipts: Iterable[str | None], trust_root: TrustRoot, region: str | None = None
+    ) -> None:
+        """Verify each of `receipts`, which must be of `region` if the reply's region is known."""
+        self._events: dict[tuple[str, int, int], Event] = {}
+        for receipt in (verify_receipt(text, trust_root) for text in receipts if text):
+            if region not in (None, receipt.region):
+                raise InvalidReceiptError(
+                    f"a receipt of {receipt.region} is not of region {region}"
+                )
+            for index, event in enumerate(receipt.events, receipt.first_index):
+                if event.is_foreign_to(receipt.region):
+                    raise InvalidReceiptError(
+                        f"a receipt of {receipt.region} is about an account of another region"
+                    )
+                self._events[receipt.region, receipt.height, index] = event
 
     def check_result(
         self, result: Outcome | Transfer, operation: str, fields: Mapping[str, object]
@@ -108,27 +120,59 @@ class ReceiptFile:
     def __init__(self, path: str | PathLike[str]) -> None:
         """Create the file, readable only by its owner, unless it exists."""
         self._path = Path(path).absolute()
+        self._member_sets: dict[Path, bytes] = {}
         self._path.touch(mode=0o600)
         self._sync_directory()
 
     def save_member_sets(self, region: str, number: int, body: bytes) -> None:
-        """Keep a reply of `GET /v1/member-sets` next to the file, for `--member-sets`."""
-        with tempfile.NamedTemporaryFile(dir=self._path.parent, delete=False) as file:
-            file.write(body)
-            file.flush()
-            os.fsync(file.fileno())
-        Path(file.name).replace(f"{self._path}.member-sets-{region}-{number}.json")
-        self._sync_directory()
+        """Keep a reply of `GET /v1/member-sets` next to the file, unless it adds no set.
+
+        `number` does not identify a reply, which also has the sets of other regions. A restored
+        region can also reuse it, and the earlier file may be the last proof of the lost receipts.
+        """
+        path, sets = Path(f"{self._path}.member-sets-{region}-{number}.json"), _list_sets(body)
+        if sets:
+            with self._open_locked():
+                if not (sets <= (saved := _read_sets(path)) or saved <= sets):
+                    digest = hashlib.sha256(" ".join(sorted(sets)).encode()).hexdigest()
+                    path = path.with_suffix(f".{digest[:16]}.json")
+                if not sets <= _read_sets(path):
+                    self._replace_file(path, body)
+                self._member_sets[path] = path.read_bytes()
 
     def append_reply(self, body: bytes) -> None:
-        """Return once `body` is durable."""
-        with self._path.open("r+b") as file:
-            fcntl.flock(file, fcntl.LOCK_EX)
-            self._remove_torn_line(file)
+        """Return once `body` is durable. Files that were moved away are created again."""
+        with self._open_locked() as file:
+            for path, member_sets in self._member_sets.items():
+                if not path.exists():
+                    self._replace_file(path, member_sets)
+            if size := file.seek(0, os.SEEK_END):
+                self._end_last_line(file, size)
+            else:
+                self._sync_directory()
             file.write(body.replace(b"\n", b"") + b"\n")
             file.flush()
             fcntl.flock(file, fcntl.LOCK_UN)
             os.fsync(file)
+
+    @contextmanager
+    def _open_locked(self) -> Iterator[BinaryIO]:
+        descriptor = os.open(self._path, os.O_RDWR | os.O_CREAT | os.O_APPEND, 0o600)
+        with os.fdopen(descriptor, "a+b") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            try:
+                yield file
+            finally:
+                # Closing does not unlock a descriptor that a forked process has inherited.
+                fcntl.flock(file, fcntl.LOCK_UN)
+
+    def _replace_file(self, path: Path, body: bytes) -> None:
+        with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as file:
+            file.write(body)
+            file.flush()
+            os.fsync(file.fileno())
+        Path(file.name).replace(path)
+        self._sync_directory()
 
     def _sync_directory(self) -> None:
         directory = os.open(self._path.parent, os.O_RDONLY)
@@ -138,11 +182,32 @@ class ReceiptFile:
             os.close(directory)
 
     @staticmethod
-    def _remove_torn_line(file: BinaryIO) -> None:
-        """Seek to the end of the last whole line. The call that tore a line has not returned."""
-        if size := file.seek(0, os.SEEK_END):
-            with mmap.mmap(file.fileno(), size, access=mmap.ACCESS_READ) as contents:
-                end = contents.rfind(b"\n") + 1
-                is_torn = end < size
-            if is_torn:
-                file.truncate(file.seek(end))
+    def _end_last_line(file: BinaryIO, size: int) -> None:
+        """Remove a torn reply, whose call has not returned, and terminate any other last line."""
+        with mmap.mmap(file.fileno(), size, access=mmap.ACCESS_READ) as contents:
+            line = contents[contents.rfind(b"\n") + 1 :]
+        if _is_torn_reply(line):
+            file.truncate(size - len(line))
+        elif line:
+            file.write(b"\n")
+
+
+def _is_torn_reply(line: bytes) -> bool:
+    """Return whether `line` starts a reply and does not end it. A power cut can leave zeros."""
+    try:
+        json.JSONDecoder().raw_decode(line.decode(errors="replace"))
+    except ValueError:
+        return line.startswith((b"{", b"\0"))
+    return False
+
+
+def _read_sets(path: Path) -> set[str]:
+    return _list_sets(path.read_bytes()) if path.exists() else set()
+
+
+def _list_sets(body: bytes) -> set[str]:
+    """Return no set for a damaged file, so that it is replaced."""
+    try:
+        return set(MemberSets.model_validate_json(body).sets)
+    except ValueError:
+        return set()

@@ -88,6 +88,8 @@ class StatementPage(Reply):
     start: AwareDatetime | None = Field(default=None, alias="from")
     end: AwareDatetime | None = Field(default=None, alias="to")
     is_closed: bool
+    revision: int | None = None
+    """How often a time reset has reopened the period, if one has."""
     opening_balance: Amount
     closing_balance: Amount
     entries: list[StatementEntry]
@@ -158,6 +160,6 @@ class Reconciliation(Reply):
     totals: dict[str, Totals]
     sources: dict[str, ReportSource]
     banks: list[BankReport]
-    stopped_regions: list[str] | None = None
+    stopped_regions: list[str]
     """The regions that an alarm has stopped. Unless it is empty, the ledger does not reconcile,
-    although the equations hold. It is None from a replica of version 0.1.0, which does not say."""
+    although the equations hold."""

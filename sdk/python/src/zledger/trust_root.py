@@ -10,7 +10,7 @@ from dataclasses import dataclass
 from functools import partial
 from os import PathLike
 from pathlib import Path
-from typing import Literal, Self
+from typing import Literal, NamedTuple, Self
 
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
@@ -49,7 +49,7 @@ class _Credential(BaseModel):
 
 
 class _Genesis(BaseModel):
-    version: Literal[1, 2]
+    version: Literal[1, 2, 3, 4]
     regions: list[_Region]
     credentials: list[_Credential] | None = None
 
@@ -84,17 +84,27 @@ class _MemberSet:
     voter_keys: Mapping[int, bytes]
 
 
+class _EndorsedSet(NamedTuple):
+    member_set: _MemberSet
+    digest: bytes
+    signatures: list[Signature]
+
+
+# One region's sets by number, each with the `previous` of its successor.
+_Chain = list[tuple[_MemberSet, bytes]]
+
+
 class TrustRoot:
     """A ledger's `trust-root.json`. Obtain it separately from the servers that it checks."""
 
     def __init__(self, document: bytes) -> None:
         """Parse the contents of the file."""
+        self._document = document
         genesis = _Genesis.model_validate_json(document)
         self.ledger_id = hash_value(Tag.GENESIS, genesis.encode_fields(), genesis.version)
         self.region_names = [region.name for region in genesis.regions]
         self._lock = ProcessLocal(threading.Lock)
-        # Each region's sets by number, each with the `previous` of its successor.
-        self._chains: dict[str, list[tuple[_MemberSet, bytes]]] = {}
+        self._chains: dict[str, _Chain] = {}
         for region in genesis.regions:
             keys = dict(enumerate(region.list_keys()))
             first_set = _MemberSet(region.name, 0, self.ledger_id, 0, keys)
@@ -107,14 +117,35 @@ class TrustRoot:
 
     def add_member_sets(self, sets: Iterable[str]) -> None:
         """Verify and add the `sets` of a reply of `GET /v1/member-sets`."""
-        for encoded in sets:
-            with decode_base64(encoded, Tag.ENDORSED_MEMBER_SET) as reader:
-                member_set, digest = reader.read_hashed(
-                    Tag.MEMBER_SET, partial(self._read_member_set, reader)
-                )
-                signatures = reader.read_list(partial(Signature.decode, reader))
+        for endorsed in map(self._decode_set, sets):
             with self._lock.get_value():
-                self._append_set(member_set, digest, signatures)
+                self._append_set(self._chains[endorsed.member_set.region], *endorsed)
+
+    def verify_member_sets(self, sets: Iterable[str]) -> None:
+        """Check that `sets` are valid chains from the first sets, and add none of them."""
+        TrustRoot(self._document).add_member_sets(sets)
+
+    def follow_region(self, region: str, sets: Iterable[str]) -> None:
+        """Verify and add those of `sets`, a reply of `region`, that are its own.
+
+        A restored region can have lost sets, which the other regions serve for good. Its new sets
+        replace the known ones if a current key endorses them, which could sign any receipt itself.
+        """
+        own_sets = [it for it in map(self._decode_set, sets) if it.member_set.region == region]
+        with self._lock.get_value():
+            chain = list(self._chains[region])
+            latest, _ = chain[-1]
+            for new, digest, signatures in own_sets:
+                if 0 < new.number < len(chain) and chain[new.number][1] != digest:
+                    if not any(self._is_signed(latest, digest, it) for it in signatures):
+                        raise InvalidReceiptError(
+                            f"member set {new.number} of {region} differs from the known one, and "
+                            "only retired keys endorse it; if the region was restored from a "
+                            "backup, restart the client"
+                        )
+                    del chain[new.number :]
+                self._append_set(chain, new, digest, signatures)
+            self._chains[region] = chain
 
     def verify_signature(
         self, region: str, height: int, digest: bytes, signature: Signature
@@ -129,8 +160,18 @@ class TrustRoot:
             f"no known key of replica {signature.replica} in {region} signed block {height}"
         )
 
-    def _append_set(self, new: _MemberSet, digest: bytes, signatures: list[Signature]) -> None:
-        chain, name = self._chains[new.region], f"member set {new.number} of {new.region}"
+    def _decode_set(self, encoded: str) -> _EndorsedSet:
+        with decode_base64(encoded, Tag.ENDORSED_MEMBER_SET) as reader:
+            member_set, digest = reader.read_hashed(
+                Tag.MEMBER_SET, partial(self._read_member_set, reader)
+            )
+            signatures = reader.read_list(partial(Signature.decode, reader))
+        return _EndorsedSet(member_set, digest, signatures)
+
+    def _append_set(
+        self, chain: _Chain, new: _MemberSet, digest: bytes, signatures: list[Signature]
+    ) -> None:
+        name = f"member set {new.number} of {new.region}"
         if new.number < len(chain):
             if chain[new.number][1] != digest:
                 raise InvalidReceiptError(f"{name} differs from the known one")

@@ -1,11 +1,14 @@
 //! `zledger admin bank`: the bank directory, of which each region has a copy.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
-use zledger_client::api::{AccountId, AdminAction, Bank, Currency, DirectoryChange};
+use zledger_client::api::{
+    Account, AccountId, AccountStatus, AdminAction, AdminRequest, Bank, Currency, DebitScope,
+    DirectoryChange, OutcomeStatus, ProblemCode,
+};
 
 use super::administrator::{Administrator, RegionResult, require_responses};
-use crate::client::output::{format_table, print_document};
+use crate::client::output::{format_status, format_table, print_document, resolve_request_id};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -20,7 +23,7 @@ pub enum Command {
         #[arg(long, value_name = "REGION")]
         home: String,
     },
-    /// Change a bank's BICs and settlement accounts, as the treasury
+    /// Change a bank's BICs, settlement accounts and debit scope, as the treasury
     Set {
         #[command(flatten)]
         entries: Entries,
@@ -30,6 +33,9 @@ pub enum Command {
         /// Remove the default account for this currency
         #[arg(long = "remove-settlement-account", value_name = "CURRENCY")]
         removed_currencies: Vec<Currency>,
+        /// The regions in which its ISO 20022 payments are debited: home, home_checked or any
+        #[arg(long, value_name = "SCOPE", value_parser = parse_debit_scope)]
+        debit_scope: Option<DebitScope>,
     },
 }
 
@@ -59,28 +65,64 @@ impl Command {
     }
 }
 
-pub async fn run(administrator: &Administrator, command: Command) -> Result<()> {
+pub async fn run(mut administrator: Administrator, command: Command) -> Result<()> {
+    let mut is_new_bank = false;
     let (mut changes, entries): (Vec<_>, _) = match command {
-        Command::List => return list_banks(administrator).await,
+        Command::List => return list_banks(&administrator).await,
         Command::Add { entries, home } => {
-            check_home_region(administrator, entries.bank, &home).await?;
+            is_new_bank = !check_home_region(&administrator, entries.bank, &home).await?;
             (
                 vec![DirectoryChange::AddBank { bank: entries.bank, home_region: home.into() }],
                 entries,
             )
         }
-        Command::Set { entries, removed_identifiers, removed_currencies } => {
+        Command::Set { entries, removed_identifiers, removed_currencies, debit_scope } => {
             let bank = entries.bank;
             let identifiers = (removed_identifiers.into_iter())
                 .map(|identifier| DirectoryChange::RemoveIdentifier { bank, identifier });
             let accounts = (removed_currencies.into_iter())
                 .map(|currency| DirectoryChange::RemoveSettlementAccount { bank, currency });
-            (identifiers.chain(accounts).collect(), entries)
+            let scope = debit_scope.map(|scope| DirectoryChange::SetDebitScope { bank, scope });
+            (identifiers.chain(accounts).chain(scope).collect(), entries)
         }
     };
+    let (bank, settlement_accounts) = (entries.bank, entries.settlement_accounts.clone());
     changes.extend(entries.list_changes()?);
-    ensure!(!changes.is_empty(), "nothing to change; pass --bic or --settlement-account");
-    administrator.apply_action(AdminAction::ChangeDirectory { changes }).await
+    // A new bank has no account yet.
+    if !matches!(changes.first(), Some(DirectoryChange::AddBank { .. })) {
+        for (currency, id) in &settlement_accounts {
+            check_settlement_account(&administrator, bank, currency, id).await?;
+        }
+    }
+    ensure!(
+        !changes.is_empty(),
+        "nothing to change; pass --bic, --settlement-account or --debit-scope"
+    );
+    let action = AdminAction::ChangeDirectory { changes };
+    if is_new_bank {
+        let id = *administrator.id.insert(resolve_request_id(administrator.id));
+        apply_in_first_region(&administrator, AdminRequest { id, action: action.clone() }).await?;
+    }
+    administrator.apply_action(action).await
+}
+
+/// Every new bank is added first in the region with the lowest name. Its chain orders concurrent
+/// commands, and only the first home region reaches any other region.
+async fn apply_in_first_region(administrator: &Administrator, request: AdminRequest) -> Result<()> {
+    let session = &administrator.session;
+    let region = session.cluster.regions.keys().min().context("the cluster file has no region")?;
+    let outcome = session.client.send_admin_command(region, &request).await.with_context(|| {
+        format!(
+            "the command is not confirmed in {region}; repeating it with --id {} is safe",
+            request.id
+        )
+    })?;
+    ensure!(
+        outcome.status == OutcomeStatus::Settled,
+        "{region} answered \"{}\", so no other region got the command",
+        format_status(outcome.status, outcome.reason)
+    );
+    Ok(())
 }
 
 impl Entries {
@@ -97,13 +139,54 @@ impl Entries {
     }
 }
 
+/// Fails for an account that can never be paid in `currency`, and for a missing one that would replace
+/// another. The directory must stay changeable while the account's region is cut off.
+async fn check_settlement_account(
+    administrator: &Administrator,
+    bank: u16,
+    currency: &Currency,
+    id: &AccountId,
+) -> Result<()> {
+    match administrator.session.client.get_account(id).await {
+        Ok(Account { currency: actual, status, .. }) => {
+            ensure!(
+                actual == *currency,
+                "{id} is in {actual}, not {currency}; nothing was changed"
+            );
+            ensure!(status != AccountStatus::Closed, "{id} is closed; nothing was changed");
+        }
+        Err(error) if error.has_code(ProblemCode::NotFound) => {
+            // A first default rejects no payment that would settle without it.
+            let region = id.split(':').next().unwrap_or_default();
+            let banks = administrator.session.client.get_directory(region).await?.banks;
+            let entry = banks.iter().find(|entry| entry.bank == bank);
+            let current = entry.and_then(|entry| entry.settlement_accounts.get(currency));
+            if let Some(current) = current.filter(|&current| current != id) {
+                bail!(
+                    "{id} does not exist, so open it before it replaces {current}; nothing was changed"
+                );
+            }
+            eprintln!(
+                "warning: {id} does not exist yet; payments that use it are rejected until then"
+            );
+        }
+        Err(error) => eprintln!("warning: cannot check that {id} is open in {currency}: {error}"),
+    }
+    Ok(())
+}
+
 fn parse_settlement_account(text: &str) -> Result<(Currency, AccountId), &'static str> {
     let (currency, account) = text.split_once('=').ok_or("expected CURRENCY=ACCOUNT")?;
     Ok((currency.into(), account.into()))
 }
 
+fn parse_debit_scope(text: &str) -> serde_json::Result<DebitScope> {
+    serde_json::from_value(text.into())
+}
+
 /// Keeps the regions from disagreeing about a bank that only some of them have added so far.
-async fn check_home_region(administrator: &Administrator, bank: u16, home: &str) -> Result<()> {
+/// Returns whether any has.
+async fn check_home_region(administrator: &Administrator, bank: u16, home: &str) -> Result<bool> {
     let session = &administrator.session;
     let reads = session.cluster.regions.keys().map(|region| session.client.get_directory(region));
     let results = futures_util::future::join_all(reads).await;
@@ -118,7 +201,7 @@ async fn check_home_region(administrator: &Administrator, bank: u16, home: &str)
             bail!("cannot check whether {region} has another home region for bank {bank}: {error}");
         }
     }
-    Ok(())
+    Ok(is_added)
 }
 
 async fn list_banks(administrator: &Administrator) -> Result<()> {
@@ -126,10 +209,11 @@ async fn list_banks(administrator: &Administrator) -> Result<()> {
     let results =
         administrator.call_regions(async |region| client.get_directory(region).await).await;
     // Equal entries share a row, so that a region which lacks a change stands out.
-    let mut entries: Vec<(&Bank, Vec<&str>)> = Vec::new();
+    let mut entries: Vec<(Bank, Vec<&str>)> = Vec::new();
     for (&region, result) in &results {
         let RegionResult::Answered(directory) = result else { continue };
         for bank in &directory.banks {
+            let bank = Bank { has_remote_debits: false, ..bank.clone() };
             match entries.iter_mut().find(|(other, _)| *other == bank) {
                 Some((_, regions)) => regions.push(region),
                 None => entries.push((bank, vec![region])),
@@ -138,12 +222,15 @@ async fn list_banks(administrator: &Administrator) -> Result<()> {
     }
     entries.sort_by_key(|(bank, _)| bank.bank);
     let rows = entries.iter().map(|(bank, regions)| format_row(bank, regions));
-    let text = format_table(["BANK", "HOME", "RECORDED IN", "BICS", "SETTLEMENT ACCOUNTS"], rows);
+    let text = format_table(
+        ["BANK", "HOME", "RECORDED IN", "BICS", "SETTLEMENT ACCOUNTS", "DEBIT SCOPE"],
+        rows,
+    );
     print_document(administrator.json, &results, &text)?;
     require_responses(&results)
 }
 
-fn format_row(bank: &Bank, regions: &[&str]) -> [String; 5] {
+fn format_row(bank: &Bank, regions: &[&str]) -> [String; 6] {
     let accounts = bank.settlement_accounts.iter().map(|(currency, id)| format!("{currency}={id}"));
     [
         bank.bank.to_string(),
@@ -151,5 +238,6 @@ fn format_row(bank: &Bank, regions: &[&str]) -> [String; 5] {
         regions.join(","),
         bank.identifiers.join(","),
         accounts.collect::<Vec<_>>().join(","),
+        serde_json::json!(bank.debit_scope).as_str().unwrap_or_default().to_owned(),
     ]
 }

@@ -1,6 +1,7 @@
 //! `zledger admin credential`. These commands handle certificates, and never a private key.
 
 mod initial;
+mod rotation;
 
 use std::path::{Path, PathBuf};
 
@@ -12,6 +13,7 @@ use zledger_config::{read_client_identity, verify_certificate};
 use zledger_types::CredentialId;
 
 use self::initial::record_initial_credentials;
+use self::rotation::rotate_credential;
 use super::administrator::{Administrator, RegionResult, require_responses};
 use crate::client::output::{format_table, print_document};
 
@@ -54,9 +56,10 @@ pub struct NewCredential {
 
 pub async fn run(administrator: &Administrator, command: Command) -> Result<()> {
     let action = match command {
-        Command::Issue(new) => build_issuance(administrator, new, None)?,
+        Command::Issue(new) => build_issuance(administrator, &new, None)?,
         Command::Rotate { new, replaces } => {
-            build_issuance(administrator, new, Some(resolve_id(administrator, &replaces).await?))?
+            let predecessor = resolve_id(administrator, &replaces).await?;
+            return rotate_credential(administrator, &new, predecessor).await;
         }
         Command::Revoke { target } => {
             AdminAction::RevokeCredential { credential: resolve_id(administrator, &target).await? }
@@ -71,15 +74,15 @@ pub async fn run(administrator: &Administrator, command: Command) -> Result<()> 
 
 fn build_issuance(
     administrator: &Administrator,
-    NewCredential { certificate, holder }: NewCredential,
+    NewCredential { certificate, holder }: &NewCredential,
     replaces: Option<String>,
 ) -> Result<AdminAction> {
-    verify_certificate(&administrator.session.cluster.ca_certificate, &certificate)?;
-    let identity = read_client_identity(&certificate)?;
+    verify_certificate(&administrator.session.cluster.ca_certificate, certificate)?;
+    let identity = read_client_identity(certificate)?;
     Ok(AdminAction::IssueCredential {
         credential: identity.credential.to_string(),
         principal: identity.principal.to_string(),
-        holder,
+        holder: holder.clone(),
         expires_at: Timestamp::from_millisecond(identity.expires_at_ms.try_into()?)?,
         replaces,
     })

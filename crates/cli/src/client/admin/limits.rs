@@ -83,7 +83,7 @@ async fn show_usage(administrator: &Administrator) -> Result<()> {
     const NAMES: [&str; 5] =
         ["write_burst", "rejection_burst", "max_accounts", "disk_space", "memory"];
     let client = &administrator.session.client;
-    let read_usage = async |region: &str| Ok(client.get_status(region).await?.limits);
+    let read_usage = async |region: &str| Ok(client.get_current_status(region).await?.limits);
     let results = administrator.call_regions(read_usage).await;
     let mut rows = Vec::new();
     for (&region, result) in &results {

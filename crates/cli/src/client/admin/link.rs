@@ -37,11 +37,20 @@ declare_arguments! {
 }
 
 /// Changes the given thresholds, and keeps each region's others.
+///
+/// A repetition takes those from the recorded command, since a later one may have changed them.
 pub async fn run(administrator: &Administrator, arguments: Arguments) -> Result<()> {
     let client = &administrator.session.client;
     let build_action = async |region: &str| {
-        let present = client.get_settings(region).await?.link;
-        Ok(AdminAction::SetLinkSettings(arguments.override_settings(present)))
+        let recorded = match administrator.id {
+            Some(id) => client.find_link_command(region, id).await?,
+            None => None,
+        };
+        let settings = match recorded {
+            Some(recorded) => recorded,
+            None => client.get_settings(region).await?.link,
+        };
+        Ok(AdminAction::SetLinkSettings(arguments.override_settings(settings)))
     };
     administrator.apply_action_per_region(build_action).await
 }

@@ -7,10 +7,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Subcommand;
+use futures_util::future::select_ok;
 use serde::Serialize;
-use zledger_client::api::{AdminAction, AdminRequest, Member, MemberSets, OutcomeStatus, Uuid};
+use sha2::{Digest, Sha256};
+use zledger_client::api::{
+    AdminAction, AdminRequest, Member, MemberSets, OutcomeStatus, ProblemCode, Status, Uuid,
+};
 use zledger_client::{Client, ClientConfig};
-use zledger_types::MAX_REPLICA_COUNT;
+use zledger_types::{MAX_REPLICA_COUNT, MemberChangeError};
 
 use super::Administrator;
 use crate::client::output::{format_table, print_document};
@@ -103,11 +107,20 @@ pub async fn run(administrator: Administrator, command: Command) -> Result<()> {
     region.print_members().await
 }
 
+/// Returns the id of the step that promotes `new_index` in place of `old_index`. It distinguishes an
+/// interrupted replacement from one that names an unrelated voter.
+fn compute_promotion_id(old_index: u8, new_index: u8) -> Uuid {
+    let hasher = Sha256::new_with_prefix("zledger replace-replica");
+    let digest = hasher.chain_update([old_index, new_index]).finalize();
+    Uuid::new_v8(*digest.first_chunk().expect("SHA-256 has 32 bytes"))
+}
+
 /// One region's members, and a client that knows all of their URLs.
 struct Region<'a> {
     administrator: &'a Administrator,
     name: &'a str,
     client: Client,
+    urls: Vec<String>,
     sets: MemberSets,
 }
 
@@ -131,8 +144,9 @@ impl<'a> Region<'a> {
         for url in sets.members.iter().filter_map(|member| member.url.clone()) {
             urls.extend((!urls.contains(&url)).then_some(url));
         }
+        let urls = urls.clone();
         let client = Client::new(&config)?.with_timeout(session.client.get_timeout());
-        Ok(Self { administrator, name, client, sets })
+        Ok(Self { administrator, name, client, urls, sets })
     }
 
     async fn add_replica(&mut self, url: &str, replaced: Option<u8>) -> Result<()> {
@@ -147,6 +161,19 @@ impl<'a> Region<'a> {
         );
         ensure!(replaced != Some(index), "{url} is replica {index} itself");
         let is_resumed = self.find_member(index).is_ok();
+        if is_resumed {
+            self.check_host_is_member(url, index, &replica_client).await?;
+        }
+        let promotion_id = replaced.map(|old| compute_promotion_id(old, index));
+        if let Some((old, id)) = replaced.zip(promotion_id)
+            && self.find_member(index).is_ok_and(|member| member.is_voter)
+        {
+            ensure!(
+                self.send_promotion(id, index).await?,
+                "{url} is replica {index}, which is a voter already and was not added in place of \
+                 replica {old}; to remove that one without a replacement, use `remove-replica`"
+            );
+        }
         let replaced = match replaced {
             Some(old) if is_resumed && self.find_member(old).is_err() => None,
             Some(old) => Some(self.find_member(old)?.replica),
@@ -154,6 +181,9 @@ impl<'a> Region<'a> {
         };
         let is_full = self.count_voters() == MAX_REPLICA_COUNT;
         if !is_resumed {
+            let removes_voter =
+                replaced.is_some_and(|old| self.find_member(old).is_ok_and(|it| it.is_voter));
+            ensure!(!removes_voter || self.count_voters() != 2, MemberChangeError::TwoVoters);
             ensure!(
                 replaced.is_some() || !is_full,
                 "{} has {MAX_REPLICA_COUNT} voters, the maximum",
@@ -161,16 +191,50 @@ impl<'a> Region<'a> {
             );
             self.add_learner(index, &replica_client).await?;
         }
+        if let Err(error) = self.administrator.session.record_added_replica(self.name, index, url) {
+            eprintln!("`backup check` finds {url} only once the cluster file lists it: {error:#}");
+        }
         if !self.find_member(index)?.is_voter {
             self.wait_for_learner(index, &replica_client).await?;
             if let Some(old) = replaced.filter(|_| is_full) {
                 self.remove_replica(old).await?;
             }
-            self.send_action(AdminAction::PromoteLearner { replica: index }).await?;
+            match promotion_id {
+                Some(id) if self.send_promotion(id, index).await? => {
+                    self.wait_for_next_set().await?
+                }
+                _ => self.send_action(AdminAction::PromoteLearner { replica: index }).await?,
+            }
         }
         match replaced.filter(|&old| self.find_member(old).is_ok()) {
             Some(old) => self.remove_replica(old).await,
             None => Ok(()),
+        }
+    }
+
+    /// Fails unless the host at `url` gets a leader. Its peers refuse it without the key of `index`.
+    async fn check_host_is_member(&self, url: &str, index: u8, client: &Client) -> Result<()> {
+        let start_time = Instant::now();
+        while client.get_status(self.name).await?.leader.is_none() {
+            ensure!(
+                start_time.elapsed() < self.client.get_timeout(),
+                "{url} has index {index}, which a member of {} has already, and knows no leader. If \
+                 it is another host, prepare it again with an unused index. Otherwise check its \
+                 [advertise] addresses, or use `rotate-key` if it has lost its signing key",
+                self.name
+            );
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the command with `id`, which may be recorded already, has promoted `replica`.
+    async fn send_promotion(&self, id: Uuid, replica: u8) -> Result<bool> {
+        let request = AdminRequest { id, action: AdminAction::PromoteLearner { replica } };
+        match self.send_step(&request).await {
+            // The id is that of another command. Another operator's promotion is no conflict.
+            Err(error) if error.has_code(ProblemCode::IdConflict) => Ok(false),
+            result => Ok(result?),
         }
     }
 
@@ -186,7 +250,7 @@ impl<'a> Region<'a> {
     async fn wait_for_learner(&self, index: u8, replica_client: &Client) -> Result<()> {
         let (mut height, mut progressed_at) = (0, Instant::now());
         loop {
-            let target_height = self.client.get_status(self.name).await?.height;
+            let target_height = self.read_current_status().await?.height;
             let target_time = Instant::now();
             while target_time.elapsed() < MAX_LEARNER_DELAY {
                 let status = replica_client.get_status(self.name).await?;
@@ -215,6 +279,8 @@ impl<'a> Region<'a> {
             "replica {index} is the only voter of {}",
             self.name
         );
+        // The leader refuses it too, but only after the handover.
+        ensure!(!is_voter || self.count_voters() != 3, MemberChangeError::TwoVoters);
         if self.get_leader().await? == Some(index) {
             self.transfer_leadership(None).await?;
         }
@@ -256,16 +322,39 @@ impl<'a> Region<'a> {
     /// Records `action`, and reads the member set that results from it.
     async fn send_action(&mut self, action: AdminAction) -> Result<()> {
         let request = AdminRequest { id: Uuid::new_v4(), action };
-        eprintln!("Sending step {}", request.id);
-        let outcome = self.client.send_admin_command(self.name, &request).await?;
         ensure!(
-            outcome.status == OutcomeStatus::Settled,
+            self.send_step(&request).await?,
             "{} rejected the command{}",
             self.name,
             self.explain_rejection(&request.action)
                 .map_or_else(|cause| format!(": {cause}"), |()| String::new())
         );
-        let sets = self.client.get_member_sets(self.name).await?;
+        match request.action {
+            AdminAction::TransferLeadership { .. } => Ok(()),
+            _ => self.wait_for_next_set().await,
+        }
+    }
+
+    /// Returns whether `request` has settled.
+    async fn send_step(&self, request: &AdminRequest) -> Result<bool, zledger_client::Error> {
+        eprintln!("Sending step {}", request.id);
+        let outcome = self.client.send_admin_command(self.name, request).await?;
+        Ok(outcome.status == OutcomeStatus::Settled)
+    }
+
+    async fn wait_for_next_set(&mut self) -> Result<()> {
+        let start_time = Instant::now();
+        let mut sets = self.client.get_member_sets(self.name).await?;
+        while sets.number <= self.sets.number {
+            ensure!(
+                start_time.elapsed() < self.client.get_timeout(),
+                "the step is recorded, but member set {} is not endorsed yet; it takes effect once \
+                 a majority of its voters keeps up",
+                self.sets.number + 1
+            );
+            tokio::time::sleep(POLL_INTERVAL).await;
+            sets = self.client.get_member_sets(self.name).await?;
+        }
         *self = Self::from_sets(self.administrator, self.name, sets)?;
         Ok(())
     }
@@ -292,10 +381,24 @@ impl<'a> Region<'a> {
         Ok(membership.derive_successor(&change, LATEST_HEIGHT).map(drop)?)
     }
 
-    /// Asks a replica that has just reached the leader.
     async fn get_leader(&self) -> Result<Option<u8>> {
-        self.client.get_member_sets(self.name).await?;
-        Ok(self.client.get_status(self.name).await?.leader)
+        Ok(self.read_current_status().await?.leader)
+    }
+
+    /// Returns the status of a replica that has just answered a linearizable read. Any replica
+    /// reports a status, also one that is isolated, removed or still catching up.
+    async fn read_current_status(&self) -> Result<Status> {
+        let read_status = async |url: &String| -> Result<Status> {
+            let client = self.client.pin_url(url)?.with_retries(true);
+            loop {
+                client.get_member_sets(self.name).await?;
+                let status = client.get_status(self.name).await?;
+                if status.leader.is_some() {
+                    return Ok(status);
+                }
+            }
+        };
+        Ok(select_ok(self.urls.iter().map(|url| Box::pin(read_status(url)))).await?.0)
     }
 
     fn count_voters(&self) -> usize {

@@ -27,7 +27,7 @@ pub async fn run(administrator: Administrator, Command::Reset: Command) -> Resul
 /// A reset to a time in the past would reopen statements that closed correctly.
 async fn check_clocks(administrator: &Administrator, region: &str) -> Result<()> {
     let earliest = Timestamp::now() - MAX_DIFFERENCE;
-    let status = administrator.session.client.get_status(region).await;
+    let status = administrator.session.client.get_current_status(region).await;
     let latest = Timestamp::now() + MAX_DIFFERENCE;
     let clock = (status.with_context(|| format!("cannot read the clocks of {region}"))?.clock)
         .with_context(|| format!("a replica of {region} runs a release that cannot reset time"))?;

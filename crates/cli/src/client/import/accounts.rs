@@ -11,9 +11,11 @@ use zledger_client::{
 use zledger_types::Genesis;
 
 use super::{
-    FileArguments, Item, Options, Rows, load_genesis, parse_account, parse_currency,
+    FileArguments, Item, Options, Rows,
+    completeness::describe_truncation,
+    load_genesis, parse_account, parse_currency,
     report::{Reporter, check_results},
-    sender::Sender,
+    sender::{RowResult, Sender},
     table::{Column, Table},
 };
 
@@ -21,6 +23,7 @@ const COLUMNS: [Column; 2] = [
     Column { names: &["id", "account", "account_id"], is_required: true },
     Column { names: &["currency"], is_required: true },
 ];
+const ID_COLUMN_INDEX: usize = 0;
 
 #[derive(Args)]
 pub struct Arguments {
@@ -34,7 +37,11 @@ pub(in crate::client) async fn run(options: &Options, Arguments { file }: Argume
     })?;
     let sender = Sender::new(options, &rows)?;
     let reporter = Reporter::open(&file, options.json)?;
-    let results = sender.send_rows(&file).await?;
+    let results = if file.dry_run {
+        vec![RowResult::Valid; rows.items.len()]
+    } else {
+        sender.send_rows(reporter.get_receipt_file()).await?
+    };
     reporter.write_results(&rows, &results)?;
     check_results(&rows.lines, &results)
 }
@@ -52,6 +59,9 @@ fn parse_rows(table: &Table<2>, genesis: &Genesis) -> Result<Rows<OpenAccountReq
         rows.push_row(line, OpenAccountRequest { id, currency: currency.code().into() });
         Ok(())
     })?;
+    if table.find_unterminated_column() == Some(ID_COLUMN_INDEX) {
+        return Err(describe_truncation(&rows.lines, "id"));
+    }
     Ok(rows)
 }
 

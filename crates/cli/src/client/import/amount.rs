@@ -21,7 +21,7 @@ pub enum DecimalSeparator {
 
 impl DecimalSeparator {
     /// Returns the only separator under which `text` is a number, if there is exactly one.
-    fn infer(text: &str) -> Option<Self> {
+    pub fn infer(text: &str) -> Option<Self> {
         match (Self::Point.split_number(text), Self::Comma.split_number(text)) {
             (Some(_), None) => Some(Self::Point),
             (None, Some(_)) => Some(Self::Comma),
@@ -30,7 +30,7 @@ impl DecimalSeparator {
     }
 
     /// Returns the whole part, with its thousands separators, and the fraction.
-    fn split_number(self, text: &str) -> Option<(&str, &str)> {
+    pub fn split_number(self, text: &str) -> Option<(&str, &str)> {
         let (decimal, grouping) = if self == Self::Point { ('.', ',') } else { (',', '.') };
         let (whole, fraction) = match text.split_once(decimal) {
             Some((whole, fraction)) => (whole, Some(fraction).filter(|it| is_digits(it))?),
@@ -106,25 +106,53 @@ pub fn parse_amount(
     Ok(currency.parse_amount(&canonical)?)
 }
 
-/// Returns whether `text` is a number under either convention. After a decimal comma, it has no more
-/// decimals than `currency`, so that `100,4711` is an amount and an invoice number. A currency's
-/// code or symbol can follow, and the first group of thousands can be too long.
+/// Returns whether `text` starts with a number that has a comma, under either convention. After a
+/// decimal comma, it has no more decimals than `currency`, so that `100,4711` is an amount and an
+/// invoice number. A currency can precede it, any annotation can follow it, and the first group of
+/// thousands can be too long.
 pub fn is_amount(text: &str, currency: Currency) -> bool {
-    let text = text.to_ascii_uppercase();
-    let text = text.trim_end_matches(currency.code());
-    let text = text.trim_end_matches(|it: char| !it.is_alphanumeric());
-    let has_last_group = text.rsplit_once(',').and_then(|(_, last)| last.split_once('.'));
-    if has_last_group.is_some_and(|(group, fraction)| {
-        group.len() == 3 && is_digits(group) && is_digits(fraction)
-    }) && text.split(',').next().is_some_and(is_digits)
-    {
-        return true;
-    }
+    let is_digit = |it: char| it.is_ascii_digit();
+    let (prefix, rest) = text.split_at(text.find(is_digit).unwrap_or(text.len()));
+    let is_numeric = |it: char| is_digit(it) || ".,".contains(it) || GROUP_SEPARATORS.contains(&it);
+    let numeric = &rest[..rest.find(|it| !is_numeric(it)).unwrap_or(rest.len())];
+    let splits = numeric.match_indices(is_digit).map(|(offset, _)| rest.split_at(offset + 1));
+    let mut splits =
+        splits.filter(|(number, suffix)| !suffix.starts_with(is_digit) && number.contains(','));
     let has_valid_fraction = |(_, fraction): (&str, &str)| {
         fraction.trim_end_matches('0').len() <= currency.decimal_count() as usize
     };
-    DecimalSeparator::Point.split_number(text).is_some()
-        || DecimalSeparator::Comma.split_number(text).is_some_and(has_valid_fraction)
+    can_precede_amount(prefix, currency)
+        && splits.any(|(number, suffix)| {
+            let is_number = DecimalSeparator::Point.split_number(number).is_some()
+                || DecimalSeparator::Comma.split_number(number).is_some_and(has_valid_fraction);
+            has_group_and_fraction(number) || (is_number && !continues_identifier(suffix))
+        })
+}
+
+fn has_group_and_fraction(number: &str) -> bool {
+    let last_group = number.rsplit_once(',').and_then(|(_, last)| last.split_once('.'));
+    last_group.is_some_and(|(group, fraction)| {
+        group.len() == 3 && is_digits(group) && is_digits(fraction)
+    }) && number.split(',').next().is_some_and(is_digits)
+}
+
+/// Returns whether `suffix` adds digits to the word before it, as in `12/2027` or `3fa85f64`.
+fn continues_identifier(suffix: &str) -> bool {
+    let mut word = suffix.chars().take_while(|&it| it.is_alphanumeric() || "-/.:_".contains(it));
+    word.any(|it| it.is_ascii_digit())
+}
+
+/// Accepts a sign, a symbol such as `S$`, the currency's code, and an abbreviation of its name such
+/// as `kr`, whose initial ends the code. Other text is a reference, as in `Invoice 7,100.00`.
+fn can_precede_amount(prefix: &str, currency: Currency) -> bool {
+    let is_symbol = |it: char| it == '$' || !(it.is_ascii() || it.is_alphanumeric());
+    let (word, code) =
+        (prefix.trim_matches(['-', '+', '(']).trim().to_uppercase(), currency.code());
+    let letter_count = word.chars().filter(|it| it.is_alphabetic()).count();
+    word.is_empty()
+        || word == code
+        || (letter_count <= code.len() && word.contains(is_symbol))
+        || (letter_count < code.len() && code != "EUR" && word.starts_with(&code[2..]))
 }
 
 /// Refuses text such as `1.23457E+15`, which a spreadsheet writes in place of a long number.
@@ -194,6 +222,34 @@ mod tests {
             assert!(parse(text, "EUR", None).unwrap_err().contains("scientific"), "{text}");
         }
         assert!(parse("12,50", "EUR", Some(Point)).is_err());
+    }
+
+    #[test]
+    fn amount_is_recognized_with_any_currency_symbol() {
+        let currency = "SEK".parse().unwrap();
+        for text in [
+            "12,50 kr",
+            "12,50zł",
+            "1,250 kronor",
+            "12,50 svenska kronor",
+            "kr. 12,50",
+            "US$1,250",
+            "SEK 1,250.50",
+            "-1,250.50",
+        ] {
+            assert!(is_amount(text, currency), "{text}");
+        }
+        for text in [
+            "3,3fa85f64",
+            "3,15.03.2027",
+            "3,4711 rent",
+            "3,12/2027",
+            "Invoice 7,100.00",
+            "INV-7,100.00",
+            "sg:1:7,100",
+        ] {
+            assert!(!is_amount(text, currency), "{text}");
+        }
     }
 
     #[test]

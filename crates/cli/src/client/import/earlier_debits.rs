@@ -1,4 +1,4 @@
-//! A search of the ledger's history, for earlier imports that no id leads to.
+//! A search of the ledger's history, for imports by earlier releases that no id leads to.
 //!
 //! It reads everything that the user has not excluded, or fails. It never reports that there is no
 //! match in a history of which it has read only a part.
@@ -10,29 +10,30 @@ use clap::Args;
 use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use jiff::{SignedDuration, Timestamp};
+use tokio::sync::RwLock;
 use zledger_client::{
     FeedQuery, StatementQuery,
     api::{
-        AccountId, Amount, Direction, EntryKind, MAX_PAGE_ITEMS, ProblemCode, TransferRequest, Uuid,
+        AccountId, Amount, Direction, EntryKind, MAX_PAGE_ITEMS, Position, ProblemCode,
+        TransferRequest, Uuid,
     },
 };
 
-use super::sender::{PriorityClass, Sender};
+use super::sender::PriorityClass;
 
 /// With more payers in a lane, the bank's feed replaces one request for each payer's statement.
 const MAX_STATEMENT_COUNT: usize = 256;
 const CONCURRENT_STATEMENT_COUNT: usize = 8;
-/// The UUID version of derived ids.
-const DERIVED_ID_VERSION: usize = 8;
+/// The first pages of statements are read concurrently, and together fit a slow link.
+const FIRST_PAGE_ITEMS: usize = 32;
 
 #[derive(Args)]
 pub struct SearchArguments {
-    /// Without an id column: search only the payers' debits of this many days for an earlier
-    /// import of changed rows. 0 searches nothing [default: the whole history]
+    /// On a ledger from before release 0.4.0: search only the debits of this many days for imports
+    /// by earlier releases. 0 searches nothing [default: the whole history]
     #[arg(long, value_name = "DAYS")]
     search_days: Option<u16>,
-    /// Without an id column: refuse the import if that search needs more entries of one bank and
-    /// region
+    /// Refuse the import if that search needs more entries of one bank and region
     #[arg(long, value_name = "COUNT", default_value_t = 5_000_000)]
     max_search_entries: usize,
 }
@@ -46,19 +47,22 @@ pub enum SearchScope {
     Banks,
 }
 
-/// A transfer with a derived id that was settled or held.
+/// A transfer that was settled or held.
 pub struct Debit {
     pub id: Uuid,
     pub time: Timestamp,
+    /// The height of its block in the payer's region.
+    pub height: u64,
     pub payer: AccountId,
     pub payee: AccountId,
     pub amount: Amount,
     pub reference: Option<String>,
 }
 
-/// Calls `find_match` with non-empty pages of debits, and returns one of its matches.
+/// Calls `find_match` with non-empty pages of debits, and returns one of its matches. Each of
+/// `lanes` has the last block height to search.
 pub async fn search_debits<T>(
-    sender: &Sender<'_, TransferRequest>,
+    lanes: impl Iterator<Item = (&PriorityClass, u64)>,
     transfers: &[TransferRequest],
     arguments: &SearchArguments,
     scope: SearchScope,
@@ -71,13 +75,15 @@ pub async fn search_debits<T>(
     let style = ProgressStyle::with_template("Searching earlier debits: {human_pos} entries");
     let progress = ProgressBar::no_length().with_style(style.expect("a constant"));
     let progress = progress.with_finish(ProgressFinish::AndClear);
-    let searches = sender.list_partitions().iter().map(async |lane| {
+    let searches = lanes.map(async |(lane, max_height)| {
         let search = PartitionSearch {
             lane,
+            max_height,
             find_match: &find_match,
             progress: &progress,
             max_entry_count: arguments.max_search_entries,
             entry_count: Cell::new(0),
+            link_lock: RwLock::new(()),
         };
         let payers = lane.row_indexes.iter().map(|&index| &transfers[index].debit_account);
         let payers: BTreeSet<_> = payers.collect();
@@ -94,10 +100,13 @@ pub async fn search_debits<T>(
 
 struct PartitionSearch<'a, F> {
     lane: &'a PriorityClass,
+    max_height: u64,
     find_match: &'a F,
     progress: &'a ProgressBar,
     max_entry_count: usize,
     entry_count: Cell<usize>,
+    /// Exclusive while a full page is read, whose timeouts need the whole of a slow link.
+    link_lock: RwLock<()>,
 }
 
 impl<T, F: AsyncFn(&PriorityClass, &[Debit]) -> Result<Option<T>>> PartitionSearch<'_, F> {
@@ -106,6 +115,7 @@ impl<T, F: AsyncFn(&PriorityClass, &[Debit]) -> Result<Option<T>>> PartitionSear
         loop {
             let page = self.lane.client.get_events(&self.lane.region, &query).await?;
             let entry_count = page.events.len();
+            let is_last = page.events.last().is_some_and(|it| self.is_past_end(&it.position));
             let events = page.events.into_iter();
             let events = events.filter(|it| matches!(it.kind, EntryKind::Debit | EntryKind::Hold));
             let debits = events.filter_map(|it| {
@@ -113,6 +123,7 @@ impl<T, F: AsyncFn(&PriorityClass, &[Debit]) -> Result<Option<T>>> PartitionSear
                 Some(Debit {
                     id: it.id,
                     time: it.time,
+                    height: it.position.height,
                     payer,
                     payee,
                     amount,
@@ -120,7 +131,7 @@ impl<T, F: AsyncFn(&PriorityClass, &[Debit]) -> Result<Option<T>>> PartitionSear
                 })
             });
             let found = self.search_page(debits, entry_count).await?;
-            if found.is_some() || !page.has_more {
+            if found.is_some() || is_last || !page.has_more {
                 return Ok(found);
             }
             query.cursor = Some(page.next_cursor);
@@ -132,21 +143,31 @@ impl<T, F: AsyncFn(&PriorityClass, &[Debit]) -> Result<Option<T>>> PartitionSear
         payer: &AccountId,
         from: Option<Timestamp>,
     ) -> Result<Option<T>> {
-        let (limit, direction) = (Some(MAX_PAGE_ITEMS), Some(Direction::Debit));
+        let (limit, direction) = (Some(FIRST_PAGE_ITEMS), Some(Direction::Debit));
         let mut query = StatementQuery { from, to: None, direction, limit, cursor: None };
         loop {
-            let page = match self.lane.client.get_account_statement(payer, &query).await {
+            let read = self.lane.client.get_account_statement(payer, &query);
+            let result = if query.cursor.is_none() {
+                let _guard = self.link_lock.read().await;
+                read.await
+            } else {
+                let _guard = self.link_lock.write().await;
+                read.await
+            };
+            let page = match result {
                 Err(error) if query.cursor.is_none() && error.has_code(ProblemCode::NotFound) => {
                     return Ok(None);
                 }
                 result => result?,
             };
             let entry_count = page.entries.len() + page.open_holds.len();
+            let is_last = page.entries.last().is_some_and(|it| self.is_past_end(&it.position));
             let debits = page.entries.into_iter().filter_map(|it| {
                 let (payer, payee, amount) = (payer.clone(), it.counterparty?, it.amount);
                 Some(Debit {
                     id: it.id,
                     time: it.time,
+                    height: it.position.height,
                     payer,
                     payee,
                     amount,
@@ -154,11 +175,15 @@ impl<T, F: AsyncFn(&PriorityClass, &[Debit]) -> Result<Option<T>>> PartitionSear
                 })
             });
             let found = self.search_page(debits, entry_count).await?;
-            if found.is_some() || page.next_cursor.is_none() {
+            if found.is_some() || is_last || page.next_cursor.is_none() {
                 return Ok(found);
             }
-            query.cursor = page.next_cursor;
+            (query.cursor, query.limit) = (page.next_cursor, Some(MAX_PAGE_ITEMS));
         }
+    }
+
+    fn is_past_end(&self, position: &Position) -> bool {
+        *position.region == *self.lane.region && position.height > self.max_height
     }
 
     /// `entry_count` is the size of the page that has `debits`.
@@ -171,7 +196,7 @@ impl<T, F: AsyncFn(&PriorityClass, &[Debit]) -> Result<Option<T>>> PartitionSear
         self.progress.inc(entry_count as u64);
         ensure!(
             self.entry_count.get() <= self.max_entry_count,
-            "cannot check whether an earlier import paid these rows in a changed form: bank {} has \
+            "cannot check whether an earlier release imported these rows: bank {} has \
              more than {} entries to search in {}.\n  \
              Pass --search-days with the age of the oldest file that this one may repeat, or 0 if \
              it repeats none; or pass a higher --max-search-entries.",
@@ -179,8 +204,7 @@ impl<T, F: AsyncFn(&PriorityClass, &[Debit]) -> Result<Option<T>>> PartitionSear
             self.max_entry_count,
             self.lane.region
         );
-        let debits = debits.filter(|it| it.id.get_version_num() == DERIVED_ID_VERSION);
-        let debits: Vec<_> = debits.collect();
+        let debits: Vec<_> = debits.filter(|it| it.height <= self.max_height).collect();
         if debits.is_empty() { Ok(None) } else { (self.find_match)(self.lane, &debits).await }
     }
 }

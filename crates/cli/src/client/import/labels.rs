@@ -1,182 +1,251 @@
 //! Records in the ledger which file was imported under a `--label`.
 //!
-//! A row's id depends on its content, so an edited row is a new payment, and only the user knows
-//! whether it replaces one that was paid. The ledger is the only record that all machines share. An
-//! import therefore first sends a *marker* to each of its banks and regions: a transfer that is
-//! always rejected, whose id is derived from the label and whose reference has the file's digest.
-//! Of two concurrent imports, only one can record that id.
+//! A row's id depends on its content, so an edited row would be a new payment. A label is therefore
+//! bound to its rows, and a later file can only add to them. An import first sends a marker to each of its
+//! banks and regions, whose id is derived from the label and whose note has digests of the file and
+//! of the label's spelling. Of two concurrent imports, only one can record that id. A label
+//! whose folded form differs from its normalized one also has a marker under the folded form.
 
-use std::{
-    collections::{BTreeMap, HashSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
-use jiff::Timestamp;
-use sha2::{Digest, Sha256};
-use unicode_normalization::UnicodeNormalization;
 use zledger_client::{
     Client,
-    api::{AccountId, ProblemCode, Transfer, TransferRequest, Uuid},
+    api::{Position, TransferRequest, Uuid},
 };
 use zledger_types::{Genesis, ProtocolVersion};
 
 use super::{
     Rows,
-    derived_ids::compute_id,
-    earlier_debits::{Debit, SearchArguments, SearchScope, search_debits},
+    derived_ids::{DERIVED_ID_VERSION, compute_id},
+    earlier_debits::{Debit, SearchScope, search_debits},
+    label_spellings::{fold_label, list_other_marker_names, normalize_label},
+    markers::{
+        build_marker, compute_digest, compute_file_digest, compute_marker_id, get_note,
+        record_marker,
+    },
     sender::{PriorityClass, Sender, lookup_sent_transfers},
+    transfers::Arguments,
 };
 
-/// Changing what is hashed would hide the earlier markers.
 const MARKER_DOMAIN: &str = "zledger import label 1";
-/// The two highest account numbers. If they exist, the marker's deadline still rejects it.
-const MARKER_ACCOUNT_NUMBERS: [u64; 2] = [99_999_999_999_998, 99_999_999_999_999];
 const MARKERS_PER_LOOKUP: u64 = 64;
-/// An unreachable region that has no row fails the import after this time.
-const OTHER_REGION_TIMEOUT: Duration = Duration::from_secs(3);
+/// Precedes the digest of the spelling in a note. Release 0.2.0 wrote neither.
+const SPELLING_SEPARATOR: &str = "; label ";
 
 /// The rows of one file under a label.
 pub struct LabeledImport<'a> {
     label: &'a str,
+    arguments: &'a Arguments,
     sender: &'a Sender<'a, TransferRequest>,
     rows: &'a Rows<TransferRequest>,
-    /// The `reference` of this file's markers.
-    reference: String,
+    /// The file's banks in the regions where they have no row, unless those are skipped.
+    other_lanes: Vec<PriorityClass>,
+    /// Release 0.1.0 sent no marker. It cannot read a later trust root.
+    may_have_unmarked_imports: bool,
+    /// The two parts of the note of this file's markers.
+    file_note: String,
+    spelling_digest: String,
 }
 
 /// The markers of one label, bank and region. They are numbered from 0, one for each file.
 #[derive(Default)]
 struct Markers {
     count: u64,
-    last_reference: Option<String>,
+    /// The first part of the last marker's note.
+    last_file_note: Option<String>,
+    has_other_spelling: bool,
+    lacks_folded_marker: bool,
 }
 
 /// The markers that must be recorded before the first row is sent.
 #[derive(Default)]
-pub struct NewMarkers<'a>(Vec<(&'a Client, TransferRequest)>);
+pub struct NewMarkers<'a> {
+    markers: Vec<(&'a PriorityClass, TransferRequest)>,
+    /// Whether the rows may be sent only if no other file has the label.
+    requires_new_label: bool,
+}
 
 impl<'a> LabeledImport<'a> {
     pub fn new(
         label: &'a str,
+        arguments: &'a Arguments,
+        genesis: &Genesis,
         sender: &'a Sender<'a, TransferRequest>,
         rows: &'a Rows<TransferRequest>,
     ) -> Self {
-        let mut ids: Vec<_> = rows.items.iter().map(|transfer| transfer.id).collect();
-        ids.sort_unstable();
-        let digest = ids.iter().fold(Sha256::new(), Sha256::chain_update).finalize();
-        let digest = u128::from_be_bytes(*digest.first_chunk().expect("SHA-256 has 32 bytes"));
-        let reference = format!("zledger import marker, not a payment; file {digest:032x}");
-        Self { label, sender, rows, reference }
+        let lanes = sender.list_partitions();
+        let mut visited: HashSet<_> = lanes.iter().map(|it| (it.bank, &*it.region)).collect();
+        let regions =
+            genesis.regions().iter().filter(|it| !arguments.skip_region.contains(&it.name));
+        let pairs = regions.flat_map(|it| lanes.iter().map(move |lane| (lane, it.name.as_str())));
+        let pairs = pairs.filter(|&(lane, region)| visited.insert((lane.bank, region)));
+        let other_lanes = pairs.map(|(lane, region)| PriorityClass {
+            client: lane.client.clone(),
+            region: region.to_owned(),
+            bank: lane.bank,
+            row_indexes: Vec::new(),
+        });
+        Self {
+            label,
+            arguments,
+            sender,
+            rows,
+            other_lanes: other_lanes.collect(),
+            may_have_unmarked_imports: genesis.protocol_version() == ProtocolVersion::V1,
+            file_note: format_file_note(rows.items.iter().map(|row| row.id)),
+            spelling_digest: format!("{:032x}", compute_digest(label)),
+        }
     }
 
-    /// Fails if the label was last used for another file and a row is not recorded, unless
-    /// `allows_new_rows` is set. Also fails if it cannot find out.
-    pub async fn check_rows(
-        &self,
-        genesis: &Genesis,
-        allows_new_rows: bool,
-        skipped_regions: &[String],
-        search: &SearchArguments,
-    ) -> Result<NewMarkers<'a>> {
+    /// Returns the positions of the rows that are recorded, by their indexes, and the markers that the
+    /// others need. Fails if the label is bound to other rows, or if it cannot find out.
+    pub async fn check_rows(&self) -> Result<(BTreeMap<usize, Position>, NewMarkers<'a>)> {
         let lanes = self.sender.list_partitions();
         let reads = lanes.iter().map(|lane| self.read_markers(&lane.client, &lane.region));
         let markers = try_join_all(reads).await?;
-        let is_this_file = |it: &Markers| it.last_reference.as_ref() == Some(&self.reference);
-        let has_other_file = markers.iter().any(|it| it.count > 0 && !is_this_file(it));
-        if has_other_file || !markers.iter().any(is_this_file) {
-            let recorded: HashSet<_> =
-                self.sender.find_recorded_rows().await?.into_iter().collect();
-            let indexes = 0..self.rows.items.len();
-            let new_indexes: Vec<_> = indexes.filter(|index| !recorded.contains(index)).collect();
-            if new_indexes.is_empty() {
-                return Ok(NewMarkers::default());
-            }
-            if !allows_new_rows
-                && (has_other_file
-                    || !recorded.is_empty()
-                    || self.has_marker_in_other_region(genesis, skipped_regions).await?
-                    || self.has_unmarked_import(genesis, search).await?)
-            {
-                bail!(self.describe_new_rows(&new_indexes));
-            }
+        let has_watermark = markers.iter().any(|it| it.count > 0);
+        let recorded = match has_watermark || self.may_have_unmarked_imports {
+            true => self.sender.find_recorded_rows().await?,
+            false => BTreeMap::new(),
+        };
+        if recorded.len() == self.rows.items.len() {
+            return Ok((recorded, NewMarkers::default()));
         }
-        let pairs = lanes.iter().zip(&markers).filter(|(_, markers)| !is_this_file(markers));
-        Ok(NewMarkers(pairs.map(|(it, old)| (&it.client, self.build_marker(it, old))).collect()))
+        ensure!(!markers.iter().any(|it| it.has_other_spelling), self.describe_other_spelling());
+        let other_notes = markers.iter().filter_map(|it| it.last_file_note.as_ref());
+        let other_notes: HashSet<_> = other_notes.filter(|&it| *it != self.file_note).collect();
+        // A marker alone does not show that its import passed the check of the other regions.
+        let requires_new_label = recorded.is_empty();
+        if self.arguments.allow_new_rows {
+            let recorded_note = format_file_note(recorded.keys().map(|&it| self.rows.items[it].id));
+            ensure!(
+                !recorded.is_empty()
+                    && other_notes.iter().all(|&note| *note == recorded_note)
+                    && (has_watermark || !self.has_unmarked_row_of_other_file().await?),
+                self.describe_missing_rows(recorded.len())
+            );
+        } else if !other_notes.is_empty()
+            || !(has_watermark || requires_new_label)
+            || (requires_new_label && self.has_marker_in_other_region().await?)
+            || (requires_new_label && self.has_unmarked_row_of_other_file().await?)
+        {
+            bail!(self.describe_new_rows(&recorded));
+        }
+        let note = [&self.file_note, SPELLING_SEPARATOR, &self.spelling_digest].concat();
+        let mut new_markers = Vec::new();
+        for (lane, old) in lanes.iter().zip(&markers) {
+            let ids = [
+                old.lacks_folded_marker
+                    .then(|| compute_marker_id(MARKER_DOMAIN, 0, &fold_label(self.label))),
+                (old.last_file_note.as_ref() != Some(&self.file_note))
+                    .then(|| self.compute_marker_id(old.count)),
+            ];
+            new_markers
+                .extend(ids.into_iter().flatten().map(|id| (lane, build_marker(lane, id, &note))));
+        }
+        Ok((recorded, NewMarkers { markers: new_markers, requires_new_label }))
     }
 
-    fn describe_new_rows(&self, indexes: &[usize]) -> String {
+    /// Sends the markers in one order, so that two imports with the same regions do not both fail.
+    pub async fn record_markers(&self, new: NewMarkers<'_>) -> Result<()> {
+        const CONFLICT: &str = "another file is being imported under the same --label";
+        for (lane, marker) in new.markers {
+            ensure!(
+                record_marker(lane, &marker).await.context("cannot record the --label")?,
+                CONFLICT
+            );
+        }
+        // Of two imports that share no region, at least one now sees the marker of the other.
+        ensure!(!(new.requires_new_label && self.has_marker_in_other_region().await?), CONFLICT);
+        Ok(())
+    }
+
+    fn describe_other_spelling(&self) -> String {
         format!(
-            "the label {:?} was used before, and {} of {} rows, from line {} on, are not known to \
-             be in that file. A row that differs in any way, even in an invisible character or its \
-             deadline, would be paid again.\n  \
-             If those rows are further payments, pass --allow-new-rows, or import them under a new \
-             --label.\n  \
-             If they are payments of the earlier file, import that file.",
-            self.label,
-            indexes.len(),
-            self.rows.items.len(),
-            self.rows.lines[indexes[0]]
+            "the label {:?} was used before, and rows that were paid under another spelling of it \
+             would be paid again.\n  \
+             Pass the label exactly as before, with its case and white space, or import only the \
+             further payments under a new --label.",
+            self.label
         )
     }
 
-    /// Labels that differ only in case, white space, invisible characters or Unicode form share
-    /// their markers.
-    fn compute_marker_id(&self, number: u64) -> Uuid {
-        let characters = self.label.nfkc().flat_map(char::to_lowercase);
-        let label: String = characters.filter(|&it| is_visible(it)).collect();
-        let hasher = Sha256::new_with_prefix(MARKER_DOMAIN).chain_update(number.to_le_bytes());
-        let digest = hasher.chain_update(label).finalize();
-        Uuid::new_v8(*digest.first_chunk().expect("SHA-256 has 32 bytes"))
+    fn describe_new_rows(&self, recorded: &BTreeMap<usize, Position>) -> String {
+        let row_count = self.rows.items.len();
+        let first_index = (0..row_count).find(|index| !recorded.contains_key(index));
+        format!(
+            "the label {:?} was used before, and {} of {row_count} rows, from line {} on, are not \
+             known to be in that file. A row that differs in any way, even in an invisible character \
+             or its deadline, would be paid again.\n  \
+             If they are payments of the earlier file, import that file, and spell the label as \
+             before.\n  \
+             If they are further payments, add them to that file and pass --allow-new-rows, or \
+             import only them under a new --label.",
+            self.label,
+            row_count - recorded.len(),
+            self.rows.lines[first_index.expect("a row is not recorded")]
+        )
     }
 
-    fn build_marker(&self, lane: &PriorityClass, earlier: &Markers) -> TransferRequest {
-        let [debit_account, credit_account] =
-            MARKER_ACCOUNT_NUMBERS.map(|number| AccountId::new(&lane.region, lane.bank, number));
-        TransferRequest {
-            id: self.compute_marker_id(earlier.count),
-            debit_account,
-            credit_account,
-            amount: "0.01".into(),
-            currency: "EUR".into(),
-            reference: Some(self.reference.clone()),
-            deadline: Some(Timestamp::UNIX_EPOCH),
-        }
+    fn describe_missing_rows(&self, recorded_count: usize) -> String {
+        format!(
+            "--allow-new-rows only adds rows to a finished import, but the {recorded_count} rows of \
+             this file that are recorded under the label {:?} are not that label's last file. A \
+             changed row, or a row under another spelling of the label, would be paid again.\n  \
+             Check the label, finish its import, and keep each of its rows unchanged; or import \
+             only the further payments under a new --label, without --allow-new-rows.",
+            self.label
+        )
+    }
+
+    fn compute_marker_id(&self, number: u64) -> Uuid {
+        compute_marker_id(MARKER_DOMAIN, number, &normalize_label(self.label))
     }
 
     async fn read_markers(&self, client: &Client, region: &str) -> Result<Markers> {
+        let mut markers = self.read_numbered_markers(client, region).await?;
+        let (names, folded) = (list_other_marker_names(self.label), fold_label(self.label));
+        let ids: Vec<_> = names.iter().map(|it| compute_marker_id(MARKER_DOMAIN, 0, it)).collect();
+        for (name, marker) in names.iter().zip(lookup_sent_transfers(client, region, &ids).await?) {
+            match marker {
+                Some(it) => {
+                    markers.has_other_spelling |= !get_note(&it).ends_with(&self.spelling_digest)
+                }
+                None => markers.lacks_folded_marker |= *name == folded,
+            }
+        }
+        Ok(markers)
+    }
+
+    async fn read_numbered_markers(&self, client: &Client, region: &str) -> Result<Markers> {
         let mut markers = Markers::default();
         loop {
             let numbers = markers.count..markers.count + MARKERS_PER_LOOKUP;
             let ids: Vec<_> = numbers.map(|number| self.compute_marker_id(number)).collect();
             for marker in lookup_sent_transfers(client, region, &ids).await? {
                 let Some(marker) = marker else { return Ok(markers) };
-                markers = Markers { count: markers.count + 1, last_reference: marker.reference };
+                let mut parts = get_note(&marker).split(SPELLING_SEPARATOR);
+                markers.count += 1;
+                markers.last_file_note = parts.next().map(str::to_owned);
+                markers.has_other_spelling |=
+                    parts.next().is_some_and(|digest| digest != self.spelling_digest);
             }
         }
     }
 
     /// Finds an earlier file whose debit accounts were in another region. Fails if it finds none
     /// and a region does not answer.
-    async fn has_marker_in_other_region(
-        &self,
-        genesis: &Genesis,
-        skipped_regions: &[String],
-    ) -> Result<bool> {
-        let lanes = self.sender.list_partitions();
-        let mut visited: HashSet<_> = lanes.iter().map(|it| (it.bank, &*it.region)).collect();
-        let regions = genesis.regions().iter().filter(|it| !skipped_regions.contains(&it.name));
-        let pairs = regions.flat_map(|it| lanes.iter().map(move |lane| (lane, it.name.as_str())));
-        let pairs = pairs.filter(|&(lane, region)| visited.insert((lane.bank, region)));
-        let searches = pairs.map(async |(lane, region)| {
-            let client = lane.client.with_timeout(OTHER_REGION_TIMEOUT);
-            (region, self.read_markers(&client, region).await)
+    async fn has_marker_in_other_region(&self) -> Result<bool> {
+        let searches = self.other_lanes.iter().map(async |lane| {
+            let client = lane.client.with_timeout(lane.client.get_probe_timeout());
+            (&lane.region, self.read_markers(&client, &lane.region).await)
         });
         let mut errors = BTreeMap::new();
         for (region, result) in join_all(searches).await {
             match result {
-                Ok(markers) if markers.count > 0 => return Ok(true),
+                Ok(markers) if markers.count > 0 || markers.has_other_spelling => return Ok(true),
                 Ok(_) => {}
                 Err(error) => _ = errors.insert(region, error),
             }
@@ -194,50 +263,28 @@ impl<'a> LabeledImport<'a> {
         Ok(false)
     }
 
-    /// Finds an import under the label by release 0.1.0, which sent no marker.
-    async fn has_unmarked_import(
-        &self,
-        genesis: &Genesis,
-        search: &SearchArguments,
-    ) -> Result<bool> {
-        // That release cannot read a later trust root, and so has imported nothing.
-        if genesis.protocol_version() > ProtocolVersion::V1 {
+    /// Searches the debits for a row that release 0.1.0 paid under the label, and that this file lacks.
+    async fn has_unmarked_row_of_other_file(&self) -> Result<bool> {
+        if !self.may_have_unmarked_imports {
             return Ok(false);
         }
-        let find_labeled = async |lane: &PriorityClass, debits: &[Debit]| {
-            let ids: Vec<_> = debits.iter().map(|debit| debit.id).collect();
-            let debits = lookup_sent_transfers(&lane.client, &lane.region, &ids).await?;
-            Ok(debits.into_iter().flatten().any(|debit| self.is_labeled(debit)).then_some(()))
+        let file_ids: HashSet<_> = self.rows.items.iter().map(|row| row.id).collect();
+        let find_row = async |lane: &PriorityClass, debits: &[Debit]| {
+            let ids = debits.iter().map(|debit| debit.id);
+            let ids = ids
+                .filter(|id| id.get_version_num() == DERIVED_ID_VERSION && !file_ids.contains(id));
+            let ids: Vec<_> = ids.collect();
+            let found = lookup_sent_transfers(&lane.client, &lane.region, &ids).await?;
+            let mut transfers = found.into_iter().flatten().map(TransferRequest::from);
+            Ok(transfers.find(|it| it.id == compute_id(self.label, it, 0)))
         };
-        let (sender, transfers) = (self.sender, &self.rows.items);
-        Ok(search_debits(sender, transfers, search, SearchScope::Banks, find_labeled)
-            .await?
-            .is_some())
-    }
-
-    fn is_labeled(&self, transfer: Transfer) -> bool {
-        let request = TransferRequest::from(transfer);
-        request.id == compute_id(self.label, &request, 0)
+        let lanes = self.sender.list_partitions().iter().chain(&self.other_lanes);
+        let (lanes, search) = (lanes.map(|lane| (lane, u64::MAX)), &self.arguments.search);
+        let found = search_debits(lanes, &self.rows.items, search, SearchScope::Banks, find_row);
+        Ok(found.await?.is_some())
     }
 }
 
-/// Excludes white space, the soft hyphen, the byte-order mark, and joiners and direction marks.
-fn is_visible(character: char) -> bool {
-    !character.is_whitespace()
-        && !matches!(character, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}' | '\u{feff}')
-}
-
-impl NewMarkers<'_> {
-    /// Sends the markers in one order, so that two concurrent imports do not both fail.
-    pub async fn record_markers(self) -> Result<()> {
-        for (client, marker) in self.0 {
-            let result = client.send_transfer(&marker).await;
-            ensure!(
-                !result.as_ref().is_err_and(|error| error.has_code(ProblemCode::IdConflict)),
-                "another file is being imported under the same --label"
-            );
-            result.context("cannot record the --label")?;
-        }
-        Ok(())
-    }
+fn format_file_note(ids: impl Iterator<Item = Uuid>) -> String {
+    format!("file {:032x}", compute_file_digest(ids))
 }

@@ -2,19 +2,22 @@
 
 use std::{
     collections::BTreeMap,
+    fs::{self, File},
     io::{self, BufWriter, Write},
+    os::{fd::AsFd, unix::fs::MetadataExt},
 };
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use serde::Serialize;
 use zledger_client::api::{OutcomeStatus, Position, escape_formulas};
 
-use super::{FileArguments, Item, Rows, sender::RowResult};
+use super::{FileArguments, Item, Rows, receipts::ReceiptFile, sender::RowResult};
 use crate::escape::{EscapingWriter, Notation};
 
 pub struct Reporter {
     output: BufWriter<EscapingWriter<Box<dyn Write>>>,
     is_json: bool,
+    receipts: Option<ReceiptFile>,
 }
 
 #[derive(Serialize)]
@@ -30,13 +33,15 @@ struct ResultRow<'a, T> {
 }
 
 impl Reporter {
-    /// Creates the output file, so that a bad path fails before any row is sent.
+    /// Creates the output files, so that a bad path fails before anything is sent.
     pub fn open(arguments: &FileArguments, is_json: bool) -> Result<Self> {
-        let input_path = arguments.file.canonicalize().ok();
-        for path in arguments.results.iter().chain(&arguments.receipts) {
-            let is_input = input_path.is_some() && path.canonicalize().ok() == input_path;
-            ensure!(!is_input, "{} is both the input and an output", path.display());
-        }
+        // This file must exist before it can be compared with the others.
+        let receipts = arguments.receipts.as_ref().filter(|_| !arguments.dry_run).map(|path| {
+            let file = ReceiptFile::open(path);
+            file.with_context(|| format!("cannot open {}; nothing was sent", path.display()))
+        });
+        let receipts = receipts.transpose()?;
+        check_files_differ(arguments)?;
         let output: Box<dyn Write> = match &arguments.results {
             Some(path) => {
                 Box::new(zledger_config::create_private_file(path).with_context(|| {
@@ -50,7 +55,15 @@ impl Reporter {
             (false, None) => Notation::choose_for_csv_on_stdout(),
             (false, Some(_)) => Notation::Verbatim,
         };
-        Ok(Self { output: BufWriter::new(EscapingWriter::new(output, notation)), is_json })
+        Ok(Self {
+            output: BufWriter::new(EscapingWriter::new(output, notation)),
+            is_json,
+            receipts,
+        })
+    }
+
+    pub fn get_receipt_file(&self) -> Option<&ReceiptFile> {
+        self.receipts.as_ref()
     }
 
     pub fn write_results<T: Item>(mut self, rows: &Rows<T>, results: &[RowResult]) -> Result<()> {
@@ -111,13 +124,38 @@ impl<'a, T> ResultRow<'a, T> {
             RowResult::Recorded(status, reason, position) => {
                 (status.to_string(), reason.map(|it| it.to_string()), Some(position))
             }
+            RowResult::AlreadyImported(position) => {
+                ("already_imported".into(), None, Some(position))
+            }
             RowResult::Valid => ("valid".into(), None, None),
+            RowResult::Expired => ("expired".into(), None, None),
             RowResult::Conflict => ("id_conflict".into(), None, None),
             RowResult::Unknown(cause) => ("unknown".into(), Some(cause.to_string()), None),
             RowResult::NotSent(cause) => ("not_sent".into(), Some(cause.to_string()), None),
         };
         Self { line, item, status, reason, position }
     }
+}
+
+/// Compares inodes, because links give one file several paths.
+fn check_files_differ(arguments: &FileArguments) -> Result<()> {
+    let results = match &arguments.results {
+        Some(path) => fs::metadata(path),
+        None => io::stdout().as_fd().try_clone_to_owned().and_then(|it| File::from(it).metadata()),
+    };
+    let mut names = BTreeMap::new();
+    for (name, metadata) in [
+        ("the input", fs::metadata(&arguments.file).ok()),
+        ("the results", results.ok()),
+        ("the receipts", arguments.receipts.as_ref().and_then(|path| fs::metadata(path).ok())),
+    ] {
+        if let Some(metadata) = metadata.filter(fs::Metadata::is_file)
+            && let Some(other_name) = names.insert((metadata.dev(), metadata.ino()), name)
+        {
+            bail!("{other_name} and {name} are the same file; nothing was sent");
+        }
+    }
+    Ok(())
 }
 
 /// Keeps the kind of an I/O error, which the library's own conversion hides.
@@ -136,6 +174,7 @@ pub fn check_results(lines: &[u64], results: &[RowResult]) -> Result<()> {
             RowResult::Unknown(cause) | RowResult::NotSent(cause) => {
                 bail!("the import is unfinished from line {line} on; run it again: {cause}")
             }
+            RowResult::Expired => bail!("the deadline on line {line} has expired"),
             RowResult::Valid
             | RowResult::Recorded(OutcomeStatus::Settled | OutcomeStatus::Held, ..) => {}
             _ => failed_line = failed_line.or(Some(line)),

@@ -2,44 +2,47 @@
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
-    path::Path,
     rc::Rc,
+    sync::LazyLock,
 };
 
 use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 use zledger_client::{
     Client, Error, Origin,
     api::{
-        BatchReply, BatchResult, MAX_BATCH_ITEMS, OutcomeStatus, Position, Problem, ProblemCode,
-        Reason, Transfer, TransferRequest, Uuid,
+        BatchResult, MAX_BATCH_ITEMS, OutcomeStatus, Position, Problem, Reason, Transfer,
+        TransferRequest, Uuid,
     },
 };
 use zledger_types::{BankId, Genesis, Limit};
 
-use super::{FileArguments, Item, Options, Rows, receipts::ReceiptFile};
+use super::{Item, Options, Rows, receipts::ReceiptFile};
+
+/// A shorter wait at a rate limit is not reported.
+const MIN_REPORTED_WAIT_SECONDS: u32 = 3;
+
+/// Lets a message interrupt whichever bar is drawn.
+static PROGRESS_BARS: LazyLock<MultiProgress> = LazyLock::new(MultiProgress::new);
 
 /// What became of one row.
 #[derive(Clone)]
 pub enum RowResult {
     /// `--dry-run` accepted it.
     Valid,
+    /// `--dry-run` found that its deadline has passed.
+    Expired,
     /// The ledger recorded this outcome.
     Recorded(OutcomeStatus, Option<Reason>, Position),
+    /// The file was refused, and an earlier import has paid this row.
+    AlreadyImported(Position),
     /// Its id was used for other content.
     Conflict,
     /// It may have taken effect. The text is the cause.
     Unknown(Rc<str>),
     /// This run has not changed the ledger for it. The text is the cause.
     NotSent(Rc<str>),
-}
-
-impl RowResult {
-    /// Returns whether repeating the import would tell nothing more about whether the row is paid.
-    pub fn is_definite(&self) -> bool {
-        !matches!(self, Self::Unknown(_) | Self::NotSent(_))
-    }
 }
 
 /// The rows of one bank and region, which keep their order.
@@ -68,6 +71,7 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
                     let session = options.open_owner_session(account);
                     let context = || format!("line {}; nothing was sent", rows.lines[index]);
                     let client = session.with_context(context)?.client;
+                    let client = client.with_timeout_restart(accept_rate_limit_wait);
                     let (region, bank) = prefix.split_once(':').expect("it was validated");
                     let (region, bank) = (region.to_owned(), bank.parse()?);
                     entry.insert(PriorityClass { client, region, bank, row_indexes: Vec::new() })
@@ -83,15 +87,10 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
     }
 
     /// Returns the results in the order of the rows.
-    pub async fn send_rows(&self, arguments: &FileArguments) -> Result<Vec<RowResult>> {
+    pub async fn send_rows(&self, receipts: Option<&ReceiptFile>) -> Result<Vec<RowResult>> {
         let mut results = vec![RowResult::Valid; self.items.len()];
-        if arguments.dry_run {
-            return Ok(results);
-        }
-        let receipts = arguments.receipts.as_deref().map(open_receipt_file).transpose()?;
         let progress = self.create_progress_bar("Sending");
-        let sends =
-            self.lanes.iter().map(|it| self.send_partition(it, receipts.as_ref(), &progress));
+        let sends = self.lanes.iter().map(|lane| self.send_partition(lane, receipts, &progress));
         for (lane, partition_results) in self.lanes.iter().zip(try_join_all(sends).await?) {
             for (&index, result) in lane.row_indexes.iter().zip(partition_results) {
                 results[index] = result;
@@ -107,10 +106,11 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
         receipts: Option<&ReceiptFile>,
         progress: &ProgressBar,
     ) -> Result<Vec<RowResult>> {
-        let mut results = Vec::with_capacity(lane.row_indexes.len());
-        for indexes in lane.row_indexes.chunks(MAX_BATCH_ITEMS) {
-            let items: Vec<_> = indexes.iter().map(|&index| self.items[index].clone()).collect();
-            let reply = match send_within_limits(&lane.client, &items, progress).await {
+        let lane_items: Vec<_> = lane.row_indexes.iter().map(|&index| &self.items[index]).collect();
+        let mut results = Vec::with_capacity(lane_items.len());
+        for items in split_into_batches(lane, &lane_items).await {
+            let items: Vec<_> = items.iter().copied().cloned().collect();
+            let reply = match T::send_batch(&lane.client, &items).await {
                 Ok(reply) => reply,
                 Err(error) => {
                     let cause: Rc<str> = error.to_string().into();
@@ -118,19 +118,23 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
                         results
                             .resize(results.len() + items.len(), RowResult::Unknown(cause.clone()));
                     }
-                    results.resize(lane.row_indexes.len(), RowResult::NotSent(cause));
+                    results.resize(lane_items.len(), RowResult::NotSent(cause));
                     break;
                 }
             };
-            if let Some(file) = receipts.filter(|_| !reply.receipts.is_empty()) {
+            results.extend(reply.results.iter().map(|result| match result {
+                BatchResult::Recorded(it) => {
+                    RowResult::Recorded(it.status, it.reason, it.position.clone())
+                }
+                BatchResult::Failed { .. } => RowResult::Conflict,
+            }));
+            if let Some(file) = receipts
+                && reply.results.iter().any(|result| matches!(result, BatchResult::Recorded(_)))
+            {
                 file.append_reply(&reply)
                     .context("cannot write to the --receipts file; run the import again")?;
             }
-            results.extend(reply.results.into_iter().map(|result| match result {
-                BatchResult::Recorded(it) => RowResult::Recorded(it.status, it.reason, it.position),
-                BatchResult::Failed { .. } => RowResult::Conflict,
-            }));
-            progress.inc(items.len() as u64);
+            progress.inc(reply.results.len() as u64);
         }
         Ok(results)
     }
@@ -139,6 +143,7 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
     fn create_progress_bar(&self, message: &'static str) -> ProgressBar {
         let style = ProgressStyle::with_template("{msg} {wide_bar} {human_pos}/{human_len} {eta}");
         let progress = ProgressBar::new(self.items.len() as u64).with_message(message);
+        let progress = PROGRESS_BARS.add(progress);
         progress.with_style(style.expect("a constant")).with_finish(ProgressFinish::AndClear)
     }
 }
@@ -164,65 +169,84 @@ impl Sender<'_, TransferRequest> {
         Ok(())
     }
 
-    /// Returns the indexes of the rows whose ids the ledger has recorded.
-    pub async fn find_recorded_rows(&self) -> Result<Vec<usize>> {
+    /// Returns the position of each row whose id the ledger has recorded, by the row's index.
+    pub async fn find_recorded_rows(&self) -> Result<BTreeMap<usize, Position>> {
+        self.find_transfers(|index| Some(self.items[index].id), |_, _| true).await
+    }
+
+    /// Looks up the id that `get_id` returns for the index of each row. Returns the position of each
+    /// transfer that `is_match` accepts, by that index.
+    pub async fn find_transfers(
+        &self,
+        get_id: impl Fn(usize) -> Option<Uuid>,
+        is_match: impl Fn(usize, &Transfer) -> bool,
+    ) -> Result<BTreeMap<usize, Position>> {
         let progress = self.create_progress_bar("Looking for earlier imports");
         let searches = self.lanes.iter().map(async |lane| {
-            let mut recorded_indexes = Vec::new();
-            for indexes in lane.row_indexes.chunks(MAX_BATCH_ITEMS) {
-                let ids: Vec<_> = indexes.iter().map(|&index| self.items[index].id).collect();
+            let mut positions = Vec::new();
+            for chunk in lane.row_indexes.chunks(MAX_BATCH_ITEMS) {
+                let (indexes, ids): (Vec<_>, Vec<_>) =
+                    chunk.iter().filter_map(|&index| Some((index, get_id(index)?))).unzip();
                 let transfers = lookup_sent_transfers(&lane.client, &lane.region, &ids).await?;
-                let pairs = indexes.iter().zip(transfers);
-                recorded_indexes.extend(pairs.filter_map(|(&index, found)| found.map(|_| index)));
-                progress.inc(ids.len() as u64);
+                positions.extend(indexes.into_iter().zip(transfers).filter_map(
+                    |(index, found)| {
+                        Some((index, found.filter(|it| is_match(index, it))?.position))
+                    },
+                ));
+                progress.inc(chunk.len() as u64);
             }
-            anyhow::Ok(recorded_indexes)
+            anyhow::Ok(positions)
         });
-        Ok(try_join_all(searches).await?.concat())
+        Ok(try_join_all(searches).await?.into_iter().flatten().collect())
     }
 }
 
-/// Looks up transfers that the client's bank sent from `region`. It names the source region only if
-/// it must, because a replica of release 0.1.0 refuses that.
+/// Keeps each batch within half of the bank's share of an empty outbox. The replica refuses a batch
+/// beyond that share however long its sender waits.
+async fn split_into_batches<'a, 'b, T: Item>(
+    lane: &PriorityClass,
+    items: &'a [&'b T],
+) -> Vec<&'a [&'b T]> {
+    let mut max_hold_count = MAX_BATCH_ITEMS;
+    // A region that does not answer also fails the first batch, which reports the cause.
+    if items.iter().filter(|item| item.is_cross_region()).nth(1).is_some()
+        && let Ok(status) = lane.client.get_status(&lane.region).await
+        && let Some(capacity) = status.links.values().map(|link| link.max_buffered_count).min()
+    {
+        max_hold_count = (capacity / 4).clamp(1, MAX_BATCH_ITEMS as u64) as usize;
+    }
+    let (mut batches, mut remaining) = (Vec::new(), items);
+    while !remaining.is_empty() {
+        let max_length = remaining.len().min(MAX_BATCH_ITEMS);
+        let mut hold_indexes = (0..max_length).filter(|&index| remaining[index].is_cross_region());
+        batches
+            .extend(remaining.split_off(..hold_indexes.nth(max_hold_count).unwrap_or(max_length)));
+    }
+    batches
+}
+
+/// Looks up transfers that the client's bank sent from `region`.
 pub async fn lookup_sent_transfers(
     client: &Client,
     region: &str,
     ids: &[Uuid],
 ) -> Result<Vec<Option<Transfer>>, Error> {
-    let transfers = match client.lookup_transfers(region, ids, None).await {
-        Err(error) if error.has_code(ProblemCode::AmbiguousId) => {
-            let origin = Origin { bank: None, source_region: Some(region) };
-            client.lookup_transfers(region, ids, origin).await
-        }
-        result => result,
-    };
-    let is_sent = |transfer: &Transfer| transfer.debit_account.get_region() == region;
-    Ok(transfers?.into_iter().map(|transfer| transfer.filter(is_sent)).collect())
-}
-
-/// Sends a batch, and waits for a rate limit for as long as that takes, whatever the timeout.
-async fn send_within_limits<T: Item>(
-    client: &Client,
-    items: &[T],
-    progress: &ProgressBar,
-) -> Result<BatchReply<T::Id>, Error> {
-    let rate_limits = [Limit::WriteBurst, Limit::RejectionBurst, Limit::PeakWritesPerSecond];
-    loop {
-        let result = T::send_batch(client, items).await;
-        let Some(problem @ Problem { limit: Some(name), retry_after_seconds: Some(seconds), .. }) =
-            result.as_ref().err().and_then(Error::get_problem)
-        else {
-            return result;
-        };
-        if !rate_limits.iter().any(|limit| limit.get_name() == name) {
-            return result;
-        }
-        progress.suspend(|| eprintln!("waiting for {seconds} s: {}", problem.detail));
-        tokio::time::sleep(std::time::Duration::from_secs((*seconds).into())).await;
+    if ids.is_empty() {
+        return Ok(Vec::new());
     }
+    let origin = Origin { bank: None, source_region: Some(region) };
+    client.lookup_transfers(region, ids, origin).await
 }
 
-fn open_receipt_file(path: &Path) -> Result<ReceiptFile> {
-    let file = ReceiptFile::open(path);
-    file.with_context(|| format!("cannot open {}; nothing was sent", path.display()))
+/// Returns whether `problem` is a rate limit, which an import waits for whatever its timeout is.
+fn accept_rate_limit_wait(problem: &Problem) -> bool {
+    let rate_limits = [Limit::WriteBurst, Limit::RejectionBurst, Limit::PeakWritesPerSecond];
+    let Problem { limit: Some(name), retry_after_seconds: Some(seconds), .. } = problem else {
+        return false;
+    };
+    let is_rate_limit = rate_limits.iter().any(|limit| limit.get_name() == name);
+    if is_rate_limit && *seconds >= MIN_REPORTED_WAIT_SECONDS {
+        PROGRESS_BARS.suspend(|| eprintln!("waiting for {seconds} s: {}", problem.detail));
+    }
+    is_rate_limit
 }

@@ -4,7 +4,7 @@
 //! inferred from the data rows, and no cell with content is dropped unless the user names its
 //! column.
 
-use std::{fs::File, io::Read, path::Path};
+use std::{borrow::Cow, fs::File, io::Read, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::{ReaderBuilder, StringRecord};
@@ -31,6 +31,14 @@ pub struct Table<'a, const N: usize> {
     leading_count: usize,
     header: StringRecord,
     indexes: [Option<usize>; N],
+}
+
+struct Row<'a> {
+    line: u64,
+    untrimmed: &'a StringRecord,
+    trimmed: &'a StringRecord,
+    /// The row as the file has it.
+    text: &'a str,
 }
 
 /// Reads `path` as text in the encoding with the WHATWG label `label`.
@@ -72,22 +80,45 @@ impl<'a, const N: usize> Table<'a, N> {
         self.indexes[column_index].is_some()
     }
 
-    /// Calls `visit` with the line number and cells of each row that is not empty. The cell of an
-    /// absent column is empty. The error lists the first rows that failed.
+    /// Returns the index of the known column in which the file ends, unless a line end or a
+    /// quotation mark shows that its last cell is complete.
+    pub fn find_unterminated_column(&self) -> Option<usize> {
+        let last_line = self.text.rsplit(['\r', '\n']).next()?.trim_end();
+        if is_blank(&last_line.replace(char::from(self.delimiter), "")) || last_line.ends_with('"')
+        {
+            return None;
+        }
+        self.indexes.iter().position(|&index| index == Some(self.header.len() - 1))
+    }
+
+    /// Calls `visit` with the line number and trimmed cells of each row that is not empty. The cell
+    /// of an absent column is empty. The error lists the first rows that failed.
     pub fn visit_rows(&self, mut visit: impl FnMut(u64, [&str; N]) -> Result<()>) -> Result<()> {
-        self.visit_records(|line, record, _| visit(line, self.select_cells(record)))
+        self.visit_records(|row| visit(row.line, self.select_cells(row.trimmed)))
+    }
+
+    /// Like [`Self::visit_rows`], and also passes the cells before they were trimmed.
+    pub fn visit_untrimmed_rows(
+        &self,
+        mut visit: impl FnMut(u64, [&str; N], [&str; N]) -> Result<()>,
+    ) -> Result<()> {
+        self.visit_records(|row| {
+            visit(row.line, self.select_cells(row.trimmed), self.select_cells(row.untrimmed))
+        })
     }
 
     /// Calls `visit` with a row's cells and with the text of its cell in `column_index` joined to
-    /// either neighbor, if no quotation mark separates the two.
+    /// either neighbor, if only a comma separates the two.
     pub fn visit_unquoted_pairs(
         &self,
         column_index: usize,
         mut visit: impl FnMut([&str; N], &str) -> Result<()>,
     ) -> Result<()> {
-        let Some(index) = self.indexes[column_index] else { return Ok(()) };
+        let Some(index) = self.indexes[column_index].filter(|_| self.delimiter == b',') else {
+            return Ok(());
+        };
         let delimiter = char::from(self.delimiter);
-        self.visit_records(|_, record, text| {
+        self.visit_records(|Row { untrimmed: record, trimmed, text, .. }| {
             for left_index in index.saturating_sub(1)..=index {
                 let (left, Some(right)) = (&record[left_index], record.get(left_index + 1)) else {
                     continue;
@@ -96,7 +127,7 @@ impl<'a, const N: usize> Table<'a, N> {
                     && right.trim_start().starts_with(|it: char| it.is_ascii_digit());
                 if is_between_digits && text.contains(&format!("{left}{delimiter}{right}")) {
                     let pair = format!("{}{delimiter}{}", left.trim(), right.trim());
-                    visit(self.select_cells(record), &pair)?;
+                    visit(self.select_cells(trimmed), &pair)?;
                 }
             }
             Ok(())
@@ -107,11 +138,9 @@ impl<'a, const N: usize> Table<'a, N> {
         self.indexes.map(|index| index.and_then(|it| record.get(it)).unwrap_or(""))
     }
 
-    /// Calls `visit` with the line number, the cells and the text of each row that is not empty.
-    fn visit_records(
-        &self,
-        mut visit: impl FnMut(u64, &StringRecord, &str) -> Result<()>,
-    ) -> Result<()> {
+    /// Calls `visit` with each row that is not empty.
+    fn visit_records(&self, mut visit: impl FnMut(Row) -> Result<()>) -> Result<()> {
+        let mut trimmed = StringRecord::new();
         let (mut errors, mut error_count) = (String::new(), 0);
         let (mut reader, mut record) =
             (open_reader(self.text, self.delimiter), StringRecord::new());
@@ -120,14 +149,17 @@ impl<'a, const N: usize> Table<'a, N> {
             reader.read_record(&mut record)?;
         }
         while reader.read_record(&mut record)? {
-            if record.iter().all(is_blank) {
-                continue;
-            }
             let line = lines.find_line(&record);
             let start = record.position().expect("the record was read").byte() as usize;
             let text = &self.text[start..reader.position().byte() as usize];
-            if let Err(error) = self.check_shape(&record).and_then(|()| visit(line, &record, text))
-            {
+            let trim_result = trim_cells(&record, text, &mut trimmed);
+            let result = if record.iter().all(is_blank) {
+                trim_result
+            } else {
+                let row = Row { line, untrimmed: &record, trimmed: &trimmed, text };
+                self.check_shape(&record).and(trim_result).and_then(|()| visit(row))
+            };
+            if let Err(error) = result {
                 error_count += 1;
                 if error_count <= MAX_REPORTED_ERROR_COUNT {
                     errors += &format!("\n  line {line}: {error:#}");
@@ -182,7 +214,11 @@ impl<'a, const N: usize> Table<'a, N> {
         };
         let records = open_reader(self.text, self.delimiter).into_records();
         for record in records.take(self.leading_count - 1) {
-            if let Some(cell) = record?.iter().find(is_account_id) {
+            // The rows may be of another export, with another delimiter.
+            let is_separator = |it: char| it == '"' || DELIMITERS.map(char::from).contains(&it);
+            if let Some(cell) =
+                record?.iter().flat_map(|it| it.split(is_separator)).find(is_account_id)
+            {
                 bail!("a row above the header has the account {cell:?}; is it a title or data?");
             }
         }
@@ -196,7 +232,7 @@ impl<'a, const N: usize> Table<'a, N> {
         ensure!(
             actual == expected,
             "the row has {actual} cells and the header has {expected}; a cell that contains \
-             {delimiter:?} needs quotation marks"
+             {delimiter:?} needs quotation marks, with no space before them"
         );
         for (name, cell) in self.header.iter().zip(record) {
             if is_blank(name) && !is_blank(cell) {
@@ -212,13 +248,54 @@ impl<'a, const N: usize> Table<'a, N> {
     }
 }
 
-/// Parses `cell` without its surrounding white space. An error names `column` and the cell.
+/// Sets `trimmed` to the cells of `record` without their surrounding white space.
+///
+/// Fails unless `text` is an encoding of `record`. The reader reports no malformed quoting: it ends
+/// an open cell at the end of the file, and appends what follows a closing quotation mark.
+fn trim_cells(record: &StringRecord, text: &str, trimmed: &mut StringRecord) -> Result<()> {
+    trimmed.clear();
+    let mut rest = text.trim_start_matches(['\r', '\n']);
+    for cell in record {
+        let mut length = cell.len();
+        if rest.starts_with('"') {
+            let quoted = format!("\"{}\"", cell.replace('"', "\"\""));
+            if !rest.starts_with(&quoted) {
+                let cause = match quoted.starts_with(rest) {
+                    true => "a quotation mark is unclosed",
+                    false => "text follows the closing quotation mark",
+                };
+                bail!("{cause} in the cell {}", quote_cell(cell));
+            }
+            length = quoted.len();
+            trimmed.push_field(cell.trim());
+        } else {
+            let value = trim_unquoted_cell(cell);
+            let cause = "a quotation mark is unclosed, or has a space before it,";
+            trimmed.push_field(&value.with_context(|| format!("{cause} in {}", quote_cell(cell)))?);
+        }
+        rest = rest.get(length + 1..).unwrap_or("");
+    }
+    Ok(())
+}
+
+/// The reader takes a quotation mark behind white space as text, so this removes such quoting.
+/// Returns `None` if the mark is unclosed.
+pub fn trim_unquoted_cell(cell: &str) -> Option<Cow<'_, str>> {
+    let cell = cell.trim();
+    let Some(rest) = cell.strip_prefix('"') else { return Some(cell.into()) };
+    match rest.strip_suffix('"').filter(|inner| !inner.replace("\"\"", "").contains('"')) {
+        Some(inner) => Some(inner.trim().replace("\"\"", "\"").into()),
+        None => (rest.matches('"').count() % 2 == 1).then_some(cell.into()),
+    }
+}
+
+/// Parses `cell`. An error names `column` and the cell.
 pub fn parse_cell<T, E: Into<anyhow::Error>>(
     column: &str,
     cell: &str,
     parse: impl FnOnce(&str) -> Result<T, E>,
 ) -> Result<T> {
-    parse(cell.trim()).map_err(|error| anyhow!("{column} = {}: {}", quote_cell(cell), error.into()))
+    parse(cell).map_err(|error| anyhow!("{column} = {}: {}", quote_cell(cell), error.into()))
 }
 
 pub fn is_blank(cell: &str) -> bool {
@@ -263,7 +340,10 @@ fn find_declared_delimiter(text: &str) -> Option<u8> {
 }
 
 fn normalize_name(name: &str) -> String {
-    name.trim().to_lowercase().replace([' ', '\u{a0}', '-'], "_")
+    trim_unquoted_cell(name)
+        .unwrap_or(name.into())
+        .to_lowercase()
+        .replace([' ', '\u{a0}', '-'], "_")
 }
 
 fn open_reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {
@@ -304,12 +384,49 @@ mod tests {
     }
 
     #[test]
+    fn every_cell_is_trimmed_and_unquoted_alike() {
+        let read_reference = |cell| {
+            read_rows(&format!("debit_account, \"amount\", reference\nsg:1:1 , \"5\",{cell}\n"))
+        };
+        for (cell, expected) in [
+            (" Invoice 17\t", "Invoice 17"),
+            ("\u{a0}a  b", "a  b"),
+            (r#" "Rent" "#, "Rent"),
+            (r#"" Rent ""#, "Rent"),
+            (r#" "a ""b""""#, r#"a "b""#),
+            (r#"" ""Rent""""#, r#""Rent""#),
+            (r#" "a" and "b""#, r#""a" and "b""#),
+            (r#" 5" nails"#, r#"5" nails"#),
+            (r#" """#, ""),
+        ] {
+            assert_eq!(read_reference(cell).unwrap(), [format!("2 sg:1:1/5/{expected}")], "{cell}");
+        }
+        for (cell, expected) in [(r#" "Ren"#, "is unclosed"), (r#" "a, b""#, "no space before")] {
+            let error = read_reference(cell).unwrap_err().to_string();
+            assert!(error.contains(expected), "{cell}: {error}");
+        }
+    }
+
+    #[test]
+    fn file_that_ends_inside_a_quoted_cell_is_refused() {
+        let header = "debit_account,reference,amount\r\n";
+        let row = r#""sg:1:1","a ""b""","12,500.00""#;
+        let expected = r#"2 sg:1:1/12,500.00/a "b""#;
+        assert_eq!(read_rows(&format!("{header}{row}")).unwrap(), [expected]);
+        for length in (1..row.len()).filter(|&length| !row[..length].ends_with("\",")) {
+            assert!(read_rows(&format!("{header}{}", &row[..length])).is_err(), "{length}");
+        }
+    }
+
+    #[test]
     fn each_ambiguous_layout_is_named() {
         for (text, expected) in [
             ("", "is a header with debit_account, amount"),
             ("debit_account,amount,Amount\n", "two columns for amount"),
             ("debit_account,amount,refrence\n", "--ignore-column \"refrence\""),
             ("sg:1:1,5\ndebit_account,amount\n", "above the header"),
+            ("debit_account;amount\nsg:1:1;5\ndebit_account,amount\n", "above the header"),
+            ("5\t\"sg:1:1\"\ndebit_account;amount\n", "above the header"),
             ("debit_account,amount,reference\nsg:1:1,1,50,\n", "line 2: the row has 4 cells"),
             ("debit_account,amount,\nsg:1:1,1,50\n", "\"50\" is in a column without a name"),
             ("debit_account,amount,note\nsg:1:1,1,\"a\nsg:1:1,2,b\n", "quotation mark unclosed"),

@@ -1,6 +1,6 @@
 //! `zledger transfer import`.
 
-use std::{collections::HashMap, path::PathBuf};
+use std::collections::HashMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -14,16 +14,19 @@ use zledger_types::{Genesis, MAX_REFERENCE_BYTES};
 use super::{
     FileArguments, Item, Options, Rows,
     amount::{DecimalSeparator, SeparatorEvidence, check_not_scientific, is_amount, parse_amount},
-    derived_ids::{IdDeriver, UnfinishedMarker, check_rows_are_new, check_rows_are_unchanged},
+    completeness::{ControlTotal, check_last_cell, check_totals},
+    derived_ids::{NO_LABEL, assign_ids, compute_id},
     earlier_debits::SearchArguments,
-    labels::{LabeledImport, NewMarkers},
+    labels::LabeledImport,
     load_genesis, parse_account, parse_currency,
+    repetitions::{PaidRows, RepetitionCheck},
     report::{Reporter, check_results},
     sender::{RowResult, Sender},
     table::{Column, Table, is_blank, parse_cell},
+    untrimmed::UntrimmedReferences,
 };
 
-const COLUMNS: [Column; 7] = [
+pub(super) const COLUMNS: [Column; 7] = [
     Column { names: &["id"], is_required: false },
     Column { names: &["debit_account"], is_required: true },
     Column { names: &["credit_account"], is_required: true },
@@ -41,88 +44,128 @@ pub struct Arguments {
     file: FileArguments,
     /// The decimal separator of the amounts [default: the one that they show]
     #[arg(long, value_enum)]
-    decimal_separator: Option<DecimalSeparator>,
-    /// Without an id column: a name for this set of payments, such as payroll-2027-03. A row is
-    /// paid once for each label
+    pub(super) decimal_separator: Option<DecimalSeparator>,
+    /// Refuse the file unless its amounts in this currency have this sum, as in EUR=1234.50. Repeat
+    /// it for each currency
+    #[arg(long, value_name = "CURRENCY=AMOUNT")]
+    pub(super) total: Vec<ControlTotal>,
+    /// Required without an id column: a name for this set of payments, such as payroll-2027-03.
+    /// Pass the same one to run the import again
     #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     label: Option<String>,
-    /// Without an id column: rows that the label's earlier file lacked, or that resemble earlier
-    /// ones, are further payments
-    #[arg(long)]
-    allow_new_rows: bool,
+    /// With a label: the file is the label's earlier file, with further payments added
+    #[arg(long, requires = "label")]
+    pub(super) allow_new_rows: bool,
+    /// With a label: pay rows again that were imported under another label, or without one
+    #[arg(long, requires = "label")]
+    repeat: bool,
     /// With a label: do not ask this region whether the label was used for its accounts; can be
     /// repeated
     #[arg(long, value_name = "NAME", requires = "label")]
-    skip_region: Vec<String>,
+    pub(super) skip_region: Vec<String>,
     #[command(flatten)]
-    search: SearchArguments,
-    /// Without an id column or a label: rows that were imported before are the same payments
-    #[arg(long, conflicts_with = "label")]
-    resume: bool,
-    /// Without an id column: identical rows are separate payments
+    pub(super) search: SearchArguments,
+    /// With a label: identical rows are separate payments
     #[arg(long)]
     allow_identical_rows: bool,
     /// No row omits a cell, so an amount next to a cell of digits is not one split number
     #[arg(long)]
     no_omitted_cells: bool,
-    /// Where to note an unfinished import [default: client-state, next to the cluster file]
-    #[arg(long, env = "ZLEDGER_STATE_DIRECTORY")]
-    state_directory: Option<PathBuf>,
 }
 
 pub(in crate::client) async fn run(options: &Options, arguments: Arguments) -> Result<()> {
-    let (file, genesis, mut has_ids) = (&arguments.file, load_genesis(options)?, false);
+    let (file, genesis) = (&arguments.file, load_genesis(options)?);
     for name in &arguments.skip_region {
         ensure!(
             genesis.find_region(name).is_some(),
             "--skip-region: the ledger has no region {name:?}"
         );
     }
-    let rows = file.load_rows(&genesis, |text, genesis| {
+    let (label, mut untrimmed) = (arguments.label.as_deref(), UntrimmedReferences::default());
+    let mut rows = file.load_rows(&genesis, |text, genesis| {
         let table = Table::locate(text, &COLUMNS, &file.ignore_column)?;
-        has_ids = table.has_column(ID_COLUMN_INDEX);
-        parse_rows(&table, genesis, &arguments)
+        parse_rows(&table, genesis, &arguments, &mut untrimmed)
     })?;
+    let unlabeled_ids = label.map(|_| untrimmed.derive_unlabeled_ids(&rows.items));
+    untrimmed.restore_recorded(options, label, &mut rows).await.context("nothing was sent")?;
     let sender = Sender::new(options, &rows)?;
     sender.check_payee_banks(&genesis, &rows.lines).await.context("nothing was sent")?;
-    let marker = (!has_ids && arguments.label.is_none()).then(|| {
-        let directory = options.get_state_directory(arguments.state_directory.clone());
-        UnfinishedMarker::locate(&directory.join(genesis.id().to_string()), &rows.items)
-    });
-    if marker.as_ref().is_some_and(|marker| !marker.is_recent()) {
-        let recorded_indexes = sender.find_recorded_rows().await.context("nothing was sent")?;
-        if !arguments.resume {
-            check_rows_are_new(&rows, &recorded_indexes)?;
+    let mut labeled = None;
+    if let Some((label, unlabeled_ids)) = label.zip(unlabeled_ids.as_ref()) {
+        let import = LabeledImport::new(label, &arguments, &genesis, &sender, &rows);
+        let (recorded, markers) = import.check_rows().await.context("nothing was sent")?;
+        let mut check =
+            RepetitionCheck::new(label, &genesis, &sender, &rows, unlabeled_ids, recorded);
+        if !arguments.repeat
+            && let Some(paid_rows) =
+                check.find_unlabeled_rows().await.context("nothing was sent")?
+        {
+            return refuse_paid_rows(Reporter::open(file, options.json)?, &rows, paid_rows);
         }
-        if !arguments.allow_new_rows {
-            check_rows_are_unchanged(&sender, &rows, &recorded_indexes, &arguments.search).await?;
-        }
-    }
-    let mut label_markers = NewMarkers::default();
-    if let Some(label) = &arguments.label {
-        let import = LabeledImport::new(label, &sender, &rows);
-        let Arguments { allow_new_rows, skip_region, search, .. } = &arguments;
-        let result = import.check_rows(&genesis, *allow_new_rows, skip_region, search).await;
-        label_markers = result.context("nothing was sent")?;
+        let search = &arguments.search;
+        check.check_labels(search, arguments.repeat).await.context("nothing was sent")?;
+        labeled = Some((import, markers, check));
     }
     let reporter = Reporter::open(file, options.json)?;
-    if !file.dry_run {
-        label_markers.record_markers().await.context("no row was sent")?;
-    }
-    let marker = marker.filter(|_| !file.dry_run);
-    marker.as_ref().map(UnfinishedMarker::create).transpose()?;
-    let results = sender.send_rows(file).await?;
+    let results = if file.dry_run {
+        predict_results(&sender, &rows).await?
+    } else {
+        if let Some((import, markers, check)) = labeled {
+            import.record_markers(markers).await.context("no row was sent")?;
+            check.record_markers(arguments.repeat).await.context("no row was sent")?;
+        }
+        sender.send_rows(reporter.get_receipt_file()).await?
+    };
     reporter.write_results(&rows, &results)?;
-    if results.iter().all(RowResult::is_definite) {
-        marker.map(UnfinishedMarker::remove).transpose()?;
-    }
     check_results(&rows.lines, &results)
+}
+
+/// Lists which rows are paid, so that the user can import the others, and fails.
+fn refuse_paid_rows(
+    reporter: Reporter,
+    rows: &Rows<TransferRequest>,
+    paid: PaidRows,
+) -> Result<()> {
+    let mut results = vec![RowResult::NotSent("the file was refused".into()); rows.items.len()];
+    for (index, position) in paid.positions {
+        results[index] = RowResult::AlreadyImported(position);
+    }
+    reporter.write_results(rows, &results)?;
+    bail!(
+        "{} of {} rows, from line {} on, were paid by an import without a label; nothing was sent.\n  \
+         If they are the same payments, import only the rows that the results list as not_sent, \
+         under a new --label.\n  \
+         If they are further payments, pass --repeat.",
+        paid.unlabeled_count,
+        rows.items.len(),
+        rows.lines[paid.first_unlabeled_index]
+    )
+}
+
+/// Returns the results of `--dry-run`. The deadline of a row that is recorded no longer matters.
+async fn predict_results(
+    sender: &Sender<'_, TransferRequest>,
+    rows: &Rows<TransferRequest>,
+) -> Result<Vec<RowResult>> {
+    let now = Timestamp::now();
+    let is_expired = |row: &TransferRequest| row.deadline.is_some_and(|deadline| deadline < now);
+    let mut results = vec![RowResult::Valid; rows.items.len()];
+    if rows.items.iter().any(is_expired) {
+        let recorded = sender.find_recorded_rows().await?;
+        for (index, row) in rows.items.iter().enumerate() {
+            if is_expired(row) && !recorded.contains_key(&index) {
+                results[index] = RowResult::Expired;
+            }
+        }
+    }
+    Ok(results)
 }
 
 fn parse_rows(
     table: &Table<7>,
     genesis: &Genesis,
     arguments: &Arguments,
+    untrimmed: &mut UntrimmedReferences,
 ) -> Result<Rows<TransferRequest>> {
     let has_ids = table.has_column(ID_COLUMN_INDEX);
     ensure!(!has_ids || arguments.label.is_none(), "--label has no effect with an id column");
@@ -133,20 +176,40 @@ fn parse_rows(
         Some(separator) => Some(separator),
         None => infer_separator(table)?,
     };
-    let mut deriver = IdDeriver::new(arguments.label.as_deref(), arguments.allow_identical_rows);
     let (mut rows, mut first_lines) = (Rows::new(), HashMap::new());
-    table.visit_rows(|line, [id, content @ ..]| {
+    table.visit_untrimmed_rows(|line, [id, content @ ..], [.., untrimmed_reference, _]| {
         let mut transfer = parse_content(content, genesis, separator)?;
         if has_ids {
             transfer.id = parse_cell("id", id, parse_id)?;
             let first_line = *first_lines.entry(transfer.id).or_insert(line);
             ensure!(first_line == line, "the id {} is also on line {first_line}", transfer.id);
-        } else {
-            transfer.id = deriver.derive_id(line, &transfer)?;
+        } else if !arguments.allow_identical_rows {
+            let first_line = *first_lines.entry(compute_id(NO_LABEL, &transfer, 0)).or_insert(line);
+            ensure!(
+                first_line == line,
+                "the row is identical to line {first_line}; remove it if it is a duplicate, or \
+                 pass --allow-identical-rows if it is another payment"
+            );
+        }
+        if !is_blank(untrimmed_reference)
+            && transfer.reference.as_deref() != Some(untrimmed_reference)
+            && check_reference(untrimmed_reference).is_ok()
+        {
+            untrimmed.add_reference(rows.items.len(), untrimmed_reference);
         }
         rows.push_row(line, transfer);
         Ok(())
     })?;
+    check_totals(&rows.items, &arguments.total)?;
+    check_last_cell(table, &rows, arguments)?;
+    match &arguments.label {
+        Some(label) => assign_ids(label, &mut rows.items),
+        None => ensure!(
+            has_ids,
+            "it has no id column, so it needs a --label: a name for this set of payments, such as \
+             payroll-2027-03. Pass the same label whenever you import these payments again"
+        ),
+    }
     Ok(rows)
 }
 
@@ -164,7 +227,7 @@ fn check_amounts_are_whole(table: &Table<7>) -> Result<()> {
 
 fn infer_separator(table: &Table<7>) -> Result<Option<DecimalSeparator>> {
     let mut evidence = SeparatorEvidence::default();
-    table.visit_rows(|line, [_, _, _, amount, ..]| evidence.add_amount(line, amount.trim()))?;
+    table.visit_rows(|line, [_, _, _, amount, ..]| evidence.add_amount(line, amount))?;
     Ok(evidence.get_separator())
 }
 
@@ -179,14 +242,14 @@ fn parse_content(
     ensure!(debit_account != credit_account, "both accounts are {debit_account}");
     let currency = parse_currency(currency)?;
     let amount = parse_cell("amount", amount, |text| parse_amount(text, currency, separator))?;
-    parse_cell("reference", reference, |_| check_reference(reference))?;
+    parse_cell("reference", reference, check_reference)?;
     Ok(TransferRequest {
         id: Uuid::nil(),
         debit_account,
         credit_account,
         amount: currency.format_amount(amount).into(),
         currency: currency.code().into(),
-        reference: (!is_blank(reference)).then(|| reference.to_owned()),
+        reference: (!reference.is_empty()).then(|| reference.to_owned()),
         deadline: parse_cell("deadline", deadline, parse_deadline)?,
     })
 }
@@ -219,6 +282,10 @@ impl Item for TransferRequest {
 
     fn get_account(&self) -> &AccountId {
         &self.debit_account
+    }
+
+    fn is_cross_region(&self) -> bool {
+        self.debit_account.get_region() != self.credit_account.get_region()
     }
 
     fn list_cells(&self) -> Vec<String> {

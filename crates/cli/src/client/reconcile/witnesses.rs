@@ -4,17 +4,28 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-use zledger_client::Client;
-use zledger_client::api::{Checkpoint, Reconciliation, RegionName, ReportSource};
+use zledger_client::api::{Checkpoint, ProblemCode, Reconciliation, RegionName, ReportSource};
+use zledger_client::{Client, Error};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Returns the latest checkpoint of each of `regions` that answers.
-pub(super) async fn fetch_checkpoints(client: &Client, regions: &[String]) -> Vec<Checkpoint> {
-    let client = client.with_timeout(REQUEST_TIMEOUT);
+/// Returns the latest checkpoint of each of `regions` that has one, and the error of each that does
+/// not say whether it has.
+pub(super) async fn fetch_checkpoints(
+    client: &Client,
+    regions: &[String],
+) -> (Vec<Checkpoint>, BTreeMap<String, Error>) {
+    let (mut checkpoints, mut errors) = (Vec::new(), BTreeMap::new());
     let queries = regions.iter().map(|region| client.get_checkpoint(region, None));
-    join_all(queries).await.into_iter().flatten().collect()
+    for (region, result) in regions.iter().zip(join_all(queries).await) {
+        match result {
+            Ok(checkpoint) => checkpoints.push(checkpoint),
+            Err(error) if error.has_code(ProblemCode::NotFound) => {}
+            Err(error) => _ = errors.insert(region.clone(), error),
+        }
+    }
+    (checkpoints, errors)
 }
 
 /// A report is read linearizably, so it is not below a head of a checkpoint that was read earlier.
@@ -39,9 +50,9 @@ pub(super) async fn wait_for_witnesses(
     let deadline = Instant::now() + client.get_timeout();
     let (mut heights, mut advance_time) = (BTreeMap::new(), Instant::now());
     let regions: Vec<_> = report.sources.keys().map(ToString::to_string).collect();
-    let mut pending = report.sources.clone();
+    let (client, mut pending) = (&client.with_timeout(REQUEST_TIMEOUT), report.sources.clone());
     loop {
-        for checkpoint in fetch_checkpoints(client, &regions).await {
+        for checkpoint in fetch_checkpoints(client, &regions).await.0 {
             pending.retain(|region, source| !is_witnessed(&checkpoint, region, source));
             for (region, head) in
                 checkpoint.heads.into_iter().filter(|it| pending.contains_key(&it.0))

@@ -1,55 +1,196 @@
-//! ISO 20022 payments on a ledger of protocol version 1, and after its activation of version 2.
+//! ISO 20022 payments that earlier releases recorded are not paid again.
+//!
+//! The set `0.1.0-payments` was written by release 0.1.0, and `0.3.0-payments` continues it with
+//! releases 0.2.0 and 0.3.0, each at its own protocol version. `saved/VERSION-NAME.xml` has the messages.
 
-use zledger_client::api::{Reason, TransferRequest, Uuid};
+use zledger_client::api::{DebitScope, LinkMode, Reason, TransferRequest, Uuid};
 
 use super::{LOCAL_PAYEE, PAYER, REGIONS, start_set};
 use crate::iso20022::payment::{Payment, format_message, send_message};
-use crate::support::{build_transfer, run_command, wait_until};
+use crate::iso20022::queries::send_query;
+use crate::iso20022::resends::{add_flag, submit_text};
+use crate::support::{TestCluster, build_transfer, run_command, wait_until};
+
+/// Connects the regions, and activates `version`.
+async fn activate_version(cluster: &TestCluster, version: u8) {
+    cluster.controller.set_link(REGIONS, Default::default()).await.unwrap();
+    let command = format!("admin activate-version {version}");
+    wait_until("every region has activated the version", async || {
+        run_command(cluster.get_directory(), &command).await.status.success()
+    })
+    .await;
+}
+
+fn read_message(cluster: &TestCluster, version: u8, name: &str) -> String {
+    let path = cluster.get_directory().join(format!("saved/{version}-{name}.xml"));
+    std::fs::read_to_string(path).unwrap()
+}
+
+/// Returns `message`, in which each payment has a new UETR if `has_uetr`, and otherwise none.
+fn replace_uetrs(message: &str, has_uetr: bool) -> String {
+    let replace_uetr = |part: &str| match part.strip_suffix("</PmtId>") {
+        Some(part) => {
+            let uetr = has_uetr.then(|| format!("<UETR>{}</UETR>", Uuid::new_v4()));
+            format!("{}{}</PmtId>", part.split("<UETR>").next().unwrap(), uetr.unwrap_or_default())
+        }
+        None => part.to_owned(),
+    };
+    message.split_inclusive("</PmtId>").map(replace_uetr).collect()
+}
 
 #[tokio::test]
-async fn payment_keeps_its_outcome_across_the_activation() {
+async fn new_payment_waits_for_version_3() {
     let cluster = start_set("0.1.0", |_| ()).await;
-    cluster.controller.set_link(REGIONS, Default::default()).await.unwrap();
     let bank = cluster.get_client("bank-1");
     let long_id = "\u{20ac}".repeat(35);
-    let format_with_long_id =
-        |payment: &Payment| format_message(&[payment]).replace(">E<", &format!(">{long_id}<"));
-    let [settled, rejected, later] = [1, 2, 4].map(|it| Payment::new(PAYER, LOCAL_PAYEE, it));
+    let payment = Payment::new(PAYER, LOCAL_PAYEE, 1);
+    let message = format_message(&[&payment]).replace(">E<", &format!(">{long_id}<"));
     let id = Uuid::new_v4();
     let reference = Some(format!("X [pacs.008 digest=0123456789abcdef uetr={id}]"));
     let imitation = TransferRequest { id, reference, ..build_transfer(PAYER, LOCAL_PAYEE, 8) };
     let error = bank.send_transfer(&imitation).await.unwrap_err().to_string();
     assert!(error.contains("protocol version 2"), "{error}");
 
-    let mut overdraft_reasons = Vec::new();
-    for is_activated in [false, true] {
-        if is_activated {
-            let activate = async || {
-                run_command(cluster.get_directory(), "admin activate-version 2")
-                    .await
-                    .status
-                    .success()
-            };
-            wait_until("every region has activated version 2", activate).await;
+    for (version, expected_reason, expected_statuses) in [
+        (1, Reason::AccountNotFound, ["PDNG NARR", "PDNG AG09"]),
+        (2, Reason::InsufficientFunds, ["PDNG NARR", "PDNG AG09"]),
+        (3, Reason::InsufficientFunds, ["ACSC"; 2]),
+        (4, Reason::InsufficientFunds, ["ACSC"; 2]),
+    ] {
+        if version > 1 {
+            activate_version(&cluster, version).await;
         }
-        assert_eq!(cluster.send_payments(&[&settled]).await, ["ACSC"]);
-        assert_eq!(cluster.query_status("bank-1", &settled).await, "ACSC");
-        assert_eq!(
-            send_message(bank, format_with_long_id(&rejected)).await.unwrap(),
-            ["RJCT FF01"]
-        );
+        let status = submit_text(&cluster, &message).await;
+        assert_eq!([status, cluster.query_status("bank-1", &payment).await], expected_statuses);
         let overdraft = build_transfer(PAYER, "sg:2:404", 1_000_000);
-        overdraft_reasons.extend(cluster.send_transfer(&overdraft).await.reason);
+        assert_eq!(cluster.send_transfer(&overdraft).await.reason, Some(expected_reason));
     }
-    assert_eq!(overdraft_reasons, [Reason::AccountNotFound, Reason::InsufficientFunds]);
-    assert_eq!(send_message(bank, format_with_long_id(&later)).await.unwrap(), ["ACSC"]);
     cluster.send_transfer(&imitation).await;
     let statement = cluster.run_text(&format!("account statement {PAYER} --format camt053")).await;
     let ids = statement.split("<EndToEndId>").skip(1).map(|rest| rest.split('<').next().unwrap());
-    assert_eq!(Vec::from_iter(ids), ["E", &long_id]);
-    assert_eq!(statement.matches(&format!("<UETR>{}<", settled.uetr)).count(), 1);
+    assert_eq!(Vec::from_iter(ids), [&long_id]);
+    assert_eq!(statement.matches(&format!("<UETR>{}<", payment.uetr)).count(), 1);
     // The auditor applies each version's rules to its own part of the history.
     let online = "--cluster cluster.json --trust-root trust-root.json --timeout 60";
     cluster.run_text(&format!("audit export --output saved/export {online}")).await;
     cluster.run_text("audit replay saved/export --trust-root trust-root.json").await;
+}
+
+#[tokio::test]
+async fn statement_of_a_version_1_payment_is_that_of_release_0_1() {
+    let cluster = start_set("0.1.0-payments", |_| ()).await;
+    assert_eq!(submit_text(&cluster, &read_message(&cluster, 1, "uetr")).await, "ACSC");
+    for account in ["sg:1:1", "sg:2:1"] {
+        let json = cluster.run_text(&format!("account statement {account} --format json")).await;
+        assert!(json.contains("U-1 [pacs.008") && !json.contains("iso20022"), "{json}");
+        let camt = cluster.run_text(&format!("account statement {account} --format camt053")).await;
+        assert!(camt.contains("<EndToEndId>U-1<"), "{camt}");
+    }
+}
+
+/// The set of release 0.1.0 has no ISO 20022 payment.
+#[tokio::test]
+async fn payments_in_the_set_of_each_release_are_not_paid_again() {
+    for name in ["0.2.0", "0.3.0"] {
+        let cluster = start_set(name, |_| ()).await;
+        let statement = cluster.run_text("account statement sg:1:9 --format camt053").await;
+        let uetr = statement.split("<UETR>").nth(1).unwrap()[..36].parse().unwrap();
+        let [renewed, distinct] = [10, 11].map(|it| Payment::new("sg:1:9", "sg:4:1200", it));
+        let original = Payment { uetr, ..renewed.clone() };
+        assert_eq!(cluster.send_payments(&[&original]).await, ["ACSC"]);
+        activate_version(&cluster, 4).await;
+        assert_eq!(cluster.send_payments(&[&original]).await, ["ACSC"]);
+        let rejected = Payment::new("sg:1:9", "sg:4:1200", 1000);
+        for (payment, expected) in
+            [(renewed, "PDNG DUPL"), (rejected, "PDNG DUPL"), (distinct, "ACSC")]
+        {
+            assert_eq!(
+                submit_text(&cluster, &add_flag(&format_message(&[&payment]))).await,
+                expected
+            );
+        }
+        assert_eq!(cluster.get_balances("sg:1:9").await, (9, 0));
+    }
+}
+
+#[tokio::test]
+async fn payment_of_any_release_is_not_paid_again_under_any_ids() {
+    let cluster = start_set("0.3.0-payments", |_| ()).await;
+    for is_activated in [false, true] {
+        if is_activated {
+            activate_version(&cluster, 4).await;
+        }
+        for version in 1..=3 {
+            let read = |name| read_message(&cluster, version, name);
+            // A summary lacks the `TxId` beside its UETR.
+            let copy_status = if version == 1 { "PDNG DUPL" } else { "RJCT AM05" };
+            for (message, expected) in [
+                (read("uetr"), "ACSC"),
+                (add_flag(&replace_uetrs(&read("uetr"), true)), "PDNG DUPL"),
+                (replace_uetrs(&read("uetr"), false), copy_status),
+                (read("transaction-id"), "ACSC"),
+                (replace_uetrs(&read("transaction-id"), true), "RJCT AM05"),
+                (read("without-id"), "RJCT AM01, PDNG NARR"),
+                (replace_uetrs(&read("without-id"), true), "RJCT AM01, PDNG DUPL"),
+                (read("placeholder"), "PDNG NARR"),
+                (replace_uetrs(&read("placeholder"), true), "PDNG DUPL"),
+                (read("rejected"), "RJCT AM04"),
+            ] {
+                assert_eq!(submit_text(&cluster, &message).await, expected, "{message}");
+            }
+        }
+        assert_eq!(cluster.get_balances("sg:1:1").await, (970, 0));
+    }
+    let new = replace_uetrs(&read_message(&cluster, 3, "uetr"), true);
+    assert_eq!(submit_text(&cluster, &new).await, "ACSC");
+}
+
+#[tokio::test]
+async fn payment_that_an_earlier_release_debited_in_another_region_is_not_paid_again() {
+    let cluster = start_set("0.3.0-payments", |_| ()).await;
+    activate_version(&cluster, 4).await;
+    let banks = cluster.get_client("operator").get_directory("sg").await.unwrap().banks;
+    let scopes = banks.iter().filter_map(|it| Some((it.bank, it.debit_scope?)));
+    assert_eq!(Vec::from_iter(scopes), [(2, DebitScope::HomeChecked)]);
+    let bank = cluster.get_client("bank-2");
+    let messages = [1, 2, 3].map(|version| read_message(&cluster, version, "remote"));
+    let send_home = async |message: &str| {
+        send_message(bank, message.replace("fra:2:1", "sg:2:1")).await.unwrap().concat()
+    };
+    let new = replace_uetrs(&messages[0], true).replace("fra:1:1", "sg:1:1");
+    wait_until("a new payment settles", async || send_home(&new).await == "ACSC").await;
+    for is_cut in [false, true] {
+        if is_cut {
+            cluster.controller.cut(None, false).await.unwrap();
+            wait_until("the link is autonomous", async || {
+                cluster.get_link("sg", "fra").await.mode == LinkMode::Autonomous
+            })
+            .await;
+        }
+        for message in &messages {
+            assert_eq!(send_home(message).await, "PDNG DUPL");
+            let report = bank.send_iso20022("fra", message.clone()).await.unwrap();
+            assert!(String::from_utf8_lossy(&report).contains("<TxSts>ACSC<"));
+        }
+    }
+    // Only that bank's payments wait for the other region.
+    assert_eq!(cluster.send_payments(&[&Payment::new("sg:1:1", "sg:2:1", 1)]).await, ["ACSC"]);
+    let later = replace_uetrs(&new, true);
+    assert_eq!(send_home(&later).await, "PDNG DUPL");
+    cluster.run_text("admin bank set 2 --debit-scope home --region sg").await;
+    assert_eq!(send_home(&later).await, "ACSC");
+    assert_eq!(cluster.get_balances("sg:2:1").await, (1021, 0));
+    assert_eq!(cluster.get_balances("fra:2:1").await, (985, 0));
+}
+
+#[tokio::test]
+async fn query_with_the_date_of_a_version_2_payment_is_answered() {
+    let cluster = start_set("0.3.0-payments", |_| ()).await;
+    for credential in ["bank-1", "bank-2"] {
+        for (year, expected) in [(2020, "ACSC"), (2999, "PDNG NARR")] {
+            let date = format!("<IntrBkSttlmDt>{year}-01-01</IntrBkSttlmDt>");
+            let status = send_query(&cluster, credential, "OrgnlTxId=T-2", &date).await;
+            assert_eq!(status, expected, "{credential} {year}");
+        }
+    }
 }

@@ -10,6 +10,7 @@ use zledger_testbed::{ReplicaAction, ReplicaName};
 
 use super::replies::{SavedReply, get_replies_path};
 use super::*;
+use crate::iso20022::payment::Payment as IsoPayment;
 
 /// An idle replica takes a snapshot after an eighth of this.
 const SNAPSHOT_INTERVAL: u64 = 16_000;
@@ -52,6 +53,10 @@ async fn write_base(cluster: &TestCluster) {
     for region in REGIONS {
         cluster.open_accounts(&list_filler_accounts(region, FILLER_ACCOUNT_COUNT), 0).await;
     }
+    cluster.open_account("sg:1:9", 30).await;
+    let [local, overdraft] =
+        [10, 1000].map(|amount| IsoPayment::new("sg:1:9", "sg:4:1200", amount));
+    assert_eq!(cluster.send_payments(&[&local, &overdraft]).await, ["ACSC", "RJCT AM04"]);
     while !has_sealed_segment(cluster) {
         issue_bulk(cluster, "sg", MAX_BATCH_ITEMS, 1).await;
     }
@@ -106,10 +111,11 @@ async fn write_history(cluster: &TestCluster) -> u64 {
         "admin rotate-key sg",
         "admin set-link --max-buffered-count 123456",
         "admin bank add 5 --home fra --bic CCCCDEFF --settlement-account JPY=fra:5:1",
-        "admin credential revoke credentials/bank-2.pem",
         "account freeze sg:4:1100",
         "account close sg:4:1101",
         "account redeem sg:4:1000 1 JPY",
+        "admin limits set --bank 4 --max-accounts 30000",
+        "admin credential revoke credentials/bank-4.pem",
     ] {
         cluster.run_text(command).await;
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
 use zledger_client::api::{SupplyRequest, Uuid};
 use zledger_client::{Client, ClientConfig};
 use zledger_config::{
@@ -17,6 +18,7 @@ use zledger_types::encoding::Format;
 use zledger_types::{Principal, ProtocolVersion, ReplicaProof};
 
 use super::{assert_forbidden, create_credential};
+use crate::backup::format_check;
 use crate::compatibility::start_set;
 use crate::support::{CURRENCY, TIMEOUT, TestCluster, wait_until};
 
@@ -72,20 +74,35 @@ pub fn create_proof(config: &ServerConfig) -> Vec<u8> {
     ReplicaProof::new(&[Arc::unwrap_or_clone(signer)], &certificate, Vec::new()).encode()
 }
 
-/// Returns whether the peer port of replica 0 answers a dialler with the certificate of `config`.
-/// Without a `proof` it uses protocol version 1, which has no answer, so the port must refuse it.
-async fn is_dialler_accepted(config: &ServerConfig, proof: Option<Vec<u8>>) -> bool {
+/// Completes a TLS handshake of `version` with the peer port of `replica`, as the replica of `config`.
+pub async fn dial_peer_port(
+    config: &ServerConfig,
+    (replica, address): (u8, std::net::SocketAddr),
+    version: ProtocolVersion,
+) -> std::io::Result<TlsStream<TcpStream>> {
     let mut tls = config.load_client_tls().unwrap();
-    let version = if proof.is_some() { ProtocolVersion::V2 } else { ProtocolVersion::V1 };
     tls.alpn_protocols = vec![format!("zledger-peer/{}", version.0 + 1).into()];
-    let stream = TcpStream::connect(config.peers[0].peer_address).await.unwrap();
-    let server_name = get_replica_server_name(&config.region, 0).try_into().unwrap();
-    let mut stream = TlsConnector::from(Arc::new(tls)).connect(server_name, stream).await.unwrap();
-    for frame in [Vec::new()].into_iter().chain(proof) {
+    let stream = TcpStream::connect(address).await?;
+    let server_name = get_replica_server_name(&config.region, replica).try_into().unwrap();
+    TlsConnector::from(Arc::new(tls)).connect(server_name, stream).await
+}
+
+/// Sends a dialler's first frames: an empty address, and `proof`.
+pub async fn send_proof(stream: &mut TlsStream<TcpStream>, proof: Vec<u8>) {
+    for frame in [Vec::new(), proof] {
         stream.write_u32_le(frame.len() as u32).await.unwrap();
         stream.write_all(&frame).await.unwrap();
     }
     stream.flush().await.unwrap();
+}
+
+/// Returns whether the peer port of replica 0 answers a dialler with the certificate of `config`.
+async fn is_dialler_accepted(config: &ServerConfig, proof: Vec<u8>) -> bool {
+    let mut stream =
+        dial_peer_port(config, (0, config.peers[0].peer_address), ProtocolVersion::LATEST)
+            .await
+            .unwrap();
+    send_proof(&mut stream, proof).await;
     tokio::time::timeout(TIMEOUT, stream.read_u8()).await.expect("the connection is kept").is_ok()
 }
 
@@ -120,11 +137,11 @@ async fn peer_port_refuses_a_certificate_without_a_listed_signing_key() {
     let config = cluster.load_config(&replica);
     let [impostor, never_added] = [1, 3].map(|index| forge_replica(&cluster, &config, index));
     for forged in [&impostor, &never_added] {
-        for proof in [Some(create_proof(forged)), Some(create_proof(&config)), None] {
+        for proof in [create_proof(forged), create_proof(&config), Vec::new()] {
             assert!(!is_dialler_accepted(forged, proof).await, "replica {}", forged.replica);
         }
     }
-    assert!(is_dialler_accepted(&config, Some(create_proof(&config))).await);
+    assert!(is_dialler_accepted(&config, create_proof(&config)).await);
 
     // A leader does not send its log to an impostor that listens at a member's address either.
     start_impostor(&cluster, &replica).await;
@@ -204,7 +221,28 @@ async fn released_ledger_starts_the_enforcement_with_one_command() {
         assert!(forged.get_account(&"sg:1:1".into()).await.is_err());
     }
     let never_added = forge_replica(&cluster, &cluster.load_config(&ReplicaName::new("sg", 0)), 1);
-    assert!(!is_dialler_accepted(&never_added, Some(create_proof(&never_added))).await);
+    assert!(!is_dialler_accepted(&never_added, create_proof(&never_added)).await);
     cluster.run_json("audit export --cluster cluster.json --output export").await;
     cluster.run_json("audit replay export --trust-root trust-root.json").await;
+}
+
+#[tokio::test]
+async fn restore_repeats_a_lost_record_of_the_initial_credentials() {
+    let cluster = start_set("0.1.0", |_| {}).await;
+    cluster.run_json("backup create earlier --region sg").await;
+    cluster.controller.set_link(["sg", "fra"], Default::default()).await.unwrap();
+    wait_until("version 2 is active", async || {
+        cluster.run_command(&["admin", "activate-version", "2"]).status.success()
+    })
+    .await;
+    cluster.run_text("admin credential record-initial").await;
+    let replicas = [ReplicaName::new("sg", 0)];
+    cluster.kill_replicas(&replicas).await;
+    cluster.controller.cut(None, false).await.unwrap();
+    cluster.run_json(&format_check("earlier --accept-rollback")).await;
+    let options = "--config replicas/sg-0/server.toml --move-aside --whole-region";
+    cluster.run_json(&format!("backup restore earlier {options}")).await;
+    cluster.restart_replicas(&replicas).await;
+    assert_treasury_is_refused(&cluster, &forge_initial_treasury(&cluster)).await;
+    cluster.get_client("treasury").get_account(&"sg:1:1".into()).await.unwrap();
 }

@@ -9,7 +9,7 @@ use zledger_testbed::ReplicaName;
 use super::payment::{Payment, format_message};
 use super::{BICS, REGIONS, start_cluster};
 use crate::credentials::create_credential;
-use crate::support::{CURRENCY, TestCluster, build_transfer, wait_until};
+use crate::support::{CURRENCY, TestCluster, build_transfer, run_command, wait_until};
 
 const ACCOUNTS: [&str; 2] = ["sg:900:1", "fra:900:1"];
 
@@ -90,7 +90,8 @@ async fn added_bank_works_in_every_region_under_load() {
     for region in REGIONS {
         cluster.wait_for_checkpoint(region, |_| true).await;
     }
-    assert!(cluster.run_text("reconcile --bank 900 --credential auditor").await.contains("900"));
+    let report = cluster.run_text("reconcile --bank 900 --credential auditor --allow-provisional");
+    assert!(report.await.contains("900"));
     assert!(cluster.run_text("admin bank list").await.contains("NEWBDEFFXXX"));
     for (command, reason) in [
         ("admin bank set 1 --bic NEWBDEFF", "identifier_in_use"),
@@ -113,4 +114,48 @@ async fn bank_gets_no_second_home_region_while_the_first_does_not_answer() {
     assert!(output.contains("cannot check whether fra has another home region"), "{output}");
     let directory = cluster.get_client("operator").get_directory("sg").await.unwrap();
     assert!(directory.banks.iter().all(|entry| entry.bank != 900));
+}
+
+#[tokio::test]
+async fn concurrent_commands_give_a_bank_one_home_region() {
+    let cluster = TestCluster::start(&REGIONS, 1).await;
+    for bank in 900..920 {
+        let [first, second] = REGIONS.map(async |home| {
+            let selection = if bank % 2 == 0 { format!(" --region {home}") } else { String::new() };
+            let command = format!("admin bank add {bank} --home {home}{selection}");
+            run_command(cluster.get_directory(), &command).await.status.success()
+        });
+        let (is_first_applied, is_second_applied) = tokio::join!(first, second);
+        let mut homes = Vec::new();
+        for region in REGIONS {
+            let banks = cluster.get_client("operator").get_directory(region).await.unwrap().banks;
+            homes.extend(banks.into_iter().filter(|it| it.bank == bank).map(|it| it.home_region));
+        }
+        homes.dedup();
+        assert_eq!(homes.len(), 1, "bank {bank} has the home regions {homes:?}");
+        assert_ne!(is_first_applied, is_second_applied);
+    }
+}
+
+#[tokio::test]
+async fn unusable_default_account_is_refused_and_a_missing_one_is_reported() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    cluster.open_account("sg:2:1", 0).await;
+    cluster.open_account("sg:2:2", 0).await;
+    cluster.run_text("account close sg:2:2").await;
+    let get_directory = async || cluster.get_client("auditor").get_directory("sg").await.unwrap();
+    let (directory, command) = (get_directory().await, "admin bank set 2 --settlement-account");
+    for (entry, expected) in [("EUR=sg:2:1", "is in JPY, not EUR"), ("JPY=sg:2:2", "is closed")] {
+        let output = cluster.run_failing(&format!("{command} {entry}")).await;
+        assert!(output.contains(expected), "{output}");
+    }
+    assert_eq!(get_directory().await, directory);
+    let output = run_command(cluster.get_directory(), &format!("{command} JPY=sg:2:404")).await;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("sg:2:404 does not exist yet"));
+    assert!(output.status.success() && get_directory().await != directory);
+    cluster.run_text(&format!("{command} JPY=sg:2:1")).await;
+    let directory = get_directory().await;
+    let output = cluster.run_failing(&format!("{command} JPY=sg:2:404")).await;
+    assert!(output.contains("open it before it replaces sg:2:1"), "{output}");
+    assert_eq!(get_directory().await, directory);
 }

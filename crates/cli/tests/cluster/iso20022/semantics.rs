@@ -23,18 +23,10 @@ async fn each_payment_that_is_reported_as_settled_is_paid_once() {
     let placeholders = replace_uetr(&payment, 2, "<TxId>NOTPROVIDED</TxId>");
     let repeats = replace_uetr(&payment, 2, "<TxId>T-1</TxId>");
     for _ in 0..2 {
-        assert_eq!(send_text(&cluster, &placeholders).await, ["ACSC"; 2]);
+        assert_eq!(send_text(&cluster, &placeholders).await, ["RJCT FF01"; 2]);
         assert_eq!(send_text(&cluster, &repeats).await, ["ACSC", "RJCT AM05"]);
-        assert_eq!(cluster.get_balances("sg:2:1").await, (1030, 0));
+        assert_eq!(cluster.get_balances("sg:2:1").await, (1010, 0));
     }
-    let flagged = format!("<E><AppHdr><PssblDplct>true</PssblDplct></AppHdr>{placeholders}</E>");
-    assert_eq!(send_text(&cluster, &flagged).await, ["ACSC"; 2]);
-    // The rejection is final, with or without the flag.
-    for message in [flagged, placeholders] {
-        let message = message.replace("<MsgId>M<", "<MsgId>M-2<");
-        assert_eq!(send_text(&cluster, &message).await, ["RJCT AM05"; 2]);
-    }
-    assert_eq!(cluster.get_balances("sg:2:1").await, (1030, 0));
     cluster.check_invariants().await;
 }
 
@@ -43,9 +35,11 @@ async fn flagged_resend_that_gains_a_uetr_is_not_paid_again() {
     let (cluster, payment) = (start_cluster(1).await, Payment::new(BICS[0], BICS[1], 10));
     let original = replace_uetr(&payment, 1, "<TxId>T-1</TxId>");
     assert_eq!(send_text(&cluster, &original).await, ["ACSC"]);
-    for (transaction_id, expected) in [("T-1", "RJCT AM05"), ("T-2", "ACSC")] {
+    for (transaction_id, end_to_end_id, expected) in
+        [("T-1", ">E<", "RJCT AM05"), ("T-2", ">F<", "ACSC")]
+    {
         let ids = format!("<TxId>{transaction_id}</TxId><UETR>{}</UETR>", Uuid::new_v4());
-        let message = replace_uetr(&payment, 1, &ids);
+        let message = replace_uetr(&payment, 1, &ids).replace(">E<", end_to_end_id);
         let flagged = format!("<E><AppHdr><PssblDplct>true</PssblDplct></AppHdr>{message}</E>");
         for message in [flagged, message] {
             assert_eq!(send_text(&cluster, &message).await, [expected]);
@@ -188,4 +182,16 @@ async fn saved_report_verifies_only_with_its_own_statuses_and_receipts() {
         let output = cluster.run_failing(verify).await;
         assert!(output.contains(expected), "{output}");
     }
+}
+
+#[tokio::test]
+async fn message_is_not_sent_with_the_credential_of_another_bank() {
+    let cluster = start_cluster(1).await;
+    let message = format_message(&[&Payment::new(BICS[1], BICS[0], 10)]);
+    std::fs::write(cluster.get_directory().join("message.xml"), message).unwrap();
+    let output =
+        cluster.run_failing("iso20022 submit message.xml --bank 1 --credential bank-2").await;
+    assert!(output.contains("--bank is 1") && output.contains("belongs to bank-2"), "{output}");
+    assert_eq!(cluster.get_balances("sg:2:1").await, (1000, 0));
+    cluster.run_text("iso20022 submit message.xml --bank 2 --credential bank-2").await;
 }

@@ -91,3 +91,64 @@ async fn transfer_of_each_route_is_on_exactly_one_statement() {
     assert!(interim.contains("<Cd>ITBD</Cd>") && !interim.contains("CLBD"), "{interim}");
     cluster.check_invariants().await;
 }
+
+#[tokio::test]
+async fn closing_balance_of_a_day_has_the_date_of_that_day() {
+    let cluster = start_cluster(1).await;
+    for (to, expected) in [
+        ("2020-02-01T00:00:00Z", "2020-01-31T23:59:59.999Z"),
+        ("2020-01-31T16:00:00Z", "2020-01-31T16:00:00Z"),
+    ] {
+        let query = format!("from=2020-01-31T00:00:00Z&to={to}&format=camt053");
+        let camt = read_statement(&cluster, "sg:1:1", &query).await;
+        assert_eq!(list_texts(&camt, "<Dt><DtTm>"), ["2020-01-31T00:00:00Z", expected], "{camt}");
+        assert_eq!(list_texts(&camt, "<ToDtTm>"), [to]);
+    }
+}
+
+fn list_texts<'a>(document: &'a str, start_tag: &str) -> Vec<&'a str> {
+    document.split(start_tag).skip(1).map(|rest| rest.split('<').next().unwrap()).collect()
+}
+
+#[tokio::test]
+async fn interim_statement_has_exactly_the_entries_before_its_end() {
+    let (cluster, is_done) = (start_cluster(1).await, std::cell::Cell::new(false));
+    let run_load = async || {
+        while !is_done.get() {
+            cluster.settle_transfer("sg:1:1", "sg:2:1", 1).await;
+            cluster.settle_transfer("sg:2:1", "sg:1:1", 1).await;
+        }
+    };
+    let pull_statements = async {
+        let mut from = Timestamp::UNIX_EPOCH.to_string();
+        for index in 0..20 {
+            // In an idle region, a period stays open for long after its end.
+            is_done.set(index >= 16);
+            let transfer = build_transfer("sg:1:1", "sg:2:1", 1);
+            cluster.send_transfer(&transfer).await;
+            let query = format!("from={from}&format=camt053");
+            let command = format!("account statement sg:2:1 --from {from} --format camt053");
+            let interim = match index % 2 {
+                0 => read_statement(&cluster, "sg:2:1", &query).await,
+                _ => cluster.run_text(&command).await,
+            };
+            from = list_texts(&interim, "<ToDtTm>").concat();
+            let closed = read_statement(&cluster, "sg:2:1", &format!("{query}&to={from}")).await;
+            assert!(closed.contains("CLBD"), "entries can still be booked before {from}");
+            assert_ne!(list_texts(&interim, "<MsgId>"), list_texts(&closed, "<MsgId>"));
+            assert_eq!(list_texts(&interim, "<ClrSysRef>"), list_texts(&closed, "<ClrSysRef>"));
+            assert!(
+                interim.contains("ITBD") && interim.contains(&transfer.id.simple().to_string())
+            );
+        }
+    };
+    tokio::join!(pull_statements, run_load(), run_load(), run_load());
+}
+
+#[tokio::test]
+async fn statement_of_a_future_period_is_not_created_in_the_future() {
+    let cluster = start_cluster(1).await;
+    let query = "from=2200-01-01T00:00:00Z&format=camt053";
+    let statement = read_statement(&cluster, "sg:1:1", query).await;
+    assert!(*list_texts(&statement, "<CreDtTm>")[0] < *"2200", "{statement}");
+}

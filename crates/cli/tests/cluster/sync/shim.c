@@ -5,6 +5,7 @@
 //   sync-delay   While it exists, each sync of a log segment starts SYNC_DELAY_US late.
 //   sync-hang    While it exists, each sync of a log segment blocks.
 //   sync-error   Each sync of a file whose name starts with its contents fails with EIO.
+//   write-error  Each write to a file whose name starts with its contents fails with ENOSPC.
 //   synced-log   Receives the bytes of each write to a log segment, once a sync that started after
 //                the write has succeeded. It is therefore a lower bound of what is durable.
 
@@ -68,9 +69,9 @@ static int open_control_file(const struct data_file *file, const char *name, int
     return open(path, flags | O_CLOEXEC, 0600);
 }
 
-static bool must_fail_sync(const struct data_file *file) {
+static bool must_fail(const struct data_file *file, const char *control_name) {
     char prefix[64] = {0};
-    int descriptor = open_control_file(file, "sync-error", O_RDONLY);
+    int descriptor = open_control_file(file, control_name, O_RDONLY);
     if (descriptor < 0) return false;
     ssize_t length = read(descriptor, prefix, sizeof prefix - 1);
     close(descriptor);
@@ -133,7 +134,7 @@ static int run_sync(int descriptor, const char *function_name) {
     int (*real_sync)(int) = dlsym(RTLD_NEXT, function_name);
     struct data_file file;
     if (!resolve_data_file(descriptor, &file)) return real_sync(descriptor);
-    if (must_fail_sync(&file)) {
+    if (must_fail(&file, "sync-error")) {
         errno = EIO;
         return -1;
     }
@@ -152,8 +153,13 @@ int fdatasync(int descriptor) { return run_sync(descriptor, "fdatasync"); }
 ssize_t pwrite64(int descriptor, const void *bytes, size_t length, off64_t offset) {
     ssize_t (*real_write)(int, const void *, size_t, off64_t) = dlsym(RTLD_NEXT, "pwrite64");
     struct data_file file;
+    if (!resolve_data_file(descriptor, &file)) return real_write(descriptor, bytes, length, offset);
+    if (must_fail(&file, "write-error")) {
+        errno = ENOSPC;
+        return -1;
+    }
     ssize_t written = real_write(descriptor, bytes, length, offset);
-    if (written <= 0 || !resolve_data_file(descriptor, &file)) return written;
+    if (written <= 0) return written;
     // The zeros that fill a segment in advance hold no entry.
     bool is_zero = *(const char *)bytes == 0 && !memcmp(bytes, (const char *)bytes + 1, written - 1);
     if (has_prefix(&file, LOG_PREFIX) && !is_zero) add_unsynced_write(file.inode, bytes, written);

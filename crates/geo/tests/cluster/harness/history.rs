@@ -11,7 +11,10 @@ use zledger_geo::GatewayStore;
 use zledger_merkle::{MemoryTree, prove_range};
 use zledger_state::{Execution, Ledger, Outbox};
 use zledger_types::encoding::Format;
-use zledger_types::{Checkpoint, Hash, HoldBatch, PrefixProof, RegionId, Stream, Tree, TreeHead};
+use zledger_types::{
+    Block, BlockHeader, Checkpoint, Event, EventRangeProof, Hash, HoldBatch,
+    MAX_CHANNEL_BATCH_SIZE, PrefixProof, RegionId, RequestKey, Stream, Tree, TreeHead,
+};
 
 pub type ChannelBatchEdit = fn(&mut [HoldBatch]);
 
@@ -21,6 +24,8 @@ pub struct History(Rc<RefCell<Files>>);
 #[derive(Default)]
 struct Files {
     headers: MemoryTree,
+    /// The blocks that have a decision.
+    deciding_blocks: Vec<(BlockHeader, Vec<Event<'static>>)>,
     streams: BTreeMap<(RegionId, Stream), (Vec<Bytes>, MemoryTree)>,
     /// For each peer, the hold parcels below this index are discarded.
     first_hold_indexes: Vec<u64>,
@@ -30,9 +35,14 @@ struct Files {
 
 impl History {
     /// Discards resolved parcels at once, which is the earliest that a replica may.
-    pub fn append_block(&self, ledger: &Ledger, execution: &Execution) {
+    pub fn append_block(&self, ledger: &Ledger, block: &Block, execution: &Execution) {
         let files = &mut *self.0.borrow_mut();
         files.headers.push(execution.header_hash);
+        let mut events = Vec::new();
+        execution.results.visit_events(block, |event| events.push(event.into_owned()));
+        if events.iter().any(|event| matches!(event, Event::Decision { .. })) {
+            files.deciding_blocks.push((execution.header, events));
+        }
         files.checkpoints.extend(execution.checkpoints.iter().map(|it| Checkpoint::clone(it)));
         execution.checkpoints.iter().for_each(|it| files.checkpoint_tree.push(it.compute_hash()));
         files.first_hold_indexes = ledger.get_first_unresolved_channel_batches();
@@ -105,6 +115,33 @@ impl GatewayStore for History {
         };
         let Ok(proof) = PrefixProof::create(source, old_size, new_size);
         Ok(proof)
+    }
+
+    fn prove_decisions(
+        &self,
+        source: RegionId,
+        key: RequestKey,
+        next_keys: &[RequestKey],
+        height: u64,
+    ) -> io::Result<Option<EventRangeProof>> {
+        let files = self.0.borrow();
+        let is_decision = |event: &Event, key| {
+            matches!(event, Event::Decision { transfer, .. }
+                if transfer.get_key() == key && transfer.debit_account.region() == source)
+        };
+        let mut blocks = files.deciding_blocks.iter().filter(|(header, _)| header.height <= height);
+        Ok(blocks.find_map(|&(header, ref events)| {
+            let start = events.iter().position(|event| is_decision(event, key))?;
+            let next_events =
+                events[start + 1..].iter().zip(next_keys).take(MAX_CHANNEL_BATCH_SIZE - 1);
+            let end = start + 1 + next_events.take_while(|it| is_decision(it.0, *it.1)).count();
+            let tree = MemoryTree::from_leaves(events.iter().map(Format::compute_hash).collect());
+            let Ok(event_hashes) = prove_range(&tree, start as u64..end as u64, header.events.size);
+            let Ok(header_hashes) =
+                prove_range(&files.headers, header.height - 1..header.height, height);
+            let (events, first_index) = (events[start..end].to_vec(), start as u32);
+            Some(EventRangeProof { events, first_index, event_hashes, header, header_hashes })
+        }))
     }
 
     fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {

@@ -1,4 +1,4 @@
-//! Links, sessions and probes. Bandwidth is unlimited.
+//! Links, sessions and probes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,6 +32,17 @@ type Delivery = (usize, usize, NetworkEvent);
 
 pub struct Network {
     pub faults: Faults,
+    /// While present, a delayed message also delays the later ones, as on one stream. It holds the
+    /// last arrival time by sender and recipient.
+    pub ordered_arrivals_ms: Option<BTreeMap<(usize, usize), u64>>,
+    /// The rate of each direction of each link. Messages wait in an unbounded queue, and probes
+    /// bypass it.
+    pub bytes_per_ms: u64,
+    /// Unless it is 0, packets are lost: every message takes this much longer, and every third probe
+    /// gets no reply.
+    pub retransmission_delay_ms: u64,
+    /// The time at which each queue is empty, by sender and recipient.
+    drained_at_us: BTreeMap<(usize, usize), u64>,
     pub sent_byte_count: u64,
     pub largest_message_bytes: usize,
     /// While present, receives a copy of each message, with its sender and recipient.
@@ -62,6 +73,10 @@ impl Network {
         let create_link = || Link { rtt_ms, is_up: true, has_session: false, settled_at_ms: 0 };
         Self {
             faults: Faults::default(),
+            ordered_arrivals_ms: None,
+            bytes_per_ms: u64::MAX,
+            retransmission_delay_ms: 0,
+            drained_at_us: BTreeMap::new(),
             sent_byte_count: 0,
             largest_message_bytes: 0,
             capture: None,
@@ -120,10 +135,19 @@ impl Network {
         self.sent_byte_count += bytes.len() as u64;
         self.largest_message_bytes = self.largest_message_bytes.max(bytes.len());
         self.capture.iter_mut().for_each(|capture| capture.push((from, to, bytes.clone())));
+        let drained_at_us = self.drained_at_us.entry(path).or_default();
+        let duration_us = bytes.len() as u64 * 1000 / self.bytes_per_ms;
+        *drained_at_us = (time_ms * 1000).max(*drained_at_us) + duration_us;
+        let time_ms = *drained_at_us / 1000 + self.retransmission_delay_ms;
         for _ in 0..=u8::from(random.random_bool(self.faults.duplicate_probability)) {
             let is_delayed = random.random_bool(self.faults.delay_probability);
             let delay_ms = rtt_ms / 2 + if is_delayed { random.random_range(0..1000) } else { 0 };
-            self.schedule(time_ms + delay_ms, (to, from, NetworkEvent::Message(bytes.clone())));
+            let mut arrival_ms = time_ms + delay_ms;
+            if let Some(arrivals_ms) = &mut self.ordered_arrivals_ms {
+                arrival_ms = arrival_ms.max(arrivals_ms.get(&path).copied().unwrap_or(0));
+                arrivals_ms.insert(path, arrival_ms);
+            }
+            self.schedule(arrival_ms, (to, from, NetworkEvent::Message(bytes.clone())));
         }
     }
 
@@ -132,10 +156,12 @@ impl Network {
         if is_probe_due {
             self.next_probe_ms = time_ms + PROBE_INTERVAL_MS;
         }
+        let is_probe_lost =
+            self.retransmission_delay_ms > 0 && (time_ms / PROBE_INTERVAL_MS).is_multiple_of(3);
         let mut new_events = Vec::new();
         for (&(low, high), link) in &mut self.links {
             for (region, peer) in [(low, high), (high, low)] {
-                let event = link.get_event(time_ms, is_probe_due);
+                let event = link.get_event(time_ms, is_probe_due && !is_probe_lost);
                 new_events.extend(event.map(|(due_ms, event)| (due_ms, (region, peer, event))));
             }
             if link.is_up == link.has_session || link.is_session_changing(time_ms) {

@@ -8,8 +8,8 @@ use zledger_state::{Execution, Ledger};
 use zledger_types::encoding::Format;
 use zledger_types::{
     AccountId, Amount, BankId, Block, CertifiedHead, Checkpoint, Command, Control, Currency, Cut,
-    Genesis, Head, LinkSettings, Now, PrefixProof, RegionId, RegionView, Request, Signer,
-    SupplyChange, Transfer, TransferId, Tree,
+    Genesis, Head, LinkSettings, Now, PrefixProof, PriorityClass, RegionId, RegionView, Request,
+    Signer, SupplyChange, Transfer, TransferId, Tree,
 };
 
 use super::history::{ChannelBatchEdit, History};
@@ -49,6 +49,8 @@ pub struct Region {
     pub retired_peer: Option<RegionId>,
     /// Without the keys that its chain lists, the region certifies no head.
     pub has_keys: bool,
+    /// Blocks commit only at multiples of this, as on slow disks.
+    pub commit_interval_ms: u64,
     history: History,
     /// The previous leader, and the time at which it stops.
     deposed: Option<(Gateway<History>, u64)>,
@@ -72,7 +74,7 @@ impl Region {
         let mut history = History::default();
         for block in &log {
             let execution = ledger.execute(block, &mut history).unwrap();
-            history.append_block(&ledger, &execution);
+            history.append_block(&ledger, block, &execution);
         }
         let view = Arc::new(ledger.get_view());
         Self {
@@ -84,6 +86,7 @@ impl Region {
             head_edit: |_| {},
             retired_peer: None,
             has_keys: true,
+            commit_interval_ms: 1,
             deposed: None,
             signing_point_at_ms: 0,
             has_open_channel_batches: true,
@@ -148,6 +151,9 @@ impl Region {
 
     /// Commits what is pending, and seals when it is time.
     pub fn commit_block(&mut self, now: Now) -> Option<Execution> {
+        if !now.monotonic_ms().is_multiple_of(self.commit_interval_ms) {
+            return None;
+        }
         let is_included =
             |command: &mut Command| !self.is_drain_paused || matches!(command, Command::Control(_));
         let commands: Vec<_> = self.pending.commands.extract_if(.., is_included).collect();
@@ -222,12 +228,17 @@ impl Region {
                 output => outputs.push(output),
             }
         }
+        // The session of a removed replica has only the control lane.
+        outputs.retain(|output| {
+            !matches!(*output, GatewayOutput::Send(peer, priority_class, _)
+                if self.retired_peer == Some(peer) && priority_class != PriorityClass::Control)
+        });
         outputs
     }
 
     fn execute_block(&mut self, block: Block) -> Execution {
         let execution = self.ledger.execute(&block, &mut self.history).unwrap();
-        self.history.append_block(&self.ledger, &execution);
+        self.history.append_block(&self.ledger, &block, &execution);
         self.log.push(block);
         self.view = Arc::new(self.ledger.get_view());
         execution

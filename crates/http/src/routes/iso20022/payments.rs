@@ -1,22 +1,27 @@
 //! Submits the payments of a pacs.008 or pacs.009 like a batch of JSON transfers.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 
 use zledger_api::ProblemCode;
 use zledger_iso20022::{
-    Instruction, Payment, Route, Router, RoutingContext, adopt_placeholder_record,
+    IdentityContext, Instruction, Payment, Route, Router, RoutingContext, apply_remote_lookup,
+    create_lookup, list_previous_release_keys, list_remote_ids, resolve_payments,
 };
 use zledger_types::{
-    Acknowledgement, BankId, ClockStatus, CredentialId, Principal, Receipt, ReceiptMode, Request,
-    RequestResult, ServiceError, TimeSource, Transfer, TransferId, TransferRecord, get_unix_ms,
+    Acknowledgement, BankId, ClockStatus, CredentialId, PaymentKey, Precondition, Principal,
+    ProtocolVersion, Receipt, RegionSettings, Request, RequestResult, ServiceError, TimeBounds,
+    TimeSource, Transfer, TransferId, TransferRecord, get_unix_ms,
 };
 
 use super::Answer;
 use crate::{
     Backend,
     error::{Error, Result},
-    service::Service,
+    service::{Service, exempt_new_writes},
 };
+
+/// How often a message is resolved while concurrent messages record payments with its keys.
+const MAX_ATTEMPT_COUNT: usize = 16;
 
 pub(super) async fn settle_payments<B: Backend>(
     service: &Service<B>,
@@ -24,48 +29,101 @@ pub(super) async fn settle_payments<B: Backend>(
     bank: BankId,
     mut payments: Vec<Payment>,
 ) -> Result<Answer> {
-    let item_count = payments.len();
-    let ids = list_instructions(&payments).filter_map(Instruction::get_placeholder_id);
-    let ids = Vec::from_iter(BTreeSet::from_iter(ids));
-    for record in read_sent_transfers(service, bank, ids).await?.values() {
-        adopt_placeholder_record(&mut payments, &record.transfer);
-    }
-    let ids = list_instructions(&payments).filter_map(Instruction::get_id_without_uetr).collect();
-    let originals = read_sent_transfers(service, bank, ids).await?;
-    for instruction in payments.iter_mut().filter_map(|it| it.instruction.as_mut().ok()) {
-        if let Some(original) = instruction.get_id_without_uetr().and_then(|id| originals.get(&id))
-        {
-            instruction.reject_duplicate_of(original);
+    let (item_count, mut attempt_count) = (payments.len(), 0);
+    let (routes, (records, receipts)) = loop {
+        let (precondition, routes, transfers);
+        let settings = service.backend.read_settings().await?;
+        (payments, precondition) = find_resends(service, bank, &settings, payments).await?;
+        let routed = route_payments(service, bank, settings, payments).await?;
+        (payments, routes, transfers) = create_transfers(service, routed).await?;
+        attempt_count += 1;
+        match record_transfers(service, credential, bank, transfers, precondition).await {
+            Err(ServiceError::PreconditionFailed(_)) if attempt_count < MAX_ATTEMPT_COUNT => {}
+            result => break (routes, result?),
         }
+    };
+    let create_reports = move || {
+        let (mut routes, mut records) = (routes.iter(), records.into_iter());
+        let create_report = |payment: Payment| {
+            let instruction = payment.instruction.as_ref().ok();
+            let route = instruction.and_then(|it| routes.next().filter(|_| it.is_recorded()));
+            let record = route.and_then(|_| records.next()?);
+            payment.create_report(route, record)
+        };
+        Ok((payments.into_iter().map(create_report).collect(), receipts))
+    };
+    service.run_job(item_count, create_reports).await
+}
+
+/// Compares `payments` with the history, which is current as of the read of `settings`. The result
+/// is valid while the returned precondition holds.
+async fn find_resends<B: Backend>(
+    service: &Service<B>,
+    bank: BankId,
+    settings: &RegionSettings,
+    payments: Vec<Payment>,
+) -> Result<(Vec<Payment>, Precondition)> {
+    let (administration, genesis) = (&settings.administration, &service.renderer.genesis);
+    let home_region = administration.get_directory(genesis).get_home_region(bank);
+    let context = IdentityContext {
+        region: service.region,
+        is_home_region: home_region == Some(service.region),
+        debit_scope: administration.get_debit_scope(bank),
+        version: administration.protocol_version,
+        initial_version: genesis.protocol_version(),
+    };
+    let item_count = payments.len();
+    let (lookup, mut payments) =
+        service.run_job(item_count, move || Ok((create_lookup(&payments), payments))).await?;
+    let mut keys = Vec::from_iter(lookup.keys.keys().copied().chain([PaymentKey::VERSION_MARKER]));
+    let records = service.backend.find_payments(bank, lookup).await?;
+    let resolve = move || {
+        resolve_payments(&mut payments, &records, context);
+        if !list_instructions(&payments).any(Instruction::needs_new_record) {
+            keys.clear();
+        } else if context.version < ProtocolVersion::V4 {
+            keys.extend(list_instructions(&payments).flat_map(list_previous_release_keys));
+        }
+        Ok((payments, Precondition { height: records.height, keys: keys.into() }))
+    };
+    let (mut payments, precondition) = service.run_job(item_count, resolve).await?;
+    let ids = list_remote_ids(&payments, context);
+    if !ids.is_empty() {
+        let used_ids = service.backend.find_remotely_used_ids(bank, ids).await;
+        apply_remote_lookup(&mut payments, context, used_ids);
     }
-    let (payments, routes) = route_payments(service, bank, payments).await?;
-    let accounts = routes.iter().map(Route::debit_account).collect();
+    Ok((payments, precondition))
+}
+
+/// Adds one transfer for each of `payments` that is or will be recorded.
+async fn create_transfers<B: Backend>(
+    service: &Service<B>,
+    (payments, routes): (Vec<Payment>, Vec<Route>),
+) -> Result<(Vec<Payment>, Vec<Route>, Vec<Transfer>)> {
+    let (item_count, accounts) =
+        (payments.len(), routes.iter().map(Route::debit_account).collect());
     let accounts = service.backend.read_accounts(accounts).await?;
-    let create_transfers = move || {
+    let create = move || {
         let items = list_instructions(&payments).zip(&routes).zip(accounts);
-        let transfers =
-            items.map(|((it, route), account)| route.create_transfer(it, account.is_some()));
-        let transfers = transfers.collect();
+        let transfers = (items.filter(|((it, _), _)| it.is_recorded()))
+            .map(|((it, route), account)| route.create_transfer(it, account.is_some()))
+            .collect();
         Ok((payments, routes, transfers))
     };
-    let (payments, routes, transfers) = service.run_job(item_count, create_transfers).await?;
-    let (records, receipts) = record_transfers(service, credential, bank, transfers).await?;
-    let mut outcomes = routes.into_iter().zip(records);
-    let create_report = move |payment: Payment| {
-        let outcome = payment.instruction.is_ok().then(|| outcomes.next()).flatten();
-        payment.create_report(outcome)
-    };
-    let create_reports = move || Ok((payments.into_iter().map(create_report).collect(), receipts));
-    service.run_job(item_count, create_reports).await
+    service.run_job(item_count, create).await
 }
 
 /// Returns `payments` with one route for each valid one.
 async fn route_payments<B: Backend>(
     service: &Service<B>,
     bank: BankId,
+    settings: RegionSettings,
     payments: Vec<Payment>,
 ) -> Result<(Vec<Payment>, Vec<Route>)> {
-    let settings = service.backend.read_settings().await?;
+    let later_times_ms = [settings.time_ms, TimeBounds::UNKNOWN.latest_ms];
+    if !list_instructions(&payments).all(|it| it.has_same_schedule_at(later_times_ms)) {
+        service.backend.check_clock().await?;
+    }
     let [time_ms, ledger_time_ms] =
         match list_instructions(&payments).any(Instruction::has_schedule) {
             true => read_times(&*service.backend).await?,
@@ -73,9 +131,9 @@ async fn route_payments<B: Backend>(
         };
     let (validator, item_count) = (service.create_validator(Principal::Bank(bank)), payments.len());
     let route = move || {
-        let (genesis, version) = (&*validator.genesis, settings.administration.protocol_version);
+        let genesis = &*validator.genesis;
         let directory = &settings.administration.get_directory(genesis);
-        let context = RoutingContext { genesis, directory, version, time_ms };
+        let context = RoutingContext { genesis, directory, time_ms };
         let router = Router::new(context, bank).ok_or_else(|| {
             let detail = format!("this region's directory has no bank {bank}");
             Error::new(ProblemCode::Forbidden, detail)
@@ -100,14 +158,15 @@ async fn route_payments<B: Backend>(
 
 /// Returns the region's Unix time, and a second one that the result of a payment must agree with.
 async fn read_times(backend: &impl Backend) -> Result<[u64; 2]> {
-    let ClockStatus { unix_ms, source, ledger_lead_ms, .. } = backend.get_status().clock;
-    let ledger_time_ms = match source {
-        TimeSource::Majority | TimeSource::OtherRegions => unix_ms + ledger_lead_ms,
-        TimeSource::Minority | TimeSource::None => {
-            get_unix_ms(backend.read_certified_head().await?.head.time_ms)
-        }
+    let ClockStatus { unix_ms, source, ledger_lead_ms, bounds, .. } = backend.get_status().clock;
+    if bounds.is_none() && matches!(source, TimeSource::Majority | TimeSource::OtherRegions) {
+        return Ok([unix_ms, unix_ms + ledger_lead_ms]);
+    }
+    let ledger_time_ms = get_unix_ms(backend.read_certified_head().await?.head.time_ms);
+    let Some(TimeBounds { earliest_ms, latest_ms }) = bounds else {
+        return Ok([unix_ms, ledger_time_ms]);
     };
-    Ok([unix_ms, ledger_time_ms])
+    Ok([if earliest_ms == 0 { ledger_time_ms } else { earliest_ms }, latest_ms.max(ledger_time_ms)])
 }
 
 fn list_instructions(payments: &[Payment]) -> impl Iterator<Item = &Instruction> {
@@ -115,20 +174,22 @@ fn list_instructions(payments: &[Payment]) -> impl Iterator<Item = &Instruction>
 }
 
 /// Submits `transfers`, and returns the record under each id, unless that is another type of
-/// request. After a change of the directory, the time or the protocol version, a resend is another
-/// transfer and so a conflict; the original is then returned, and its digest decides.
+/// request. A concurrent copy of a payment can be another transfer and so a conflict; that one is
+/// then returned, and its digest decides.
 async fn record_transfers<B: Backend>(
     service: &Service<B>,
     credential: CredentialId,
     bank: BankId,
     transfers: Vec<Transfer>,
-) -> Result<(Vec<Option<TransferRecord>>, Vec<Receipt>)> {
+    precondition: Precondition,
+) -> std::result::Result<(Vec<Option<TransferRecord>>, Vec<Receipt>), ServiceError> {
     if transfers.is_empty() {
         return Ok(Default::default());
     }
     let requests = transfers.iter().cloned().map(Request::Transfer).collect();
+    let submission = service.backend.submit_conditionally(credential, requests, precondition);
     let Acknowledgement { results, mut receipts, .. } =
-        service.submit_list(credential, requests, ReceiptMode::Shared).await?;
+        submission.await.inspect(exempt_new_writes)?;
     let conflicts =
         transfers.iter().zip(&results).filter(|(_, it)| **it == RequestResult::Conflict);
     let conflict_ids = conflicts.map(|(transfer, _)| transfer.id).collect();

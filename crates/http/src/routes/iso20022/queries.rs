@@ -1,11 +1,13 @@
 //! Answers a pacs.028 about payments that the bank sent, or else received.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use zledger_api::ProblemCode;
-use zledger_iso20022::StatusQuery;
-use zledger_types::{BankId, Principal, TransferId, TransferRecord};
+use zledger_iso20022::{QueryContext, StatusQuery};
+use zledger_types::{
+    BankId, Directory, PaymentKey, PaymentLookup, PaymentRecords, Principal, TransferRecord,
+};
 
 use super::Answer;
 use crate::{
@@ -17,24 +19,10 @@ use crate::{
 
 /// The index is by sender, so a received payment costs one lookup for each member and id.
 const MAX_LOOKUP_COUNT: usize = 1 << 21;
-/// The number of members whose small lookups share one round trip to the leader.
+/// The number of members whose lookups can wait for old blocks at once.
 const CONCURRENT_SENDER_COUNT: usize = 64;
-
-/// The records of each id.
-#[derive(Default)]
-struct Records(HashMap<TransferId, Vec<TransferRecord>>);
-
-impl Records {
-    fn add_records(&mut self, records: impl IntoIterator<Item = TransferRecord>) {
-        for record in records {
-            self.0.entry(record.transfer.id).or_default().push(record);
-        }
-    }
-
-    fn list_records(&self, query: &StatusQuery) -> Vec<&TransferRecord> {
-        query.list_transfer_ids().filter_map(|id| self.0.get(&id)).flatten().collect()
-    }
-}
+/// The number of a sender's newest payments with a quoted id that are compared with the query.
+const SIMILAR_RECORD_COUNT: usize = 16;
 
 pub(super) async fn respond_to_queries<B: Backend>(
     service: &Service<B>,
@@ -42,21 +30,29 @@ pub(super) async fn respond_to_queries<B: Backend>(
     queries: Vec<StatusQuery>,
 ) -> Result<Answer> {
     let (genesis, item_count) = (service.renderer.genesis.clone(), queries.len());
-    let mut sent = Records::default();
-    sent.add_records(read_records(service, bank, bank, list_ids(queries.iter())).await?);
+    // This read makes the later lookups linearizable.
+    let directory = service.read_directory().await?;
+    let (queries, sent) = read_sent_records(service, bank, queries).await?;
     // A bank that passes a payment on has sent and received its UETR. Its own leg comes first.
+    let context = QueryContext { genesis: &genesis, directory: &directory, bank };
     let is_sent: Vec<_> = (queries.iter())
         .map(|query| {
-            sent.list_records(query).iter().any(|it| query.is_match(&it.transfer, &genesis))
+            let mut records = query.list_transfer_ids().flat_map(|id| sent.get_by_id(id));
+            records.any(|record| query.is_answered_by(&record.transfer, context))
         })
         .collect();
-    let other_queries = queries.iter().zip(&is_sent).filter(|(_, is_sent)| !**is_sent);
-    let other_ids = list_ids(other_queries.map(|(query, _)| query));
-    let received = read_received_records(service, bank, other_ids).await?;
-    let respond_to_query = move |(query, is_sent): (StatusQuery, bool)| {
-        let mut records = sent.list_records(&query);
-        records.extend(if is_sent { Vec::new() } else { received.list_records(&query) });
-        query.create_report(&records, bank, &genesis)
+    let other_queries = queries.iter().zip(&is_sent).filter(|it| !*it.1).map(|it| it.0);
+    let sender_count = directory.list_banks().filter(|&(it, _)| it != bank).count();
+    let lookup = create_lookup(other_queries);
+    check_lookup_count(sender_count * lookup.ids.len())?;
+    let received = read_received_records(service, bank, &directory, lookup).await?;
+    let respond_to_query = move |(mut query, is_sent): (StatusQuery, bool)| {
+        let mut records = list_records(&sent, &mut query);
+        records.extend(if is_sent { Vec::new() } else { list_records(&received, &mut query) });
+        query.create_report(
+            &records,
+            QueryContext { genesis: &genesis, directory: &directory, bank },
+        )
     };
     let create_reports =
         move || Ok(Vec::from_iter(queries.into_iter().zip(is_sent).map(respond_to_query)));
@@ -66,56 +62,91 @@ pub(super) async fn respond_to_queries<B: Backend>(
     Ok((reports, receipts))
 }
 
-fn list_ids<'a>(queries: impl Iterator<Item = &'a StatusQuery>) -> Vec<TransferId> {
-    Vec::from_iter(BTreeSet::from_iter(queries.flat_map(StatusQuery::list_transfer_ids)))
+/// Returns `queries` with the records of the bank's own ids and keys.
+async fn read_sent_records<B: Backend>(
+    service: &Service<B>,
+    bank: BankId,
+    queries: Vec<StatusQuery>,
+) -> Result<(Vec<StatusQuery>, PaymentRecords)> {
+    let item_count = queries.len();
+    let create = move || Ok((create_lookup(queries.iter()), queries));
+    let (lookup, queries) = service.run_job(item_count, create).await?;
+    Ok((queries, service.backend.find_payments(bank, lookup).await?))
 }
 
-/// Reads the transfers with `ids` that any other member has sent to `bank`.
+fn check_lookup_count(lookup_count: usize) -> Result<()> {
+    if lookup_count <= MAX_LOOKUP_COUNT {
+        return Ok(());
+    }
+    let detail = format!(
+        "the TxInf about payments that the bank has not sent need {lookup_count} lookups, and the \
+         limit is {MAX_LOOKUP_COUNT}; split the message"
+    );
+    Err(Error::new(ProblemCode::TooLarge, detail))
+}
+
+fn create_lookup<'a>(queries: impl Iterator<Item = &'a StatusQuery> + Clone) -> PaymentLookup {
+    let ids = BTreeSet::from_iter(queries.clone().flat_map(StatusQuery::list_transfer_ids));
+    let keys = queries.flat_map(StatusQuery::list_keys).map(|key| (key, SIMILAR_RECORD_COUNT));
+    PaymentLookup { ids: Vec::from_iter(ids), keys: keys.collect() }
+}
+
+/// Returns the records of `query`, and marks it if the lookup may have omitted some.
+fn list_records<'a>(
+    records: &'a PaymentRecords,
+    query: &mut StatusQuery,
+) -> Vec<&'a TransferRecord> {
+    query.add_block_times(records);
+    if query.list_keys().any(|key| records.get_by_key(key).len() >= SIMILAR_RECORD_COUNT) {
+        query.mark_search_truncated();
+    }
+    let mut found: Vec<_> =
+        query.list_transfer_ids().flat_map(|id| records.get_by_id(id)).collect();
+    found.extend(query.list_keys().flat_map(|key| records.get_by_key(key)));
+    found.sort_by_key(|record| record.position);
+    found.dedup_by_key(|record| record.position);
+    found
+}
+
+/// Reads the transfers of `lookup` that any other bank has sent to `bank`.
 async fn read_received_records<B: Backend>(
     service: &Service<B>,
     bank: BankId,
-    ids: Vec<TransferId>,
-) -> Result<Records> {
-    let mut records = Records::default();
-    if ids.is_empty() {
+    directory: &Directory,
+    lookup: PaymentLookup,
+) -> Result<PaymentRecords> {
+    let mut records = PaymentRecords::default();
+    if lookup.ids.is_empty() {
         return Ok(records);
     }
-    let directory = service.read_directory().await?;
     let senders: Vec<_> =
         directory.list_banks().map(|(it, _)| it).filter(|&it| it != bank).collect();
-    let lookup_count = senders.len() * ids.len();
-    if lookup_count > MAX_LOOKUP_COUNT {
-        return Err(Error::new(
-            ProblemCode::TooLarge,
-            format!(
-                "the TxInf about payments that the bank has not sent need {lookup_count} lookups, and \
-             the limit is {MAX_LOOKUP_COUNT}; split the message"
-            ),
-        ));
+    let is_readable = |record: &TransferRecord| can_read_transfer(Principal::Bank(bank), record);
+    // Another region can have a member that this region's directory still lacks.
+    let keys = lookup.ids.iter().map(|&id| PaymentKey::from_unlisted_sender(id));
+    let keys = keys.map(|key| (key, SIMILAR_RECORD_COUNT)).collect();
+    let unlisted =
+        service.backend.find_payments(bank, PaymentLookup { keys, ..Default::default() });
+    for record in unlisted.await?.by_key.into_values().flatten().filter(is_readable) {
+        if directory.get_home_region(record.transfer.debit_account.bank()).is_none() {
+            records.by_id.entry(record.transfer.id).or_default().push(record);
+        }
     }
     let read_sender = |sender| {
-        let (is_small, read) =
-            (ids.len() <= MAX_INLINE_ITEMS, read_records(service, bank, sender, ids.clone()));
+        let is_small = lookup.ids.len() + lookup.keys.len() <= MAX_INLINE_ITEMS;
+        let read = service.backend.find_payments(sender, lookup.clone());
         async move { if is_small { read.await } else { service.proof_throttle.run_job(read).await } }
     };
     let mut reads =
         stream::iter(senders).map(read_sender).buffer_unordered(CONCURRENT_SENDER_COUNT);
     while let Some(found) = reads.try_next().await? {
-        records.add_records(found);
+        records.block_times_ms.extend(found.block_times_ms);
+        for (id, list) in found.by_id {
+            records.by_id.entry(id).or_default().extend(list.into_iter().filter(is_readable));
+        }
+        for (key, list) in found.by_key {
+            records.by_key.entry(key).or_default().extend(list.into_iter().filter(is_readable));
+        }
     }
     Ok(records)
-}
-
-/// Reads the transfers of `sender` with `ids` that `bank` may read.
-async fn read_records<B: Backend>(
-    service: &Service<B>,
-    bank: BankId,
-    sender: BankId,
-    ids: Vec<TransferId>,
-) -> Result<Vec<TransferRecord>> {
-    if ids.is_empty() {
-        return Ok(Vec::new());
-    }
-    let records = service.backend.read_transfers(sender, ids).await?.into_iter().flatten();
-    Ok(records.filter(|record| can_read_transfer(Principal::Bank(bank), record)).collect())
 }

@@ -29,6 +29,8 @@ pub struct RegionState {
     pub submissions: Vec<u8>,
     /// The results of the next submissions. `UnknownOutcome` is returned after recording.
     pub failures: VecDeque<ServiceError>,
+    /// How long each submission takes.
+    pub submission_delay: std::time::Duration,
     /// While this is set, its bank's submissions wait.
     pub blocked_bank: watch::Sender<Option<BankId>>,
     /// If set, every proof is of this transfer instead of the requested one.
@@ -39,6 +41,7 @@ pub struct RegionState {
     pub forges_signatures: bool,
     pub ignores_min_checkpoint: bool,
     pub membership_read_count: usize,
+    pub recovery_operator: Option<CredentialId>,
     log_indexes: BTreeMap<RequestKey, usize>,
 }
 
@@ -123,6 +126,10 @@ impl RegionState {
 }
 
 impl Backend for MemoryBackend {
+    fn is_recovery_operator(&self, credential: CredentialId) -> bool {
+        self.lock_state().recovery_operator == Some(credential)
+    }
+
     fn get_status(&self) -> ReplicaStatus {
         let state = self.lock_state();
         let link = LinkStatus {
@@ -154,6 +161,8 @@ impl Backend for MemoryBackend {
             pacer_rate: Some(9000),
             storage: Default::default(),
             limits: Default::default(),
+            log_syncs: Default::default(),
+            writes: Default::default(),
             checkpoint: state.checkpoint,
             readable_checkpoint: state.checkpoint,
             protocol_version: zledger_types::ProtocolVersion::LATEST,
@@ -169,6 +178,13 @@ impl Backend for MemoryBackend {
 
     async fn read_settings(&self) -> Result<RegionSettings, ServiceError> {
         Ok(RegionSettings { administration: self.get_administration(), ..Default::default() })
+    }
+
+    async fn read_command(
+        &self,
+        _: TransferId,
+    ) -> Result<Option<zledger_types::AdminAction>, ServiceError> {
+        Ok(None)
     }
 
     async fn read_log(&self, _: RangeInclusive<u64>) -> Result<Vec<u8>, ServiceError> {
@@ -194,7 +210,40 @@ impl Backend for MemoryBackend {
         if let Some(key) = requests[0].get_key() {
             blocked_bank.wait_for(|bank| *bank != Some(key.bank)).await.unwrap();
         }
+        let delay = self.lock_state().submission_delay;
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
         self.record_requests(requests)
+    }
+
+    async fn submit_conditionally(
+        &self,
+        _: zledger_types::CredentialId,
+        _: Vec<Request>,
+        _: Precondition,
+    ) -> Result<Acknowledgement, ServiceError> {
+        Err(ServiceError::Unsupported("this backend has no secondary keys".to_owned()))
+    }
+
+    async fn find_payments(
+        &self,
+        bank: BankId,
+        lookup: PaymentLookup,
+    ) -> Result<PaymentRecords, ServiceError> {
+        let records = self.read_transfers(bank, lookup.ids.clone()).await?;
+        Ok(PaymentRecords {
+            by_id: lookup.ids.into_iter().zip(records).collect(),
+            ..PaymentRecords::default()
+        })
+    }
+
+    async fn find_remotely_used_ids(
+        &self,
+        _: BankId,
+        _: Vec<TransferId>,
+    ) -> Result<Vec<TransferId>, ServiceError> {
+        Ok(Vec::new())
     }
 
     async fn read_accounts(

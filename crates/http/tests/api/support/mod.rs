@@ -1,6 +1,7 @@
 //! Two regions of three API servers on loopback, with a cluster file and certificates.
 
 mod backend;
+pub mod raw_connection;
 
 use std::{
     collections::BTreeMap,

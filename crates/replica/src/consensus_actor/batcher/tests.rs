@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use zledger_types::{
-    AdminAction, AdminRequest, Alarm, AlarmKind, CredentialId, MemberChange, TransferId,
+    AccountId, AdminAction, AdminRequest, Administration, Alarm, AlarmKind, Amount, BankId,
+    CredentialId, HoldBatch, MemberChange, PaymentDetails, PaymentKey, PaymentOrigin,
+    ProtocolVersion, Reference, Transfer, TransferId,
 };
 
 use super::*;
@@ -33,7 +35,8 @@ fn build_round(
 ) -> (Vec<Block>, Vec<Result<Vec<Position>, SubmitError>>) {
     let mut batcher = create_batcher();
     for (requests, submission_id) in submissions.into_iter().zip(0..) {
-        let submission = Submission { covered_height: LAST_HEIGHT, requests };
+        let submission =
+            Submission { covered_height: LAST_HEIGHT, requests, ..Submission::default() };
         batcher.push_submission((0, submission_id), submission, NOW).unwrap();
     }
     let (blocks, mut responses) = batcher.build_round(LAST_HEIGHT + 1, NOW);
@@ -81,7 +84,8 @@ fn alarm_refuses_the_submissions_that_were_checked_before_it() {
     batcher.push_command(Command::Control(Control::RaiseAlarm(alarm.into())));
     // In the alarm's round, in the next one, and after the alarm's execution.
     for (covered_height, height) in [(9, 10), (9, 11), (10, 12)] {
-        let submission = Submission { covered_height, requests: create_requests(0..1) };
+        let submission =
+            Submission { covered_height, requests: create_requests(0..1), ..Submission::default() };
         batcher.push_submission((0, height), submission, NOW).unwrap();
         let (blocks, _) = batcher.build_round(height, NOW);
         assert_eq!(blocks[0].requests.len(), usize::from(covered_height > LAST_HEIGHT));
@@ -96,9 +100,151 @@ fn second_copy_of_a_refused_submission_is_not_ordered() {
         [((1, 7), 0, 0), ((1, 7), LAST_HEIGHT, 0), ((2, 7), LAST_HEIGHT, 1), ((1, 1 << 40), 12, 1)]
     {
         let id = origin.0 + 2 * u8::from(origin.1 > 7);
-        let submission = Submission { covered_height, requests: create_requests(id..id + 1) };
+        let submission = Submission {
+            covered_height,
+            requests: create_requests(id..id + 1),
+            ..Submission::default()
+        };
         _ = batcher.push_submission(origin, submission, NOW);
         let (blocks, _) = batcher.build_round(13, NOW);
         assert_eq!(blocks[0].requests.len(), expected_count, "{origin:?}");
+    }
+}
+
+#[test]
+fn payment_refuses_a_submission_that_has_not_seen_its_secondary_key() {
+    let create_submission = |bank, number: u8, covered_height, is_guarded| {
+        let account = AccountId::new(RegionId(0), BankId(bank), 1).unwrap();
+        let transfer = Transfer {
+            id: TransferId([0x80 + number; 16]),
+            debit_account: account,
+            credit_account: account,
+            amount: Amount::MAX,
+            currency: "EUR".parse().unwrap(),
+            reference: Some("E [pacs.008 digest=0123456789abcdef]".into()),
+            deadline_ms: None,
+        };
+        let guarded_keys =
+            transfer.list_payment_keys().into_iter().filter(|_| is_guarded).collect();
+        Submission { covered_height, requests: vec![Request::Transfer(transfer)], guarded_keys }
+    };
+    let mut batcher = create_batcher();
+    for (number, (bank, covered_height, is_guarded, expected_count)) in (0..).zip([
+        (1, LAST_HEIGHT, true, 1),
+        (1, LAST_HEIGHT, true, 0),
+        (2, LAST_HEIGHT, true, 1),
+        (1, LAST_HEIGHT + 1, true, 1),
+        (1, LAST_HEIGHT, false, 1),
+    ]) {
+        let submission = create_submission(bank, number, covered_height, is_guarded);
+        batcher.push_submission((0, number.into()), submission, NOW).unwrap();
+        let (blocks, _) = batcher.build_round(LAST_HEIGHT + 1 + u64::from(number), NOW);
+        assert_eq!(blocks[0].requests.len(), expected_count, "submission {number}");
+    }
+}
+
+#[test]
+fn submission_of_release_0_3_is_refused_after_a_payment_that_it_may_repeat() {
+    let create_submission = |number: u8, is_flagged, key| {
+        let account = AccountId::new(RegionId(0), BankId(1), 1).unwrap();
+        let (id, text) = (TransferId([0x80 + number; 16]), "E [pacs.008 digest=0123456789abcdef]");
+        let origin = PaymentOrigin {
+            message_digest: [0; 8],
+            content_digest: [0; 8],
+            settlement_day: None,
+            is_flagged,
+            sibling_count: 0,
+        };
+        let payment = PaymentDetails {
+            uetr: Some(id.0),
+            origin: Some(origin),
+            summary: None,
+            ..PaymentDetails::parse_summary(id, text).unwrap()
+        };
+        let transfer = Transfer {
+            id,
+            debit_account: account,
+            credit_account: account,
+            amount: Amount::MAX,
+            currency: "EUR".parse().unwrap(),
+            reference: Some(Box::new(Reference::Payment(payment.into()))),
+            deadline_ms: None,
+        };
+        let requests = vec![Request::Transfer(transfer)];
+        Submission { covered_height: LAST_HEIGHT, requests, guarded_keys: [key].into() }
+    };
+    let earlier_key = PaymentKey([7; 16]);
+    for (flags, key, expected_count) in [
+        ([false, false], earlier_key, 2),
+        ([false, true], earlier_key, 1),
+        ([true, false], earlier_key, 1),
+        ([false, true], PaymentKey::VERSION_MARKER, 2),
+    ] {
+        let mut batcher = create_batcher();
+        for (number, is_flagged) in (0..).zip(flags) {
+            let submission = create_submission(number, is_flagged, key);
+            batcher.push_submission((0, number.into()), submission, NOW).unwrap();
+        }
+        let (blocks, _) = batcher.build_round(LAST_HEIGHT + 1, NOW);
+        assert_eq!(blocks[0].requests.len(), expected_count, "{flags:?} {key:?}");
+    }
+}
+
+#[test]
+fn undecidable_deadline_defers_only_the_holds_from_its_source() {
+    let create_delivery = |source, first_sequence, deadline_ms| {
+        let account = AccountId::new(RegionId(0), BankId(1), 1).unwrap();
+        let transfer = Transfer {
+            id: TransferId([0; 16]),
+            debit_account: account,
+            credit_account: account,
+            amount: Amount::MAX,
+            currency: "EUR".parse().unwrap(),
+            reference: None,
+            deadline_ms,
+        };
+        let channel_batch =
+            HoldBatch { first_sequence, transfers: vec![transfer], ..Default::default() };
+        Command::DeliverHolds(RegionId(source), channel_batch)
+    };
+    let deferred = [(0, Some(10)), (1, None), (2, None)].map(|it| create_delivery(1, it.0, it.1));
+    let other = create_delivery(2, 0, Some(20));
+    let (mut batcher, now) = (create_batcher(), Now { monotonic_us: 1_000_000, ..NOW });
+    batcher.advance(now, LAST_HEIGHT);
+    [&deferred[0], &deferred[1], &other]
+        .into_iter()
+        .for_each(|it| batcher.push_command(it.clone()));
+    batcher.set_time(Some(RoundTime {
+        time_ms: 0,
+        undecidable_deadlines_ms: 10..20,
+        is_paused: true,
+        is_behind: true,
+    }));
+    batcher.push_command(deferred[2].clone());
+    assert_eq!(batcher.build_round(LAST_HEIGHT + 1, now).0[0].commands, [other]);
+    batcher.set_time(Some(RoundTime::default()));
+    assert_eq!(batcher.build_round(LAST_HEIGHT + 2, now).0[0].commands, deferred);
+}
+
+fn create_drain_pause(id: u8) -> Submission {
+    let action = AdminAction::LimitDrain { source: None, transfers_per_second: 0, duration_ms: 1 };
+    let requests = vec![create_request(id, action)];
+    Submission { covered_height: LAST_HEIGHT, requests, ..Submission::default() }
+}
+
+#[test]
+fn drain_limit_is_refused_while_the_time_is_paused_only_before_version_4() {
+    for (protocol_version, is_refused) in
+        [(ProtocolVersion::V3, true), (ProtocolVersion::V4, false)]
+    {
+        let mut batcher = create_batcher();
+        batcher
+            .drain_clock
+            .record_settings(&Administration { protocol_version, ..Default::default() });
+        batcher.set_time(Some(RoundTime { is_paused: true, ..RoundTime::default() }));
+        batcher.push_submission((0, 0), create_drain_pause(0), NOW).unwrap();
+        let (blocks, responses) = batcher.build_round(LAST_HEIGHT + 1, NOW);
+        assert_eq!(matches!(responses[0].1, Err(SubmitError::UndecidableDeadline)), is_refused);
+        assert_eq!(blocks[0].requests.is_empty(), is_refused);
     }
 }

@@ -37,13 +37,14 @@ impl RegionSampler {
     ) -> Option<ClockMessage> {
         let mut clock = context.clock.lock();
         match message {
-            ClockMessage::Request(requested_at_ms) => {
-                clock.create_region_reply(requested_at_ms, now).map(ClockMessage::Reply)
-            }
+            ClockMessage::Request(requested_at_ms) => clock
+                .create_region_reply(context.region(), requested_at_ms, now)
+                .map(ClockMessage::Reply),
             ClockMessage::Reply(reply) => {
                 clock.handle_region_reply(from, reply, now);
                 None
             }
+            _ => None,
         }
     }
 }

@@ -23,6 +23,43 @@ impl Reading {
         let subtract = |a: u64, b: u64| i64::try_from(a.saturating_sub(b)).unwrap_or(i64::MAX);
         subtract(self.earliest_ms, other.latest_ms) - subtract(other.earliest_ms, self.latest_ms)
     }
+
+    /// Returns whether the two clocks can be within the tolerance of each other.
+    pub fn is_near(self, other: Self) -> bool {
+        !self.is_ahead_of(other) && !other.is_ahead_of(self)
+    }
+
+    /// Returns whether the bounds are within the tolerance of each other.
+    pub fn is_precise(self) -> bool {
+        self.latest_ms.saturating_sub(self.earliest_ms) <= CLOCK_TOLERANCE_MS
+    }
+
+    /// Returns whether this clock is ahead of `other` by more than the tolerance.
+    pub fn is_ahead_of(self, other: Self) -> bool {
+        self.earliest_ms.saturating_sub(other.latest_ms) > CLOCK_TOLERANCE_MS
+    }
+
+    /// Returns what this clock shows `elapsed_ms` later.
+    pub fn advance(self, elapsed_ms: u64) -> Self {
+        Self {
+            earliest_ms: self.earliest_ms.saturating_add(elapsed_ms),
+            latest_ms: self.latest_ms.saturating_add(elapsed_ms),
+        }
+    }
+
+    /// Returns the narrowest bounds that contain these and `other`.
+    pub fn extend_to(self, other: Self) -> Self {
+        Self {
+            earliest_ms: self.earliest_ms.min(other.earliest_ms),
+            latest_ms: self.latest_ms.max(other.latest_ms),
+        }
+    }
+
+    /// Moves both bounds into those of `other`. A slow sample thus does not widen a precise one.
+    pub fn clamp_to(self, other: Self) -> Self {
+        let clamp = |time_ms: u64| time_ms.min(other.latest_ms).max(other.earliest_ms);
+        Self { earliest_ms: clamp(self.earliest_ms), latest_ms: clamp(self.latest_ms) }
+    }
 }
 
 /// A reading that advances with the local monotonic clock, so that no step of the local wall clock
@@ -46,16 +83,16 @@ impl Sample {
         }
     }
 
+    pub fn add_age(&mut self, age_ms: u64) {
+        self.initial_age_ms = self.initial_age_ms.saturating_add(age_ms);
+    }
+
     pub fn get_age_ms(&self, monotonic_ms: u64) -> u64 {
         self.initial_age_ms.saturating_add(monotonic_ms.saturating_sub(self.received_at_ms))
     }
 
     pub fn get_reading(&self, monotonic_ms: u64) -> Reading {
-        let elapsed_ms = monotonic_ms.saturating_sub(self.received_at_ms);
-        Reading {
-            earliest_ms: self.reading.earliest_ms.saturating_add(elapsed_ms),
-            latest_ms: self.reading.latest_ms.saturating_add(elapsed_ms),
-        }
+        self.reading.advance(monotonic_ms.saturating_sub(self.received_at_ms))
     }
 }
 

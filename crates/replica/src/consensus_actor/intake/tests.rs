@@ -31,7 +31,7 @@ impl Leader {
 
     fn submit(&mut self, covered_height: u64, requests: Vec<Request>) -> Result<(), SubmitError> {
         self.submission_count += 1;
-        let submission = Submission { covered_height, requests };
+        let submission = Submission { covered_height, requests, ..Submission::default() };
         self.intake.push_submission((0, self.submission_count), submission, self.now)
     }
 
@@ -85,6 +85,36 @@ fn batch_beside_another_bank_is_proposed_in_order_and_in_small_parts() {
     let positions = leader.responses[1].clone().unwrap();
     let get_request = |it: &Position| &leader.blocks[it.height as usize - 1][it.index as usize];
     assert!(positions.is_sorted() && positions.iter().map(get_request).eq(&batch));
+}
+
+/// The workload of `leader_limits_each_bank_and_alternates_between_them`, with default limits.
+#[test]
+fn default_limits_bound_each_bank_and_alternate_between_them() {
+    let (mut leader, banks) = (Leader::new(1000), [FLOODING_BANK, OTHER_BANK]);
+    banks.iter().for_each(|&bank| leader.submit(0, build_transfers(bank, 0, 1)).unwrap());
+    leader.run_round(false);
+    // 1.5 s at 50,000 writes per second.
+    let expected_count = 75_000 / MAX_BATCH_SIZE;
+    for bank in banks {
+        let batch = build_transfers(bank, 0, MAX_BATCH_SIZE);
+        (0..expected_count).for_each(|_| leader.submit(0, batch.clone()).unwrap());
+        for _ in expected_count..19 {
+            let result = leader.submit(0, batch.clone());
+            assert!(
+                matches!(&result, Err(SubmitError::Limited(it)) if it.limit == Limit::PeakWritesPerSecond),
+                "{result:?}"
+            );
+        }
+    }
+    let mut counts = [0_usize; 2];
+    for _ in 0..1500 {
+        leader.run_round(false);
+        for request in leader.blocks.last().unwrap() {
+            counts[usize::from(request.get_sender() == BankId(OTHER_BANK))] += 1;
+        }
+        assert!(counts[0].abs_diff(counts[1]) <= 250, "{counts:?}");
+    }
+    assert_eq!(counts, [expected_count * MAX_BATCH_SIZE; 2]);
 }
 
 #[test]

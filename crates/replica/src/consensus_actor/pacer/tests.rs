@@ -9,6 +9,9 @@ struct Leader {
     round_interval_us: u64,
     arrivals_per_second: u64,
     has_bulk_work: bool,
+    has_requests: bool,
+    /// The latencies of the last run.
+    latencies_us: Vec<u64>,
 }
 
 impl Leader {
@@ -19,6 +22,8 @@ impl Leader {
             round_interval_us: REQUEST_INTERVAL_US,
             arrivals_per_second: 0,
             has_bulk_work: false,
+            has_requests: true,
+            latencies_us: Vec::new(),
         }
     }
 
@@ -36,10 +41,15 @@ impl Leader {
         get_delay_us: impl Fn(u64, u64) -> u64,
     ) -> u64 {
         let (pacer, mut delivered) = (&mut self.pacer, 0);
+        self.latencies_us.clear();
         for _ in 0..seconds * 1_000_000 / REQUEST_INTERVAL_US {
             self.now_us += REQUEST_INTERVAL_US;
             let normal_us = 1000 + self.now_us / REQUEST_INTERVAL_US * 37 % 1000;
-            pacer.record_latency(normal_us + get_delay_us(pacer.get_rate(), self.now_us));
+            if self.has_requests {
+                let latency_us = normal_us + get_delay_us(pacer.get_rate(), self.now_us);
+                pacer.record_latency(latency_us);
+                self.latencies_us.push(latency_us);
+            }
             pacer.record_arrivals(
                 1_000_000_000 + self.arrivals_per_second * self.now_us / 1_000_000,
             );
@@ -55,10 +65,21 @@ impl Leader {
         delivered / seconds
     }
 
-    /// Returns the weight delivered per second once a replay has run for 10 s.
+    /// Returns the weight delivered per second once a replay has run for 40 s.
     fn measure_drain(&mut self, get_delay_us: impl Fn(u64, u64) -> u64) -> u64 {
-        self.run_for(10, true, &get_delay_us);
-        self.run_for(4, true, &get_delay_us)
+        self.run_for(40, true, &get_delay_us);
+        self.run_for(20, true, &get_delay_us)
+    }
+
+    /// Checks the p99 of a whole replay of `seconds`.
+    fn assert_p99_below_twice_normal(
+        &mut self,
+        seconds: u64,
+        get_delay_us: impl Fn(u64, u64) -> u64,
+    ) {
+        self.run_for(seconds, true, get_delay_us);
+        let p99_us = select_percentile(&mut self.latencies_us, 99);
+        assert!(p99_us < 2 * 1990, "local p99 exceeds twice its normal value: {p99_us} us");
     }
 }
 
@@ -89,20 +110,12 @@ fn rate_stays_below_where_only_the_p99_doubles() {
 }
 
 #[test]
-fn stall_in_every_second_costs_under_a_quarter_of_the_rate() {
-    let target_delay_us = compute_target_delay_us(1990);
-    let delivered = Leader::create_with_normal_latency().measure_drain(|rate, now_us| {
-        let stall_us = 40_000_u64.saturating_sub((now_us + 20_000) % 1_000_000);
-        stall_us + target_delay_us * rate / 600_000
-    });
-    assert!(delivered > 600_000 * 3 / 4, "{delivered}");
-}
-
-#[test]
 fn latencies_under_bulk_work_are_not_learned_as_normal() {
     let mut leader = Leader { has_bulk_work: true, ..Leader::new() };
-    leader.run_for(2, false, |_, _| 0);
-    let target_delay_us = compute_target_delay_us(NormalLatency::INITIAL_P99_US);
+    leader.run_for(60, false, |_, _| 50_000);
+    leader.has_bulk_work = false;
+    leader.run_for(5, false, |_, _| 0);
+    let target_delay_us = compute_target_delay_us(1990);
     assert_near(leader.measure_drain(|rate, _| target_delay_us * rate / 500_000), 500_000);
 }
 
@@ -116,37 +129,66 @@ fn floor_is_twice_the_arrival_rate_even_with_rare_rounds() {
 }
 
 #[test]
-fn leader_elected_during_a_replay_learns_the_latency_of_a_slow_host() {
-    let target_delay_us = compute_target_delay_us(21_990) - 20_000;
-    let mut leader = Leader::new();
-    let get_delay_us = |rate, _| 20_000 + target_delay_us * rate / 300_000;
-    leader.run_for(5, true, get_delay_us);
-    // What it learns at the floor includes the delay that the floor causes.
-    let delivered = leader.measure_drain(get_delay_us);
-    assert!((300_000..400_000).contains(&delivered), "{delivered}");
+fn leader_elected_during_a_replay_stays_at_the_floor() {
+    assert_near(Leader::new().measure_drain(|_, _| 0), 50_000);
 }
 
 #[test]
 fn rate_does_not_grow_while_something_else_limits_the_replay() {
-    let mut leader = Leader { round_interval_us: u64::MAX, ..Leader::new() };
+    // Without a normal latency, the rate would stay at the floor in any case.
+    let mut leader = Leader { round_interval_us: u64::MAX, ..Leader::create_with_normal_latency() };
     leader.measure_drain(|_, _| 0);
-    assert_eq!(leader.pacer.get_rate(), INITIAL_RATE as u64);
+    assert_eq!(leader.pacer.get_rate(), 50_000);
 }
 
 #[test]
-fn rate_returns_to_its_initial_value_after_a_replay() {
-    for capacity in [10_000, 1_500_000] {
-        let mut leader = Leader::create_with_normal_latency();
-        leader.measure_drain(|rate, _| if rate > capacity { 50_000 } else { 0 });
-        leader.run_for(10, false, |_, _| 0);
-        assert_near(leader.pacer.get_rate(), INITIAL_RATE as u64);
+fn rate_returns_to_the_floor_after_a_replay() {
+    let mut leader = Leader::create_with_normal_latency();
+    assert!(leader.measure_drain(|_, _| 0) > 1_000_000);
+    leader.run_for(70, false, |_, _| 0);
+    assert_eq!(leader.pacer.get_rate(), 50_000);
+}
+
+#[test]
+fn rare_slow_requests_do_not_limit_the_rate() {
+    let delivered = Leader::create_with_normal_latency().measure_drain(|_, now_us| {
+        if now_us.is_multiple_of(250 * REQUEST_INTERVAL_US) { 50_000 } else { 0 }
+    });
+    assert!(delivered > 1_000_000, "{delivered}");
+}
+
+#[test]
+fn region_without_requests_is_not_kept_at_the_floor() {
+    let delivered = Leader { has_requests: false, ..Leader::new() }.measure_drain(|_, _| 0);
+    assert!(delivered > 1_000_000, "{delivered}");
+}
+
+/// Above a rate, one request in `interval` takes over three times the normal p99.
+#[test]
+fn replay_keeps_the_p99_below_twice_normal() {
+    for (max_harmless_rate, interval) in [(100_000, 50), (60_000, 1), (100_000, 5), (400_000, 1)] {
+        let get_delay_us = |rate, now_us: u64| {
+            let is_affected = now_us.is_multiple_of(interval * REQUEST_INTERVAL_US);
+            if rate > max_harmless_rate && is_affected { 5_000 } else { 0 }
+        };
+        Leader::create_with_normal_latency().assert_p99_below_twice_normal(30, get_delay_us);
+        // This leader is elected during the replay.
+        Leader::new().assert_p99_below_twice_normal(30, get_delay_us);
     }
 }
 
 #[test]
-fn noise_that_the_replay_does_not_cause_does_not_drive_the_rate_to_the_floor() {
-    let delivered = Leader::create_with_normal_latency().measure_drain(|_, now_us| {
-        if now_us.is_multiple_of(20 * REQUEST_INTERVAL_US) { 50_000 } else { 0 }
-    });
-    assert_near(delivered, 285_000);
+fn latencies_of_a_long_replay_are_not_learned_as_normal() {
+    // Even the floor makes some requests slow, and each further increase adds to that.
+    for mut leader in [Leader::create_with_normal_latency(), Leader::new()] {
+        leader.assert_p99_below_twice_normal(300, |rate, _| rate / 40);
+    }
+}
+
+#[test]
+fn first_slice_after_an_idle_time_is_small() {
+    let mut leader = Leader::create_with_normal_latency();
+    leader.pacer.advance(leader.now_us + PERIOD_US - 1, true);
+    let weight = std::iter::from_fn(|| leader.pacer.try_spend(1).then_some(())).count();
+    assert!(weight <= 512, "{weight}");
 }

@@ -1,0 +1,381 @@
+//! Decides which payments of a message are new. The first row that applies wins.
+//!
+//! | The payment | Result |
+//! |---|---|
+//! | Has neither UETR nor `TxId` | `RJCT FF01`, or `PDNG NARR` if an earlier release may have paid it |
+//! | Has a transfer id that this region has sent | That transfer's status; `RJCT AM05` for other content |
+//! | Has a transfer id that this region has received | `PDNG DUPL` |
+//! | Is a copy or an advice, or has malformed terms | `RJCT` |
+//! | Arrives below protocol version 3, or in a region that its bank may not debit | `PDNG NARR` |
+//! | Shares its `TxId` with another, and either lacks a UETR | `RJCT AM05`, recorded |
+//! | Shares a key with another, and either is flagged | `PDNG DUPL` |
+//! | Can be an old record that lacks its UETR or `TxId` | `PDNG DUPL` |
+//! | May be in another region, which has it or does not answer | `PDNG DUPL` |
+//! | Any other | It is routed and recorded |
+//!
+//! The caller submits the message on the condition that the keys of the lookup have no newer record,
+//! so that concurrent messages see each other.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+
+use uuid::Uuid;
+use zledger_types::PaymentAttribute::{
+    Content, InstructionId, MessageContent, MessageWithoutOwnId, SummaryWithUetr, TransactionId,
+    UnknownContent,
+};
+use zledger_types::{
+    Amount, DebitScope, PaymentKey, PaymentLookup, PaymentRecords, PaymentType, ProtocolVersion,
+    RegionId, ServiceError, Transfer, TransferId, TransferRecord,
+};
+
+use crate::{Instruction, Payment, PaymentStatus, ReasonCode, StatusReason};
+
+/// The number of records of a key that are read beyond one for each payment that has the key. If the
+/// key has that many, it conflicts whatever they are.
+const EXTRA_RECORD_COUNT: usize = 8;
+
+/// The state of the region that receives a message.
+#[derive(Clone, Copy)]
+pub struct IdentityContext {
+    /// The region.
+    pub region: RegionId,
+    /// Whether it is the sender's home region.
+    pub is_home_region: bool,
+    /// The sender's scope.
+    pub debit_scope: DebitScope,
+    /// The active protocol version.
+    pub version: ProtocolVersion,
+    /// The protocol version with which the ledger was created.
+    pub initial_version: ProtocolVersion,
+}
+
+/// What becomes of a payment.
+#[derive(Debug)]
+pub(crate) enum Resolution {
+    /// It is routed and recorded.
+    New,
+    /// It is recorded as rejected, whatever its route is.
+    Rejected(StatusReason),
+    /// It is recorded as the transfer.
+    Resend(Box<Transfer>),
+    /// Its transfer id is that of other content.
+    Conflict,
+    /// It gets the status, and its transfer id stays unused.
+    Unrecorded(PaymentStatus),
+}
+
+/// Returns the lookup whose result [`resolve_payments`] needs.
+pub fn create_lookup(payments: &[Payment]) -> PaymentLookup {
+    let (mut ids, mut keys) = (BTreeSet::new(), BTreeMap::new());
+    for instruction in payments.iter().flat_map(|payment| &payment.instruction) {
+        ids.extend([instruction.id, instruction.fallback_id]);
+        ids.extend(instruction.id_without_uetr.into_iter().chain(instruction.placeholder_id));
+        let shared_keys = instruction.list_shared_keys().into_iter().map(|(key, _)| key);
+        for key in instruction.list_transaction_keys().into_iter().chain(shared_keys) {
+            *keys.entry(key).or_insert(EXTRA_RECORD_COUNT) += 1;
+        }
+    }
+    PaymentLookup { ids: Vec::from_iter(ids), keys }
+}
+
+/// Decides what becomes of each of `payments`, apart from [`apply_remote_lookup`]. It replaces the
+/// result of an earlier call.
+pub fn resolve_payments(
+    payments: &mut [Payment],
+    records: &PaymentRecords,
+    context: IdentityContext,
+) {
+    let mut resolver = Resolver {
+        records,
+        context,
+        resent_ids: HashSet::new(),
+        message_keys: HashMap::new(),
+        fallback_records: HashMap::new(),
+        key_counts: HashMap::new(),
+        latest_records: HashMap::new(),
+    };
+    let mut pending = Vec::new();
+    for instruction in payments.iter_mut().flat_map(|payment| &mut payment.instruction) {
+        let shared_keys = instruction.list_shared_keys();
+        shared_keys.iter().for_each(|it| *resolver.key_counts.entry(it.0).or_default() += 1);
+        for TransferRecord { transfer, .. } in records.get_by_id(instruction.fallback_id) {
+            let key = (instruction.end_to_end_id().to_owned(), transfer.amount);
+            resolver.fallback_records.insert(key, transfer.id);
+        }
+        match resolver.resolve_by_id(instruction) {
+            Some(resolution) => resolver.set_resolution(instruction, resolution),
+            None => pending.push((instruction, shared_keys)),
+        }
+    }
+    for (instruction, shared_keys) in pending {
+        let resolution = resolver.resolve_by_keys(instruction, &shared_keys);
+        resolver.set_resolution(instruction, resolution);
+    }
+}
+
+/// Returns the transfer ids that no other region may have if the new ones of `payments` are to be paid.
+pub fn list_remote_ids(payments: &[Payment], context: IdentityContext) -> Vec<TransferId> {
+    let instructions = payments.iter().flat_map(|payment| &payment.instruction);
+    instructions.flat_map(|instruction| instruction.list_remote_ids(context)).collect()
+}
+
+/// Withholds each new payment unless `used_ids`, the other regions' answer to [`list_remote_ids`],
+/// shows that they lack it.
+pub fn apply_remote_lookup(
+    payments: &mut [Payment],
+    context: IdentityContext,
+    used_ids: Result<Vec<TransferId>, ServiceError>,
+) {
+    let used_ids = used_ids.map(HashSet::<_>::from_iter);
+    for instruction in payments.iter_mut().flat_map(|payment| &mut payment.instruction) {
+        let mut ids = instruction.list_remote_ids(context);
+        let resolution = match &used_ids {
+            Ok(used_ids) => ids.find(|id| used_ids.contains(id)).map(withhold_remote_duplicate),
+            Err(error) => ids.next().map(|_| {
+                let detail = format!("another region may have this payment, so resend it: {error}");
+                withhold_payment(ReasonCode::DuplicatePayment, &detail)
+            }),
+        };
+        if let Some(resolution) = resolution {
+            instruction.resolution = resolution;
+        }
+    }
+}
+
+/// A key, and the earliest settlement day of a record with it that can be the same payment.
+type SharedKey = (PaymentKey, u32);
+
+struct Resolver<'a> {
+    records: &'a PaymentRecords,
+    context: IdentityContext,
+    /// The records of the message's other payments, which are distinct from a new one.
+    resent_ids: HashSet<TransferId>,
+    /// The `TxId` keys of the message's payments that are or will be recorded.
+    message_keys: HashMap<PaymentKey, TransferId>,
+    /// By `EndToEndId` and amount: the records of this `MsgId` that lack UETR and `TxId`.
+    fallback_records: HashMap<(String, Amount), TransferId>,
+    /// The number of the message's payments that have each shared key.
+    key_counts: HashMap<PaymentKey, usize>,
+    /// For each shared key: the latest settlement day of a record outside `resent_ids`, and its id.
+    latest_records: HashMap<PaymentKey, Option<(u32, TransferId)>>,
+}
+
+impl Resolver<'_> {
+    fn set_resolution(&mut self, instruction: &mut Instruction, resolution: Resolution) {
+        let is_original = match &resolution {
+            Resolution::Resend(transfer) => {
+                self.resent_ids.insert(transfer.id);
+                transfer.get_payment().is_some_and(|payment| !payment.is_duplicate())
+            }
+            resolution => matches!(resolution, Resolution::New),
+        };
+        let details = &instruction.details;
+        if let (true, Some(id)) = (is_original, details.get_transaction_id()) {
+            let attribute = TransactionId(id, details.uetr.is_some());
+            let key = attribute.compute_key(details.payment_type, false);
+            self.message_keys.insert(key, instruction.id);
+        }
+        instruction.resolution = resolution;
+    }
+
+    fn resolve_by_id(&self, instruction: &Instruction) -> Option<Resolution> {
+        let IdentityContext { region, version, initial_version, .. } = self.context;
+        if !instruction.details.has_own_id() {
+            return Some(match initial_version < ProtocolVersion::V4 {
+                true => withhold_payment(
+                    ReasonCode::Narrative,
+                    "a payment needs a UETR or a TxId. An earlier release may have paid this one, so \
+                     add one of them and set PssblDplct",
+                ),
+                false => reject_payment(
+                    ReasonCode::InvalidFileFormat
+                        .with_detail("a payment needs a UETR, or a TxId that is no placeholder"),
+                ),
+            });
+        }
+        if let Some(TransferRecord { transfer, .. }) =
+            self.records.get_by_id(instruction.id).first()
+        {
+            return Some(if transfer.debit_account.region() != region {
+                withhold_remote_duplicate(transfer.id)
+            } else if instruction.is_recorded_as(transfer) {
+                Resolution::Resend(transfer.clone().into())
+            } else {
+                Resolution::Conflict
+            });
+        }
+        if let Some(reason) = instruction.check_message() {
+            return Some(reject_payment(reason));
+        }
+        let cause = if version < ProtocolVersion::V3 {
+            "a new payment needs protocol version 3 or later; resend it after the activation"
+        } else if !self.context.is_home_region && self.context.debit_scope != DebitScope::Any {
+            "the bank's payments may debit only its home region, which may have this one; send it \
+             there, with an account of that region"
+        } else {
+            return None;
+        };
+        Some(withhold_payment(ReasonCode::Narrative, cause))
+    }
+
+    fn resolve_by_keys(&mut self, instruction: &Instruction, keys: &[SharedKey]) -> Resolution {
+        let records = self.records;
+        let find_record = |key| Some(records.get_by_key(key).first()?.transfer.id);
+        let find_copy = |key| find_record(key).or(self.message_keys.get(&key).copied());
+        // A summary has no key of its `TxId`.
+        let summary = instruction.id_without_uetr.and_then(|id| records.get_by_id(id).first());
+        let summary = summary.map(|record| &record.transfer).filter(|transfer| {
+            transfer.get_payment().is_some_and(|payment| !payment.is_duplicate())
+        });
+        let copy_id = instruction.list_transaction_keys().into_iter().find_map(find_copy);
+        if let Some(id) = copy_id.or(summary.map(|transfer| transfer.id)) {
+            return Resolution::Rejected(ReasonCode::Duplication.with_detail(format!(
+                "this copy is not paid: the payment with ClrSysRef {} has its TxId, and one of them \
+                 has no UETR",
+                Uuid::from(id).simple()
+            )));
+        }
+        let shared_id = keys.iter().find_map(|&(key, earliest_day)| {
+            self.find_latest_record(key).filter(|&(day, _)| day >= earliest_day).map(|it| it.1)
+        });
+        let Some(id) = shared_id.or_else(|| self.find_fallback_record(instruction)) else {
+            return Resolution::New;
+        };
+        let remedy = match instruction.origin.is_flagged {
+            true => "send it without the duplicate flag",
+            false => "give it a UETR, and a MsgId and other ids of its own",
+        };
+        let id = Uuid::from(id).simple();
+        let detail = format!("this may be the payment with ClrSysRef {id}. If it is not, {remedy}");
+        withhold_payment(ReasonCode::DuplicatePayment, &detail)
+    }
+
+    /// A record without a date, and the unread ones, can have any day.
+    fn find_latest_record(&mut self, key: PaymentKey) -> Option<(u32, TransferId)> {
+        *self.latest_records.entry(key).or_insert_with(|| {
+            let records = self.records.get_by_key(key);
+            let is_truncated = records.len() >= self.key_counts[&key] + EXTRA_RECORD_COUNT;
+            let transfers = records.iter().map(|record| &record.transfer);
+            let others = transfers.filter(|it| is_truncated || !self.resent_ids.contains(&it.id));
+            let get_day = |transfer: &Transfer| transfer.get_payment()?.origin?.settlement_day;
+            others
+                .map(|it| (get_day(it).filter(|_| !is_truncated).unwrap_or(u32::MAX), it.id))
+                .max()
+        })
+    }
+
+    /// Finds the record, from before protocol version 3, of a payment that has gained its own id.
+    fn find_fallback_record(&self, instruction: &Instruction) -> Option<TransferId> {
+        let key = (instruction.end_to_end_id().to_owned(), instruction.amount);
+        self.fallback_records.get(&key).copied().or_else(|| {
+            let mut records = self.records.get_by_id(instruction.placeholder_id?).iter();
+            records.find(|it| instruction.has_content_of(&it.transfer)).map(|it| it.transfer.id)
+        })
+    }
+}
+
+fn reject_payment(reason: StatusReason) -> Resolution {
+    Resolution::Unrecorded(PaymentStatus::Rejected(reason))
+}
+
+/// Neither `ACSC` nor `RJCT` is known to be true of the payment.
+fn withhold_payment(code: ReasonCode, cause: &str) -> Resolution {
+    let reason = code.with_detail(format!("nothing was paid now: {cause}"));
+    Resolution::Unrecorded(PaymentStatus::Unknown(reason))
+}
+
+fn withhold_remote_duplicate(id: TransferId) -> Resolution {
+    let id = Uuid::from(id).simple();
+    let detail = format!("another region has the payment with ClrSysRef {id}; query it there");
+    withhold_payment(ReasonCode::DuplicatePayment, &detail)
+}
+
+pub(crate) fn describe_conflict() -> StatusReason {
+    ReasonCode::Duplication.with_detail(
+        "the id was already used with other content; that payment's status is unchanged",
+    )
+}
+
+impl Instruction {
+    /// Returns the rejection of a message that shares its id with one that is still to come.
+    fn check_message(&self) -> Option<StatusReason> {
+        match &self.terms {
+            _ if self.message.is_copy => Some(ReasonCode::TransactionNotSupported.with_detail(
+                "CpyDplct marks the message as a copy for information; its original is not \
+                 recorded under this id here, and may be paid",
+            )),
+            Err(reason) => (reason.code == ReasonCode::InvalidFileFormat).then(|| reason.clone()),
+            Ok(terms) => terms.method_rejection.clone().filter(|_| {
+                terms.has_cover && self.details.payment_type == PaymentType::Institution
+            }),
+        }
+    }
+
+    /// Returns the keys of the payments with this `TxId`, if they or this one lack a UETR.
+    fn list_transaction_keys(&self) -> Vec<PaymentKey> {
+        let Some(id) = self.details.get_transaction_id() else { return Vec::new() };
+        let attribute = TransactionId(id, self.details.uetr.is_none());
+        [false, true].map(|it| attribute.compute_key(self.details.payment_type, it)).into()
+    }
+
+    /// Returns the other keys that a copy of this payment can have.
+    fn list_shared_keys(&self) -> Vec<SharedKey> {
+        let Self { ref details, amount, currency, origin, .. } = *self;
+        let mut attributes = Vec::new();
+        for attribute in details.list_attributes(amount, currency) {
+            match attribute {
+                // The transfer id and `list_transaction_keys` cover these.
+                TransactionId(_, false) | MessageWithoutOwnId(..) => {}
+                Content(_) => attributes.extend([attribute, UnknownContent(amount, currency)]),
+                // The copy has added or dropped `EndToEndId`.
+                MessageContent(message, content, has_id) => {
+                    attributes.push(MessageContent(message, content, !has_id));
+                }
+                // No UETR or `TxId` tells the copy from this payment.
+                InstructionId(id, [has_uetr, has_transaction_id], ..) => {
+                    let own_ids = [has_transaction_id, has_uetr];
+                    attributes.push(InstructionId(id, own_ids, amount, currency));
+                }
+                attribute => attributes.push(attribute),
+            }
+        }
+        let instruction_id = details.get_instruction_id();
+        attributes.extend(instruction_id.map(|id| InstructionId(id, [false; 2], amount, currency)));
+        // No original is dated later than its flagged resend.
+        let day = origin.settlement_day.filter(|_| !origin.is_flagged).unwrap_or(0);
+        let mut keys = Vec::new();
+        for attribute in attributes {
+            keys.push((attribute.compute_key(details.payment_type, true), day));
+            if origin.is_flagged {
+                keys.push((attribute.compute_key(details.payment_type, false), 0));
+            }
+        }
+        let prefix = details.get_end_to_end_prefix();
+        let old_attributes = [
+            Some(MessageWithoutOwnId(
+                origin.message_digest,
+                self.end_to_end_id(),
+                amount,
+                currency,
+            )),
+            details.uetr.is_none().then_some(SummaryWithUetr(prefix, amount, currency)),
+        ];
+        let old_attributes = old_attributes.into_iter().flatten();
+        keys.extend(old_attributes.map(|it| (it.compute_key(details.payment_type, false), 0)));
+        keys
+    }
+
+    fn list_remote_ids(
+        &self,
+        context: IdentityContext,
+    ) -> impl Iterator<Item = TransferId> + use<> {
+        let is_needed = match context.debit_scope {
+            DebitScope::Home => false,
+            DebitScope::HomeChecked => true,
+            DebitScope::Any => self.origin.is_flagged,
+        };
+        let ids = [self.id].into_iter().chain(self.id_without_uetr);
+        let is_needed = is_needed && matches!(self.resolution, Resolution::New);
+        ids.filter(move |_| is_needed)
+    }
+}

@@ -1,0 +1,258 @@
+//! Compares a pacs.002 with the transfers in its receipts, for a reader who lacks the message.
+
+use serde::Deserialize;
+use serde::de::value::{Error, U32Deserializer};
+use zledger_api::OutcomeStatus;
+use zledger_types::{
+    Genesis, PaymentDetails, PaymentType, Reason, Status, Transfer, is_placeholder,
+};
+
+use crate::report::INCOMING_NOTE_PREFIX;
+use crate::xml::{Element, parse_document};
+use crate::{
+    MessageError, PaymentIds, PaymentStatus, ReasonCode, ReportMismatch, ReportSummary,
+    StatusReason, TransactionSummary,
+};
+
+/// [`ReportSummary`] accepts a second `StsRsnInf` only after `DUPL`, which no outcome has.
+const REPEATABLE_NAMES: [&str; 4] = ["TxInfAndSts", "StsRsnInf", "AddtlInf", "Receipt"];
+
+/// A pacs.002 from an untrusted source.
+#[derive(Debug)]
+pub struct SavedReport {
+    /// Its statuses and receipts.
+    pub summary: ReportSummary,
+    document: Element,
+}
+
+impl SavedReport {
+    /// See [`ReportSummary::parse`].
+    pub fn parse(bytes: &[u8]) -> Result<Self, MessageError> {
+        let document = parse_document(bytes)?;
+        Ok(Self { summary: ReportSummary::read_document(&document)?, document })
+    }
+
+    /// Checks that the report has only elements that a replica writes, and that they agree with
+    /// `transfers`, which has the signed transfer of each outcome. Returns, for each outcome, the
+    /// names of the ids that a replica repeats without comparing them with the record.
+    pub fn check_transfers<'a>(
+        &self,
+        mut transfers: impl Iterator<Item = Option<&'a Transfer>>,
+        genesis: &Genesis,
+    ) -> Result<Vec<Vec<&'static str>>, ReportMismatch> {
+        let report = check_structure("", &self.document)
+            .and_then(|()| self.document.require_element("FIToFIPmtStsRpt"))
+            .map_err(|reason| self.summary.group.create_mismatch_error(&reason.detail))?;
+        let mut unverified_ids = Vec::new();
+        for (element, summary) in
+            report.list_children("TxInfAndSts").zip(&self.summary.transactions)
+        {
+            if summary.outcome.is_none() {
+                if element
+                    .children
+                    .iter()
+                    .any(|it| matches!(&*it.name, "OrgnlTxRef" | "SplmtryData"))
+                {
+                    return Err(
+                        summary.create_mismatch_error("it describes a record, and has no receipt")
+                    );
+                }
+                continue;
+            }
+            let transfer = transfers.next().flatten();
+            let transfer = transfer
+                .ok_or_else(|| summary.create_mismatch_error("its receipt is not of a transfer"))?;
+            let result = check_message_name(report, element, transfer).and_then(|name| {
+                check_reason(summary, transfer)?;
+                check_reference(element, transfer, genesis)?;
+                let ids = check_ids(&PaymentIds::read(element, "Orgnl")?, transfer)?;
+                Ok(ids.into_iter().chain(name).collect())
+            });
+            unverified_ids
+                .push(result.map_err(|reason| summary.create_mismatch_error(&reason.detail))?);
+        }
+        Ok(unverified_ids)
+    }
+}
+
+/// Returns the children that [`StatusReport`](crate::StatusReport) writes in a report with
+/// transactions, separated by spaces.
+fn get_child_names(parent_name: &str, name: &str) -> &'static str {
+    match (parent_name, name) {
+        (_, "Document") => "FIToFIPmtStsRpt",
+        (_, "FIToFIPmtStsRpt") => "GrpHdr OrgnlGrpInfAndSts TxInfAndSts SplmtryData",
+        (_, "GrpHdr") => "MsgId CreDtTm",
+        (_, "OrgnlGrpInfAndSts") => "OrgnlMsgId OrgnlMsgNmId GrpSts",
+        (_, "OrgnlGrpInf") => "OrgnlMsgId OrgnlMsgNmId",
+        (_, "TxInfAndSts") => {
+            "OrgnlGrpInf OrgnlInstrId OrgnlEndToEndId OrgnlTxId OrgnlUETR TxSts StsRsnInf ClrSysRef \
+             OrgnlTxRef SplmtryData"
+        }
+        (_, "StsRsnInf") => "Rsn AddtlInf",
+        (_, "Rsn") => "Cd",
+        (_, "OrgnlTxRef") => "IntrBkSttlmAmt DbtrAcct CdtrAcct",
+        (_, "DbtrAcct" | "CdtrAcct") => "Id",
+        ("DbtrAcct" | "CdtrAcct", "Id") => "Othr",
+        (_, "Othr") => "Id Issr",
+        (_, "SplmtryData") => "Envlp",
+        ("TxInfAndSts", "Envlp") => "Outcome",
+        (_, "Envlp") => "Receipts",
+        (_, "Outcome") => "Status Reason Region Height Index",
+        (_, "Receipts") => "Receipt",
+        _ => "",
+    }
+}
+
+/// `parent_name` is that of the nearest ancestor other than `SplmtryData`.
+fn check_structure(parent_name: &str, element: &Element) -> Result<(), StatusReason> {
+    let (name, child_names) = (&*element.name, get_child_names(parent_name, &element.name));
+    let reject = |part: &str| {
+        let detail = format!("{name} contains {part}, which no receipt covers");
+        Err(ReasonCode::InvalidFileFormat.with_detail(detail))
+    };
+    if !child_names.is_empty() && !element.get_text().is_empty() {
+        return reject("text");
+    }
+    if !element.currency.is_empty() && name != "IntrBkSttlmAmt" {
+        return reject("Ccy");
+    }
+    for child in &element.children {
+        if !child_names.split(' ').any(|name| name == child.name) {
+            return reject(&child.name);
+        }
+        if !REPEATABLE_NAMES.contains(&&*child.name) {
+            element.find_element(&child.name)?;
+        }
+        check_structure(if name == "SplmtryData" { parent_name } else { name }, child)?;
+    }
+    Ok(())
+}
+
+fn require_match(name: &str, is_match: bool) -> Result<(), StatusReason> {
+    let describe = || ReasonCode::Narrative.with_detail(format!("{name} differs from the receipt"));
+    is_match.then_some(()).ok_or_else(describe)
+}
+
+/// Returns the element's name if it repeats a query's type that the record cannot confirm.
+fn check_message_name(
+    report: &Element,
+    transaction: &Element,
+    transfer: &Transfer,
+) -> Result<Option<&'static str>, StatusReason> {
+    const NAME: &str = "OrgnlMsgNmId";
+    let recorded = transfer.get_payment().map(|payment| payment.payment_type);
+    let is_recorded = |name: &str| recorded.is_some_and(|it| name.starts_with(it.as_str()));
+    let answered = report.find_text("OrgnlGrpInfAndSts/OrgnlMsgNmId")?.unwrap_or_default();
+    require_match(NAME, is_recorded(answered) || answered.starts_with("pacs.028."))?;
+    let quoted = transaction.find_text("OrgnlGrpInf/OrgnlMsgNmId")?;
+    let Some(quoted) = quoted.filter(|name| !is_recorded(name)) else { return Ok(None) };
+    // A status query can also find a transfer that was sent as JSON.
+    let is_payment_type = PaymentType::ALL.iter().any(|it| quoted.starts_with(it.as_str()));
+    require_match(NAME, recorded.is_none() || !is_payment_type)?;
+    Ok(Some(NAME))
+}
+
+fn check_reason(summary: &TransactionSummary, transfer: &Transfer) -> Result<(), StatusReason> {
+    let status = summary.outcome.as_ref().and_then(|outcome| {
+        let reason = parse_reason(&outcome.reason?.to_string())?;
+        let is_refund = outcome.status == OutcomeStatus::Refunded;
+        let status = if is_refund { Status::Refunded(reason) } else { Status::Rejected(reason) };
+        Some(PaymentStatus::from_ledger(transfer, status))
+    });
+    let code = status.as_ref().and_then(PaymentStatus::get_reason).map(|it| it.code.as_str());
+    require_match("Rsn/Cd", summary.reason.as_deref() == code)?;
+    // Only a reason code has a free explanation.
+    let is_consistent = |detail: &str| match detail.strip_prefix(INCOMING_NOTE_PREFIX) {
+        Some(rest) => {
+            let bank = rest.split_once(';').filter(|_| code.is_some()).map_or(rest, |it| it.0);
+            bank == transfer.debit_account.bank().to_string()
+        }
+        None => code.is_some(),
+    };
+    require_match("AddtlInf", summary.detail.as_deref().is_none_or(is_consistent))
+}
+
+/// The inverse of [`Reason::as_str`].
+fn parse_reason(name: &str) -> Option<Reason> {
+    let get_variant = |index| Reason::deserialize(U32Deserializer::<Error>::new(index)).ok();
+    (0..).map_while(get_variant).find(|reason| reason.as_str() == name)
+}
+
+fn check_reference(
+    transaction: &Element,
+    transfer: &Transfer,
+    genesis: &Genesis,
+) -> Result<(), StatusReason> {
+    let Some(reference) = transaction.find_element("OrgnlTxRef")? else { return Ok(()) };
+    let (amount, currency) = (reference.require_element("IntrBkSttlmAmt")?, transfer.currency);
+    require_match("IntrBkSttlmAmt", amount.get_text() == currency.format_amount(transfer.amount))?;
+    require_match("Ccy", amount.currency == currency.code())?;
+    for (name, id) in [("DbtrAcct", transfer.debit_account), ("CdtrAcct", transfer.credit_account)]
+    {
+        let account = reference.require_element(name)?.require_element("Id/Othr")?;
+        let parts = [account.find_text("Issr")?, account.find_text("Id")?];
+        let text = Vec::from_iter(parts.into_iter().flatten()).join(":");
+        require_match(name, text == genesis.format_account_id(id))?;
+    }
+    Ok(())
+}
+
+/// Returns the names of the `ids` that the record neither confirms nor contradicts.
+fn check_ids(ids: &PaymentIds, transfer: &Transfer) -> Result<Vec<&'static str>, StatusReason> {
+    let payment = transfer.get_payment();
+    let payment = payment.as_deref();
+    // The id of a transfer that was sent as JSON stands for the UETR of a pacs.008.
+    let payment_type = payment.map_or(PaymentType::Customer, |it| it.payment_type);
+    let has_uetr = ids.uetr.is_some();
+    let has_derived_id = ids.derive_transfer_id(payment_type) == Some(transfer.id);
+    require_match("OrgnlUETR", !has_uetr || has_derived_id)?;
+
+    let [end_to_end_id, transaction_id, instruction_id] =
+        [&ids.end_to_end_id, &ids.transaction_id, &ids.instruction_id]
+            .map(|id| id.as_deref().filter(|id| !is_placeholder(id)));
+    let summary = payment.and_then(|payment| payment.summary.as_ref());
+    // Each item is a name, and whether the id is the recorded one if that is known.
+    let mut comparisons = Vec::new();
+    if let Some(id) = end_to_end_id {
+        let is_match = match (payment, summary) {
+            (None, _) if transfer.get_reference_text() == Some(id) => Some(true),
+            (None, _) => (!has_uetr).then_some(false),
+            (Some(payment), Some(summary)) if payment.end_to_end_id.is_empty() => {
+                (!id.starts_with(&summary.end_to_end_prefix)).then_some(false)
+            }
+            (Some(payment), _) => Some(payment.end_to_end_id == id),
+        };
+        comparisons.push(("OrgnlEndToEndId", is_match));
+    }
+    if let Some(id) = transaction_id.filter(|_| has_uetr || !has_derived_id) {
+        let is_match = payment.and_then(PaymentDetails::get_transaction_id).map(|it| it == id);
+        // A summary does not keep the `TxId` beside a UETR.
+        let can_be_absent =
+            has_uetr || (summary.is_some() && payment.is_some_and(|it| it.uetr.is_some()));
+        comparisons.push(("OrgnlTxId", is_match.or((!can_be_absent).then_some(false))));
+    }
+    if let Some(id) = instruction_id {
+        let is_match = payment.is_some_and(|it| it.get_instruction_id() == Some(id));
+        // A resend may renew an `InstrId` that is not its only id.
+        let has_other_id = has_uetr || transaction_id.or(end_to_end_id).is_some();
+        let is_known = is_match || (!has_other_id && summary.is_none());
+        comparisons.push(("OrgnlInstrId", is_known.then_some(is_match)));
+    }
+    // A query or a resend may have a placeholder for a recorded id.
+    let recorded_ids = [
+        (
+            "OrgnlEndToEndId",
+            &ids.end_to_end_id,
+            payment.and_then(PaymentDetails::get_end_to_end_id),
+        ),
+        ("OrgnlTxId", &ids.transaction_id, payment.and_then(PaymentDetails::get_transaction_id)),
+        ("OrgnlInstrId", &ids.instruction_id, payment.and_then(PaymentDetails::get_instruction_id)),
+    ];
+    for (name, stated, recorded) in recorded_ids {
+        if recorded.is_some() && stated.as_deref().is_some_and(is_placeholder) {
+            comparisons.push((name, None));
+        }
+    }
+    comparisons.iter().try_for_each(|(name, it)| require_match(name, *it != Some(false)))?;
+    Ok(comparisons.into_iter().filter(|it| it.1.is_none()).map(|it| it.0).collect())
+}

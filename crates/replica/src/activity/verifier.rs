@@ -1,0 +1,142 @@
+//! Derives the stored index again, for the scrub: each leaf from the blocks, and each other node from
+//! its children. Checksums cannot show foreign or edited bytes in the middle of a file.
+
+use std::io;
+use std::iter::Peekable;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::consensus_actor::{Posting, Postings};
+use super::holds::HoldFinder;
+use super::indexer::{list_leaf_postings, verify_segment};
+use super::maintainer::ChildPostings;
+use super::tree::FANOUT;
+use super::{ActivityReader, BalanceChange, NAME_PREFIX};
+use crate::history::History;
+
+/// The postings that one step compares.
+const STEP_POSTING_COUNT: u64 = 4096;
+/// What reading one unit of weight, and comparing one posting, count as in the scrub's budget.
+const WEIGHT_COST_BYTES: u64 = 64;
+const POSTING_COST_BYTES: u64 = 16;
+
+/// The position of a verification. After a restart it continues at the start of its node.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ActivityVerifier {
+    /// The nodes on each level at the start of the verification.
+    node_counts: Vec<u64>,
+    level: usize,
+    consensus_actor: u64,
+    #[serde(skip)]
+    progress: Progress,
+}
+
+enum Progress {
+    /// The changes in the verified segments of a leaf.
+    Deriving(Vec<Arc<[BalanceChange]>>, Option<Box<HoldFinder>>),
+    Comparing {
+        expected: Peekable<Postings>,
+        stored: Postings,
+    },
+    /// The comparison has consumed its input, so a repeated call returns this finding.
+    Failed(String),
+}
+
+impl Default for Progress {
+    fn default() -> Self {
+        Self::Deriving(Vec::new(), None)
+    }
+}
+
+impl ActivityVerifier {
+    pub fn new(history: &History) -> Self {
+        let node_counts = history.files.activity.get_node_counts();
+        Self { node_counts, level: 0, consensus_actor: 0, progress: Progress::default() }
+    }
+
+    /// Returns the cost in bytes, or `None` at the end.
+    pub fn verify_next(&mut self, history: &History) -> io::Result<Option<u64>> {
+        let result = self.run_step(&ActivityReader::new(history), history);
+        // A stored offset that is out of range.
+        let result = result.map_err(|error| match error.kind() {
+            io::ErrorKind::InvalidInput => io::Error::new(io::ErrorKind::InvalidData, error),
+            _ => error,
+        });
+        if let (Err(error), Progress::Comparing { .. }) = (&result, &self.progress) {
+            self.progress = match error.kind() {
+                io::ErrorKind::InvalidData => Progress::Failed(error.to_string()),
+                _ => Progress::default(),
+            };
+        }
+        result
+    }
+
+    fn run_step(
+        &mut self,
+        reader: &ActivityReader<'_>,
+        history: &History,
+    ) -> io::Result<Option<u64>> {
+        let (levels, level, consensus_actor) =
+            (&reader.version.tree.levels, self.level, self.consensus_actor);
+        let (Some(nodes), Some(&node_count)) = (levels.get(level), self.node_counts.get(level))
+        else {
+            return Ok(None);
+        };
+        // A restart truncates the index.
+        if consensus_actor >= node_count.min(nodes.node_count) {
+            (self.level, self.consensus_actor) = (level + 1, 0);
+            return Ok(Some(0));
+        }
+        let expected: Postings = match &mut self.progress {
+            Progress::Failed(cause) => {
+                return Err(io::Error::new(io::ErrorKind::InvalidData, cause.clone()));
+            }
+            Progress::Comparing { expected, stored } => {
+                for count in 0..STEP_POSTING_COUNT {
+                    let posting = stored.next().transpose()?;
+                    if posting != combine_next_postings(expected)? {
+                        let message = format!(
+                            "node {node} of {NAME_PREFIX}-level-{level} was not derived from the blocks"
+                        );
+                        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+                    }
+                    if posting.is_none() {
+                        (self.consensus_actor, self.progress) =
+                            (consensus_actor + 1, Progress::default());
+                        return Ok(Some(count * POSTING_COST_BYTES));
+                    }
+                }
+                return Ok(Some(STEP_POSTING_COUNT * POSTING_COST_BYTES));
+            }
+            Progress::Deriving(..) if level > 0 => {
+                Box::new(ChildPostings::open(&levels[level - 1], consensus_actor)?)
+            }
+            Progress::Deriving(segments, _) if segments.len() as u64 == FANOUT => {
+                Box::new(list_leaf_postings(segments).into_iter().map(Ok))
+            }
+            Progress::Deriving(segments, holds) => {
+                let segment =
+                    reader.read_segment(consensus_actor * FANOUT + segments.len() as u64)?;
+                let (changes, weight) = verify_segment(history, reader, segment, holds)?;
+                segments.push(changes.into());
+                return Ok(Some(weight as u64 * WEIGHT_COST_BYTES));
+            }
+        };
+        self.progress = Progress::Comparing {
+            expected: expected.peekable(),
+            stored: nodes.read_postings(consensus_actor)?,
+        };
+        Ok(Some(0))
+    }
+}
+
+/// Returns the sum of the next account's postings.
+fn combine_next_postings(postings: &mut Peekable<Postings>) -> io::Result<Option<Posting>> {
+    let Some(mut sum) = postings.next().transpose()? else { return Ok(None) };
+    while let Some(next) = postings.next_if(|it| !matches!(it, Ok(it) if it.account != sum.account))
+    {
+        sum.add_posting(next?);
+    }
+    Ok(Some(sum))
+}

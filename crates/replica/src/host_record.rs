@@ -1,0 +1,161 @@
+//! A lower bound of the log, kept beside the signing key.
+//!
+//! `commit-index` is rolled back together with the data directory, and a reboot erases the rejoin
+//! marker. This record survives both, unless it is rolled back too. It is written in the background,
+//! so a missing or outdated one only detects less.
+
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use zledger_consensus::LogSource;
+use zledger_storage::Disk;
+use zledger_types::Signer;
+
+use crate::hint_file::{load_hint, store_hint};
+
+/// The directory of a replica's signing key.
+#[derive(Clone, Debug)]
+pub struct KeyDirectory {
+    /// Its files, or why it cannot be opened. That and a failed write only show in the status.
+    pub disk: Result<Arc<dyn Disk>, String>,
+    /// Whether a rollback of the data directory's volume includes it.
+    pub is_on_data_volume: bool,
+}
+
+impl KeyDirectory {
+    /// Returns a directory that is independent of the data directory.
+    pub fn new(disk: impl Disk + 'static) -> Self {
+        Self { disk: Ok(Arc::new(disk)), is_on_data_volume: false }
+    }
+
+    fn get_disk(&self) -> io::Result<&dyn Disk> {
+        self.disk.as_deref().map_err(|cause| io::Error::other(cause.clone()))
+    }
+}
+
+/// Returns the name of the record of `signer`'s replica in its [`KeyDirectory`].
+fn get_host_record_name(signer: &Signer) -> String {
+    format!("commit-index-{}-{}-{}", signer.ledger, signer.region, signer.replica)
+}
+
+/// Durably removes the record of `signer`'s replica, whose log is shortened on purpose.
+pub fn remove_host_record(key_disk: &dyn Disk, signer: &Signer) -> io::Result<()> {
+    remove_file(key_disk, &get_host_record_name(signer))
+}
+
+fn remove_file(disk: &dyn Disk, name: &str) -> io::Result<()> {
+    if !disk.list()?.iter().any(|it| it == name) {
+        return Ok(());
+    }
+    disk.remove(name)?;
+    disk.sync_directory()
+}
+
+/// An entry that was committed and durable on this host. The order is that of a cluster's history,
+/// in which a restored region continues in later terms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct CommittedEntry {
+    /// See [`ClusterId`](crate::cluster_id::ClusterId).
+    pub creation_time_ms: u64,
+    pub term: u64,
+    pub index: u64,
+}
+
+impl CommittedEntry {
+    fn encode(self) -> Vec<u8> {
+        [self.creation_time_ms, self.term, self.index].map(u64::to_le_bytes).concat()
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let (&[time, term, index], []) = bytes.as_chunks() else { return None };
+        let [creation_time_ms, term, index] = [time, term, index].map(u64::from_le_bytes);
+        Some(Self { creation_time_ms, term, index })
+    }
+
+    /// Returns whether `log`, which ends at `last_index`, is older than this entry. A log of
+    /// unknown `creation_time_ms` is taken to be of the same cluster.
+    pub fn is_after_log(
+        self,
+        log: &impl LogSource,
+        last_index: u64,
+        creation_time_ms: Option<u64>,
+    ) -> io::Result<bool> {
+        let creation_time_ms = creation_time_ms.unwrap_or(self.creation_time_ms);
+        Ok(self > Self { creation_time_ms, term: log.get_term(last_index)?, index: last_index })
+    }
+}
+
+#[derive(Default)]
+struct RecordState {
+    entry: Option<CommittedEntry>,
+    has_unsynced_write: bool,
+    /// The cause of the last write's failure.
+    error: Option<String>,
+}
+
+pub(crate) struct HostRecord {
+    directory: KeyDirectory,
+    name: String,
+    /// Never locked during I/O.
+    state: Mutex<RecordState>,
+}
+
+impl HostRecord {
+    pub fn load(directory: KeyDirectory, signer: &Signer) -> Self {
+        let name = get_host_record_name(signer);
+        let bytes = directory.get_disk().ok().and_then(|disk| load_hint(disk, &name));
+        let entry = bytes.and_then(|bytes| CommittedEntry::decode(&bytes));
+        Self { directory, name, state: RecordState { entry, ..RecordState::default() }.into() }
+    }
+
+    pub fn get_entry(&self) -> Option<CommittedEntry> {
+        self.state.lock().entry
+    }
+
+    pub fn get_error(&self) -> Option<String> {
+        self.state.lock().error.clone()
+    }
+
+    pub fn is_on_data_volume(&self) -> bool {
+        self.directory.is_on_data_volume
+    }
+
+    /// Records `entry`, unless the record is later. After a failure, only a sync tries again.
+    pub fn advance(&self, entry: CommittedEntry, must_sync: bool) {
+        let state = self.state.lock();
+        let is_due = match must_sync {
+            true => Some(entry) > state.entry || state.has_unsynced_write,
+            false => Some(entry) > state.entry && state.error.is_none(),
+        };
+        let entry = state.entry.map_or(entry, |recorded| recorded.max(entry));
+        drop(state);
+        if is_due {
+            let result = (self.directory.get_disk())
+                .and_then(|disk| store_hint(disk, &self.name, &entry.encode()))
+                .and_then(|file| if must_sync { file.sync() } else { Ok(()) });
+            let has_unsynced_write = !must_sync || result.is_err();
+            self.update_state(Some(entry), has_unsynced_write, result);
+        }
+    }
+
+    /// Forgets a history that the region has given up.
+    pub fn remove(&self) {
+        let result = self.directory.get_disk().and_then(|disk| remove_file(disk, &self.name));
+        self.update_state(None, false, result);
+    }
+
+    fn update_state(
+        &self,
+        entry: Option<CommittedEntry>,
+        has_unsynced_write: bool,
+        result: io::Result<()>,
+    ) {
+        let error = result.err().map(|error| error.to_string());
+        let mut state = self.state.lock();
+        if let (Some(error), None) = (&error, &state.error) {
+            tracing::warn!(error, "cannot store the commit index beside the signing key");
+        }
+        *state = RecordState { entry, has_unsynced_write, error };
+    }
+}

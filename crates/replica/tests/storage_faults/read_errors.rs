@@ -1,0 +1,170 @@
+//! Data that cannot be read is unknown, not lost.
+
+use std::sync::Arc;
+
+use zledger_storage::{Disk, Fault, Log, LogRepair, MemoryDisk};
+use zledger_types::{DiskAttestation, DiskStatement, RegionId};
+
+use crate::corruption::{list_segments, read_file};
+use crate::region::{Region, assert_waiting};
+use crate::resumption::attest_disk;
+
+/// Longer than any wait of a replica.
+const LONG_FAULT_MS: u64 = 90_000;
+const IDENTITY_NAMES: [&str; 2] = ["identity", "identity.copy"];
+
+/// Fails every read of the log files that the replica has now.
+pub fn make_log_unreadable(region: &Region, index: usize) {
+    let disk = &region.machines[index].disk;
+    for name in disk.list().unwrap().iter().filter(|name| name.starts_with("log-")) {
+        let offsets = (0..read_file(disk, name).len()).step_by(4096);
+        offsets.for_each(|offset| disk.make_unreadable(name, offset).unwrap());
+    }
+}
+
+/// The first attestation only makes the replica give up its unreadable data.
+pub fn give_up_unreadable_data(region: &mut Region, index: usize) {
+    let service = region.get_service(index);
+    let (incarnation, reason) = (service.get_incarnation(), "bad sectors".to_owned());
+    let statement = DiskStatement { region: RegionId(0), incarnation, time_ms: 1, reason };
+    let attestation = DiskAttestation::new(statement, &region.machines[index].signer);
+    let error = service.attest_disk(attestation).unwrap_err();
+    assert!(error.to_string().contains("Repeat the command"), "{error}");
+    region.run_for(3000);
+}
+
+fn list_retained_names(disk: &MemoryDisk) -> Vec<String> {
+    disk.list().unwrap().into_iter().filter(|name| name.starts_with("retained-")).collect()
+}
+
+#[track_caller]
+fn assert_retained_height(region: &Region, index: usize, height: u64) {
+    let copy = region.machines[index].disk.deep_copy();
+    while LogRepair::revert_to_retained_segments(&copy).unwrap() {}
+    let (_, log) = Log::open(Arc::new(copy), region.settings.log).unwrap();
+    assert!(log.get_last_index() >= height, "the log ends at {}", log.get_last_index());
+}
+
+#[test]
+fn read_errors_on_the_whole_volumes_of_a_majority_need_no_operator() {
+    for (replica_count, failed_count, must_reboot) in
+        [(1, 1, false), (1, 1, true), (3, 2, false), (3, 3, true), (7, 4, false), (7, 7, true)]
+    {
+        let mut region = Region::create(replica_count, 100);
+        for index in 0..failed_count {
+            if must_reboot {
+                region.cut_power(index, 0);
+            }
+            region.machines[index].disk.set_fault(Some(Fault::FailReads));
+            region.start(index);
+        }
+        region.run_for(LONG_FAULT_MS);
+        assert_waiting(&mut region, 0, "a successful read");
+        region.machines.iter().for_each(|machine| machine.disk.set_fault(None));
+        region.check_history();
+    }
+}
+
+#[test]
+fn running_replicas_survive_read_errors_on_their_whole_volumes() {
+    let mut region = Region::create(3, 100);
+    region.machines.iter().for_each(|machine| machine.disk.set_fault(Some(Fault::FailReads)));
+    region.run_for(LONG_FAULT_MS);
+    assert_waiting(&mut region, 0, "a successful read");
+    region.machines.iter().for_each(|machine| machine.disk.set_fault(None));
+    region.check_history();
+}
+
+#[test]
+fn read_errors_in_the_logs_of_a_majority_of_followers_need_no_operator() {
+    for (replica_count, failed_count) in [(3, 2), (7, 4), (7, 6)] {
+        let mut region = Region::create(replica_count, 100);
+        let leader = region.wait_for_leader();
+        for index in region.list_indexes().filter(|&it| it != leader).take(failed_count) {
+            make_log_unreadable(&region, index);
+            region.start(index);
+        }
+        region.run_for(LONG_FAULT_MS);
+        region.machines.iter().for_each(|machine| machine.disk.clear_read_errors());
+        region.check_history();
+    }
+}
+
+#[test]
+fn permanently_unreadable_data_of_a_minority_is_replaced_also_after_a_power_cut() {
+    let mut region = Region::create(7, 100);
+    for must_reboot in [false, true] {
+        region.run_for(3000);
+        if must_reboot {
+            region.list_indexes().for_each(|index| region.cut_power(index, 0));
+        }
+        make_log_unreadable(&region, 0);
+        let disk = &region.machines[1].disk;
+        IDENTITY_NAMES.iter().for_each(|name| disk.make_unreadable(name, 0).unwrap());
+        region.start_all();
+        region.check_history();
+    }
+}
+
+#[test]
+fn unreadable_sectors_after_the_acknowledged_log_leave_the_only_voter_proven() {
+    let mut region = Region::create(1, 100);
+    region.kill(0);
+    let disk = region.machines[0].disk.clone();
+    let name = list_segments(&disk).pop().unwrap();
+    let bytes = read_file(&disk, &name);
+    let start = zledger_storage::find_stream_end(&bytes).next_multiple_of(4096);
+    (start..bytes.len()).step_by(4096).for_each(|it| disk.make_unreadable(&name, it).unwrap());
+    region.start(0);
+    region.check_history();
+    assert_eq!(list_retained_names(&disk), [""; 0]);
+}
+
+#[test]
+fn log_that_no_peer_has_replaced_survives_long_read_errors_and_a_false_attestation() {
+    let mut region = Region::create(1, 100);
+    let height = region.get_status(0).height;
+    region.run_for(100);
+    make_log_unreadable(&region, 0);
+    region.start(0);
+    region.run_for(LONG_FAULT_MS);
+    assert_waiting(&mut region, 0, "a successful read");
+    give_up_unreadable_data(&mut region, 0);
+    assert_waiting(&mut region, 0, "1 behind");
+    attest_disk(&region, 0);
+    region.wait_for_leader();
+    region.start(0);
+    region.run_for(3000);
+    assert_retained_height(&region, 0, height);
+}
+
+/// Replica 2 has the only copy of the last transfers when the others are falsely attested.
+#[test]
+fn no_rejoin_removes_a_retained_log_after_the_region_has_lost_history() {
+    for is_key_disk_lost in [false, true] {
+        let mut region = Region::create(3, 20);
+        let old_disks = [0, 1].map(|index| region.machines[index].disk.deep_copy());
+        region.send_transfers(8);
+        region.run_for(100);
+        let height = region.get_status(2).height;
+        region.kill_all();
+        make_log_unreadable(&region, 2);
+        for (index, disk) in old_disks.into_iter().enumerate() {
+            region.machines[index].disk = disk;
+            region.start(index);
+            attest_disk(&region, index);
+        }
+        // The new history grows beyond the lost one.
+        region.wait_until("the log is longer", |region| region.get_status(0).height > height + 5);
+        if is_key_disk_lost {
+            region.machines[2].key_disk = MemoryDisk::new();
+        }
+        for _ in 0..2 {
+            region.start(2);
+            region.run_for(20_000);
+            assert!(region.is_ready(2), "{:?}", region.get_status(2).waiting_for);
+            assert_retained_height(&region, 2, height);
+            make_log_unreadable(&region, 2);
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Every replica of a region reboots with an old copy of its data directory.
+//!
+//! Only the commit indexes beside the signing keys show that, so the region must not resume. The
+//! operator then mounts the current directories again. The region has no other fault meanwhile.
+
+use std::sync::Arc;
+
+use zledger_consensus::RecoveryState;
+use zledger_replica::find_recorded_log_end;
+use zledger_storage::{MemoryDisk, Salvage};
+use zledger_types::RegionId;
+
+use crate::coverage::Counter;
+use crate::faults::FaultStep;
+use crate::scenario::SECOND_US;
+use crate::upgrade::UpgradePlan;
+use crate::world::{Event, World};
+
+/// Long enough for an election, and for a commit in place of a lost one.
+const ROLLBACK_DURATION_US: u64 = 2 * SECOND_US;
+
+impl World {
+    pub fn prepare_region_rollback(&mut self, region: RegionId, until_us: u64) {
+        if self.scenario.changes_members || self.scenario.upgrade_plan != UpgradePlan::None {
+            return;
+        }
+        for address in self.list_replicas(region) {
+            let machine = &mut self.machines[address];
+            machine.old_disk = Some(machine.disk.deep_copy());
+        }
+        self.schedule_event(until_us, Event::Fault(FaultStep::RollBackRegion(region)));
+    }
+
+    /// Does nothing unless every replica has stored a commit index that its copy lacks.
+    pub fn roll_back_region(&mut self, region: RegionId) {
+        self.update_recovery_state(region);
+        let end_us = self.now_us + ROLLBACK_DURATION_US;
+        let is_detectable = self.are_disks_intact(region)
+            && self.list_replicas(region).map(|address| &self.machines[address]).all(|machine| {
+                let is_older = |disk| is_older_copy(disk, &machine.disk);
+                !machine.has_key_disk_fault
+                    && machine.recovery_state == RecoveryState::Recovered
+                    && machine.old_disk.as_ref().is_some_and(is_older)
+            });
+        if !is_detectable || end_us + SECOND_US >= self.scenario.safety_end_us {
+            return;
+        }
+        tracing::info!(%region, "rolled back every data directory");
+        self.coverage.count(Counter::RegionRollback);
+        for address in self.list_replicas(region) {
+            // A shutdown writes the page cache back.
+            let machine = &mut self.machines[address];
+            let (old_disk, key_disk) = (machine.old_disk.take(), machine.key_disk.deep_copy());
+            self.cut_power(address);
+            let machine = &mut self.machines[address];
+            let old_disk = old_disk.expect("every replica has a copy");
+            machine.unmounted_disk = Some(std::mem::replace(&mut machine.disk, old_disk));
+            (machine.key_disk, machine.recovery_state) = (key_disk, RecoveryState::DataLost);
+            machine.has_reported_fault = true;
+            self.schedule_event(self.now_us, Event::Start(address));
+        }
+        self.schedule_event(end_us, Event::Fault(FaultStep::RemountRegion(region)));
+    }
+
+    pub fn remount_region(&mut self, region: RegionId) {
+        for address in self.list_replicas(region) {
+            // A restore of the region has replaced both directories.
+            let Some(disk) = self.machines[address].unmounted_disk.take() else { continue };
+            self.cut_power(address);
+            let machine = &mut self.machines[address];
+            (machine.disk, machine.recovery_state, machine.backup) =
+                (disk, RecoveryState::Unverified, None);
+            self.schedule_restart(address);
+        }
+    }
+}
+
+fn is_older_copy(copy: &MemoryDisk, current: &MemoryDisk) -> bool {
+    let salvage = Salvage::scan(Arc::new(copy.deep_copy())).expect("the copy has no faults");
+    find_recorded_log_end(current).is_ok_and(|index| index > salvage.get_last_index())
+}
