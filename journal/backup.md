@@ -83,6 +83,55 @@ average 50 on 32 cores), with the log in the page cache, so it shows only that n
 | Without a backup | 106.5 | 17.5 | 13.1 |
 | With backups | 22.3 | 11.3 | 12.9 |
 
+## Following the log
+
+`create` in a loop lost up to its period plus the age of the last certified head. Each run also added a
+file, and read the last one again, up to 32 MiB. Only the chosen options were built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Transport | Polling `/v1/admin/log` every 200 ms. It needs no change of the server | A Raft learner or a stream: a lower lag, but a member with keys, and state in the leader. Waiting for the backup in a commit puts it on the write path |
+| End of a step | The last committed block | The last certified head: every block is signed, but it is up to a second older. The unsigned suffix is what `--from-disk` already stores |
+| Small increments | One append-only tail, which becomes a file of blocks at 32 MiB | A file for each step: 158 million a year. Rewriting the last file: 16 MiB for each step on average |
+| Torn appends | The manifest has the tail's length, at three syncs a step | Scanning to the first invalid frame: one sync, but a shortened or damaged tail would verify |
+| Readers | No lock. They load the tail at their start, and the other files never change | The shared lock of 0.1.0: a verification of hours would stop the backup |
+| Lag | The start time of the last step that caught up | A difference of heights, which needs the region and reads 0 when the follower is dead |
+
+A step first reads the backup's last block. That read is linearizable, so the height that the replica
+reports afterwards covers everything acknowledged before the step. In the other order, a lagging replica
+would give a false `complete_until`. A step costs three requests, a fourth for a head once a second, and
+the new bytes. Only the start lists the directory.
+
+Kills of `create` had a sibling fault: one during the first manifest's write left a temporary file, and the
+directory was then "neither empty nor a backup". Later ones leaked up to 32 MiB each. Both are handled at
+the start now.
+
+One region of seven replicas, 3,000 transfers/s for 20 s, 50,000 accounts, dev profile, new clusters in
+alternation. The lag was sampled every 13 ms. The 32-core machine's load rose throughout, and `bench`
+called every run but the fourth invalid. So the p99 shows nothing either way, and needs an idle machine.
+
+| Run | `follow` | Load average | Local p99 in ms | Lag in ms: p50, p99, maximum | CPU of `follow` |
+|---|---|---|---|---|---|
+| 1 | No | 44 | 18 | | |
+| 2 | Yes | 54 | 45 | 125, 230, 257 | 0.013 cores |
+| 3 | No | 83 | 121 | | |
+| 4 | Yes | 93 | 31 | 127, 229, 257 | 0.014 cores |
+| 5 | No | 104 | 463 | | |
+| 6 | Yes | 142 | 365 | 151, 313, 407 | 0.015 cores |
+
+It used 36 MB of memory. In eight runs of `region_that_loses_every_disk_under_load_keeps_all_that_the_backup_claims`,
+with three replicas and 900 to 1,900 transfers/s, the lag at the loss was 57 to 227 ms, and 33 to 365
+acknowledged transfers were lost. The test's first version killed the region just after a step, and so
+measured only 35 ms.
+
+One run by hand had a replica with 1.4 million transfers, whose blocks below 653 were only in a directory
+archive. `create` and `follow` copied them from it, and `check` and a region's restore worked. `--from-disk`
+extended the current backup, and refused an old one. It needs the archive's certified hashes to read more,
+which are in the replica's derived files; that was not built.
+
+A short lag does not let a busy, connected region pass `backup check`: a head crosses a link with each
+cross-region transfer. [readmission.md](readmission.md) has the remedy.
+
 ## Two races in the test of an abstention
 
 `restored_region_is_no_part_of_a_global_majority_until_the_others_meet` failed once in CI. It waited for

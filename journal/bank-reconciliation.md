@@ -64,3 +64,32 @@ Failing for a region that is cut off was rejected: banks are told to run the com
 and its rows are exact then. The verdict says "Provisional" instead. A rollback is still found without
 contact, for as long as the region is below a head in another region's checkpoint. An edit of the same
 height is not.
+
+## Both sides, for any period
+
+The receiving bank had no figures, the sender's were cumulative, and `--require-final` asked for a
+moment without open holds, which live traffic never has.
+
+**What a period selects.** Booking times differ between the sides: a credit is booked hours after its
+hold. So both select by the hold's time. The destination knows only each parcel's time, and a parcel
+that stays open in an outage could span all of it on a quiet channel. From version 2 a parcel therefore
+closes at each second's end, which makes about 225 holds at the reference load instead of 256. Closing
+by the minute would cost nothing, but a period that ends within a minute would then not match the
+sender's statement. Passing sequence numbers from the source's report to the destination's was
+rejected: they reveal the channel's volume, and the destination could not answer alone. For version 1
+history, the source repeats the old parcel boundaries from its blocks, so that the sides still agree.
+
+**Where the figures come from.** Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Counters by pair of banks in the state machine | A map update for each credit in the drain, no periods, and no figures for old history |
+| A scan of the period's blocks | A day at peak rate takes most of a minute |
+| The sum of every activity segment's figures | About 600 rows for each 1,000 events |
+| A cumulative table every 65,000 events, built by the activity indexer | Chosen. Channels are ordered, so each bound costs a binary search and the blocks of one table |
+
+Cancellations are not ordered by hold. Each table lists those since the previous one, and a bound within
+an outage reads that outage's tables.
+
+**Who sees what.** A receiver gets only what it was credited. With periods of one second, anything more
+would show it single payments that were refused or cancelled, which its feed does not.

@@ -120,6 +120,7 @@ func (a *alarm) deriveKind(regionCount int) string {
 	}
 	first, second := a.Heads[0].Head, a.Heads[1].Head
 	switch {
+	case first.getEpoch() != second.getEpoch():
 	case a.Proof != nil:
 		if p := a.Proof.Prefix; p != nil && p.Proof.provesFork(first.getTree(p.Tree), second.getTree(p.Tree)) {
 			return "fork"
@@ -187,7 +188,7 @@ func (h head) canPrecede(later head) bool {
 func (proof *parcelProof) provesInvalidParcel(h head) bool {
 	var leaves []tlog.Hash
 	for _, parcel := range proof.Parcels {
-		leaves = append(leaves, tlog.RecordHash(parcel))
+		leaves = append(leaves, hashItem(parcel))
 	}
 	if verifyRange(leaves, proof.FirstIndex, proof.Hashes, h.getTree(headTree{Stream: &proof.Name})) != nil {
 		return false
@@ -206,10 +207,40 @@ func (proof *parcelProof) provesInvalidParcel(h head) bool {
 	return false
 }
 
+// splitItem returns the encodings of a stream item's cancellation mask, if any, and of its parcel.
+func splitItem(item []byte) (mask, parcel []byte) {
+	const maskSize = 2 + 2*maxParcelSize/8
+	if len(item) >= maskSize && item[0] == (cancellationMask{}).getTag() {
+		return item[:maskSize:maskSize], item[maskSize:]
+	}
+	return nil, item
+}
+
+func hashItem(item []byte) tlog.Hash {
+	mask, parcel := splitItem(item)
+	leaf := tlog.RecordHash(parcel)
+	if mask == nil {
+		return leaf
+	}
+	return tlog.RecordHash(append(mask, leaf[:]...))
+}
+
+func isValidMask(data []byte, holdCount int) bool {
+	var mask cancellationMask
+	isValid, markedCount := decodeValue(data, &mask) == nil, 0
+	for offset := 0; offset < maxParcelSize; offset++ {
+		count := int(mask.Cancelled[offset/8]>>(offset%8)&1 + mask.Expired[offset/8]>>(offset%8)&1)
+		isValid = isValid && (count == 0 || count == 1 && offset < holdCount)
+		markedCount += count
+	}
+	return isValid && markedCount > 0
+}
+
 func decodeParcel(data []byte, sender region, name streamName) (first, count uint64, isValid bool) {
 	if name.Stream == 0 {
 		var holds holdParcel
-		isValid = decodeValue(data, &holds) == nil
+		mask, parcel := splitItem(data)
+		isValid = decodeValue(parcel, &holds) == nil && (mask == nil || isValidMask(mask, len(holds.Transfers)))
 		for _, held := range holds.Transfers {
 			isValid = isValid && held.DebitAccount.getRegion() == sender && held.CreditAccount.getRegion() == name.Peer
 		}

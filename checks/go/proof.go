@@ -42,7 +42,7 @@ var statuses = map[string]string{
 	"settlement": "settled", "rejection": "rejected",
 	"hold": "held", "hold credit": "held", "hold refusal": "held",
 	"hold release": "settled", "hold credit release": "settled",
-	"hold refund": "refunded", "hold refusal refund": "refunded",
+	"hold refund": "refunded", "hold refusal refund": "refunded", "hold cancellation": "refunded",
 }
 
 // verifyProof implements the section "Verifying a transfer proof", and returns the status.
@@ -200,6 +200,9 @@ func (proof *transferProof) classifyEvents(refusal *reason) (kinds []string) {
 		case e.Refund != nil && isHeld(e.Refund.Sequence, e.Refund.Transfer) &&
 			(refusal == nil || *refusal == e.Refund.Reason):
 			kind = "refund"
+		case e.Cancellation != nil && isHeld(e.Cancellation.Sequence, e.Cancellation.Transfer) &&
+			(e.Cancellation.Reason == reasonCancelled || e.Cancellation.Reason == reasonDeadlineExpired):
+			kind = "cancellation"
 		}
 		if step.Header.Region != expectedRegion {
 			kind = "invalid"
@@ -211,7 +214,7 @@ func (proof *transferProof) classifyEvents(refusal *reason) (kinds []string) {
 
 func (proof *transferProof) verifyCompleteness(kinds, unavailableRegions []string) error {
 	sent, result := proof.getRequest()
-	if result.Held == nil {
+	if result.Held == nil || containsAny(kinds, "cancellation") {
 		return nil
 	}
 	source, destination := sent.DebitAccount.getRegion(), sent.CreditAccount.getRegion()

@@ -53,17 +53,23 @@ type event struct {
 		Transfer transfer
 		Refusal  *reason
 	}
-	Release *struct {
-		Destination   region
-		FirstSequence uint64
-		Count         uint32
-	}
-	Refund *struct {
-		Sequence uint64
-		Transfer transfer
-		Reason   reason
-	}
-	Control *control
+	Release      *holdRange
+	Refund       *refund
+	Control      *control
+	Cancellation *refund    `version:"2"`
+	Skip         *holdRange `version:"2"`
+}
+
+type holdRange struct {
+	Destination   region
+	FirstSequence uint64
+	Count         uint32
+}
+
+type refund struct {
+	Sequence uint64
+	Transfer transfer
+	Reason   reason
 }
 
 type request struct {
@@ -73,30 +79,58 @@ type request struct {
 		Account  account
 		Currency currency
 	}
-	ChangeAccount *struct {
-		ID           [16]byte
-		Account      account
-		Action       action
-		IsByOperator bool
-	}
-	Issue, Redeem *struct {
-		ID       [16]byte
-		Account  account
-		Amount   amount
-		Currency currency
-	}
-	IssueBulk *struct {
-		ID       [16]byte
-		Currency currency
-		Items    []struct {
-			Account account
-			Amount  amount
-		}
-	}
-	Administer *struct {
+	ChangeAccount *statusChange
+	Issue, Redeem *supplyChange
+	IssueBulk     *bulkIssuance
+	Administer    *struct {
 		ID       [16]byte
 		Operator [32]byte
 		Action   adminAction
+	}
+	Cancel *struct {
+		Sequence uint64
+		Transfer transfer
+	} `version:"2"`
+	Attributed *attributedRequest `version:"2"`
+}
+
+type attributedRequest struct {
+	Credential [32]byte
+	Reference  *string
+	Operation  struct {
+		enum
+		Transfer, OpenAccount *excluded
+		ChangeAccount         *statusChange
+		Issue, Redeem         *supplyChange
+		IssueBulk             *bulkIssuance
+	}
+}
+
+// excluded is a variant that must not occur.
+type excluded struct{}
+
+func (excluded) isInRange() bool { return false }
+
+type statusChange struct {
+	ID           [16]byte
+	Account      account
+	Action       action
+	IsByOperator bool
+}
+
+type supplyChange struct {
+	ID       [16]byte
+	Account  account
+	Amount   amount
+	Currency currency
+}
+
+type bulkIssuance struct {
+	ID       [16]byte
+	Currency currency
+	Items    []struct {
+		Account account
+		Amount  amount
 	}
 }
 
@@ -134,6 +168,21 @@ type adminAction struct {
 	RecordInitialCredentials *[]initialCredential `version:"2"`
 	SetLimits                *limitChange         `version:"2"`
 	ResumeLocalWrites        *struct{}            `version:"2"`
+	SetDetour                *detourChange        `version:"2"`
+	SetSuspension            *suspensionChange    `version:"2"`
+
+	ApproveReadmission *readmissionRequest `version:"2"`
+	ClearShortfalls    *shortfallClearance `version:"2"`
+}
+
+type suspensionChange struct {
+	Bank        uint16
+	IsSuspended bool
+}
+
+type detourChange struct {
+	Peer      *region
+	IsAllowed bool
 }
 
 type initialCredential struct {
@@ -195,14 +244,37 @@ type reference struct {
 	enum
 	None    *struct{}
 	Text    *string
-	Payment *payment `version:"2"`
-	Literal *string  `version:"2"`
+	Payment *payment       `version:"2"`
+	Literal *string        `version:"2"`
+	Attempt *attempt       `version:"2"`
+	Return  *returnDetails `version:"2"`
+}
+
+// link names an earlier transfer and its event, and numbers the transfers that name it.
+type link struct {
+	ID     [16]byte
+	Height uint64
+	Index  uint32
+	Number uint8
+}
+
+type attempt struct {
+	First   link
+	Payment payment
+}
+
+type returnDetails struct {
+	Original         link
+	ReturnableAmount uint64
+	ReturnID         string
+	ReasonCode, Text *string
+	Payment          *payment
 }
 
 type payment struct {
 	Type struct {
 		enum
-		Customer, Institution *struct{}
+		Customer, Institution, Return *struct{}
 	}
 	EndToEndID                   string
 	InstructionID, TransactionID *string
@@ -216,6 +288,10 @@ func (r reference) getText() *string {
 	switch {
 	case r.Payment != nil:
 		return &r.Payment.EndToEndID
+	case r.Attempt != nil:
+		return &r.Attempt.Payment.EndToEndID
+	case r.Return != nil:
+		return r.Return.Text
 	case r.Literal != nil:
 		return r.Literal
 	default:
@@ -257,7 +333,26 @@ type control struct {
 		Reason              string
 		Signature           signature
 	}
-	RecordMemberSet *endorsedMemberSet
+	SetGlobalBase    *struct{ Number, Term uint64 }
+	RecordMemberSet  *endorsedMemberSet
+	CaptureState     *struct{ IsRetained bool } `version:"2"`
+	RecordStateRoot  *certifiedStateRoot        `version:"2"`
+	SetHeadConfirmed *struct {
+		Peer        region
+		IsConfirmed bool
+	} `version:"2"`
+	Rebuild          *rebuildStep `version:"2"`
+	AdoptReadmission *adoption    `version:"2"`
+}
+
+type certifiedStateRoot struct {
+	Region            region
+	Height            uint64
+	State             tlog.Hash
+	Accounts          treeHead
+	IDs               tlog.Hash
+	Summary, Sections treeHead
+	Signatures        []signature
 }
 
 type globalEntry struct {
@@ -280,12 +375,13 @@ type blockHeader struct {
 
 type head struct {
 	encoding
-	Region                 region
-	Blocks                 treeHead
-	TimeMs, AccountsHeight uint64
-	Totals                 map[currency]totals
-	Channels               []channel
-	Checkpoints            treeHead
+	Region         region
+	Blocks         treeHead
+	TimeMs         uint64
+	AccountsHeight extendedHeight
+	Totals         map[currency]totals
+	Channels       []channel
+	Checkpoints    treeHead
 }
 
 type totals struct {
@@ -297,8 +393,34 @@ type channel struct {
 	Holds, Outcomes                        treeHead
 	SentCount, ResolvedCount, DecidedCount uint64
 	Flows                                  map[currency]flows
-	IsStopped                              bool
+	Condition                              condition
 }
+
+type condition struct {
+	enum
+	Running, Stopped  *struct{}
+	WithCancellations *cancellations `version:"2"`
+}
+
+type cancellations struct {
+	IsStopped bool
+	Cancelled map[currency]tally
+}
+
+func (side channel) isStopped() bool {
+	extended := side.Condition.WithCancellations
+	return side.Condition.Stopped != nil || extended != nil && extended.IsStopped
+}
+
+// getCancelled returns the refunds that the destination has yet to refuse.
+func (side channel) getCancelled() map[currency]tally {
+	if extended := side.Condition.WithCancellations; extended != nil {
+		return extended.Cancelled
+	}
+	return nil
+}
+
+type cancellationMask struct{ Cancelled, Expired [maxParcelSize / 8]byte }
 
 type flows struct{ Sent, Released, Refunded, Credited, Refused tally }
 
@@ -476,11 +598,29 @@ func (evidence) getTag() byte      { return 37 }
 func (a account) isInRange() bool   { return a.getBank() < 16384 && a.Number < 1e14 }
 func (a amount) isInRange() bool    { return 1 <= a && a <= 1e18 }
 func (a action) isInRange() bool    { return a <= 2 }
-func (r reason) isInRange() bool    { return r <= 14 }
+func (r reason) isInRange() bool    { return r <= reasonExceedsOriginal }
 func (m linkMode) isInRange() bool  { return m <= 2 }
 func (s stream) isInRange() bool    { return s <= 1 }
 func (t auditTree) isInRange() bool { return t <= 1 }
 func (k alarmKind) isInRange() bool { return k <= 2 }
+
+func (c cancellations) isInRange() bool { return len(c.Cancelled) > 0 }
+
+const (
+	reasonDeadlineExpired reason = 5
+	reasonCancelled       reason = 15
+	reasonExceedsOriginal reason = 18
+)
+
+func (r reason) getVersion() byte {
+	if r >= reasonCancelled {
+		return 2
+	}
+	return 1
+}
+
+func (cancellationMask) getTag() byte     { return 25 }
+func (cancellationMask) getVersion() byte { return 2 }
 
 func (a account) getRegion() region { return region(a.Prefix % 8) }
 func (a account) getBank() uint32   { return a.Prefix / 8 }

@@ -2,7 +2,8 @@
 
 import base64
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
+from functools import cache
 from typing import NamedTuple, TypeVar
 from uuid import UUID
 
@@ -26,9 +27,25 @@ REASONS = (
     "deadline_expired",
     "account_not_empty",
     "supply_cap_exceeded",
+    "invalid_command",
+    "credential_revoked",
+    "self_revocation",
+    "role_mismatch",
+    "bank_not_found",
+    "identifier_in_use",
+    "home_region_mismatch",
+    "cancelled",  # The first of version 2.
+    "too_late",
+    "bank_suspended",
+    "exceeds_original",
 )
 STATUS_CHANGES = ("freeze", "unfreeze", "close")
-REQUEST_KINDS = ("transfer", "open", "change", "issue", "redeem", "issue_bulk", "administer")
+REQUEST_KINDS = (
+    *("transfer", "open", "change", "issue", "redeem", "issue_bulk", "administer"),
+    *("cancel", "attributed"),
+)
+EVENT_KINDS = ("request", "decision", "release", "refund", "control", "cancellation")
+ADMIN_ACTIONS = {0: "set_link_settings", 1: "limit_drain", 2: "resume_drain", 14: "set_suspension"}
 LINK_SETTING_COUNT = 10
 FLOW_NAMES = ("sent", "released", "refunded", "credited", "refused")
 TOTAL_NAMES = ("issued", "redeemed", "available", "held")
@@ -55,6 +72,15 @@ class Signature(NamedTuple):
     value: bytes
 
 
+class Link(NamedTuple):
+    """What a return or a later attempt of a payment records about its original."""
+
+    kind: str  # return or attempt
+    original_id: str
+    name: str  # The `return_id`, or the number of the attempt.
+    route: str = "iso20022"
+
+
 @dataclass(frozen=True)
 class Request:
     """The content of a write. `account` is the debit account of a transfer."""
@@ -69,13 +95,14 @@ class Request:
     deadline_ms: int | None = None
     items: tuple[tuple[str, int], ...] = ()
     is_by_operator: bool = False
+    link: Link | None = field(default=None, compare=False)
 
 
 @dataclass(frozen=True)
 class Event:
     """One leaf of a block."""
 
-    kind: str  # applied, rejection, hold, credit, refusal, release or refund
+    kind: str  # applied, rejection, hold, credit, refusal, release, refund or cancellation
     request: Request = Request("none")
     reason: str | None = None
     sequence: int = 0
@@ -92,6 +119,7 @@ class Header(NamedTuple):
     time_ms: int
     events: TreeHead
     hash: bytes
+    is_sealed: bool
 
 
 class ChainedEvent(NamedTuple):
@@ -112,6 +140,7 @@ class Channel(NamedTuple):
     decided_count: int
     flows: dict[tuple[str, str], tuple[int, int]]
     is_stopped: bool
+    cancelled: dict[str, tuple[int, int]]  # By currency, the unresolved part of `refunded`.
 
 
 class Head(NamedTuple):
@@ -197,7 +226,9 @@ def hash_value(tag: int, fields: bytes, version: int = VERSION) -> bytes:
     return hash_leaf(bytes([tag, version]) + fields)
 
 
-def decode_receipt(text: str, regions: Sequence[str]) -> Receipt:
+# A run indexes its record several times, and decoding is most of that work.
+@cache
+def decode_receipt(text: str, regions: tuple[str, ...]) -> Receipt:
     """Decode a base64 receipt, without verifying it."""
     reader = _Reader(text, RECEIPT_TAG, regions)
     header, signature = reader.read_header(), reader.read_signature()
@@ -211,7 +242,8 @@ def decode_receipt(text: str, regions: Sequence[str]) -> Receipt:
     )
 
 
-def decode_proof(text: str, regions: Sequence[str]) -> Proof:
+@cache
+def decode_proof(text: str, regions: tuple[str, ...]) -> Proof:
     """Decode a base64 transfer proof, without verifying it."""
     reader = _Reader(text, PROOF_TAG, regions)
     checkpoint, path = reader.read_checkpoint(), reader.read_path()
@@ -301,7 +333,9 @@ class _Reader:
         return self.read_variant(self.regions)
 
     def read_reason(self) -> str:
-        return self.read_variant(REASONS)
+        if REASONS.index(reason := self.read_variant(REASONS)) >= REASONS.index("cancelled"):
+            self.record_version(2)
+        return reason
 
     def read_currency(self) -> str:
         return CURRENCIES_BY_NUMBER[self.read_integer()]
@@ -320,27 +354,40 @@ class _Reader:
         start = self.offset
         region, height, previous = self.read_region(), self.read_integer(), self.read_hash()
         time_ms = self.read_integer() % 2**48  # The higher bits count the time resets.
-        _is_sealed, events = self.read_bool(), self.read_tree_head()
-        return Header(region, height, previous, time_ms, events, self.hash_since(start, HEADER_TAG))
+        is_sealed, events = self.read_bool(), self.read_tree_head()
+        leaf = self.hash_since(start, HEADER_TAG)
+        return Header(region, height, previous, time_ms, events, leaf, is_sealed)
 
     def read_transfer(self) -> Request:
-        return Request(
+        transfer = Request(
             "transfer",
-            id=(transfer_id := self.read_id()),
+            id=self.read_id(),
             account=self.read_account(),
             credit_account=self.read_account(),
             amount=self.read_integer(),
             currency=self.read_currency(),
-            reference=self.read_reference(transfer_id),
-            deadline_ms=self.read_optional(self.read_integer),
         )
+        kind = self.read_variant(("none", "text", "payment", "literal", "attempt", "return"))
+        if kind in ("attempt", "return"):
+            reference, link = self.read_link(kind)
+        else:
+            reference, link = self.read_reference(kind, transfer.id), None
+        deadline_ms = self.read_optional(self.read_integer)
+        return replace(transfer, reference=reference, deadline_ms=deadline_ms, link=link)
 
-    def read_reference(self, transfer_id: str) -> str | None:
-        """Return the text of a reference, which for a payment is its `EndToEndId`.
+    def read_link(self, kind: str) -> tuple[str | None, Link]:
+        self.record_version(2)
+        original_id, _height, _index = self.read_id(), self.read_integer(), self.read_integer()
+        number = self.read_byte()
+        if kind == "attempt":
+            return self.read_payment("pacs.008", original_id), Link(kind, original_id, str(number))
+        _returnable_amount, return_id = self.read_integer(), self.read_string()
+        _reason_code, text = (self.read_optional(self.read_string) for _ in range(2))
+        is_json = self.read_optional(lambda: self.read_payment("pacs.004", None)) is None
+        return text, Link(kind, original_id, return_id, "json" if is_json else "iso20022")
 
-        Each payment of the workload is a pacs.008 whose only other id is its UETR, `transfer_id`.
-        """
-        kind = self.read_variant(("none", "text", "payment", "literal"))
+    def read_reference(self, kind: str, transfer_id: str) -> str | None:
+        """Return the text of a reference, which for a payment is its `EndToEndId`."""
         if kind == "none":
             return None
         if kind == "text":
@@ -351,17 +398,33 @@ class _Reader:
         self.record_version(2)
         if kind == "literal":
             return self.read_string()
-        message_type = self.read_variant(("pacs.008", "pacs.009"))
+        return self.read_payment("pacs.008", transfer_id)
+
+    def read_payment(self, expected_type: str, expected_uetr: str | None) -> str:
+        """Return the `EndToEndId`. The workload's messages have no other id but the UETR."""
+        message_type = self.read_variant(("pacs.008", "pacs.009", "pacs.004"))
         end_to_end_id = self.read_string()
         other_ids = [self.read_optional(self.read_string) for _ in range(2)]
         uetr, _digest = self.read_optional(self.read_id), self.read_bytes(8)
-        if (actual := (message_type, *other_ids, uetr)) != ("pacs.008", None, None, transfer_id):
-            raise EvidenceError(f"the payment {transfer_id} is recorded with {actual}")
+        if (actual := (message_type, *other_ids, uetr)) != (
+            expected_type,
+            None,
+            None,
+            expected_uetr,
+        ):
+            raise EvidenceError(f"the {expected_type} {expected_uetr} is recorded with {actual}")
         _rejection_code = self.read_optional(self.read_string)
         return end_to_end_id
 
     def read_request(self) -> Request:
-        match self.read_variant(REQUEST_KINDS):
+        if (kind := self.read_variant(REQUEST_KINDS)) != "attributed":
+            return self.read_operation(kind)
+        self.record_version(2)
+        _credential, reference = self.read_hash(), self.read_optional(self.read_string)
+        return replace(self.read_request(), reference=reference)
+
+    def read_operation(self, kind: str) -> Request:
+        match kind:
             case "transfer":
                 return self.read_transfer()
             case "open":
@@ -378,7 +441,9 @@ class _Reader:
                 request_id, _operator = self.read_id(), self.read_hash()
                 self.skip_admin_action()
                 return Request("administer", id=request_id)
-            case kind:
+            case "cancel":
+                raise EvidenceError("no receipt or proof has a cancellation that was too late")
+            case _:
                 return Request(
                     kind,
                     id=self.read_id(),
@@ -389,7 +454,11 @@ class _Reader:
 
     def skip_admin_action(self) -> None:
         """Skip one of the actions whose receipts the checker gets."""
-        action = self.read_variant(("set_link_settings", "limit_drain", "resume_drain"))
+        action = ADMIN_ACTIONS[self.read_integer()]
+        if action == "set_suspension":
+            self.record_version(2)
+            _bank, _is_suspended = self.read_integer(), self.read_bool()
+            return
         if action != "set_link_settings":
             self.read_optional(self.read_region)
         for _ in range({"set_link_settings": LINK_SETTING_COUNT, "limit_drain": 2}.get(action, 0)):
@@ -407,7 +476,7 @@ class _Reader:
 
     def read_event(self) -> tuple[Event, bytes]:
         start = self.offset
-        match self.read_variant(("request", "decision", "release", "refund")):
+        match self.read_variant(EVENT_KINDS):
             case "request":
                 event = self.read_request_event()
             case "decision":
@@ -421,9 +490,13 @@ class _Reader:
                     sequence=self.read_integer(),
                     count=self.read_integer(),
                 )
-            case _:
+            case "control":
+                raise EvidenceError("no receipt or proof has a control event")
+            case kind:
+                if kind == "cancellation":
+                    self.record_version(2)
                 sequence, transfer = self.read_integer(), self.read_transfer()
-                event = Event("refund", transfer, self.read_reason(), sequence)
+                event = Event(kind, transfer, self.read_reason(), sequence)
         return event, self.hash_since(start, EVENT_TAG)
 
     def read_step(self) -> Step:
@@ -450,17 +523,19 @@ class _Reader:
         return fields
 
     def read_channel(self) -> Channel:
-        _holds = self.read_tree_head()
-        return Channel(
-            outcomes=self.read_tree_head(),
-            sent_count=self.read_integer(),
-            resolved_count=self.read_integer(),
-            decided_count=self.read_integer(),
-            flows=self.read_by_currency(
-                FLOW_NAMES, lambda: (self.read_integer(), self.read_integer())
-            ),
-            is_stopped=self.read_bool(),
-        )
+        _holds, outcomes = self.read_tree_head(), self.read_tree_head()
+        sent_count, resolved_count, decided_count = (self.read_integer() for _ in range(3))
+        flows = self.read_by_currency(FLOW_NAMES, self.read_tally)
+        is_stopped, cancelled = self.read_variant((False, True, None)), {}
+        if is_stopped is None:
+            self.record_version(2)
+            is_stopped = self.read_bool()
+            cancelled = dict(self.read_list(lambda: (self.read_currency(), self.read_tally())))
+        counts = sent_count, resolved_count, decided_count
+        return Channel(outcomes, *counts, flows, is_stopped, cancelled)
+
+    def read_tally(self) -> tuple[int, int]:
+        return self.read_integer(), self.read_integer()
 
     def read_head(self) -> Head:
         start = self.offset

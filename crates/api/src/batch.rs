@@ -46,7 +46,7 @@ pub enum BatchResult<Id> {
     /// The item failed by itself.
     Failed {
         /// The item's id.
-        #[schema(inline)]
+        #[schema(value_type = String)]
         id: Id,
         /// The problem that a single request would have returned.
         error: Box<Problem>,

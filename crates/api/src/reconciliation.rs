@@ -112,7 +112,7 @@ pub struct OldestHold {
     pub debit_account: AccountId,
     /// The amount.
     pub amount: Amount,
-    /// The time of the hold, or up to one seal interval earlier.
+    /// The time of the hold, or up to one signing interval earlier.
     pub held_since: Timestamp,
 }
 

@@ -8,12 +8,13 @@ use futures_util::future::join_all;
 use zledger_client::{Client, ClientConfig};
 use zledger_types::{Genesis, Receipt, RegionId, SignedTreeHead};
 
+use crate::incident::list_epoch_records;
 use crate::readable::get_region_name;
 use crate::remote::Remote;
-use crate::{Failure, Finding, SignedCommitment};
+use crate::{Failure, Finding, FindingKind, Incident, SignedCommitment};
 
 /// An unreachable region delays the verification of the others' receipts by this long.
-const MEMBER_SET_TIMEOUT: Duration = Duration::from_secs(3);
+const OPTIONAL_REGION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A cluster's replicas, and the trust root against which their replies are verified.
 pub struct Cluster {
@@ -49,12 +50,8 @@ impl Cluster {
 
     /// Adds the member sets of every region that answers to [`Self::genesis`].
     pub async fn update_member_sets(&self) -> Result<(), Failure> {
-        let update_region = async |region| {
-            let remote = self.get_region(region);
-            let client =
-                remote.client.with_timeout(remote.client.get_timeout().min(MEMBER_SET_TIMEOUT));
-            Remote { client, ..remote }.update_member_sets().await
-        };
+        let update_region =
+            async |region| self.get_optional_region(region).update_member_sets().await;
         let results = join_all(self.genesis.region_ids().map(update_region)).await;
         results
             .into_iter()
@@ -90,11 +87,39 @@ impl Cluster {
                 let alarms = Self::read_alarms(&self.replicas[region.index()]).await;
                 let alarm = alarms
                     .into_iter()
-                    .find(|it| it.region.as_deref() == Some(remote.get_region_name()));
+                    .find(|alarm| alarm.region.as_deref() == Some(remote.get_region_name()));
                 Err(alarm.map_or(failure, Failure::from))
+            }
+            Err(Failure::Finding(mut finding))
+                if matches!(finding.kind, FindingKind::Fork | FindingKind::Rollback) =>
+            {
+                for incident in self.read_incidents().await {
+                    if commitments
+                        .iter()
+                        .any(|commitment| incident.may_have_lost(&self.genesis, commitment))
+                    {
+                        finding.detail +=
+                            &format!(". A recorded incident may explain it: {incident}");
+                    }
+                }
+                Err(Failure::Finding(finding))
             }
             result => result,
         }
+    }
+
+    /// Returns the incidents that the certified heads of the regions that answer establish.
+    pub(crate) async fn read_incidents(&self) -> Vec<Incident> {
+        let read_head =
+            async |region| self.get_optional_region(region).read_certified_head().await.ok();
+        let heads = join_all(self.genesis.region_ids().map(read_head)).await;
+        let records = heads.iter().flatten().flat_map(|head| list_epoch_records(&head.head));
+        Incident::list_approved(&self.genesis, records)
+    }
+
+    fn get_optional_region(&self, region: RegionId) -> Remote {
+        let timeout = self.client.get_timeout().min(OPTIONAL_REGION_TIMEOUT);
+        Remote { client: self.client.with_timeout(timeout), ..self.get_region(region) }
     }
 
     /// Returns the faults that `replicas` report, starting with those that have evidence.

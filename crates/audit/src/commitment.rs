@@ -24,12 +24,13 @@ pub enum SignedCommitment {
 }
 
 impl Format for SignedCommitment {
-    const TAG: Tag = Tag::SignedCommitment;
+    const TAG: Tag = Tag::Witness;
 
     fn get_version(&self) -> ProtocolVersion {
         match self {
             Self::Receipt(receipt) => receipt.get_version(),
-            Self::Head(_) | Self::Statement(_) => ProtocolVersion::V1,
+            Self::Head(certified) => certified.get_version(),
+            Self::Statement(_) => ProtocolVersion::V1,
         }
     }
 }
@@ -63,7 +64,7 @@ impl SignedCommitment {
         }
     }
 
-    /// Returns the number of leaves that `tree` had at least when the witness was signed.
+    /// Returns the number of leaves that `tree` had at least when the signed commitment was signed.
     pub fn get_min_size(&self, tree: AuditTree) -> u64 {
         match (self, tree) {
             (Self::Receipt(receipt), AuditTree::Blocks) => receipt.header.height,
@@ -75,7 +76,7 @@ impl SignedCommitment {
         match self {
             Self::Receipt(receipt) => {
                 let transfer = receipt.events.first().and_then(|event| event.get_transfer());
-                let subject = transfer.map(|it| format!(" for transfer {}", it.id));
+                let subject = transfer.map(|transfer| format!(" for transfer {}", transfer.id));
                 let replica = receipt.signature.replica;
                 format!("replica {replica}'s receipt{}", subject.unwrap_or_default())
             }
@@ -87,13 +88,14 @@ impl SignedCommitment {
 
 /// The preimage of a statement's nonce.
 ///
-/// A witness's hash covers its signatures, which nobody else can compute in advance. A statement
-/// with this nonce was therefore requested after each of the witnesses was signed.
+/// A signed commitment's hash covers its signatures, which nobody else can compute in advance. A
+/// statement with this nonce was therefore requested after each of the signed commitments was
+/// signed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Challenge {
     /// Random, so that a replica cannot repeat an earlier answer.
     pub salt: Hash,
-    /// The hash of each [`Witness`].
+    /// The hash of each [`SignedCommitment`].
     pub commitments: Vec<Hash>,
 }
 
@@ -102,7 +104,7 @@ impl Format for Challenge {
 }
 
 impl Challenge {
-    /// Returns a new challenge that is bound to `witnesses`.
+    /// Returns a new challenge that is bound to `commitments`.
     pub fn new(commitments: &[SignedCommitment]) -> Self {
         let commitments = commitments.iter().map(Format::compute_hash).collect();
         Self { salt: Hash(rand::random()), commitments }

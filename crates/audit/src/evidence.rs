@@ -20,9 +20,9 @@ use crate::{AuditError, Challenge, FindingKind, SignedCommitment};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants' documentation describes the fields")]
 pub enum Evidence {
-    /// `statement` answers a `challenge` that is bound to `witness`, and yet has fewer leaves.
+    /// `statement` answers a `challenge` that is bound to `commitment`, and yet has fewer leaves.
     Rollback { commitment: SignedCommitment, challenge: Challenge, statement: SignedTreeHead },
-    /// The statement's `tree` has a `prefix` of the witness's size with another root.
+    /// The statement's `tree` has a `prefix` of the signed commitment's size with another root.
     Fork {
         tree: AuditTree,
         commitment: SignedCommitment,
@@ -44,7 +44,7 @@ impl Format for Evidence {
                 commitment.get_version()
             }
             Self::ContradictedReceipt { receipt, .. } => receipt.get_version(),
-            Self::Alarm(_) => ProtocolVersion::V1,
+            Self::Alarm(alarm) => alarm.get_version(),
         }
     }
 }
@@ -116,8 +116,10 @@ impl Evidence {
         let signed_parts = self.list_signed_parts();
         signed_parts.iter().try_for_each(|commitment| commitment.verify(genesis))?;
         let (region, kind, detail) = self.find_fault(genesis)?;
-        let other_region =
-            signed_parts.iter().map(SignedCommitment::get_region).find(|it| *it != region);
+        let other_region = signed_parts
+            .iter()
+            .map(SignedCommitment::get_region)
+            .find(|region_id| *region_id != region);
         let is_global = matches!(self, Self::Fork { tree: AuditTree::Checkpoints, .. });
         require(is_global || other_region.is_none(), "the signers are of different regions")?;
         let get_name = |region| get_region_name(genesis, region).to_owned();
@@ -166,11 +168,12 @@ fn verify_alarm(alarm: &Alarm, genesis: &Genesis) -> Result<ProvenFault, AuditEr
         AlarmKind::Rollback => FindingKind::Rollback,
         AlarmKind::InvalidHead => FindingKind::InvalidHead,
     };
-    let heights: Vec<_> = alarm.evidence.iter().map(|it| it.head.height().to_string()).collect();
+    let heights: Vec<_> =
+        alarm.evidence.iter().map(|certified| certified.head.height().to_string()).collect();
     let detail = match &heights[..] {
         [] => "a majority endorsed two different successors of one member set".to_owned(),
         [height] => format!(
-            "the certified head at height {height} does not balance, or has an invalid parcel"
+            "the certified head at height {height} does not balance, or has an invalid channel batch"
         ),
         _ => format!(
             "the certified heads at heights {} cannot be on one chain",
@@ -200,7 +203,7 @@ fn verify_rollback(
     Ok((statement.region, FindingKind::Rollback, detail))
 }
 
-/// Returns a tree whose size, according to `get_size`, is too small to contain `witness`.
+/// Returns a tree whose size, according to `get_size`, is too small to contain `commitment`.
 pub(crate) fn find_shorter_tree(
     commitment: &SignedCommitment,
     get_size: impl Fn(AuditTree) -> u64,

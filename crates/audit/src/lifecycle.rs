@@ -1,10 +1,10 @@
 //! Checks that a proof's steps are one transfer's, in a legal order.
 //!
 //! ```text
-//! settlement | rejection | hold [credit] [release] | hold [refusal] [refund]
+//! settlement | rejection | hold [credit] [release] | hold [refusal] [refund] | hold cancellation
 //! ```
 //!
-//! The proof of the source starts with the request, and may have the decision as an outcome parcel.
+//! The proof of the source starts with the request, and may have the decision as an outcome batch.
 //! The proof of the destination has only the decision; the source's counters add the other steps.
 
 use zledger_api::StepKind;
@@ -46,11 +46,12 @@ impl<'a> Lifecycle<'a> {
         if let Some(outcome) = &proof.outcome {
             lifecycle
                 .add_outcome(&outcome.channel_batch)
-                .ok_or_else(|| lifecycle.report_next_step())?;
+                .ok_or_else(|| lifecycle.create_next_step_error())?;
         }
         for step in &proof.steps[1..] {
-            let (kind, reason) =
-                lifecycle.match_next_step(step).ok_or_else(|| lifecycle.report_next_step())?;
+            let (kind, reason) = lifecycle
+                .match_next_step(step)
+                .ok_or_else(|| lifecycle.create_next_step_error())?;
             lifecycle.steps.push(Step { kind, region: step.header.region, event: Some(step) });
             lifecycle.reason = reason;
         }
@@ -111,7 +112,7 @@ impl<'a> Lifecycle<'a> {
         Some(Self { transfer, sequence: Some(sequence), steps, reason: refusal })
     }
 
-    /// Adds the decision that `parcel` has on the hold, or returns `None` if it has none.
+    /// Adds the decision that `channel_batch` has on the hold, or returns `None` if it has none.
     fn add_outcome(&mut self, channel_batch: &OutcomeBatch) -> Option<()> {
         let sequence = self.sequence?;
         let is_in_range =
@@ -147,14 +148,21 @@ impl<'a> Lifecycle<'a> {
                 (is_at_source && is_same(*sequence, transfer) && is_same_reason)
                     .then_some((Refund, Some(*reason)))
             }
+            (Hold, Event::Cancellation { sequence, transfer, reason }) => {
+                let is_valid_reason = matches!(reason, Reason::Cancelled | Reason::DeadlineExpired);
+                (is_at_source && is_same(*sequence, transfer) && is_valid_reason)
+                    .then_some((StepKind::Cancellation, Some(*reason)))
+            }
             _ => None,
         }
     }
 
-    fn report_next_step(&self) -> AuditError {
+    fn create_next_step_error(&self) -> AuditError {
         let id = self.transfer.id;
         let expected = match self.get_last_kind() {
-            StepKind::Hold => format!("the decision on transfer {id}, or its release or refund"),
+            StepKind::Hold => {
+                format!("the decision on transfer {id}, or its release, refund or cancellation")
+            }
             StepKind::Credit => format!("the source's release of transfer {id}"),
             StepKind::Refusal => {
                 format!("the source's refund of transfer {id} for the same reason")

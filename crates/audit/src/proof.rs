@@ -37,6 +37,9 @@ pub struct ProvenTransfer {
     /// Contains the credit account's region if the checkpoint covers its decision, and the server
     /// could not obtain the proof of it.
     pub unavailable_regions: Vec<api::RegionName>,
+    /// Whether `status` is `held` although the hold may have been cancelled or have expired.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_cancelled: bool,
 }
 
 /// Verifies that `document` proves its readable fields against `root`, which the caller must have
@@ -63,7 +66,7 @@ pub fn verify_proof_document(
     Ok(proven)
 }
 
-fn verify_checkpoint(proof: &TransferProof, root: Hash) -> Result<(), AuditError> {
+pub(crate) fn verify_checkpoint(proof: &TransferProof, root: Hash) -> Result<(), AuditError> {
     let (checkpoint, number) = (&proof.checkpoint, proof.checkpoint.number);
     let (leaf, tree) = (checkpoint.compute_hash(), TreeHead { size: number, root });
     verify_inclusion(&leaf, get_leaf_index(number), &proof.checkpoint_path, &tree)
@@ -72,7 +75,7 @@ fn verify_checkpoint(proof: &TransferProof, root: Hash) -> Result<(), AuditError
     Ok(())
 }
 
-fn verify_step(step: usize, proof: &EventProof, cut: &Cut) -> Result<(), AuditError> {
+pub(crate) fn verify_step(step: usize, proof: &EventProof, cut: &Cut) -> Result<(), AuditError> {
     let EventProof { event, index, event_path, header, header_path } = proof;
     verify_inclusion(&event.compute_hash(), (*index).into(), event_path, &header.events)
         .map_err(|cause| AuditError::EventPath { step, cause })?;
@@ -125,7 +128,7 @@ fn describe_proof(
         status: match lifecycle.get_last_kind() {
             StepKind::Settlement | StepKind::Release => OutcomeStatus::Settled,
             StepKind::Hold | StepKind::Credit | StepKind::Refusal => OutcomeStatus::Held,
-            StepKind::Refund => OutcomeStatus::Refunded,
+            StepKind::Refund | StepKind::Cancellation => OutcomeStatus::Refunded,
             StepKind::Rejection => OutcomeStatus::Rejected,
         },
         reason: lifecycle.reason.map(convert_reason),
@@ -136,7 +139,16 @@ fn describe_proof(
             &names,
             claimed_unavailable,
         )?,
+        may_be_cancelled: can_omit_cancellation(lifecycle, &checkpoint.cut),
     })
+}
+
+/// A head has only a tally of its unresolved cancellations, so [`check_completeness`] cannot
+/// determine whether an unresolved hold is among them.
+fn can_omit_cancellation(lifecycle: &Lifecycle, cut: &Cut) -> bool {
+    let channel = cut.get_channel(lifecycle.get_source(), lifecycle.get_destination());
+    matches!(lifecycle.get_last_kind(), StepKind::Hold | StepKind::Refusal)
+        && channel.is_some_and(|channel| !channel.cancelled.is_empty())
 }
 
 /// Uses the channel counters in `cut` to detect omitted steps, so that a final transfer cannot be
@@ -150,7 +162,10 @@ fn check_completeness(
     if let Some(name) = claimed_unavailable.iter().find(|name| !names.0.contains(&name.as_str())) {
         return Err(AuditError::UnknownRegionName(name.clone()));
     }
-    let Some(sequence) = lifecycle.sequence else { return Ok(Vec::new()) };
+    let is_cancelled = lifecycle.get_last_kind() == StepKind::Cancellation;
+    let Some(sequence) = lifecycle.sequence.filter(|_| !is_cancelled) else {
+        return Ok(Vec::new());
+    };
     let (source, destination) = (lifecycle.get_source(), lifecycle.get_destination());
     let has_step =
         |kinds: [StepKind; 2]| lifecycle.steps.iter().any(|step| kinds.contains(&step.kind));

@@ -36,6 +36,7 @@ struct SavedResult {
     status: Option<OutcomeStatus>,
     reason: Option<api::Reason>,
     position: Option<api::Position>,
+    time: Option<Timestamp>,
     receipt: Option<String>,
     error: Option<IgnoredAny>,
     id: Option<String>,
@@ -55,7 +56,7 @@ pub struct ProvenEvent {
     content: Content,
     /// The status that the event recorded.
     pub status: OutcomeStatus,
-    /// The cause of the rejection or refusal.
+    /// The cause of the rejection, refusal or cancellation.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<api::Reason>,
     /// The final status that the reply reports for a held transfer. A receipt covers only the
@@ -109,7 +110,8 @@ impl<'a> ReplyVerifier<'a> {
     /// See [`verify_reply`].
     pub fn verify_reply(&mut self, reply: &SavedReply) -> Result<Vec<ProvenEvent>, AuditError> {
         let (genesis, receipts) = (self.genesis, BTreeMap::new());
-        let names = RegionNames(genesis.regions().iter().map(|it| it.name.as_str()).collect());
+        let names =
+            RegionNames(genesis.regions().iter().map(|region| region.name.as_str()).collect());
         verify_results(reply, Verifier { genesis, names, receipts, blocks: self })
     }
 
@@ -190,6 +192,7 @@ impl Verifier<'_, '_> {
             .ok_or_else(|| AuditError::MissingReceipt(position.clone()))?;
         let mut proven = self.describe_event(receipt, event, position)?;
         check_field("id", &result.id.as_deref(), &Some(&proven.id))?;
+        check_field("time", &result.time.unwrap_or(proven.time), &proven.time)?;
         if result.content != Content::default() {
             check_field("", &result.content, &proven.content.select_stated(&result.content))?;
         }
@@ -228,6 +231,10 @@ impl Verifier<'_, '_> {
                 let request = Request::Transfer(transfer.as_ref().clone());
                 let status = refusal.map_or(OutcomeStatus::Settled, |_| OutcomeStatus::Refunded);
                 (describe_request(&self.names, &request)?, (status, *refusal))
+            }
+            Event::Cancellation { transfer, reason, .. } => {
+                let request = Request::Transfer(transfer.as_ref().clone());
+                (describe_request(&self.names, &request)?, (OutcomeStatus::Refunded, Some(*reason)))
             }
             _ => return Err(AuditError::UnexpectedEvent),
         };

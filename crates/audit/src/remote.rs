@@ -10,11 +10,12 @@ use zledger_client::Client;
 use zledger_merkle::{verify_consistency, verify_inclusion};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AuditTree, CertifiedHead, Genesis, Hash, HeaderProof, PrefixProof, Receipt, RegionId,
-    SignatureError, SignedTreeHead, TreeHead,
+    AuditTree, CertifiedHead, CertifiedStateRoot, Genesis, Hash, HeaderProof, PrefixProof, Receipt,
+    RegionId, SignatureError, SignedTreeHead, TreeHead,
 };
 
 use crate::evidence::find_shorter_tree;
+use crate::export::verify_state_root;
 use crate::members::{add_member_sets, find_fork};
 use crate::readable::{decode_evidence, get_region_name};
 use crate::{
@@ -35,7 +36,7 @@ impl Remote {
         get_region_name(&self.genesis, self.region)
     }
 
-    /// Returns a new statement whose trees contain all of `witnesses`, which are verified and of
+    /// Returns a new statement whose trees contain all of `commitments`, which are verified and of
     /// this region.
     pub async fn attest(
         &self,
@@ -45,7 +46,7 @@ impl Remote {
         let statement = self.read_statement(challenge.compute_hash()).await?;
         let get_size = |tree| statement.statement.get_tree(tree).size;
         if let Some(commitment) =
-            commitments.iter().find(|it| find_shorter_tree(it, get_size).is_some())
+            commitments.iter().find(|commitment| find_shorter_tree(commitment, get_size).is_some())
         {
             return Err(self.create_evidence_failure(Evidence::Rollback {
                 commitment: commitment.clone(),
@@ -59,7 +60,7 @@ impl Remote {
         Ok(statement)
     }
 
-    /// Checks the `tree` of each witness that is no larger than the statement's.
+    /// Checks the `tree` of each signed commitment that is no larger than the statement's.
     pub async fn check_prefixes(
         &self,
         tree: AuditTree,
@@ -67,9 +68,12 @@ impl Remote {
         statement: SignedTreeHead,
     ) -> Result<(), Failure> {
         let whole = statement.statement.get_tree(tree);
-        let claims = commitments.iter().filter_map(|it| Some((it, it.get_tree(tree)?)));
+        let claims = commitments
+            .iter()
+            .filter_map(|commitment| Some((commitment, commitment.get_tree(tree)?)));
         let is_provable = |claim: &TreeHead| (1..=whole.size).contains(&claim.size);
-        let claims: Vec<_> = claims.filter(|(_, it)| is_provable(it) && *it != whole).collect();
+        let claims: Vec<_> =
+            claims.filter(|(_, head)| is_provable(head) && *head != whole).collect();
         for claims in claims.chunks(MAX_PROOF_COUNT) {
             let sizes: Vec<_> = claims.iter().map(|(_, claim)| claim.size).collect();
             let prefixes = self.read_prefixes(tree, &sizes, whole).await?;
@@ -148,8 +152,8 @@ impl Remote {
             Err(cause) => cause,
         };
         let decoded = alarm.evidence.as_deref().and_then(|base64| decode_evidence(base64).ok());
-        if let Some(finding) =
-            decoded.and_then(|it| Finding::from_unproven_alarm(&self.genesis, self.region, &it))
+        if let Some(finding) = decoded
+            .and_then(|alarm| Finding::from_unproven_alarm(&self.genesis, self.region, &alarm))
         {
             return finding;
         }
@@ -196,6 +200,23 @@ impl Remote {
     ) -> Result<Vec<u8>, Failure> {
         let reply =
             self.client.get_page(self.get_region_name(), convert_tree(tree), first, last).await;
+        Ok(self.require_reply(reply)?.into())
+    }
+
+    /// Returns the verified root of a state that the region retains.
+    pub async fn capture_state(&self) -> Result<CertifiedStateRoot, Failure> {
+        let reply = self.require_reply(self.client.capture_state(self.get_region_name()).await)?;
+        let subject = "the state root";
+        let certified = CertifiedStateRoot::decode_canonical(&reply)
+            .map_err(|cause| self.reject_reply(subject, cause))?;
+        self.verify_signed(subject, |genesis| verify_state_root(genesis, self.region, &certified))
+            .await?;
+        Ok(certified)
+    }
+
+    /// Returns an encoded page of a retained state, which is not verified.
+    pub async fn read_state_page(&self, height: u64, index: u64) -> Result<Vec<u8>, Failure> {
+        let reply = self.client.get_state_page(self.get_region_name(), height, index).await;
         Ok(self.require_reply(reply)?.into())
     }
 

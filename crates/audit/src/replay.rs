@@ -9,7 +9,9 @@ mod channel;
 mod cross_checks;
 mod forks;
 mod global_log;
+mod incidents;
 mod keys;
+mod links;
 mod machine;
 mod pages;
 mod region;
@@ -29,9 +31,10 @@ use zledger_types::{Genesis, Hash, RegionId, SignedTreeHead};
 
 pub use self::cross_checks::ChannelReport;
 use self::cross_checks::CrossChecks;
+pub use self::incidents::IncidentReport;
 use self::region::RegionReplay;
-use crate::export::get_blocks_path;
-use crate::record_file::{RecordFile, lock_directory};
+use crate::export::{get_blocks_path, get_state_path};
+use crate::record_file::{RecordFile, add_path, lock_directory};
 use crate::{Failure, Finding, FindingKind, Manifest};
 
 /// The resources of a replay.
@@ -62,6 +65,10 @@ pub struct ReplayReport {
     pub regions: BTreeMap<String, RegionSummary>,
     /// One row for each direction between two regions.
     pub channels: Vec<ChannelReport>,
+    /// The readmissions, which are no findings.
+    pub incidents: Vec<IncidentReport>,
+    /// The sum of the shortfalls that are not cleared, by currency.
+    pub shortfalls: BTreeMap<String, String>,
     /// The faults.
     pub findings: Vec<Finding>,
 }
@@ -75,6 +82,12 @@ pub struct RegionSummary {
     pub event_count: u64,
     /// The number of accounts.
     pub account_count: u64,
+    /// The block at whose certified state root the replay started. It checked nothing before it.
+    pub start_root_height: Option<u64>,
+    /// The number of later state roots that are recorded, each of which was recomputed.
+    pub root_count: u64,
+    /// The block of the last of them.
+    pub last_root_height: Option<u64>,
 }
 
 /// The reason why the replay of one region stopped.
@@ -128,6 +141,14 @@ pub fn replay_export(
         )?;
         let mut replay =
             RegionReplay::open(genesis, export, signed, work_directory.join(&export.region))?;
+        if let Some(root) = manifest.get_start_root(genesis, region)? {
+            let path = get_state_path(directory, genesis, region);
+            let length = fs::metadata(&path).map_err(|error| add_path(&path, error))?.len();
+            let pages = RecordFile::open_for_read(&path, length)?;
+            replay
+                .start_at_root(genesis, &root, &pages)
+                .map_err(|fault| convert_fault(genesis, region, fault))?;
+        }
         replayed_bytes.fetch_add(replay.state.offset, Ordering::Relaxed);
         resumed_event_count.fetch_add(replay.state.machine.event_count, Ordering::Relaxed);
         let result = replay.run(genesis, &file, options, report_bytes);
@@ -137,12 +158,20 @@ pub fn replay_export(
     let regions = run_checks(statements, replay_region, &mut report.findings)?;
     if report.findings.is_empty() {
         check_current_keys(genesis, &regions)?;
-        compare_regions(CrossChecks { genesis, regions: &regions }, &mut report)?;
+        compare_regions(CrossChecks { genesis, regions: &regions, incidents: &[] }, &mut report)?;
     }
     for RegionReplay { state, .. } in regions {
         let (height, event_count) = (state.machine.headers.size(), state.machine.event_count);
         report.event_count += event_count;
-        let summary = RegionSummary { height, event_count, account_count: state.account_count };
+        let roots = &state.machine.roots;
+        let summary = RegionSummary {
+            height,
+            event_count,
+            account_count: state.account_count,
+            start_root_height: Some(roots.start_height).filter(|&height| height > 0),
+            root_count: roots.verified_count,
+            last_root_height: roots.verified_height,
+        };
         report.regions.insert(state.export.region, summary);
     }
     report.resumed_event_count = resumed_event_count.into_inner();
@@ -154,7 +183,9 @@ pub fn replay_export(
 /// so it can omit the set that retires a statement's key.
 fn check_current_keys(genesis: &Genesis, regions: &[RegionReplay]) -> Result<()> {
     // A resumed replay has not executed the blocks with the earlier sets in this process.
-    for set in regions.iter().flat_map(|it| it.state.machine.membership.history.list_endorsed()) {
+    for set in
+        regions.iter().flat_map(|region| region.state.machine.membership.history.list_endorsed())
+    {
         genesis.add_member_set(set)?;
     }
     regions.iter().try_for_each(|RegionReplay { statement, state, .. }| {
@@ -166,6 +197,10 @@ fn check_current_keys(genesis: &Genesis, regions: &[RegionReplay]) -> Result<()>
 
 fn compare_regions(checks: CrossChecks, report: &mut ReplayReport) -> Result<()> {
     let (findings, genesis) = (&mut report.findings, checks.genesis);
+    let incidents =
+        run_checks([()], |()| checks.list_incidents().map_err(Failure::Finding), findings)?;
+    (report.incidents, report.shortfalls) = (incidents.concat(), checks.sum_shortfalls());
+    let checks = CrossChecks { incidents: &report.incidents, ..checks };
     run_checks(genesis.region_ids(), |region| checks.check_records(region), findings)?;
     if findings.is_empty() {
         let list_pairs = |from| genesis.region_ids().map(move |to| (from, to));
@@ -189,12 +224,13 @@ fn run_checks<Input: Send, Output: Send>(
 ) -> Result<Vec<Output>> {
     let (mut outputs, mut error, check) = (Vec::new(), None, &check);
     std::thread::scope(|scope| {
-        let threads: Vec<_> = inputs.into_iter().map(|it| scope.spawn(move || check(it))).collect();
+        let threads: Vec<_> =
+            inputs.into_iter().map(|input| scope.spawn(move || check(input))).collect();
         for thread in threads {
             match thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)) {
                 Ok(output) => outputs.push(output),
-                Err(Failure::Finding(new)) if findings.iter().any(|it| it.region == new.region) => {
-                }
+                Err(Failure::Finding(new))
+                    if findings.iter().any(|finding| finding.region == new.region) => {}
                 Err(Failure::Finding(new)) => findings.push(*new),
                 Err(Failure::Incomplete(cause)) => error = Some(cause),
             }

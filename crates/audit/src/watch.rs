@@ -15,8 +15,9 @@ use zledger_types::{AuditTree, CheckpointPage, Hash, RegionId};
 
 use self::region::{Observation, observe_region};
 pub use self::state::WatchState;
+use crate::incident::list_epoch_records;
 use crate::readable::get_region_name;
-use crate::{Cluster, Failure, Finding, FindingKind, SignedCommitment};
+use crate::{Cluster, Failure, Finding, FindingKind, Incident, SignedCommitment};
 
 /// While a region is unreachable, its heads in new checkpoints are pinned without a proof. Beyond
 /// this count, each replaces the one before it.
@@ -33,6 +34,8 @@ pub struct WatchReport {
     pub root: Hash,
     /// Each region by name.
     pub regions: BTreeMap<String, RegionReport>,
+    /// Every approved loss of history. Its consequences are no findings.
+    pub incidents: Vec<Incident>,
     /// The faults. If there is one, nothing new was pinned.
     pub findings: Vec<Finding>,
 }
@@ -59,9 +62,19 @@ pub async fn watch_once(
     other_watchers: &[WatchState],
 ) -> WatchReport {
     let genesis = cluster.genesis();
-    let regions = genesis.region_ids().map(|_| RegionReport::default()).collect();
-    let mut round = Round { cluster, next: state.clone(), regions, findings: Vec::new() };
-    round.run(other_watchers).await;
+    let run_round = async |next| {
+        let regions = genesis.region_ids().map(|_| RegionReport::default()).collect();
+        let mut round = Round { cluster, next, regions, findings: Vec::new() };
+        round.run(other_watchers).await;
+        round
+    };
+    let mut round = run_round(state.clone()).await;
+    if round.may_have_new_incident() {
+        let mut adjusted = state.clone();
+        if adjusted.add_incidents(genesis, &cluster.read_incidents().await) {
+            round = run_round(adjusted).await;
+        }
+    }
     if round.findings.is_empty() {
         *state = round.next;
     }
@@ -75,6 +88,7 @@ pub async fn watch_once(
         checkpoint: tree.size,
         root: tree.root,
         regions: regions.collect(),
+        incidents: state.incidents.clone(),
         findings: round.findings,
     }
 }
@@ -91,12 +105,13 @@ impl<'a> Round<'a> {
     /// region's fault are not attributed to the others.
     async fn run(&mut self, other_watchers: &[WatchState]) {
         let mut commitments = self.next.commitments.clone();
-        for other in other_watchers {
+        for mut other in other_watchers.iter().cloned() {
+            other.add_incidents(&self.cluster.genesis, &self.next.incidents);
             self.findings.extend(other.fork.clone());
             commitments
                 .iter_mut()
                 .zip(&other.commitments)
-                .for_each(|(all, it)| all.extend_from_slice(it));
+                .for_each(|(all, added)| all.extend_from_slice(added));
         }
         let alarms = Cluster::read_alarms(self.cluster.replicas.iter().flatten());
         let (observations, alarms) = join(self.observe_regions(&commitments), alarms).await;
@@ -112,11 +127,25 @@ impl<'a> Round<'a> {
         if self.findings.is_empty() {
             self.compare_checkpoint_trees(&observations, commitments).await;
         }
-        let source = observations.iter().max_by_key(|it| it.statement.statement.checkpoints.size);
+        let source = observations
+            .iter()
+            .max_by_key(|observation| observation.statement.statement.checkpoints.size);
         if let Some(source) = source.filter(|_| self.findings.is_empty()) {
             let result = self.follow_checkpoints(source, &observations).await;
             self.record_result(source.remote.region, result);
         }
+    }
+
+    fn may_have_new_incident(&self) -> bool {
+        let heads =
+            self.next.commitments.iter().flatten().filter_map(|commitment| match commitment {
+                SignedCommitment::Head(certified) => Some(&certified.head),
+                _ => None,
+            });
+        let approved =
+            Incident::list_approved(&self.cluster.genesis, heads.flat_map(list_epoch_records));
+        !self.findings.is_empty()
+            || approved.iter().any(|incident| !self.next.incidents.contains(incident))
     }
 
     fn record_result<T>(&mut self, region: RegionId, result: Result<T, Failure>) -> Option<T> {
@@ -137,11 +166,11 @@ impl<'a> Round<'a> {
             join_all(regions.map(|(replicas, known)| observe_region(replicas, known))).await;
         let mut observations = Vec::new();
         for (region, result) in self.cluster.genesis.region_ids().zip(results) {
-            let result = result.and_then(|it| it.check_current_keys().map(|()| it));
+            let result = result.and_then(|result| result.check_current_keys().map(|()| result));
             let Some(observation) = self.record_result(region, result) else { continue };
             let report = &mut self.regions[region.index()];
             report.replica_count = observation.replica_count;
-            report.certified_height = observation.head.as_ref().map(|it| it.head.height());
+            report.certified_height = observation.head.as_ref().map(|head| head.head.height());
             self.next.commitments[region.index()] = observation.list_pins(observation.statement);
             observations.push(observation);
         }
@@ -165,9 +194,11 @@ impl<'a> Round<'a> {
             for other in regions.filter(|other| *other != remote.region) {
                 let claims = &commitments[other.index()];
                 match remote.check_prefixes(AuditTree::Checkpoints, claims, *statement).await {
-                    Err(Failure::Finding(it)) if it.kind == FindingKind::DivergedCheckpoints => {
+                    Err(Failure::Finding(finding))
+                        if finding.kind == FindingKind::DivergedCheckpoints =>
+                    {
                         let pair = (other.min(remote.region), other.max(remote.region));
-                        disagreements.entry(pair).or_insert(*it);
+                        disagreements.entry(pair).or_insert(*finding);
                     }
                     result => _ = self.record_result(remote.region, result),
                 }
@@ -186,7 +217,8 @@ impl<'a> Round<'a> {
             let heads = self.append_checkpoint_page(source).await?;
             for (region, heads) in self.cluster.genesis.region_ids().zip(heads) {
                 if !heads.is_empty() {
-                    let observation = observations.iter().find(|it| it.remote.region == region);
+                    let observation =
+                        observations.iter().find(|observation| observation.remote.region == region);
                     self.pin_heads(region, observation, heads).await;
                 }
             }
@@ -206,7 +238,7 @@ impl<'a> Round<'a> {
             .await?;
         let reject_page = |cause: String| remote.reject_reply("a page of checkpoints", cause);
         let CheckpointPage(checkpoints) =
-            Format::decode(&page).map_err(|it| reject_page(it.to_string()))?;
+            Format::decode(&page).map_err(|error| reject_page(error.to_string()))?;
         if !(1..=signed_tree.size - chain.tree.size()).contains(&(checkpoints.len() as u64)) {
             return Err(reject_page(format!("it has {} checkpoints", checkpoints.len())));
         }
@@ -214,7 +246,15 @@ impl<'a> Round<'a> {
         for checkpoint in checkpoints {
             let new_heads = chain.append(&remote.genesis, remote.region, checkpoint);
             for certified in new_heads.map_err(Failure::Finding)? {
-                heads[certified.head.region.index()].push(SignedCommitment::Head(certified));
+                let head = SignedCommitment::Head(certified);
+                if !self
+                    .next
+                    .incidents
+                    .iter()
+                    .any(|incident| incident.may_have_lost(&remote.genesis, &head))
+                {
+                    heads[head.get_region().index()].push(head);
+                }
             }
         }
         let prefixes =

@@ -2,12 +2,16 @@
 //!
 //! A file is named after its first height, and holds a hash and the encoded [`LogPage`]. The
 //! manifest is replaced after each file, so an interrupted backup is valid and can be resumed.
+//! A continuous backup keeps its newest entries in a [`Tail`] until they fill a file.
+//!
+//! Nothing that a manifest refers to is modified, so a reader needs no lock.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine as _};
+use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use zledger_config::{Access, create_directory, read_json, write_file, write_json};
 use zledger_consensus::Entry;
@@ -16,11 +20,17 @@ use zledger_replica::LogPage;
 use zledger_types::encoding::Format;
 use zledger_types::{CertifiedHead, EndorsedMemberSet, Genesis, Hash, RegionId};
 
+use crate::tail::{TAIL_PREFIX, Tail};
+
 const MANIFEST_FILE: &str = "backup.json";
 const VERSION: u8 = 1;
+/// The version of a manifest that can have `tail` and `complete_until`.
+const CONTINUOUS_VERSION: u8 = 2;
+/// Of the file that an interrupted [`write_file`] leaves.
+const TEMPORARY_PREFIX: &str = ".tmp";
 /// A file ends with the first page that takes it beyond this size.
 const TARGET_FILE_BYTES: usize = 32 << 20;
-const MAX_FILE_BYTES: u64 = 256 << 20;
+pub(crate) const MAX_FILE_BYTES: u64 = 256 << 20;
 /// The memory that an entry takes besides its payload.
 const ENTRY_OVERHEAD_BYTES: usize = size_of::<Entry>();
 
@@ -40,32 +50,64 @@ pub struct Manifest {
     pub last_file_height: u64,
     /// The encoded `CertifiedHead` at which the last online backup ended, in base64.
     pub head: Option<String>,
+    /// The blocks after the last file, up to `height`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tail: Option<Tail>,
+    /// Every block that was committed before this time, by the follower's clock, is stored.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub complete_until: Option<Timestamp>,
 }
 
-/// A backup, which is locked until the value is dropped.
+impl Manifest {
+    /// Reads the manifest of the backup in `directory`.
+    pub fn load(directory: &Path) -> Result<Self> {
+        let manifest @ Self { version, .. } = read_json(&directory.join(MANIFEST_FILE))?;
+        ensure!(
+            (VERSION..=CONTINUOUS_VERSION).contains(&version),
+            "the backup has version {version}; expected {VERSION} or {CONTINUOUS_VERSION}"
+        );
+        Ok(manifest)
+    }
+
+    /// Returns the height of the last block that is in a file of blocks.
+    fn get_sealed_height(&self) -> u64 {
+        self.tail.map_or(self.height, |tail| tail.first_height.saturating_sub(1))
+    }
+}
+
+/// A backup, as of its opening. One that is open for appending is locked against other writers.
 pub struct Archive {
     pub(crate) directory: PathBuf,
     pub(crate) manifest: Manifest,
     pub(crate) region: RegionId,
+    /// The entries after the last file. Those up to the manifest's height are in the tail.
     unsealed: Vec<Entry>,
     unsealed_bytes: usize,
-    _lock: File,
+    _lock: Option<File>,
 }
 
 impl Archive {
     /// Opens the backup in `directory` for reading. It must be of the ledger `genesis`.
     pub fn open(directory: &Path, genesis: &Genesis) -> Result<Self> {
-        let lock = lock_directory(directory, File::try_lock_shared)?;
-        Self::new(directory, read_json(&directory.join(MANIFEST_FILE))?, genesis, lock)
+        loop {
+            let manifest = Manifest::load(directory)?;
+            let sealed_height = manifest.get_sealed_height();
+            match Self::new(directory, manifest, genesis, None) {
+                // A writer has replaced the tail with a file of blocks.
+                Err(_) if Manifest::load(directory)?.get_sealed_height() > sealed_height => {}
+                result => return result,
+            }
+        }
     }
 
     /// Opens the backup of `region` in `directory` to extend it, or starts one if that is empty.
     pub fn open_for_append(directory: &Path, genesis: &Genesis, region: &str) -> Result<Self> {
         let context = || format!("cannot create a backup in {directory:?}");
         create_directory(directory, Access::OwnerOnly).with_context(context)?;
-        let (lock, path) =
-            (lock_directory(directory, File::try_lock)?, directory.join(MANIFEST_FILE));
-        if fs::read_dir(directory).with_context(context)?.next().is_none() {
+        let (lock, path) = (Some(lock_directory(directory)?), directory.join(MANIFEST_FILE));
+        let paths = fs::read_dir(directory).with_context(context)?.map(|result| Ok(result?.path()));
+        let paths = paths.collect::<Result<Vec<_>>>()?;
+        if paths.iter().all(|path| has_name_prefix(path, TEMPORARY_PREFIX)) {
             let (ledger, region) = (genesis.id(), region.to_owned());
             let manifest = Manifest {
                 version: VERSION,
@@ -74,18 +116,27 @@ impl Archive {
                 height: 0,
                 last_file_height: 0,
                 head: None,
+                tail: None,
+                complete_until: None,
             };
             let archive = Self::new(directory, manifest, genesis, lock)?;
             return Ok(write_json(&path, &archive.manifest).map(|()| archive)?);
         }
-        let manifest: Manifest =
-            read_json(&path).context("the directory is neither empty nor a backup")?;
+        let manifest =
+            Manifest::load(directory).context("the directory is neither empty nor a backup")?;
         ensure!(
             manifest.region == region,
             "{directory:?} is a backup of {}, not {region}",
             manifest.region
         );
-        Self::new(directory, manifest, genesis, lock)
+        let tail_path = manifest.tail.map(|tail| tail.get_path(directory));
+        let archive = Self::new(directory, manifest, genesis, lock)?;
+        for path in paths.iter().filter(|&path| Some(path) != tail_path.as_ref()) {
+            if has_name_prefix(path, TEMPORARY_PREFIX) || has_name_prefix(path, TAIL_PREFIX) {
+                remove_file(path)?;
+            }
+        }
+        Ok(archive)
     }
 
     /// What the backup contains.
@@ -93,68 +144,108 @@ impl Archive {
         &self.manifest
     }
 
-    fn new(directory: &Path, manifest: Manifest, genesis: &Genesis, lock: File) -> Result<Self> {
-        let (Manifest { version, ledger, region, .. }, expected) = (&manifest, genesis.id());
-        ensure!(*version == VERSION, "the backup has version {version}; expected {VERSION}");
+    fn new(
+        directory: &Path,
+        manifest: Manifest,
+        genesis: &Genesis,
+        lock: Option<File>,
+    ) -> Result<Self> {
+        let (Manifest { ledger, region, .. }, expected) = (&manifest, genesis.id());
         ensure!(
             *ledger == expected,
             "the backup is of ledger {ledger}; the trust root's is {expected}"
         );
         let region =
             genesis.find_region(region).with_context(|| format!("unknown region {region:?}"))?;
-        let directory = directory.to_owned();
-        Ok(Self {
-            directory,
-            manifest,
-            region,
-            unsealed: Vec::new(),
-            unsealed_bytes: 0,
-            _lock: lock,
-        })
+        let read_tail = |tail: Tail| {
+            let entries = tail.read_entries(directory)?;
+            check_heights(&entries, tail.first_height)?;
+            let (actual, expected) = (entries[entries.len() - 1].index, manifest.height);
+            ensure!(actual == expected, "it ends at height {actual}; the manifest has {expected}");
+            Ok(entries)
+        };
+        let unsealed = match manifest.tail {
+            Some(tail) => read_tail(tail)
+                .with_context(|| format!("cannot read {:?}", tail.get_path(directory)))?,
+            None => Vec::new(),
+        };
+        let (directory, unsealed_bytes) = (directory.to_owned(), count_bytes(&unsealed));
+        Ok(Self { directory, manifest, region, unsealed, unsealed_bytes, _lock: lock })
     }
 
-    /// Iterates over the entries of each file, in order. It ends after an error.
+    /// Iterates over the entries of each file and of the tail, in order. It ends after an error.
     pub(crate) fn read_files(&self) -> impl Iterator<Item = Result<Vec<Entry>>> {
         let mut next_height = Some(1);
         std::iter::from_fn(move || {
             let height = next_height.take().filter(|&height| height <= self.manifest.height)?;
-            let entries = self.read_file(height);
+            let entries = match height <= self.manifest.get_sealed_height() {
+                true => self.read_file(height),
+                false => Ok(self.unsealed[..self.count_tail_entries()].to_vec()),
+            };
             next_height = entries.as_ref().ok().map(|entries| height + entries.len() as u64);
             Some(entries)
         })
     }
 
+    /// Returns the last entry that was appended.
     pub(crate) fn read_last_entry(&self) -> Result<Option<Entry>> {
-        match self.manifest.height {
-            0 => Ok(None),
-            _ => Ok(self.read_file(self.manifest.last_file_height)?.pop()),
+        match (self.unsealed.last(), self.manifest.height) {
+            (None, 1..) => Ok(self.read_file(self.manifest.last_file_height)?.pop()),
+            (last, _) => Ok(last.cloned()),
         }
     }
 
     /// Returns the height of the first block that was not appended.
     pub(crate) fn get_next_height(&self) -> u64 {
-        self.manifest.height + self.unsealed.len() as u64 + 1
+        self.manifest.get_sealed_height() + self.unsealed.len() as u64 + 1
     }
 
-    /// Appends `entries`, which must continue the backup. They are durable after [`Self::flush`].
+    /// Appends `entries`, which must continue the backup. They are durable after [`Self::flush`]
+    /// or [`Self::flush_tail`].
     pub(crate) fn append(&mut self, entries: Vec<Entry>) -> Result<()> {
         check_heights(&entries, self.get_next_height())?;
-        self.unsealed_bytes +=
-            entries.iter().map(|it| ENTRY_OVERHEAD_BYTES + it.payload.len()).sum::<usize>();
+        self.unsealed_bytes += count_bytes(&entries);
         self.unsealed.extend(entries);
         if self.unsealed_bytes >= TARGET_FILE_BYTES { self.flush() } else { Ok(()) }
     }
 
+    /// Stores the tail and the appended entries as a file of blocks.
     pub(crate) fn flush(&mut self) -> Result<()> {
-        let (first_height, next_height) = (self.manifest.height + 1, self.get_next_height());
+        let first_height = self.manifest.get_sealed_height() + 1;
+        let next_height = self.get_next_height();
         if first_height < next_height {
-            let page = LogPage(std::mem::take(&mut self.unsealed)).encode();
-            let contents = [&hash_leaf(&page).0[..], &page].concat();
+            let contents = encode_page(std::mem::take(&mut self.unsealed));
             write_file(&self.get_file_path(first_height), &contents, Access::OwnerOnly)?;
             (self.manifest.last_file_height, self.manifest.height) =
                 (first_height, next_height - 1);
             self.unsealed_bytes = 0;
         }
+        let tail = self.manifest.tail.take();
+        self.write_manifest()?;
+        tail.map_or(Ok(()), |tail| remove_file(&tail.get_path(&self.directory)))
+    }
+
+    /// Stores the appended entries in the tail, and writes no other entry again.
+    pub(crate) fn flush_tail(&mut self, complete_until: Option<Timestamp>) -> Result<()> {
+        let entries = self.unsealed[self.count_tail_entries()..].to_vec();
+        if !entries.is_empty() {
+            let (directory, height) = (&self.directory, self.get_next_height() - 1);
+            let empty = Tail { first_height: self.manifest.height + 1, length: 0 };
+            let tail = self.manifest.tail.unwrap_or(empty);
+            let context = || format!("cannot write {:?}", tail.get_path(directory));
+            let tail = tail.append_entries(directory, entries).with_context(context)?;
+            (self.manifest.tail, self.manifest.height) = (Some(tail), height);
+        }
+        self.manifest.version = CONTINUOUS_VERSION;
+        self.manifest.complete_until = complete_until.or(self.manifest.complete_until);
+        self.write_manifest()
+    }
+
+    fn count_tail_entries(&self) -> usize {
+        (self.manifest.height - self.manifest.get_sealed_height()) as usize
+    }
+
+    fn write_manifest(&self) -> Result<()> {
         Ok(write_json(&self.directory.join(MANIFEST_FILE), &self.manifest)?)
     }
 
@@ -166,12 +257,12 @@ impl Archive {
                 length <= MAX_FILE_BYTES,
                 "it has {length} bytes; the limit is {MAX_FILE_BYTES}"
             );
-            let contents = fs::read(&path)?;
-            let (hash, page) = contents.split_first_chunk().context("it is truncated")?;
-            ensure!(hash_leaf(page).0 == *hash, "its contents do not match its checksum");
-            let LogPage(entries) = LogPage::decode(page)?;
+            let entries = decode_page(&fs::read(&path)?)?;
             let last_height = first_height + entries.len() as u64 - 1;
-            ensure!(last_height <= self.manifest.height, "it ends beyond the manifest's height");
+            ensure!(
+                last_height <= self.manifest.get_sealed_height(),
+                "it ends beyond the manifest's height"
+            );
             check_heights(&entries, first_height).map(|()| entries)
         };
         read_entries().with_context(|| format!("cannot read {path:?}"))
@@ -191,7 +282,8 @@ pub(crate) fn decode_member_set(base64: &str) -> Result<EndorsedMemberSet> {
 }
 
 fn check_heights(entries: &[Entry], first_height: u64) -> Result<()> {
-    let is_consecutive = entries.iter().zip(first_height..).all(|(it, height)| it.index == height);
+    let is_consecutive =
+        entries.iter().zip(first_height..).all(|(entry, height)| entry.index == height);
     ensure!(
         is_consecutive && !entries.is_empty(),
         "expected consecutive blocks from height {first_height}"
@@ -199,11 +291,35 @@ fn check_heights(entries: &[Entry], first_height: u64) -> Result<()> {
     Ok(())
 }
 
-fn lock_directory(
-    directory: &Path,
-    try_lock: fn(&File) -> Result<(), fs::TryLockError>,
-) -> Result<File> {
+/// Returns a checksum, followed by the [`LogPage`] of `entries`.
+pub(crate) fn encode_page(entries: Vec<Entry>) -> Vec<u8> {
+    let page = LogPage(entries).encode();
+    [&hash_leaf(&page).0[..], &page].concat()
+}
+
+pub(crate) fn decode_page(contents: &[u8]) -> Result<Vec<Entry>> {
+    let (hash, page) = contents.split_first_chunk().context("it is truncated")?;
+    ensure!(hash_leaf(page).0 == *hash, "its contents do not match its checksum");
+    Ok(LogPage::decode(page)?.0)
+}
+
+fn count_bytes(entries: &[Entry]) -> usize {
+    entries.iter().map(|entry| ENTRY_OVERHEAD_BYTES + entry.payload.len()).sum()
+}
+
+fn has_name_prefix(path: &Path, prefix: &str) -> bool {
+    path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(prefix.as_bytes()))
+}
+
+fn remove_file(path: &Path) -> Result<()> {
+    fs::remove_file(path).with_context(|| format!("cannot remove {path:?}"))
+}
+
+fn lock_directory(directory: &Path) -> Result<File> {
     let file = File::open(directory).with_context(|| format!("cannot open {directory:?}"))?;
-    try_lock(&file).map_err(|error| anyhow!("another command is using {directory:?}: {error}"))?;
+    file.try_lock().map_err(|error| anyhow!("another command is using {directory:?}: {error}"))?;
     Ok(file)
 }
+
+#[cfg(test)]
+pub(crate) mod tests;

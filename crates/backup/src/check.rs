@@ -14,17 +14,21 @@ use futures_util::future::{join_all, try_join3};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use zledger_client::{Client, api};
-use zledger_config::{read_json, write_json};
+use zledger_config::{Access, read_json, write_file, write_json};
 use zledger_consensus::Entry;
-use zledger_replica::{create_restore_entry, decode_block};
+use zledger_merkle::hash_leaf;
+use zledger_replica::{LogPage, create_restore_entry, decode_block};
 use zledger_types::encoding::Format;
-use zledger_types::{CredentialId, Genesis, Hash, Head, MemberSet, Outcome};
+use zledger_types::{
+    CredentialId, Genesis, Hash, Head, MemberSet, Outcome, ProtocolVersion, RegionId,
+};
 
 use crate::archive::{decode_head, decode_member_set};
-use crate::verify::{ExecutedBackup, OpenHolds, execute_backup};
+use crate::verify::{ExecutedBackup, execute_backup};
 use crate::{Archive, CredentialChanges, Progress, Verification};
 
 const CLEARANCE_FILE: &str = "clearance.json";
+const REBUILD_FILE: &str = "rebuild";
 /// After this, the restored region may have run and failed again.
 const CLEARANCE_LIFETIME: SignedDuration = SignedDuration::from_hours(1);
 /// Between the machine that checks a backup and one that restores it.
@@ -51,7 +55,7 @@ pub enum PeerFinding {
     /// The backup contains the head at this height, which is 0 if none is recorded.
     Covered(u64),
     /// The head or member set at this height is above the backup's last block.
-    DataLost(u64),
+    Behind(u64),
     /// The backup has another head or member set at this height.
     Diverged(u64),
     /// The region gave no answer, for this reason.
@@ -64,7 +68,7 @@ impl fmt::Display for PeerFinding {
             Self::Covered(height) => {
                 write!(formatter, "has seen height {height}, which the backup contains")
             }
-            Self::DataLost(height) => {
+            Self::Behind(height) => {
                 write!(formatter, "has seen height {height}, which is beyond the backup")
             }
             Self::Diverged(height) => {
@@ -91,6 +95,12 @@ pub struct Clearance {
     pub findings: BTreeMap<String, PeerFinding>,
     /// What the restored region records before it serves a client.
     pub credential_changes: CredentialChanges,
+    /// The regions that must accept a new head before a hold for them can be cancelled.
+    #[serde(default)]
+    pub unconfirmed_regions: Vec<RegionId>,
+    /// The hash of the file with the rebuild blocks of a readmission.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rebuild_hash: Option<Hash>,
 }
 
 impl Clearance {
@@ -117,13 +127,55 @@ impl Clearance {
         Ok(clearance)
     }
 
-    /// Returns the entry that every host appends to `archive`.
-    pub(crate) fn create_entry(&self, archive: &Archive) -> Result<Entry> {
-        let last = archive.read_last_entry()?.context("the backup is empty")?;
+    /// Returns the number that distinguishes this restore from others of the same backup.
+    pub(crate) fn get_serial(&self) -> u32 {
         // Two checks are at least `RECORDING_DELAY` apart.
-        let serial = self.expires_at.as_second() as u32;
+        self.expires_at.as_second() as u32
+    }
+
+    /// Returns the entries that every host appends to `archive`: any rebuild blocks, and then the
+    /// restore's own.
+    pub(crate) fn create_entries(&self, archive: &Archive) -> Result<Vec<Entry>> {
+        let mut entries = Vec::new();
+        if let Some(hash) = self.rebuild_hash {
+            let path = archive.directory.join(REBUILD_FILE);
+            let bytes = fs::read(&path).with_context(|| format!("cannot read {path:?}"))?;
+            ensure!(hash_leaf(&bytes) == hash, "{path:?} is not the file that the clearance names");
+            entries = LogPage::decode(&bytes)?.0;
+        }
+        let last = archive.read_last_entry()?.context("the backup is empty")?;
         let requests = self.credential_changes.build_requests(self.header_hash);
-        Ok(create_restore_entry(&last, serial, requests))
+        let last = entries.last().unwrap_or(&last);
+        entries.push(create_restore_entry(
+            last,
+            self.get_serial(),
+            requests,
+            &self.unconfirmed_regions,
+        ));
+        Ok(entries)
+    }
+
+    /// Stores the rebuild blocks in `entries`. They end every hold that a lost block may have sent.
+    pub(crate) fn store_rebuild(&mut self, archive: &Archive, entries: Vec<Entry>) -> Result<()> {
+        let bytes = LogPage(entries).encode();
+        self.rebuild_hash = Some(hash_leaf(&bytes));
+        self.unconfirmed_regions.clear();
+        Ok(write_file(&archive.directory.join(REBUILD_FILE), &bytes, Access::OwnerOnly)?)
+    }
+
+    /// Stores the clearance if the restore's own block takes effect on `backup`.
+    pub(crate) fn store(&self, archive: &Archive, backup: &mut ExecutedBackup) -> Result<()> {
+        let block =
+            decode_block(self.create_entries(archive)?.last().expect("the restore has an entry"))?;
+        let outcomes = backup.ledger.execute(&block, &mut backup.outbox)?.results.outcomes;
+        if let Some(outcome) = outcomes.iter().find(|outcome| **outcome != Outcome::Settled) {
+            bail!(
+                "the restored region could not repeat the other regions' changes of credentials in the \
+             name of operator {}: {outcome:?}; use another operator's credential",
+                CredentialId(self.credential_changes.operator.0)
+            );
+        }
+        Ok(write_json(&get_clearance_path(archive), self)?)
     }
 }
 
@@ -137,6 +189,21 @@ pub async fn check_backup(
     options: &CheckOptions,
     report_progress: Progress<'_>,
 ) -> Result<Clearance> {
+    let (clearance, mut backup) =
+        compare_with_regions(archive, genesis, client, replica_indexes, options, report_progress)
+            .await?;
+    clearance.store(archive, &mut backup).map(|()| clearance)
+}
+
+/// Like [`check_backup`], but it only removes the previous clearance.
+pub(crate) async fn compare_with_regions(
+    archive: &Archive,
+    genesis: &Arc<Genesis>,
+    client: &Client,
+    replica_indexes: impl Iterator<Item = usize>,
+    options: &CheckOptions,
+    report_progress: Progress<'_>,
+) -> Result<(Clearance, ExecutedBackup)> {
     let (path, region) = (get_clearance_path(archive), &archive.manifest.region);
     match fs::remove_file(&path) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => {
@@ -144,7 +211,7 @@ pub async fn check_backup(
         }
         _ => {}
     }
-    let names = genesis.regions().iter().map(|it| &it.name);
+    let names = genesis.regions().iter().map(|region| &region.name);
     let peers: Vec<_> = names.filter(|name| *name != region).collect();
     if let Some(name) = options.skipped_regions.iter().find(|name| !peers.contains(name)) {
         bail!("cannot skip {name:?}; expected one of {peers:?}");
@@ -153,8 +220,9 @@ pub async fn check_backup(
     tokio::time::sleep(RECORDING_DELAY).await;
     let records = join_all(peers.iter().map(|peer| PeerRecords::read(client, peer, archive))).await;
     let responses = || records.iter().flatten();
-    let heights: Vec<_> = responses().filter_map(|it| it.head.as_ref().map(Head::height)).collect();
-    let mut backup = execute_backup(archive, genesis, &heights, report_progress)?;
+    let heights: Vec<_> =
+        responses().filter_map(|records| records.head.as_ref().map(Head::height)).collect();
+    let backup = execute_backup(archive, genesis, &heights, report_progress)?;
     let Verification { height, header_hash, .. } = backup.verification;
     let findings = records.iter().map(|records| match records {
         Ok(records) => records.compare_backup(&backup),
@@ -169,8 +237,11 @@ pub async fn check_backup(
     let credential_changes = CredentialChanges::find_missing(
         options.operator,
         &backup.ledger.administration().credentials,
-        &responses().map(|it| &it.credentials[..]).collect::<Vec<_>>(),
+        &responses().map(|records| &records.credentials[..]).collect::<Vec<_>>(),
     )?;
+    let can_cancel = backup.ledger.administration().protocol_version >= ProtocolVersion::V2;
+    let unconfirmed_regions =
+        genesis.region_ids().filter(|&region| can_cancel && region != archive.region);
     let clearance = Clearance {
         height,
         header_hash,
@@ -178,17 +249,10 @@ pub async fn check_backup(
         accepts_rollback,
         findings,
         credential_changes,
+        unconfirmed_regions: unconfirmed_regions.collect(),
+        rebuild_hash: None,
     };
-    let block = decode_block(&clearance.create_entry(archive)?)?;
-    let outcomes = backup.ledger.execute(&block, &mut OpenHolds::default())?.results.outcomes;
-    if let Some(outcome) = outcomes.iter().find(|it| **it != Outcome::Settled) {
-        bail!(
-            "the restored region could not repeat the other regions' changes of credentials in the \
-             name of operator {}: {outcome:?}; use another operator's credential",
-            options.operator
-        );
-    }
-    Ok(write_json(&path, &clearance).map(|()| clearance)?)
+    Ok((clearance, backup))
 }
 
 impl CheckOptions {
@@ -201,7 +265,7 @@ impl CheckOptions {
                         "\n  {peer} {finding}. To go on without it, pass --skip-region {peer}"
                     );
                 }
-                PeerFinding::DataLost(_) | PeerFinding::Diverged(_) if !self.accepts_rollback => {
+                PeerFinding::Behind(_) | PeerFinding::Diverged(_) if !self.accepts_rollback => {
                     message += &format!("\n  {peer} {finding}");
                     is_rollback = true;
                 }
@@ -210,7 +274,8 @@ impl CheckOptions {
         }
         if is_rollback {
             message += "\nExtend the backup from a surviving disk with `zledger backup create \
-                        --from-disk`. With --accept-rollback, acknowledged transfers are lost, and \
+                        --from-disk`, or run `zledger backup request-readmission`. \
+                        With --accept-rollback, acknowledged transfers are lost, and \
                         the other regions raise an alarm that stops this region's channels and \
                         writes";
         }
@@ -235,7 +300,8 @@ impl PeerRecords {
         )
         .await?;
         let head = heads.iter().find(|head| head.region.as_str() == archive.manifest.region);
-        let head = head.map(|head| decode_head(&head.head)).transpose()?.map(|it| it.head);
+        let head =
+            head.map(|head| decode_head(&head.head)).transpose()?.map(|certified| certified.head);
         let sets = sets.sets.iter().map(|base64| Ok(decode_member_set(base64)?.set));
         let mut member_sets = sets.collect::<Result<Vec<_>>>()?;
         member_sets.retain(|set| set.region == archive.region);
@@ -245,20 +311,22 @@ impl PeerRecords {
     fn compare_backup(&self, backup: &ExecutedBackup) -> PeerFinding {
         let membership = backup.ledger.get_view().membership;
         let chain = membership.history.get_chain(membership.region);
-        let own_sets: Vec<_> = chain.iter().map(|it| &it.set).chain(&membership.pending).collect();
+        let own_sets: Vec<_> =
+            chain.iter().map(|set| &set.set).chain(&membership.pending).collect();
         let lost_set = self.member_sets.iter().find(|set| !own_sets.contains(set));
-        let is_lost = |it: &&Head| backup.head_hashes.get(&it.height()) != Some(&it.compute_hash());
+        let is_lost =
+            |head: &&Head| backup.head_hashes.get(&head.height()) != Some(&head.compute_hash());
         let lost_head = self.head.as_ref().filter(is_lost);
         match lost_head.map(Head::height).max(lost_set.map(|set| set.height)) {
             None => PeerFinding::Covered(self.head.as_ref().map_or(0, Head::height)),
-            Some(height) if height > backup.verification.height => PeerFinding::DataLost(height),
+            Some(height) if height > backup.verification.height => PeerFinding::Behind(height),
             Some(height) => PeerFinding::Diverged(height),
         }
     }
 }
 
 /// A replica that still runs could show the other regions a later head after the check.
-async fn require_stopped(
+pub(crate) async fn require_stopped(
     client: &Client,
     region: &str,
     replica_indexes: impl Iterator<Item = usize>,

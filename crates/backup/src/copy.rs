@@ -40,7 +40,7 @@ pub async fn copy_from_cluster(
         let actual = source.read_page(last.index, last.index).await;
         check_continuation(
             &last,
-            actual.context("the region lacks the backup's last block")?.first(),
+            actual.context("cannot read the backup's last block from the region")?.first(),
         )?;
     }
     while archive.get_next_height() <= last_height {
@@ -56,12 +56,26 @@ pub async fn copy_from_cluster(
 pub fn copy_from_disk(
     archive: &mut Archive,
     data_directory: &Path,
+    max_height: Option<u64>,
     report_progress: Progress<'_>,
 ) -> Result<()> {
     let disk = FileSystemDisk::new(data_directory).context("the replica must be stopped")?;
     let (_, log) = Log::open(Arc::new(disk), LogOptions::default())
         .with_context(|| format!("cannot open the log in {data_directory:?}"))?;
-    let last_height = log.get_last_index();
+    let last_height = max_height.unwrap_or(log.get_last_index());
+    let heights = archive.manifest.height.max(1)..=log.get_last_index();
+    ensure!(
+        max_height.is_none_or(|height| heights.contains(&height)),
+        "--last-height {last_height} is outside of {heights:?}, from the backup's end to the log's"
+    );
+    let (first_height, required_height) = (log.get_first_index(), archive.manifest.height.max(1));
+    ensure!(
+        first_height <= required_height,
+        "the blocks below height {first_height} are only in the replica's archive, which --from-disk \
+         does not read, and the backup ends at height {}; extend a backup that reaches height \
+         {first_height}, or copy them from a running region with --region",
+        archive.manifest.height
+    );
     if let Some(last) = archive.read_last_entry()? {
         let Some(last_term) = find_later_end(&log, &last)?.map(|entry| entry.term) else {
             return Ok(());
@@ -103,7 +117,7 @@ fn read_entry(log: &LogReader, height: u64) -> io::Result<Option<Entry>> {
 }
 
 /// Two Raft logs that share an entry also share all entries before it.
-fn check_continuation(last: &Entry, actual: Option<&Entry>) -> Result<()> {
+pub(crate) fn check_continuation(last: &Entry, actual: Option<&Entry>) -> Result<()> {
     ensure!(
         actual == Some(last),
         "the source has another block at height {} than the backup, as after a restore of the \
@@ -113,16 +127,16 @@ fn check_continuation(last: &Entry, actual: Option<&Entry>) -> Result<()> {
     Ok(())
 }
 
-struct Source<'a> {
-    region: &'a str,
+pub(crate) struct Source<'a> {
+    pub region: &'a str,
     /// In order of preference. The last one retries on every replica.
-    clients: Vec<Client>,
-    bytes_per_second: u64,
+    pub clients: Vec<Client>,
+    pub bytes_per_second: u64,
 }
 
 impl Source<'_> {
     /// Drops each client that fails, except the last.
-    async fn read_page(&mut self, first: u64, last: u64) -> Result<Vec<Entry>> {
+    pub async fn read_page(&mut self, first: u64, last: u64) -> Result<Vec<Entry>> {
         let start_time = Instant::now();
         let page = loop {
             match self.clients[0].get_log_page(self.region, first, last).await {
@@ -140,20 +154,17 @@ impl Source<'_> {
 mod tests {
     use zledger_consensus::HardState;
     use zledger_storage::Disk;
-    use zledger_types::{Genesis, Region, SigningKey};
 
     use super::*;
+    use crate::archive::tests::{create_entry, create_genesis};
 
     /// Extends a new backup from one log after another, each given by the terms of its entries.
     /// Returns the backup's terms, or the first error.
     fn copy_logs(logs: &[&[u64]]) -> Result<Vec<u64>> {
-        let key = (&SigningKey::from_bytes(&[1; 32])).into();
-        let region = Region { name: "sg".into(), banks: Vec::new(), replica_keys: vec![key] };
         let directory = tempfile::tempdir()?;
-        let mut archive =
-            Archive::open_for_append(directory.path(), &Genesis::new(vec![region])?, "sg")?;
+        let mut archive = Archive::open_for_append(directory.path(), &create_genesis(), "sg")?;
         for terms in logs {
-            copy_from_disk(&mut archive, create_log(terms)?.path(), &|_, _| {})?;
+            copy_from_disk(&mut archive, create_log(terms)?.path(), None, &|_, _| {})?;
         }
         let files = archive.read_files().collect::<Result<Vec<_>>>()?;
         Ok(files.iter().flatten().map(|entry| entry.term).collect())
@@ -174,6 +185,40 @@ mod tests {
         writer.append(&state, &entries.collect::<Vec<_>>())?;
         writer.sync()?;
         Ok(directory)
+    }
+
+    #[test]
+    fn archived_log_extends_only_a_backup_that_reaches_its_local_part() {
+        let data_directory = tempfile::tempdir().unwrap();
+        let disk: Arc<dyn Disk> = Arc::new(FileSystemDisk::new(data_directory.path()).unwrap());
+        Log::format(&disk).unwrap();
+        let options = LogOptions {
+            initial_segment_bytes: 1 << 16,
+            max_segment_bytes: 1 << 16,
+            ..LogOptions::default()
+        };
+        let (mut writer, reader) = Log::open(disk, options).unwrap();
+        let entries: Vec<_> = (1..=40).map(|height| create_entry(height, 1 << 14)).collect();
+        for entry in entries.chunks(1) {
+            writer.append(&HardState { term: 1, ..HardState::default() }, entry).unwrap();
+            writer.sync().unwrap();
+        }
+        let first_height = reader.find_next_start(0).unwrap();
+        reader.discard_before(first_height, 0).unwrap();
+        drop((writer, reader));
+
+        let directory = tempfile::tempdir().unwrap();
+        let mut archive =
+            Archive::open_for_append(directory.path(), &create_genesis(), "sg").unwrap();
+        for entry in &entries[..first_height as usize] {
+            let error =
+                copy_from_disk(&mut archive, data_directory.path(), None, &|_, _| {}).unwrap_err();
+            assert!(error.to_string().contains("only in the replica's archive"), "{error}");
+            archive.append(vec![entry.clone()]).unwrap();
+            archive.flush_tail(None).unwrap();
+        }
+        copy_from_disk(&mut archive, data_directory.path(), None, &|_, _| {}).unwrap();
+        assert!(archive.read_files().flat_map(Result::unwrap).eq(entries));
     }
 
     #[test]

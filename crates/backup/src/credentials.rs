@@ -36,7 +36,8 @@ impl CredentialChanges {
         let mut changes = Self { operator: Hash(operator.0), ..Self::default() };
         for credential in peer_lists.iter().copied().flatten() {
             let id: CredentialId = credential.id.parse().map_err(|cause| anyhow!("{cause}"))?;
-            let is_active = |it: &api::Credential| it == credential && it.revoked_height.is_none();
+            let is_active =
+                |other: &api::Credential| other == credential && other.revoked_height.is_none();
             if backup.revoked.contains_key(&id) {
                 continue;
             }

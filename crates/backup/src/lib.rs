@@ -5,21 +5,29 @@
 //!
 //! A restored replica is *behind*, and catches up before it votes. A restored region has nobody to
 //! catch up from, and its first new head would contradict any later one that another region holds,
-//! which stops its channels for good. The comparison with the other regions therefore comes first:
+//! which stops its channels. The comparison with the other regions therefore comes first:
 //! without a [`Clearance`], no directory that may vote is written.
 
 mod archive;
 mod check;
 mod copy;
 mod credentials;
+mod follow;
+mod readmission;
 mod restore;
+mod tail;
 mod verify;
 
 pub use archive::{Archive, Manifest};
 pub use check::{CheckOptions, Clearance, PeerFinding, check_backup};
 pub use copy::{copy_from_cluster, copy_from_disk};
 pub use credentials::CredentialChanges;
+pub use follow::{FollowEvent, follow_region};
+pub use readmission::{
+    ReadmissionOptions, ReadmissionReport, prepare_readmission, request_readmission,
+};
 pub use restore::{RestoreOptions, RestoreReport, restore_backup};
+pub use tail::Tail;
 pub use verify::{Verification, verify_backup};
 
 /// Receives the number of blocks that are done, and their total.

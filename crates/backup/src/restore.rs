@@ -16,12 +16,14 @@ use zledger_types::{Genesis, Signer};
 use crate::copy::find_later_end;
 use crate::{Archive, Clearance, Progress, Verification, verify_backup};
 
+const ENTRIES_PER_WRITE: usize = 1024;
+
 /// Where and how to restore.
 #[derive(Clone, Copy, Debug)]
 pub struct RestoreOptions<'a> {
     /// The replica's data directory.
     pub data_directory: &'a Path,
-    /// The replica's rejoin marker. A region's restore removes it, since it is ahead by design.
+    /// The replica's rejoin watermark. A region's restore removes it, since it is ahead by design.
     pub watermark_path: &'a Path,
     /// Whether the rest of the region is restored too.
     pub scope: RestoreScope,
@@ -63,13 +65,13 @@ pub fn restore_backup(
         "{data_directory:?} is not empty; pass --move-aside to rename it"
     );
     let verification = verify_backup(archive, genesis, report_progress)?;
-    let mut restore_entry = None;
+    let mut appended = Vec::new();
     if scope == RestoreScope::Region {
         let clearance = Clearance::load(archive, &verification)?;
         if !clearance.accepts_rollback && !is_empty {
             require_no_later_blocks(archive, &disk, data_directory)?;
         }
-        restore_entry = Some(clearance.create_entry(archive)?);
+        appended = clearance.create_entries(archive)?;
     }
     let previous_directory = (!is_empty).then(|| move_aside(data_directory)).transpose()?;
     if !is_empty {
@@ -77,10 +79,10 @@ pub fn restore_backup(
     }
     if scope == RestoreScope::Region && watermark_path.try_exists()? {
         fs::remove_file(watermark_path)
-            .with_context(|| format!("cannot remove {marker_path:?}"))?;
+            .with_context(|| format!("cannot remove {watermark_path:?}"))?;
     }
     let files = archive.read_files().map(|entries| entries.map_err(std::io::Error::other));
-    let files = files.chain(restore_entry.map(|entry| Ok(vec![entry])));
+    let files = files.chain(appended.chunks(ENTRIES_PER_WRITE).map(|chunk| Ok(chunk.to_vec())));
     restore_directory(&disk, signer, scope, files, verification.certified_height, index_secret)
         .with_context(|| format!("cannot write {data_directory:?}; repeat with --move-aside"))?;
     Ok(RestoreReport { verification, previous_directory })

@@ -47,7 +47,12 @@ pub(crate) struct ExecutedBackup {
     pub verification: Verification,
     /// The hash of the head at each of the selected heights that has one.
     pub head_hashes: BTreeMap<u64, Hash>,
+    /// The height of the last head that one of the backup's checkpoints has, or 0.
+    pub checkpointed_height: u64,
+    /// The hash of each head from that height on.
+    pub recent_head_hashes: BTreeMap<u64, Hash>,
     pub ledger: Ledger,
+    pub outbox: OpenHolds,
 }
 
 /// Like [`verify_backup`], and keeps the heads at `heights`.
@@ -61,6 +66,7 @@ pub(crate) fn execute_backup(
     let final_head = manifest.head.as_deref().map(decode_head).transpose()?.map(Arc::new);
     let (mut ledger, mut outbox) = (Ledger::new(genesis.clone(), region), OpenHolds::default());
     let (mut matcher, mut selected) = (HeadMatcher::default(), BTreeMap::new());
+    let (mut checkpointed_height, mut recent_head_hashes) = (0, BTreeMap::new());
     let mut header_hash = genesis.id();
     for entries in archive.read_files() {
         for entry in entries? {
@@ -70,11 +76,22 @@ pub(crate) fn execute_backup(
             if let Some(hash) = signing_point.map(|signing_point| signing_point.head.compute_hash())
             {
                 matcher.unmatched.insert(entry.index, hash);
+                recent_head_hashes.insert(entry.index, hash);
                 selected.extend(heights.contains(&entry.index).then_some((entry.index, hash)));
                 outbox.discard_resolved(&ledger.get_first_unresolved_channel_batches());
             }
-            let heads = checkpoints.iter().filter_map(|it| it.cut.0[region.index()].as_ref());
-            let final_head = final_head.iter().filter(|it| it.head.height() == entry.index);
+            let heads = checkpoints
+                .iter()
+                .filter_map(|checkpoint| checkpoint.cut.0[region.index()].as_ref());
+            let readmissions = &ledger.administration().readmissions;
+            let heads =
+                heads.filter(|certified| !readmissions.is_lost_height(certified.head.height()));
+            if let Some(certified) = heads.clone().next_back() {
+                checkpointed_height = certified.head.height();
+                recent_head_hashes = recent_head_hashes.split_off(&checkpointed_height);
+            }
+            let final_head =
+                final_head.iter().filter(|certified| certified.head.height() == entry.index);
             for certified in heads.chain(final_head) {
                 matcher.match_head(certified, &ledger.get_view().membership)?;
             }
@@ -96,7 +113,14 @@ pub(crate) fn execute_backup(
         certified_height: certified.head.height(),
         account_count: ledger.account_count(),
     };
-    Ok(ExecutedBackup { verification, head_hashes: selected, ledger })
+    Ok(ExecutedBackup {
+        verification,
+        head_hashes: selected,
+        checkpointed_height,
+        recent_head_hashes,
+        ledger,
+        outbox,
+    })
 }
 
 #[derive(Default)]
@@ -131,7 +155,8 @@ impl HeadMatcher {
     }
 }
 
-/// The parcels that execution can still read: for each region, the index of the first, and the list.
+/// The channel batches that execution can still read: for each region, the index of the first, and
+/// the list.
 #[derive(Default)]
 pub(crate) struct OpenHolds([(u64, VecDeque<Bytes>); MAX_REGION_COUNT]);
 
@@ -150,7 +175,6 @@ impl Outbox for OpenHolds {
         peer: RegionId,
         stream: Stream,
         channel_batch: &[u8],
-        _: Hash,
     ) -> io::Result<()> {
         if stream == Stream::Holds {
             self.0[peer.index()].1.push_back(Bytes::copy_from_slice(channel_batch));
@@ -162,7 +186,8 @@ impl Outbox for OpenHolds {
         let (first_index, channel_batches) = &self.0[peer.index()];
         let offset = index.checked_sub(*first_index).filter(|_| stream == Stream::Holds);
         let channel_batch = offset.and_then(|offset| channel_batches.get(offset as usize)).cloned();
-        channel_batch
-            .ok_or_else(|| io::Error::other(format!("{stream:?} parcel {index} is not retained")))
+        channel_batch.ok_or_else(|| {
+            io::Error::other(format!("{stream:?} channel batch {index} is not retained"))
+        })
     }
 }

@@ -79,8 +79,14 @@ fn format_phases(report: &Report) -> String {
         [
             label.clone(),
             HumanCount(rate.round() as u64).to_string(),
-            format_metric(regions.clone().filter_map(|it| it.local_p50_ms).reduce(f64::max), 1),
-            format_metric(regions.clone().filter_map(|it| it.local_p99_ms).reduce(f64::max), 1),
+            format_metric(
+                regions.clone().filter_map(|region| region.local_p50_ms).reduce(f64::max),
+                1,
+            ),
+            format_metric(
+                regions.clone().filter_map(|region| region.local_p99_ms).reduce(f64::max),
+                1,
+            ),
             regions.map(|region| region.error_count).sum::<u64>().to_string(),
         ]
     });

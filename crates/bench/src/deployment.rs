@@ -69,7 +69,8 @@ impl Deployment {
         options.peer_proxies =
             scenario.steps.iter().any(|step| matches!(step.action, Action::Isolate(_)));
         // A restart rehashes everything above the latest snapshot.
-        let keeps_hashes = |step: &Step| matches!(&step.action, Action::Tamper(it) if !it.rehash);
+        let keeps_hashes =
+            |step: &Step| matches!(&step.action, Action::Tamper(tampering) if !tampering.rehash);
         if scenario.steps.iter().any(keeps_hashes) {
             options.snapshot_interval = Some(TAMPER_SNAPSHOT_INTERVAL);
         }

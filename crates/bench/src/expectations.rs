@@ -204,7 +204,7 @@ mod tests {
     }
 
     #[test]
-    fn each_step_limit_applies_to_its_own_figure() {
+    fn each_step_limit_applies_to_its_own_metric() {
         let keys = [
             "max_p99_ratio",
             "max_cross_region_p99_ms",
@@ -213,7 +213,7 @@ mod tests {
             "max_proof_p99_ms",
         ];
         for (metric, key) in (11..).zip(keys) {
-            assert!(list_failures(&format!("{key} = {figure}")).is_empty(), "{key}");
+            assert!(list_failures(&format!("{key} = {metric}")).is_empty(), "{key}");
             assert_eq!(list_failures(&format!("{key} = {}", metric - 1)).len(), 2, "{key}");
         }
     }

@@ -130,6 +130,7 @@ fn format_usage(report: &Report) -> String {
                         format!("{:.2}", usage.cpu_cores),
                         format_metric(usage.cpu_us_per_transfer, 2),
                         format_metric(usage.disk_read_bytes_per_transfer, 0),
+                        format_metric(usage.index_reads_per_transfer, 3),
                         format_metric(usage.disk_written_bytes_per_transfer, 0),
                         format_metric(usage.read_calls_per_transfer, 3),
                         format_metric(usage.write_calls_per_transfer, 3),
@@ -150,6 +151,7 @@ fn format_usage(report: &Report) -> String {
         "cores",
         "CPU us",
         "read B",
+        "index reads",
         "written B",
         "reads",
         "writes",
@@ -165,7 +167,7 @@ fn format_usage(report: &Report) -> String {
 fn describe_backlog(backlog: &BacklogAtHeal) -> String {
     let channel_batches = backlog.parcel_count.zip(backlog.mean_parcel_size);
     let channel_batches = channel_batches
-        .map(|(count, size)| format!(" in {} parcels of {size:.1}", HumanCount(count)));
+        .map(|(count, size)| format!(" in {} channel batches of {size:.1}", HumanCount(count)));
     format!(
         "Backlog at the heal: {} transfers{}; evicted on {} replicas; {} had background work",
         HumanCount(backlog.buffered_count),
@@ -188,7 +190,7 @@ fn describe_deferred_work(work: &DeferredWork) -> String {
 }
 
 fn format_metrics(report: &Report) -> String {
-    let figures = [
+    let metrics = [
         report.backlog_at_heal.as_ref().map(describe_backlog),
         describe_drain(report).map(|drain| format!("Drain: {drain}")),
         (report.checkpoint_covering_backlog_seconds)
@@ -208,7 +210,7 @@ fn format_metrics(report: &Report) -> String {
         report.disk_bytes.map(|bytes| format!("Disk of all replicas: {}", DecimalBytes(bytes))),
         report.restart_seconds.map(|seconds| format!("Longest restart: {seconds:.2} s")),
     ];
-    let mut lines: Vec<_> = figures.into_iter().flatten().collect();
+    let mut lines: Vec<_> = metrics.into_iter().flatten().collect();
     for (kind, errors) in &report.request_errors {
         lines.push(format!(
             "Unanswered {kind} requests: {}, such as: {}",
@@ -232,7 +234,10 @@ fn format_validity(report: &Report) -> String {
     let warnings = report.warnings.iter().map(|warning| format!("Warning: {warning}"));
     let unchecked = report.unchecked_expectations.iter();
     let unchecked = unchecked.map(|limit| format!("Not measured, so not checked: {limit}"));
-    let reasons = report.invalid_reasons.iter().map(|it| format!("INVALID measurement: {it}"));
+    let reasons = report
+        .invalid_reasons
+        .iter()
+        .map(|invalid_reason| format!("INVALID measurement: {invalid_reason}"));
     let verdict = match report.valid {
         Some(true) => Some("Valid measurement: the baseline was steady, and steal time was low"),
         Some(false) => None,

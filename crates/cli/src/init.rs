@@ -10,7 +10,7 @@ const MAX_FRAGILE_REPLICA_COUNT: usize = 3;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The TOML file that lists the regions, hosts and banks; see docs/deployment.md
+    /// The TOML file that lists the regions, hosts and banks; see docs/operators/deployment.md
     deployment: PathBuf,
     /// The directory to write to, which must be missing or empty
     #[arg(long = "output", value_name = "DIR")]

@@ -7,7 +7,7 @@ use std::process::Command;
 
 use anyhow::Context;
 use tracing_subscriber::EnvFilter;
-use zledger_config::ServerConfig;
+use zledger_config::{ServerConfig, check_authority_validity};
 use zledger_server::{DISK_FAILURE_EXIT_CODE, DiskFailure, DiskOrigin, Exit};
 
 #[derive(clap::Args)]
@@ -22,7 +22,7 @@ pub struct Arguments {
     /// is recorded in the chain. A false statement can lose acknowledged transfers
     #[arg(long, value_name = "REASON", conflicts_with = "format")]
     attest_disk: Option<String>,
-    /// Check the configuration, keys, certificate and file modes, and exit
+    /// Check the configuration, keys, certificates, file modes and archive, and exit
     #[arg(long, conflicts_with_all = ["format", "attest_disk"])]
     check: bool,
     /// Allow the replica to start again after its disk failed a write or a sync, and exit
@@ -59,8 +59,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     config.check_files(&arguments.config)?;
     if arguments.check {
+        check_authority_validity(&config.ca_certificate)?;
         zledger_server::check_disk_failure(&config)?;
-        return zledger_server::load_identity(&config).map(drop);
+        zledger_server::load_identity(&config)?;
+        return zledger_server::check_archive(&config);
     }
     match arguments.format {
         Some(Purpose::New) => zledger_server::format_directory(&config, DiskOrigin::Existing),
@@ -85,6 +87,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 fn run_replica(config: &ServerConfig) -> anyhow::Result<()> {
     abort_on_panic();
     tracing::info!(config.region, config.replica, version = env!("CARGO_PKG_VERSION"), "starting");
+    // Replicas still accept each other, and replacing the authority needs them running.
+    if let Err(error) = check_authority_validity(&config.ca_certificate) {
+        tracing::error!("{error}");
+    }
     match zledger_server::run_replica(config)? {
         Exit::Signal => Ok(()),
         Exit::Restart => Err(replace_process()).context("cannot restart the replica"),

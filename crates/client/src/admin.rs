@@ -6,7 +6,7 @@ use serde::de::DeserializeOwned;
 use zledger_api::{AdminRequest, CertifiedHead, Credential, ListReply, Outcome, Settings, Uuid};
 
 use crate::{
-    Client, Error, operations::build_json_write, receipts::Sent, region::PriorityClass,
+    Client, Error, operations::build_json_write, receipts::Sent, region::ConnectionClass,
     replies::accept_reply, retry::Call,
 };
 
@@ -18,14 +18,14 @@ impl Client {
         region: &str,
         request: &AdminRequest,
     ) -> Result<Outcome<Uuid>, Error> {
-        let call = build_json_write("/v1/admin/commands", request, PriorityClass::Single);
+        let call = build_json_write("/v1/admin/commands", request, ConnectionClass::Single);
         self.send_write(region, call, (&request.id, Sent::AdminCommand(request.id))).await
     }
 
     /// Reads the present settings of `region`.
     pub async fn get_settings(&self, region: &str) -> Result<Settings, Error> {
         let settings = self.read_admin_route(region, "/v1/admin/settings").await?;
-        accept_reply(settings, |it: &Settings| self.check_region(&it.region, region))
+        accept_reply(settings, |settings: &Settings| self.check_region(&settings.region, region))
     }
 
     /// Lists the credentials that `region` has issued or revoked.
@@ -44,14 +44,19 @@ impl Client {
         self.send_raw_request(region, Method::GET, &path, Bytes::new()).await
     }
 
-    async fn read_admin_route<Reply: DeserializeOwned>(
+    pub(crate) async fn read_admin_route<Reply: DeserializeOwned>(
         &self,
         region: &str,
         path: &'static str,
     ) -> Result<Reply, Error> {
         let (path, body) = (PathAndQuery::from_static(path), Bytes::new());
-        let call =
-            Call { method: Method::GET, path, body, lane: PriorityClass::Single, is_write: false };
+        let call = Call {
+            method: Method::GET,
+            path,
+            body,
+            connection_class: ConnectionClass::Single,
+            is_write: false,
+        };
         self.send_call(region, call).await
     }
 }

@@ -71,7 +71,7 @@ impl Dialer {
     /// Returns a dialer whose connections tolerate a link that is slow.
     pub fn adapt_to_slow_link(&self) -> Self {
         let liveness_timeout =
-            self.liveness_timeout.map(|it| it.saturating_mul(SLOW_CONNECT_FACTOR));
+            self.liveness_timeout.map(|duration| duration.saturating_mul(SLOW_CONNECT_FACTOR));
         Self { liveness_timeout, is_for_slow_link: true, ..self.clone() }
     }
 

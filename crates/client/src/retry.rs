@@ -11,7 +11,7 @@ use zledger_api::{LEADER_HEADER, Problem, ProblemCode};
 use crate::{
     Error,
     connection::TransportError,
-    region::{PriorityClass, Region},
+    region::{ConnectionClass, Region},
 };
 
 const MIN_BACKOFF: Duration = Duration::from_millis(2);
@@ -22,7 +22,7 @@ pub(crate) struct Call {
     pub method: Method,
     pub path: uri::PathAndQuery,
     pub body: Bytes,
-    pub lane: PriorityClass,
+    pub connection_class: ConnectionClass,
     pub is_write: bool,
 }
 
@@ -32,6 +32,8 @@ enum Failure {
     Refused(Box<Problem>),
     /// The replica asked for a delay.
     Throttled(Box<Problem>, Duration),
+    /// The replica is silent, and the region now prefers another, which leads.
+    Superseded,
     /// Another replica, or a later attempt, may succeed.
     Transient { cause: String, may_have_applied: bool, has_reply: bool },
 }
@@ -89,39 +91,52 @@ impl Call {
         progress: &mut Progress,
     ) -> Result<Bytes, Error> {
         let mut start_time = Instant::now();
-        let mut lane = region.select_connection_class(self.lane);
+        let mut connection_class = region.select_connection_class(self.connection_class);
         let mut is_timeout_extended = false;
         while let Some(remaining) = call_timeout.checked_sub(start_time.elapsed()) {
             let (index, attempt_time) = (region.get_preferred_index(), Instant::now());
             progress.pending_index = Some(index);
             // One transmission over a slow link has its own timeouts, and does not count.
-            let is_exempt = lane == PriorityClass::SlowBatch && !is_timeout_extended;
+            let is_exempt = connection_class == ConnectionClass::SlowBatch && !is_timeout_extended;
             let on_send = || progress.is_sent = true;
             let result = if is_exempt {
-                let connection = region.replicas[index].get_connection(lane);
+                let connection = region.replicas[index].get_connection(connection_class);
                 match timeout(remaining, connection.wait_until_open()).await {
-                    Ok(Ok(())) => self.run_attempt(region, index, lane, on_send).await,
+                    Ok(Ok(())) => self.run_attempt(region, index, connection_class, on_send).await,
                     Ok(Err(error)) => Err(error.into()),
                     Err(_) => break,
                 }
             } else {
-                match timeout(remaining, self.run_attempt(region, index, lane, on_send)).await {
-                    Ok(result) => result,
-                    Err(_) => break,
+                let leader_change =
+                    region.leader_probe.wait_for_other_leader(region, index, connection_class);
+                tokio::select! {
+                    biased;
+                    result = self.run_attempt(region, index, connection_class, on_send) => result,
+                    () = sleep(remaining) => break,
+                    () = leader_change, if retries_enabled => Err(Failure::Superseded),
                 }
             };
             if is_exempt && progress.is_sent {
                 (start_time, is_timeout_extended) = (start_time + attempt_time.elapsed(), true);
             }
-            (progress.pending_index, progress.is_sent) = (None, false);
+            progress.pending_index = None;
+            let was_sent = std::mem::take(&mut progress.is_sent);
             let delay = match result {
                 Ok(body) => {
-                    if lane == PriorityClass::SlowBatch {
+                    region.leader_probe.record_success(attempt_time);
+                    if connection_class == ConnectionClass::SlowBatch {
                         region.report_slow_batch(attempt_time.elapsed());
                     }
                     return Ok(body);
                 }
                 Err(Failure::Refused(problem)) => return Err(Error::Refused(problem)),
+                Err(Failure::Superseded) => {
+                    progress.may_have_applied |= was_sent;
+                    let url = &region.replicas[index].url;
+                    progress.last_cause =
+                        Some(format!("{url}: silent while another replica leads"));
+                    continue;
+                }
                 Err(Failure::Throttled(problem, retry_after)) => {
                     let delay = retry_after.mul_f64(rand::random_range(1.0..1.25));
                     if !retries_enabled || start_time.elapsed() + delay >= call_timeout {
@@ -133,8 +148,8 @@ impl Call {
                 Err(Failure::Transient { cause, may_have_applied, has_reply }) => {
                     let has_timed_out =
                         !has_reply && region.exceeds_liveness_timeout(attempt_time.elapsed());
-                    if has_timed_out && lane == PriorityClass::Batch {
-                        lane = PriorityClass::SlowBatch;
+                    if has_timed_out && connection_class == ConnectionClass::Batch {
+                        connection_class = ConnectionClass::SlowBatch;
                     }
                     region.report_failure(index);
                     progress.may_have_applied |= may_have_applied;
@@ -155,16 +170,16 @@ impl Call {
         &self,
         region: &Region,
         index: usize,
-        lane: PriorityClass,
+        connection_class: ConnectionClass,
         on_send: impl FnOnce(),
     ) -> Result<Bytes, Failure> {
-        let connection = region.replicas[index].get_connection(lane);
+        let connection = region.replicas[index].get_connection(connection_class);
         let request = self.build_request(&connection.dialer.authority);
         let response = connection.send_request(request, on_send).await?;
         if !response.status().is_server_error()
             && let Some(leader_url) = response.headers().get(LEADER_HEADER)
         {
-            region.report_leader(leader_url.as_bytes(), lane);
+            region.report_leader(leader_url.as_bytes(), connection_class);
         }
         match response.status() {
             StatusCode::OK => Ok(response.into_body()),
@@ -172,7 +187,7 @@ impl Call {
         }
     }
 
-    fn build_request(&self, authority: &uri::Authority) -> Request<Full<Bytes>> {
+    pub fn build_request(&self, authority: &uri::Authority) -> Request<Full<Bytes>> {
         let mut parts = uri::Parts::default();
         parts.scheme = Some(uri::Scheme::HTTPS);
         parts.authority = Some(authority.clone());

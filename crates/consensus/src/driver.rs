@@ -10,6 +10,7 @@ mod membership;
 mod peer_liveness;
 mod persistence;
 mod read;
+mod silence;
 mod translation;
 mod voter_wait;
 
@@ -18,11 +19,12 @@ use std::io;
 use bytes::Bytes;
 use raft::{Raft, RaftState, StateRole, eraftpb};
 
-use self::election::Election;
+use self::election::{Election, FailoverCause};
 use self::follower::FollowerState;
 use self::leader::Leadership;
 use self::peer_liveness::PeerLiveness;
 use self::read::Reader;
+use self::silence::SilenceDetector;
 use self::translation::{convert_from_id, convert_to_id};
 use self::voter_wait::Electorate;
 use crate::configuration::{ActiveConfiguration, ConfigurationLog};
@@ -57,9 +59,10 @@ pub struct Consensus<L: LogSource> {
     leadership: Option<Leadership>,
     reader: Reader,
     peer_liveness: PeerLiveness,
+    silence_detector: Option<SilenceDetector>,
     /// The initial members that have not announced term 0 to this incarnation.
     unannounced_members: MemberMask,
-    /// The durable index as of the last output, which the stored marker covers.
+    /// The durable index as of the last output, which the stored watermark covers.
     marked_index: u64,
     /// Index of the last entry that `take_committed` returned.
     delivered_index: u64,
@@ -97,6 +100,7 @@ impl<L: LogSource> Consensus<L> {
             leadership: None,
             reader: Reader::default(),
             peer_liveness: PeerLiveness::default(),
+            silence_detector: None,
             unannounced_members: (0..config.member_count).collect(),
             marked_index: 0,
             delivered_index: recovered.applied_index,
@@ -115,13 +119,14 @@ impl<L: LogSource> Consensus<L> {
     /// Advances logical time by one tick.
     pub fn tick(&mut self) {
         self.tick_count += 1;
-        self.raft.mut_store().set_catch_up_budget(self.catch_up_bytes_per_tick);
+        self.refill_catch_up_budget();
+        self.detect_silent_leader();
         if self.leadership.is_some() {
             self.tick_leader();
         } else {
             self.tick_election();
         }
-        self.announce_presence();
+        self.tick_peer_liveness();
     }
 
     /// Processes a message from member `from`. A malformed message is ignored.
@@ -130,6 +135,8 @@ impl<L: LogSource> Consensus<L> {
     pub fn handle_message(&mut self, from: u8, message: Message) {
         if from == self.config.member
             || !message.is_well_formed()
+            // Such a group cannot store the entries with which a recovering member rejoins.
+            || (self.config.rejoin.is_none() && message.recovery_state != RecoveryState::Recovered)
             || self.election.is_draining(from)
         {
             return;
@@ -137,6 +144,9 @@ impl<L: LogSource> Consensus<L> {
         let Message { term, incarnation, recovery_state, body } = message;
         let sender = Sender { member: from, term, incarnation, recovery_state };
         self.peer_liveness.record_message(sender, self.tick_count);
+        if let Some(detector) = &mut self.silence_detector {
+            detector.record_message(from, self.tick_count);
+        }
         match body {
             Body::Append { previous, entries, commit_index } => {
                 self.handle_append(sender, previous, entries, commit_index);
@@ -177,8 +187,14 @@ impl<L: LogSource> Consensus<L> {
         if self.leadership.is_some() {
             self.pause_replication(member);
         } else if self.get_leader() == Some(member) {
-            self.start_failover(member);
+            self.start_failover(member, FailoverCause::Disconnect);
         }
+    }
+
+    /// Makes followers replace a leader that is silent for half of `election_ticks`, unless its
+    /// heartbeats were recently late. It suits a network that loses no heartbeats.
+    pub fn enable_silence_detection(&mut self) {
+        self.silence_detector = Some(SilenceDetector::new(&self.config));
     }
 
     /// Appends an entry and returns its index, or returns `None` if this member is not the leader.
@@ -190,15 +206,22 @@ impl<L: LogSource> Consensus<L> {
     }
 
     /// Records an operator's statement that this member's disk holds all that it ever acknowledged.
-    /// The member is proven at once. A false statement can lose committed entries.
+    /// The member is recovered at once. A false statement can lose committed entries.
     pub fn attest_disk(&mut self) {
         self.rejoin.mark_recovered();
     }
 
-    /// Limits the bytes read from the [`LogSource`] per tick, for all lagging followers together.
-    /// The last read of a tick may exceed the limit by one message. The default is 1 MiB.
+    /// Limits the bytes per tick by which all lagging followers together gain on the log.
+    /// A tick may exceed the limit by one entry. The default is the maximum, 1 MiB, which also applies
+    /// while a quorum needs a lagging follower.
     pub fn set_catch_up_bytes_per_tick(&mut self, byte_count: u64) {
-        self.catch_up_bytes_per_tick = byte_count.max(1);
+        self.catch_up_bytes_per_tick = byte_count.clamp(1, MAX_CATCH_UP_BYTES_PER_TICK);
+    }
+
+    /// Returns whether a higher limit would have let lagging followers gain more in this tick.
+    pub fn is_catch_up_limited(&self) -> bool {
+        self.catch_up_bytes_per_tick < MAX_CATCH_UP_BYTES_PER_TICK
+            && self.raft.store().is_catch_up_budget_spent()
     }
 
     /// Returns the effects of all inputs so far. An error from the [`LogSource`] is permanent.
@@ -248,6 +271,7 @@ impl<L: LogSource> Consensus<L> {
             durable_index: log.persisted,
             is_recovered: self.rejoin.is_recovered(),
             rejoin_wait: self.get_rejoin_wait(),
+            is_isolated: self.peer_liveness.is_isolated,
         }
     }
 
@@ -302,7 +326,7 @@ impl<L: LogSource> Consensus<L> {
         let (incarnation, recovery_state) =
             (self.rejoin.get_incarnation(), self.rejoin.get_recovery_state());
         let current_term = self.raft.term;
-        // A message of an earlier term must not carry the trust gained in a later one.
+        // A message of an earlier term must not carry the recovery state gained in a later one.
         let messages = self.send_queue.take_ready().into_iter();
         messages
             .filter(|message| message.term >= current_term)

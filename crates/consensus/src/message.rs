@@ -69,7 +69,7 @@ pub(crate) enum Body {
         read_id: u64,
         index: u64,
     },
-    /// Reports the trust of a member that knows no leader, for the status of the others.
+    /// Reports the recovery state of a member that knows no leader, for the status of the others.
     Announcement,
     /// The configuration entry at this position is committed.
     CommittedConfiguration(Position),
@@ -126,6 +126,13 @@ impl Promise {
 }
 
 impl Message {
+    /// Returns an append of `entries`, for the tests of a caller's transport.
+    #[doc(hidden)]
+    pub fn create_append(entries: Vec<Entry>) -> Self {
+        let body = Body::Append { previous: Position::default(), entries, commit_index: 0 };
+        Self { term: 1, incarnation: 0, recovery_state: RecoveryState::Recovered, body }
+    }
+
     /// Tells a caller that batches messages which ones it can delay.
     pub fn get_urgency(&self) -> Urgency {
         match self.body {
@@ -141,6 +148,14 @@ impl Message {
         match &self.body {
             Body::Append { entries, .. } => entries,
             _ => &[],
+        }
+    }
+
+    /// Like [`Self::get_entries`], for a caller that compresses the payloads in transit.
+    pub fn get_entries_mut(&mut self) -> &mut [Entry] {
+        match &mut self.body {
+            Body::Append { entries, .. } => entries,
+            _ => &mut [],
         }
     }
 

@@ -6,7 +6,7 @@ use crate::{Entry, HardState, Message, RejoinWait, Watermark};
 #[derive(Debug, Default)]
 #[must_use]
 pub struct Output {
-    /// Replaces the stored marker. Store it before acting on any other field.
+    /// Replaces the stored watermark. Store it before acting on any other field.
     pub watermark: Option<Watermark>,
     /// Messages to send now, each with its recipient. They may be lost, duplicated or reordered.
     pub messages: Vec<(u8, Message)>,
@@ -63,9 +63,12 @@ pub struct Status {
     pub last_index: u64,
     /// Index of the last entry that is durable on this member.
     pub durable_index: u64,
-    /// Whether this member is known to hold all that it ever acknowledged. An unproven member must
+    /// Whether this member is known to hold all that it ever acknowledged. A recovering member must
     /// not answer from its own state.
     pub is_recovered: bool,
-    /// What an unproven member waits for. `None` if `is_proven`.
+    /// What a recovering member waits for. `None` if `is_recovered`.
     pub rejoin_wait: Option<RejoinWait>,
+    /// Whether this member has recently heard neither another leader nor a majority. Its proposals
+    /// and reads cannot complete until that changes.
+    pub is_isolated: bool,
 }

@@ -2,29 +2,31 @@
 
 use serde::{Deserialize, Serialize};
 
-/// How far a member's disk can be relied on. Every message carries the trust of its sender.
+/// How far a member's disk can be relied on. Every message carries the recovery state of its
+/// sender.
 ///
 /// Raft is safe because any two majorities share a member that remembers its votes and
 /// acknowledgements. A restored or wiped disk forgets them, so [`QuorumRule`] counts only members
-/// that must remember. Trust never decreases within one incarnation.
+/// that must remember. The recovery state never decreases within one incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum RecoveryState {
     /// The disk is known to be empty or rolled back.
     DataLost,
-    /// The disk is probably current, but there is no marker to prove it, as after a power cut.
+    /// The disk is probably current, but there is no watermark to prove it, as after a power cut.
     Unverified,
-    /// The disk matches its marker, the member has rejoined, or an operator has attested the disk.
+    /// The disk matches its watermark, the member has rejoined, or an operator has attested the
+    /// disk.
     Recovered,
 }
 
-/// The number of members at each level of trust in some set.
+/// The number of members at each recovery state in some set.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
-    /// Members with [`Trust::Proven`].
+    /// Members with [`RecoveryState::Recovered`].
     pub recovered_count: u8,
-    /// Members with [`Trust::Unverified`].
+    /// Members with [`RecoveryState::Unverified`].
     pub unverified_count: u8,
-    /// Members with [`Trust::Behind`].
+    /// Members with [`RecoveryState::DataLost`].
     pub data_lost_count: u8,
 }
 
@@ -46,7 +48,7 @@ impl FromIterator<RecoveryState> for Tally {
 ///
 /// A quorum is a majority that shares a member with every other majority even after removing the
 /// members that are behind and any `tolerated_rollbacks` unverified ones. For an odd group this is
-/// `majority + min(tolerated_rollbacks, unverified members)`, and for proven members a majority.
+/// `majority + min(tolerated_rollbacks, unverified members)`, and for recovered members a majority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct QuorumRule {
     member_count: u8,
@@ -65,7 +67,7 @@ impl QuorumRule {
         self.count_missing(tally) == 0
     }
 
-    /// Returns how many more proven members would make the set a quorum.
+    /// Returns how many more recovered members would make the set a quorum.
     pub fn count_missing(&self, tally: Tally) -> u8 {
         let majority = self.member_count / 2 + 1;
         let intersection = self.member_count.div_ceil(2);

@@ -1,13 +1,14 @@
-//! Decides a member's own [`Trust`].
+//! Decides a member's own [`RecoveryState`].
 //!
-//! At its start, a member inherits the trust in its [`Marker`] if its disk holds all that the
-//! marker records. Otherwise it is unproven until it durably holds a committed *rejoin entry* that
-//! names its incarnation. That entry is newer than anything the member has forgotten, and a quorum
-//! holds it. So the member again has every entry that a forgotten acknowledgement can commit, and
-//! a candidate that holds a forgotten vote fails that quorum's log comparison.
+//! At its start, a member inherits the recovery state in its [`Watermark`] if its disk holds all
+//! that the watermark records. Otherwise it is recovering until it durably holds a committed
+//! *rejoin entry* that names its incarnation. That entry is newer than anything the member has
+//! forgotten, and a quorum holds it. So the member again has every entry that a forgotten
+//! acknowledgement can commit, and a candidate that holds a forgotten vote fails that quorum's log
+//! comparison.
 //!
 //! A member that is behind does not advance its stored commit index until it has rejoined. So a
-//! replacement disk has rejoined exactly if that index is above 0, even once the marker is lost.
+//! replacement disk has rejoined exactly if that index is above 0, even once the watermark is lost.
 
 use std::{fmt, io};
 
@@ -29,7 +30,8 @@ const REJOIN_ENTRY_VERSION: u8 = 1;
 /// that directory can be detected.
 ///
 /// The caller stores it where it survives a process crash but never a reboot, and is never restored
-/// from a backup. It needs no sync. For a marker of an earlier group, see [`DiskOrigin::Reformatted`].
+/// from a backup. It needs no sync. For a watermark of an earlier group, see
+/// [`DiskOrigin::Reformatted`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Watermark {
     version: u8,
@@ -40,7 +42,7 @@ pub struct Watermark {
 }
 
 impl Watermark {
-    /// Returns whether the disk holds the vote and the entries that the marker records.
+    /// Returns whether the disk holds the vote and the entries that the watermark records.
     fn is_covered(&self, recovered: &Recovered, log: &impl LogSource) -> io::Result<bool> {
         let HardState { term, vote, .. } = recovered.hard_state;
         let has_vote =
@@ -52,7 +54,7 @@ impl Watermark {
     }
 }
 
-/// What an unproven member waits for.
+/// What a recovering member waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RejoinWait {
     /// There is no leader, and the reachable members are not a quorum.
@@ -62,8 +64,8 @@ pub enum RejoinWait {
         /// How many more members must start, or be attested.
         missing_count: u8,
     },
-    /// The reachable members are a quorum but not a proven one, and wait a limited time for these
-    /// voters.
+    /// The reachable members are a quorum but not a recovered one, and wait a limited time for
+    /// these voters.
     Voters(MemberMask),
     /// The reachable members are a quorum, and have yet to elect a leader.
     Election,
@@ -87,7 +89,7 @@ impl fmt::Display for RejoinWait {
             Self::Members { reachable, missing_count } => write!(
                 formatter,
                 "waiting for {missing_count} more member(s) to start or be attested; reachable: \
-                 {} recovered, {} unverified, {} behind",
+                 {} proven, {} unverified, {} behind",
                 reachable.recovered_count, reachable.unverified_count, reachable.data_lost_count
             ),
             Self::Voters(voters) => write!(
@@ -188,7 +190,7 @@ impl Rejoin {
         self.entry_index.is_some_and(|index| index <= commit_index)
     }
 
-    /// Returns the marker of the given durable state, if it differs from the previous one.
+    /// Returns the watermark of the given durable state, if it differs from the previous one.
     pub fn update_watermark(&mut self, hard_state: HardState, last: Position) -> Option<Watermark> {
         let HardState { term, vote, .. } = hard_state;
         let watermark = Watermark {

@@ -20,7 +20,7 @@ enum Variant {
     AllVotersOnlyInElections,
     /// A restored member is trusted at once.
     PlainRaft,
-    /// A member is proven once its log matches that of the leader that it helped to elect.
+    /// A member is recovered once its log matches that of the leader that it helped to elect.
     RecoveredByMatchingLog,
     /// A voter repeats its vote for the same candidate and term, as in plain Raft.
     RepeatedVote,
@@ -148,7 +148,7 @@ impl Group {
             .is_quorum(replies.map(|reply| reply.1).chain([own_recovery_state]).collect())
     }
 
-    /// Returns how the member at `index`, which has `trust`, counts for `recipient`.
+    /// Returns how the member at `index`, which has `recovery_state`, counts for `recipient`.
     fn get_counted_recovery_state(
         &self,
         recipient: &Member,
@@ -170,7 +170,8 @@ impl Group {
 
     fn start_campaign(&self, state: &mut State, index: usize, term: u8) -> Option<()> {
         let position = state.members[index].get_log_position();
-        let is_granting = |it: &Member| it.disk.term < term && it.get_log_position() <= position;
+        let is_granting =
+            |member: &Member| member.disk.term < term && member.get_log_position() <= position;
         let has_all_voters =
             matches!(self.variant, Variant::AllVoters | Variant::AllVotersOnlyInElections)
                 && state.members.iter().all(is_granting);
@@ -210,7 +211,7 @@ impl Group {
         Some(())
     }
 
-    /// Appends an entry that admits the unproven members that have none of the leader's term.
+    /// Appends an entry that admits the recovering members that have none of the leader's term.
     fn admit_members(&self, state: &mut State, leader: usize) -> Option<()> {
         require(state.members[leader].role == Role::Leader)?;
         let Disk { term, ref log, .. } = state.members[leader].disk;
@@ -218,7 +219,7 @@ impl Group {
         let mut is_required = false;
         for member in &mut state.members {
             if member.recovery_state != RecoveryState::Recovered
-                && member.admissions.iter().all(|it| it.0 != term)
+                && member.admissions.iter().all(|admission| admission.0 != term)
             {
                 member.admissions.push(admission);
                 is_required = true;
@@ -247,7 +248,8 @@ impl Group {
     fn commit_log(&self, state: &mut State, index: usize) -> Option<()> {
         let leader = &state.members[index];
         require(leader.role == Role::Leader)?;
-        let length = (1..=leader.disk.log.len()).rfind(|&it| self.has_quorum(leader, index, it))?;
+        let length =
+            (1..=leader.disk.log.len()).rfind(|&length| self.has_quorum(leader, index, length))?;
         let prefix = &leader.disk.log[..length];
         if prefix.starts_with(&state.committed) {
             state.committed = prefix.to_vec();
@@ -262,7 +264,9 @@ impl Group {
             log.get(length - 1).is_some_and(|entry| entry.term == term)
         };
         let mut admissions = member.admissions.drain(..);
-        require(admissions.any(|it| holds(&state.committed, it) && holds(&member.disk.log, it)))?;
+        require(admissions.any(|admission| {
+            holds(&state.committed, admission) && holds(&member.disk.log, admission)
+        }))?;
         member.recovery_state = RecoveryState::Recovered;
         Some(())
     }

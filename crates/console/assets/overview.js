@@ -146,6 +146,7 @@ function createLinks({ now, overview: { links, unknown_links } }) {
     `${source} → ${destination}`,
     createBadge("neutral", "unknown"),
     MISSING,
+    MISSING,
     ...LINK_FIGURES.map(() => MISSING),
     "never",
   ]);
@@ -154,7 +155,8 @@ function createLinks({ now, overview: { links, unknown_links } }) {
     const text = `No transfer passes from ${source} to ${destination}: ${blocked_reason}.`;
     return blocked_reason ? [createElement("p", "tone critical", text)] : [];
   });
-  const table = createTable(["Direction", "Mode", "Datagrams"], [...LINK_FIGURES, "Read"], rows);
+  const labels = ["Direction", "Mode", "Datagrams", "Route"];
+  const table = createTable(labels, [...LINK_FIGURES, "Read"], rows);
   return [createElement("div", "scroll", table), ...reasons];
 }
 
@@ -173,7 +175,8 @@ function createLinkRow(link, now) {
     link.blocked_reason ? createBadge("critical", "blocked") : mode,
     ...age.markFigures([
       createElement("span", `tone ${PATH_TONES[link.path]}`, link.path),
-      formatDuration(link.rtt_ms),
+      link.via ? `via ${link.via}` : (link.route ?? MISSING),
+      formatDuration(link.detour_rtt_ms ?? link.rtt_ms),
       formatCount(link.buffered_count),
       formatBufferedAmounts(link),
       formatDuration(link.oldest_held_age_ms),

@@ -71,7 +71,7 @@ pub(crate) async fn run_sampler(
 ) {
     let replicas = monitor.replicas.clone();
     let mut meters: Vec<_> =
-        replicas.iter().map(|(name, it)| LatencyMeter::new(name, it)).collect();
+        replicas.iter().map(|(name, clients)| LatencyMeter::new(name, clients)).collect();
     let client = client.with_timeout(SAMPLE_INTERVAL);
     let mut timer = tokio::time::interval(SAMPLE_INTERVAL);
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -87,7 +87,8 @@ pub(crate) async fn run_sampler(
         {
             let links = overview.links.iter().filter(|link| link.source == *region);
             let has_response = overview.summaries[region].observed_at == Some(overview.time);
-            let buffered_count = has_response.then(|| links.map(|it| it.link.buffered_count).sum());
+            let buffered_count =
+                has_response.then(|| links.map(|summary| summary.link.buffered_count).sum());
             let time_ms = overview.time.as_millisecond();
             observations
                 .history

@@ -71,8 +71,9 @@ pub fn decode_formats((selector, edits): (u16, Edits)) {
         head.is_valid(2);
     }
     let checkpoint_cut = check_round_trip::<Checkpoint>(&bytes).map(|checkpoint| checkpoint.cut);
-    if let Some(cut) =
-        check_round_trip::<CheckpointProposal>(&bytes).map(|it| it.cut).or(checkpoint_cut)
+    if let Some(cut) = check_round_trip::<CheckpointProposal>(&bytes)
+        .map(|proposal| proposal.cut)
+        .or(checkpoint_cut)
     {
         _ = cut.reconcile();
     }
@@ -103,7 +104,10 @@ fn collect_samples() -> Vec<Vec<u8>> {
             }
             for stream in [Stream::Holds, Stream::Outcomes] {
                 samples.extend(
-                    outbox.get_channel_batches(RegionId(1), stream).iter().map(|it| it.to_vec()),
+                    outbox
+                        .get_channel_batches(RegionId(1), stream)
+                        .iter()
+                        .map(|channel_batch| channel_batch.to_vec()),
                 );
             }
         },
@@ -115,8 +119,11 @@ fn collect_samples() -> Vec<Vec<u8>> {
 fn create_alarms(checkpoint: &Checkpoint, outbox: &MemoryOutbox) -> Vec<Alarm> {
     let (region, peer, stream) = (RegionId(0), RegionId(1), Stream::Holds);
     let heads: Vec<Arc<_>> = checkpoint.cut.0[0].iter().cloned().collect();
-    let channel_batches =
-        outbox.get_channel_batches(peer, stream).iter().map(|it| it.to_vec()).collect();
+    let channel_batches = outbox
+        .get_channel_batches(peer, stream)
+        .iter()
+        .map(|channel_batch| channel_batch.to_vec())
+        .collect();
     let proof =
         ChannelBatchProof { peer, stream, first_index: 0, channel_batches, hashes: Vec::new() };
     let proof = Some(AlarmProof::ChannelBatches(proof));

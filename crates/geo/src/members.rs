@@ -1,8 +1,8 @@
 //! The exchange of member sets, without which a region's newer signatures cannot be verified.
 //!
 //! Every region passes on the sets of all regions, so they cross a dead link by a detour. A set is
-//! sent as soon as it is known, on the lane of the heads and ahead of any that needs it. Each peer
-//! also repeats how far it knows each chain, which repairs losses and reveals a fork.
+//! sent as soon as it is known, on the priority class of the heads and ahead of any that needs it.
+//! Each peer also repeats how far it knows each chain, which repairs losses and reveals a fork.
 
 use std::sync::Arc;
 
@@ -127,8 +127,9 @@ impl MemberExchange {
         let regions = self.genesis.region_ids().zip(cursors);
         let attempt = session.cursor_count;
         session.cursor_count += 1;
-        session.unsent =
-            regions.map(|(region, it)| it.list_missing(&history, region, attempt)).collect();
+        session.unsent = regions
+            .map(|(region, cursor)| cursor.list_missing(&history, region, attempt))
+            .collect();
         self.send_sets(outputs);
     }
 

@@ -57,14 +57,16 @@ impl Format for Message {
 
     fn get_version(&self) -> ProtocolVersion {
         match self {
-            // The recipient would take a parcel that it cannot decode for an invalid head.
+            // The recipient would take a channel batch that it cannot decode for an invalid head.
             Self::Range(range) => range.get_version(),
             Self::Direct(content) => content.get_version(),
             Self::Relayed(signed) => signed.envelope.get_version(),
+            Self::Head(update) => {
+                CertifiedHead::find_version(update.dependencies.iter().chain([&update.head]))
+            }
+            Self::Alarm(alarm) => alarm.get_version(),
             Self::Status(_)
-            | Self::Head(_)
             | Self::Consistency(_)
-            | Self::Alarm(_)
             | Self::MemberCursors(_)
             | Self::MemberSet(_) => ProtocolVersion::V1,
             Self::KnownHead(_) | Self::RollbackAdmission(_) => ProtocolVersion::V2,
@@ -95,7 +97,7 @@ pub(crate) struct Report {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct HeadCursor {
     pub epoch: Epoch,
-    /// The sizes in the highest head that was proven consistent, or zeros.
+    /// The sizes in the highest head that was verified consistent, or zeros.
     pub verified_sizes: TreeSizes,
     /// Heads that came without a valid proof, and that the recipient must prove consistent.
     pub unverified_heights: Vec<u64>,
@@ -105,7 +107,7 @@ pub(crate) struct HeadCursor {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StreamCursor {
     pub epoch: Epoch,
-    /// The first parcel that was not received.
+    /// The first channel batch that was not received.
     pub next_index: u64,
     /// The free buffer space for the ranges from `next_index` on.
     pub window_bytes: u64,
@@ -125,7 +127,7 @@ pub(crate) struct Advertisement {
 pub(crate) struct HeadUpdate {
     pub epoch: Epoch,
     pub head: Arc<CertifiedHead>,
-    /// The height that the recipient is expected to have proven.
+    /// The height that the recipient is expected to have verified.
     pub base_height: u64,
     /// For each of [`list_trees`], the proof from the head at `base_height`. It is absent unless
     /// the tree has grown from a size above 0.
@@ -134,7 +136,7 @@ pub(crate) struct HeadUpdate {
     pub dependencies: Vec<Arc<CertifiedHead>>,
 }
 
-/// The answer to one of [`HeadCursor::unproven_heights`].
+/// The answer to one of [`HeadCursor::unverified_heights`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ConsistencyProof {
     pub old_height: u64,
@@ -143,8 +145,8 @@ pub(crate) struct ConsistencyProof {
     pub proof: PrefixProof,
 }
 
-/// Consecutive parcels of one stream. A range without parcels only shows the sender's position,
-/// which reveals the loss of the last range before a pause.
+/// Consecutive channel batches of one stream. A range without channel batches only shows the
+/// sender's position, which reveals the loss of the last range before a pause.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ChannelBatchRange {
     pub stream: Stream,
@@ -153,14 +155,15 @@ pub(crate) struct ChannelBatchRange {
     /// The size of the stream's tree in the head that `proof` refers to.
     pub tree_size: u64,
     pub proof: Vec<Hash>,
-    /// The length of each parcel in `data`.
+    /// The length of each channel batch in `data`.
     pub lengths: Vec<u32>,
     /// The concatenated encodings.
     pub data: Bytes,
 }
 
 impl ChannelBatchRange {
-    /// The charge for each parcel's length, leaf hash and read, which limits ranges of tiny ones.
+    /// The charge for each channel batch's length, leaf hash and read, which limits ranges of tiny
+    /// ones.
     pub const CHANNEL_BATCH_OVERHEAD_BYTES: usize = 32;
 
     /// Returns the share of the window that the range occupies.
@@ -169,7 +172,7 @@ impl ChannelBatchRange {
         (size_of::<Self>() + size_of_val(&*self.proof) + overhead_bytes + self.data.len()) as u64
     }
 
-    /// Returns the highest version of the parcels.
+    /// Returns the highest version of the channel batches.
     fn get_version(&self) -> ProtocolVersion {
         let offsets = self
             .lengths
@@ -184,7 +187,7 @@ impl ChannelBatchRange {
         self.first_index.saturating_add(self.lengths.len() as u64)
     }
 
-    /// Returns each parcel's encoding, or `None` if `lengths` does not partition `data`.
+    /// Returns each channel batch's encoding, or `None` if `lengths` does not partition `data`.
     pub fn split_channel_batches(&self) -> Option<Vec<Bytes>> {
         let mut rest = self.data.clone();
         let channel_batches = (self.lengths.iter().map(|&length| length as usize))
@@ -222,7 +225,13 @@ impl Content {
     /// decode.
     fn get_version(&self) -> ProtocolVersion {
         match self {
-            Self::Consensus(..) | Self::Application(_) => ProtocolVersion::V1,
+            Self::Consensus(_, message) => ProtocolVersion::find_highest(
+                message
+                    .get_entries()
+                    .iter()
+                    .map(|entry| ProtocolVersion::of_encoding(&entry.payload)),
+            ),
+            Self::Application(_) => ProtocolVersion::V1,
             Self::ProvisionalPromise(..) => ProtocolVersion::V2,
         }
     }

@@ -60,7 +60,9 @@ impl Router {
 
     pub fn expire_neighbors(&mut self, now: Now) {
         for neighbor in &mut self.neighbors {
-            neighbor.take_if(|it| now.monotonic_ms() - it.received_at_ms >= NEIGHBOR_TIMEOUT_MS);
+            neighbor.take_if(|neighbor| {
+                now.monotonic_ms() - neighbor.received_at_ms >= NEIGHBOR_TIMEOUT_MS
+            });
         }
     }
 

@@ -8,13 +8,17 @@ use zledger_types::{Checkpoint, Hash, PrefixProof, RegionId, Stream, Tree};
 
 /// This region's derived files. They cover every view and head that the gateway has received, and
 /// the gateway asks for nothing beyond those.
+///
+/// A channel batch or a proof that is not in memory may give [`io::ErrorKind::WouldBlock`]. The
+/// store then loads it, and the gateway asks again at a later poll.
 pub trait GatewayStore: Clone {
-    /// Returns the encoding of parcel `index` of the `stream` to `peer`. The parcel's leaf is the
-    /// leaf hash of these bytes. A hold parcel that was resolved and discarded must give
+    /// Returns the encoding of channel batch `index` of the `stream` to `peer`. The channel batch's
+    /// leaf is the leaf hash of these bytes. A hold batch that was resolved and discarded must give
     /// [`io::ErrorKind::NotFound`], which is not fatal.
     fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes>;
 
-    /// Returns the range proof of the non-empty `range` in the stream's tree of `size` parcels.
+    /// Returns the range proof of the non-empty `range` in the stream's tree of `size` channel
+    /// batches.
     fn prove_channel_batches(
         &self,
         peer: RegionId,
@@ -29,4 +33,18 @@ pub trait GatewayStore: Clone {
 
     /// Returns checkpoint `number`, counted from 1.
     fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint>;
+
+    /// Returns whether a read of checkpoint `number` would not wait for a disk. If not, the store
+    /// loads it.
+    fn prepare_checkpoint(&self, _number: u64) -> bool {
+        true
+    }
+}
+
+/// Returns `None` while the store loads what the read of `result` needs.
+pub(crate) fn get_if_loaded<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(None),
+        result => result.map(Some),
+    }
 }

@@ -1,10 +1,10 @@
-//! Go-back-N transfer of one stream's parcels.
+//! Go-back-N transfer of one stream's channel batches.
 //!
-//! The sender reads consecutive parcels from its outbox and attaches one range proof against a
-//! head that it has sent. The receiver buffers ranges as raw bytes, and verifies and decodes them
-//! only as fast as its region applies them. Its status reports a cursor and a window that
-//! follows that rate, so the backlog stays on the sender's disk. The sender spreads each window
-//! over a round trip.
+//! The sender reads consecutive channel batches from its outbox and attaches one range proof
+//! against a head that it has sent. The receiver buffers ranges as raw bytes, and verifies and
+//! decodes them only as fast as its region applies them. Its status reports a cursor and a window
+//! that follows that rate, so the backlog stays on the sender's disk. The sender spreads each
+//! window over a round trip.
 //!
 //! The sender has no retransmission timer, which could flood a slow link with copies. It repeats
 //! only what the receiver asks for by changing the epoch.
@@ -20,7 +20,7 @@ use zledger_types::{PriorityClass, Stream};
 /// The transport parameters of a stream.
 struct Profile {
     priority_class: PriorityClass,
-    /// A range closes once its parcels reach this size.
+    /// A range closes once its channel batches reach this size.
     range_bytes: usize,
     /// The size of the receiver's buffer, and so the largest window.
     window_bytes: u64,

@@ -3,17 +3,16 @@
 //! Holds beyond the limit are not proposed. They fill the receiver's window, after which the rest
 //! stays in the sender's outbox. Outcomes, heads and global consensus are never limited.
 
+use zledger_flow_control::TokenBucket;
 use zledger_types::{DrainLimit, MAX_CHANNEL_BATCH_SIZE, Now};
 
 /// Unused allowance accumulates for this long, which must exceed the commit latency.
-const BURST_US: u64 = 250_000;
-const MICROS_PER_SECOND: u128 = 1_000_000;
+const BURST_MS: u64 = 250;
 
-/// A token bucket whose balance is a sequence number.
 #[derive(Default)]
 pub(crate) struct DrainThrottle {
-    /// The allowed sequence number in millionths, and the time of its last update.
-    allowance: Option<(u128, u64)>,
+    /// The holds that may follow the decided ones, and the number of those.
+    allowance: Option<(TokenBucket, u64)>,
 }
 
 impl DrainThrottle {
@@ -24,20 +23,23 @@ impl DrainThrottle {
         limit: Option<DrainLimit>,
         decided_count: u64,
     ) -> u64 {
-        let Some(rate) = limit.map(|limit| u128::from(limit.transfers_per_second)) else {
+        let Some(rate) = limit.map(|limit| u64::from(limit.transfers_per_second)) else {
             self.allowance = None;
             return u64::MAX;
         };
-        let decided = u128::from(decided_count) * MICROS_PER_SECOND;
-        let (allowance, updated_at_us) =
-            (self.allowance.filter(|_| rate > 0)).unwrap_or((decided, now.monotonic_us));
-        let refill = rate * u128::from(now.monotonic_us - updated_at_us);
-        // A parcel is indivisible, so the bucket holds a full one at any rate.
-        let capacity =
-            MAX_CHANNEL_BATCH_SIZE as u128 * MICROS_PER_SECOND + rate * u128::from(BURST_US);
-        let allowance = (allowance + refill).clamp(decided, decided + capacity);
-        self.allowance = Some((allowance, now.monotonic_us));
-        (allowance / MICROS_PER_SECOND) as u64
+        let empty = (TokenBucket::new(now.monotonic_us, 0), decided_count);
+        let (mut holds, charged_count) = self.allowance.filter(|_| rate > 0).unwrap_or(empty);
+        holds.charge(decided_count.saturating_sub(charged_count));
+        // A channel batch is indivisible, so the bucket holds a full one at any rate.
+        holds.refill(
+            now.monotonic_us,
+            rate,
+            MAX_CHANNEL_BATCH_SIZE as u64 + rate * BURST_MS / 1000,
+        );
+        // Holds that were proposed before the limit do not count against it.
+        holds.clear_debt();
+        self.allowance = Some((holds, decided_count));
+        decided_count + holds.count_tokens()
     }
 }
 
@@ -58,7 +60,7 @@ mod tests {
     }
 
     #[test]
-    fn deliveries_follow_the_limit_to_within_one_parcel() {
+    fn deliveries_follow_the_limit_to_within_one_channel_batch() {
         for rate in [0, 10, 1000, 200_000] {
             let expected = 100 * u64::from(rate);
             assert_eq!(count_deliveries(rate), expected - expected % MAX_CHANNEL_BATCH_SIZE as u64);

@@ -1,14 +1,9 @@
-//! A bound on work in flight that one client cannot exhaust.
-//!
-//! A client may hold at most as much as remains free: the dynamic threshold that switches use for
-//! shared packet buffers. One greedy client gets half of the capacity, and `n` of them converge to
-//! `1 / (n + 1)` each, which leaves one more share free without a per-client setting. A client that
-//! holds nothing is always admitted, so the total is at most the capacity plus one request per
-//! client.
+//! A bound on work in flight that one client cannot exhaust. See [`fits_fair_share`].
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
+use zledger_flow_control::fits_fair_share;
 
 /// A pool of units shared among clients identified by `Key`.
 pub(crate) struct FairPool<Key> {
@@ -48,7 +43,8 @@ impl<Key: Copy + Ord> FairPool<Key> {
     pub fn try_acquire(self: &Arc<Self>, client: Key, cost: usize) -> Option<Permit<Key>> {
         let Usage { total, by_client } = &mut *self.usage.lock();
         let held = by_client.entry(client).or_default();
-        if *held > 0 && *held + cost > self.capacity.saturating_sub(*total).min(self.max_share) {
+        let free = self.capacity.saturating_sub(*total).min(self.max_share);
+        if !fits_fair_share(*held as u64, cost as u64, free as u64) {
             return None;
         }
         *held += cost;

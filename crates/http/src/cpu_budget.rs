@@ -139,7 +139,9 @@ impl Meter {
         let mut handler = pin!(METER.scope(self.clone(), handler));
         loop {
             let permit = self.0.budget.threads.acquire().await.expect("it is never closed");
-            let poll = poll_fn(|it| Poll::Ready(self.measure_work(|| handler.as_mut().poll(it))));
+            let poll = poll_fn(|context| {
+                Poll::Ready(self.measure_work(|| handler.as_mut().poll(context)))
+            });
             if let Poll::Ready(response) = poll.await {
                 self.0.usage.lock().has_response = !response.status().is_client_error();
                 return response;
@@ -171,7 +173,7 @@ fn wait_for_wake_up() -> impl Future<Output = ()> {
     })
 }
 
-fn read_thread_cpu_time() -> Duration {
+pub(crate) fn read_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a CPU time is not negative")
 }
 
@@ -225,7 +227,7 @@ mod tests {
                 let Some(status) = status else { return std::future::pending().await };
                 status.into_response()
             });
-            assert_eq!(handler.now_or_never().map(|it| it.status()), status);
+            assert_eq!(handler.now_or_never().map(|response| response.status()), status);
             let debt = get_debt(&budgets);
             assert!((expected_debt..=expected_debt * 10).contains(&debt), "{status:?}: {debt:?}");
         }

@@ -28,6 +28,9 @@ const OPEN_ROUTES: [&str; 3] = ["/healthz", "/readyz", "/openapi.json"];
 const MONITORING_ROUTES: [&str; 2] = ["/v1/status", "/metrics"];
 /// Its handler lets an unrecorded operator record itself, and nothing else.
 const COMMAND_ROUTE: &str = "/v1/admin/commands";
+/// A replica that awaits its addition has no chain that could list the operator. Its enrollment has
+/// only its public key and addresses, and only a recorded operator can use it.
+const ENROLLMENT_ROUTE: &str = "/v1/admin/enrollments";
 const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// How one request is checked.
@@ -98,6 +101,7 @@ impl<B: Backend> CredentialCheck<B> {
             route == COMMAND_ROUTE && self.identity.principal == Principal::Operator;
         let may_be_unrecorded = is_own_command
             || OPEN_ROUTES.contains(&route)
+            || (route == ENROLLMENT_ROUTE && self.awaits_addition())
             || (MONITORING_ROUTES.contains(&route) && !self.can_refuse_monitoring());
         RouteRule { may_be_unrecorded, may_write: method != Method::GET }
     }
@@ -140,6 +144,12 @@ impl<B: Backend> CredentialCheck<B> {
     /// An initial credential also becomes invalid when the enforcement starts without it.
     fn has_become_invalid(&self, was_active: bool) -> bool {
         if was_active { !self.is_active() } else { self.is_revoked() }
+    }
+
+    fn awaits_addition(&self) -> bool {
+        let status = self.backend.get_status();
+        u16::from(status.replica)
+            >= self.backend.get_membership().history.get_next_index(status.region)
     }
 
     fn can_refuse_monitoring(&self) -> bool {

@@ -22,7 +22,8 @@ use crate::{
     credentials::CredentialCheck,
     error::{Error, Result},
     fair_queue::run_as_caller,
-    pools::{Pools, get_max_body_bytes, takes_list},
+    pools::{Pools, RouteClass},
+    routes::table::RouteClasses,
     service::Service,
 };
 
@@ -32,7 +33,7 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_INLINE_BODY_BYTES: usize = 1024;
 
 pub(crate) async fn guard_request<B: Backend>(
-    State(service): State<Arc<Service<B>>>,
+    State((service, classes)): State<(Arc<Service<B>>, Arc<RouteClasses>)>,
     request: Request,
     next: Next,
 ) -> Response {
@@ -40,7 +41,8 @@ pub(crate) async fn guard_request<B: Backend>(
     let route = request.extensions().get::<MatchedPath>().cloned();
     let route = route.as_ref().map_or("unknown", MatchedPath::as_str);
     let (parts, mut body) = request.into_parts();
-    let mut response = match admit_request(&service.pools, route, &parts, &mut body).await {
+    let class = classes.find_class(route, &parts.method);
+    let mut response = match admit_request(&service.pools, class, &parts, &mut body).await {
         Ok((identity, permit, bytes)) => {
             let check = CredentialCheck { backend: service.backend.clone(), identity };
             let rule = check.select_rule(route, &parts.method);
@@ -52,7 +54,7 @@ pub(crate) async fn guard_request<B: Backend>(
                 run_as_caller(identity.principal, check.run_handler(rule, next.run(request)));
             // The wait follows the body, which would otherwise fill its connection's window.
             let meter = match identity.principal {
-                Principal::Bank(bank) if takes_list(route) => {
+                Principal::Bank(bank) if class.takes_list() => {
                     Some(service.cpu_budgets.start_request(bank, body_bytes).await)
                 }
                 _ => None,
@@ -81,7 +83,7 @@ pub(crate) async fn guard_request<B: Backend>(
 /// Reserves capacity for the request, and only then reads its body.
 async fn admit_request(
     pools: &Pools,
-    route: &str,
+    class: RouteClass,
     parts: &Parts,
     body: &mut Body,
 ) -> Result<(ClientIdentity, Permit<Principal>, Bytes)> {
@@ -89,13 +91,13 @@ async fn admit_request(
         let detail = "the client certificate names no bank, treasury, operator or auditor";
         Error::new(ProblemCode::Forbidden, detail)
     })?;
-    let limit = get_max_body_bytes(route);
+    let limit = class.get_max_body_bytes();
     let length = body.size_hint().exact().unwrap_or(limit as u64);
     if length > limit as u64 {
         let detail = format!("the body exceeds this route's limit of {limit} bytes");
         return Err(Error::for_field(ProblemCode::TooLarge, "Content-Length", length, detail));
     }
-    let permit = pools.try_acquire(identity.principal, &parts.method, route, length as usize);
+    let permit = pools.try_acquire(identity.principal, class, length as usize);
     let permit = permit.ok_or_else(|| {
         Error::new(ProblemCode::Overloaded, "this credential has too many requests in flight")
     })?;

@@ -2,7 +2,8 @@
 //!
 //! A request passes through these modules in order:
 //!
-//! 1. `listener` terminates TLS and identifies the client certificate.
+//! 1. `listener` terminates TLS and identifies the client certificate. `scheduler` chooses the
+//!    connection's runtime.
 //! 2. `guard` bounds the body size and, through `pools`, the work in flight. `credentials`
 //!    refuses a certificate that is revoked or unrecorded.
 //! 3. A handler in `routes` checks the role (`access`), decodes the input (`decode`) and converts
@@ -32,8 +33,11 @@ mod metrics;
 mod openapi;
 mod pools;
 mod render;
+mod returns;
 mod routes;
+mod scheduler;
 mod service;
+mod settlement_accounts;
 mod throttle;
 mod usage;
 mod validate;

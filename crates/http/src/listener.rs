@@ -20,6 +20,7 @@ use crate::{
     credentials::CredentialCheck,
     handshakes::{HandshakeListener, PendingConnection},
     pools, routes,
+    scheduler::{MovableStream, Placement, Scheduler},
     service::Service,
     write_timeout::{StreamExecutor, TimedBody, run_with_write_timeout},
 };
@@ -43,6 +44,9 @@ pub struct ServeOptions {
     pub genesis: Arc<Genesis>,
     /// The URL of each replica of this region, by index.
     pub api_urls: Vec<String>,
+    /// Runs at the start of each thread of the light runtime, which serves a moderate load of small
+    /// requests with half the CPU time. `None` keeps every connection on the caller's runtime.
+    pub on_light_thread_start: Option<fn()>,
 }
 
 /// Serves the API on `listener`. It never returns; dropping the future closes every connection.
@@ -57,20 +61,19 @@ pub async fn serve_until(
     backend: Arc<impl Backend>,
     stop: impl Future<Output = ()>,
 ) {
-    let ServeOptions { mut tls, identify, genesis, api_urls } = options;
+    let ServeOptions { mut tls, identify, genesis, api_urls, on_light_thread_start } = options;
     tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     let acceptor = Arc::new(Acceptor {
         tls: Arc::new(tls),
         identify,
-        http: configure_http(),
         router: create_router(backend.clone(), genesis, api_urls),
         backend,
         is_stopping: watch::Sender::new(false),
         connections: FairPool::new(MAX_CONNECTIONS),
     });
-    let mut tasks = JoinSet::new();
+    let (scheduler, mut tasks) = (Scheduler::start(on_light_thread_start), JoinSet::new());
     tokio::select! {
-        () = accept_connections(listener, &acceptor, &mut tasks) => {}
+        () = accept_connections(listener, &acceptor, &scheduler, &mut tasks) => {}
         () = stop => {}
     }
     acceptor.is_stopping.send_replace(true);
@@ -80,6 +83,7 @@ pub async fn serve_until(
 async fn accept_connections<B: Backend>(
     listener: TcpListener,
     acceptor: &Arc<Acceptor<B>>,
+    scheduler: &Arc<Scheduler>,
     tasks: &mut JoinSet<()>,
 ) {
     let mut listener = HandshakeListener::new(listener, MAX_PENDING_HANDSHAKES, HANDSHAKE_TIMEOUT);
@@ -87,12 +91,14 @@ async fn accept_connections<B: Backend>(
         match listener.accept_connection().await {
             Ok(pending) => {
                 let (acceptor, address) = (acceptor.clone(), pending.address);
-                tasks.spawn(async move {
-                    let connection = run_with_write_timeout(acceptor.serve_connection(pending));
+                let placement = scheduler.place_connection();
+                tasks.spawn(placement.clone().run_connection(async move {
+                    let connection =
+                        run_with_write_timeout(acceptor.serve_connection(pending, placement));
                     if let Some(Err(error)) = connection.await {
                         tracing::debug!(%address, %error, "API connection failed");
                     }
-                });
+                }));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an API connection");
@@ -117,13 +123,16 @@ struct Acceptor<B> {
     is_stopping: watch::Sender<bool>,
     tls: Arc<rustls::ServerConfig>,
     identify: Identify,
-    http: Builder<StreamExecutor>,
     router: Router,
     connections: Arc<FairPool<Option<Principal>>>,
 }
 
 impl<B: Backend> Acceptor<B> {
-    async fn serve_connection(&self, pending: PendingConnection) -> Result<(), axum::BoxError> {
+    async fn serve_connection(
+        &self,
+        pending: PendingConnection,
+        placement: Arc<Placement>,
+    ) -> Result<(), axum::BoxError> {
         pending.stream.set_nodelay(true)?;
         let stream = pending.complete_handshake(self.tls.clone()).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
@@ -134,7 +143,8 @@ impl<B: Backend> Acceptor<B> {
             return Err("the credential has expired by the region's time".into());
         }
         // An invalid credential may connect to learn the cause, but not from its role's share.
-        let share = check.as_ref().filter(|it| it.is_active()).map(|it| it.identity.principal);
+        let share =
+            check.as_ref().filter(|check| check.is_active()).map(|check| check.identity.principal);
         let check = check.filter(|check| !check.is_revoked());
         let permit = self.connections.try_acquire(share, 1);
         let _permit = permit.ok_or("the credential has too many open connections")?;
@@ -145,7 +155,9 @@ impl<B: Backend> Acceptor<B> {
             }
             router.call(request).map_ok(|response| response.map(TimedBody::new))
         });
-        let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
+        let stream = TokioIo::new(MovableStream::new(stream, placement.clone()));
+        let http = configure_http(StreamExecutor(placement));
+        let mut connection = pin!(http.serve_connection(stream, service));
         let mut is_stopping = self.is_stopping.subscribe();
         tokio::select! {
             result = &mut connection => return result,
@@ -159,8 +171,8 @@ impl<B: Backend> Acceptor<B> {
     }
 }
 
-fn configure_http() -> Builder<StreamExecutor> {
-    let mut builder = Builder::new(StreamExecutor);
+fn configure_http(executor: StreamExecutor) -> Builder<StreamExecutor> {
+    let mut builder = Builder::new(executor);
     builder.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
     builder
         .http2()

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use axum::http::Method;
 use zledger_api::{MAX_BATCH_BODY_BYTES, MAX_PAGE_ITEMS, MAX_SINGLE_BODY_BYTES, ProblemCode};
 use zledger_types::Principal;
 
@@ -26,6 +25,33 @@ const ACTIVITY_CAPACITY_REQUESTS: usize = 128;
 const MAX_BUFFERED_ITEMS: usize = 24 * MAX_PAGE_ITEMS;
 /// The pages that a stream holds while its client does not read.
 const STREAM_PAGE_COUNT: usize = 5;
+
+/// Selects a route's pool and its largest body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RouteClass {
+    /// A write that holds no list of items.
+    Single,
+    /// A write with a list.
+    Batch,
+    /// A read of one item.
+    Read,
+    /// A read that may occupy a thread.
+    LargeRead,
+    /// A large read with a list.
+    Lookup,
+    /// A feed, statement or listing.
+    Activity,
+}
+
+impl RouteClass {
+    pub fn takes_list(self) -> bool {
+        matches!(self, Self::Batch | Self::Lookup)
+    }
+
+    pub fn get_max_body_bytes(self) -> usize {
+        if self.takes_list() { MAX_BATCH_BODY_BYTES } else { MAX_SINGLE_BODY_BYTES }
+    }
+}
 
 /// Separate pools, so that a bank's reads and batches cannot starve its own single writes.
 pub(crate) struct Pools {
@@ -75,37 +101,18 @@ impl Pools {
     pub fn try_acquire(
         &self,
         principal: Principal,
-        method: &Method,
-        route: &str,
+        class: RouteClass,
         body_bytes: usize,
     ) -> Option<Permit<Principal>> {
-        let last_segment = get_last_segment(route);
-        let is_large_read = matches!(last_segment, "lookup" | "proof" | "log" | "reconciliation")
-            || route.starts_with("/v1/audit/");
-        let (pool, cost) = if is_large_read {
-            (&self.large_read, body_bytes.max(MIN_LARGE_READ_COST_BYTES))
-        } else if matches!(last_segment, "events" | "statement") {
-            (&self.activity, 1)
-        } else if takes_list(route) {
-            (&self.batch, body_bytes.max(MIN_BATCH_COST_BYTES))
-        } else if method == Method::POST {
-            (&self.single, 1)
-        } else {
-            (&self.read, 1)
+        let (pool, cost) = match class {
+            RouteClass::Single => (&self.single, 1),
+            RouteClass::Batch => (&self.batch, body_bytes.max(MIN_BATCH_COST_BYTES)),
+            RouteClass::Read => (&self.read, 1),
+            RouteClass::LargeRead | RouteClass::Lookup => {
+                (&self.large_read, body_bytes.max(MIN_LARGE_READ_COST_BYTES))
+            }
+            RouteClass::Activity => (&self.activity, 1),
         };
         pool.try_acquire(principal, cost)
     }
-}
-
-/// Returns the size of the largest body that `route` accepts.
-pub(crate) fn get_max_body_bytes(route: &str) -> usize {
-    if takes_list(route) { MAX_BATCH_BODY_BYTES } else { MAX_SINGLE_BODY_BYTES }
-}
-
-pub(crate) fn takes_list(route: &str) -> bool {
-    matches!(get_last_segment(route), "batch" | "bulk" | "lookup" | "iso20022")
-}
-
-fn get_last_segment(route: &str) -> &str {
-    route.rsplit_once('/').map_or(route, |(_, segment)| segment)
 }

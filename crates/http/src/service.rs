@@ -6,9 +6,9 @@ use axum::{http::HeaderValue, response::Response};
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 use zledger_api::{self as api, ProblemCode};
+use zledger_types::service::{Acknowledgement, ReceiptMode, ReplicaStatus};
 use zledger_types::{
-    Acknowledgement, ClientIdentity, CredentialId, Directory, Genesis, Principal, ReceiptMode,
-    RegionId, ReplicaStatus, Request,
+    ClientIdentity, CredentialId, Directory, Genesis, Principal, ProtocolVersion, RegionId, Request,
 };
 
 use crate::{
@@ -97,7 +97,8 @@ impl<B: Backend> Service<B> {
     pub fn get_status(&self, shows_transfers: bool) -> api::Status {
         let (status, host) = (self.backend.get_status(), self.backend.get_host_status());
         let leader_url = status.leader.and_then(|leader| self.get_api_url(leader));
-        self.renderer.render_status(status, host, leader_url, shows_transfers)
+        let administration = self.backend.get_administration();
+        self.renderer.render_status(status, host, &administration, leader_url, shows_transfers)
     }
 
     pub fn create_validator(&self, principal: Principal) -> Validator {
@@ -168,10 +169,7 @@ impl<B: Backend> Service<B> {
             Ok(items.into_iter().unzip())
         };
         let (ids, requests): (Vec<_>, _) = self.parse_body(principal, body, validate_batch).await?;
-        let mode = match mode {
-            api::ReceiptMode::Individual => ReceiptMode::Individual,
-            api::ReceiptMode::Shared => ReceiptMode::Shared,
-        };
+        let mode = convert_receipt_mode(mode);
         let acknowledgement = self.submit_list(credential, requests, mode).await?;
         self.render_reply(ids.len(), move |renderer| {
             Ok(renderer.render_batch(ids, &acknowledgement, mode))
@@ -186,6 +184,7 @@ impl<B: Backend> Service<B> {
         requests: Vec<Request>,
         mode: ReceiptMode,
     ) -> Result<Acknowledgement> {
+        let requests = self.attribute_requests(credential, requests);
         let acknowledgement = self.backend.submit(credential, requests, mode).await?;
         if let (Some(meter), false) = (Meter::get_current(), acknowledgement.has_resends) {
             meter.exempt_writes(acknowledgement.results.len());
@@ -201,11 +200,26 @@ impl<B: Backend> Service<B> {
         request: Request,
     ) -> Result<Response> {
         let (item_count, mode) = (request.get_weight(), ReceiptMode::Individual);
-        let acknowledgement = self.backend.submit(credential, vec![request], mode).await?;
+        let requests = self.attribute_requests(credential, vec![request]);
+        let acknowledgement = self.backend.submit(credential, requests, mode).await?;
         self.render_reply(item_count, move |renderer| {
             renderer.render_result(id, &acknowledgement, 0, mode).into_result().map_err(Error)
         })
         .await
+    }
+
+    /// Names `credential` in `requests`, which have one type, if the audit trail lists that type.
+    /// At protocol version 1, only a request with a reference gets it, and the replica refuses that.
+    fn attribute_requests(&self, credential: CredentialId, requests: Vec<Request>) -> Vec<Request> {
+        if !requests.first().is_some_and(|request| request.get_operation().is_attributable()) {
+            return requests;
+        }
+        let active = self.backend.get_administration().protocol_version;
+        let attribute = |request: Request| match active.max(request.get_version()) {
+            ProtocolVersion::V1 => request,
+            _ => request.with_credential(credential),
+        };
+        requests.into_iter().map(attribute).collect()
     }
 
     /// Decodes and validates a body of any size.
@@ -253,5 +267,12 @@ impl<B: Backend> Service<B> {
             }
         });
         task.await.map_err(|error| Error::new(ProblemCode::InternalError, error))?
+    }
+}
+
+pub(crate) fn convert_receipt_mode(mode: api::ReceiptMode) -> ReceiptMode {
+    match mode {
+        api::ReceiptMode::Individual => ReceiptMode::Individual,
+        api::ReceiptMode::Shared => ReceiptMode::Shared,
     }
 }

@@ -7,6 +7,7 @@
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -14,6 +15,8 @@ use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use hyper::body::{Frame, SizeHint};
 use tokio::time::{Instant, sleep_until};
+
+use crate::scheduler::Placement;
 
 /// The time in which a client must read the next [`MAX_FRAME_BYTES`] of a reply.
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -42,11 +45,11 @@ pub(crate) async fn run_with_write_timeout<T>(task: impl Future<Output = T>) -> 
 
 /// Runs each HTTP/2 stream's task with [`run_with_write_timeout`].
 #[derive(Clone)]
-pub(crate) struct StreamExecutor;
+pub(crate) struct StreamExecutor(pub Arc<Placement>);
 
 impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for StreamExecutor {
     fn execute(&self, task: F) {
-        tokio::spawn(run_with_write_timeout(task));
+        self.0.select_runtime().spawn(run_with_write_timeout(task));
     }
 }
 
@@ -90,7 +93,7 @@ impl HttpBody for TimedBody {
     }
 
     fn size_hint(&self) -> SizeHint {
-        let length = self.body.size_hint().exact().map(|it| it + self.remainder.len() as u64);
+        let length = self.body.size_hint().exact().map(|size| size + self.remainder.len() as u64);
         length.map_or_else(SizeHint::new, SizeHint::with_exact)
     }
 }
@@ -102,7 +105,8 @@ impl Drop for TimedBody {
 }
 
 fn set_waiting_for_client(is_waiting: bool) {
-    _ = WRITE_DEADLINE.try_with(|it| it.set(is_waiting.then(|| Instant::now() + WRITE_TIMEOUT)));
+    _ = WRITE_DEADLINE
+        .try_with(|cell| cell.set(is_waiting.then(|| Instant::now() + WRITE_TIMEOUT)));
 }
 
 #[cfg(test)]
@@ -122,6 +126,7 @@ mod tests {
     use tokio::time::sleep;
 
     use super::*;
+    use crate::scheduler::Scheduler;
 
     const CHUNK_BYTES: usize = 8 << 20;
     const CHUNK_COUNT: usize = 3;
@@ -151,7 +156,8 @@ mod tests {
             async { Ok::<_, Infallible>(Response::new(TimedBody::new(Body::from_stream(chunks)))) }
         });
         tokio::spawn(run_with_write_timeout(async {
-            Builder::new(StreamExecutor).serve_connection(TokioIo::new(server), service).await
+            let executor = StreamExecutor(Scheduler::start(None).place_connection());
+            Builder::new(executor).serve_connection(TokioIo::new(server), service).await
         }));
         (TokioIo::new(client), drops)
     }

@@ -1,6 +1,7 @@
 //! The elements around a message that change what its payments mean.
 
 use crate::xml::Element;
+use crate::{ReasonCode, StatusReason};
 
 /// What `AppHdr`, a network's own header, or the group header says about a message.
 #[derive(Default)]
@@ -21,6 +22,21 @@ impl<'a> Envelope<'a> {
         envelope
     }
 
+    /// Returns the outcome of a transaction whose id is not recorded. Unless it has the element
+    /// `id_name`, which outranks its other ids, a duplicate's original may be recorded under any id.
+    pub fn check_duplicate_flags(&self, has_id: bool, id_name: &str) -> Result<(), StatusReason> {
+        match self.duplicate_flag {
+            Some(flag) if !has_id => Err(ReasonCode::Duplication.with_detail(format!(
+                "{flag} is set and there is no {id_name}, so the original may have settled under \
+                 another id; this copy is not paid. Query the original with its own ids"
+            ))),
+            _ if self.is_copy => Err(ReasonCode::TransactionNotSupported.with_detail(
+                "CpyDplct marks the message as a copy for information, and no original is recorded",
+            )),
+            _ => Ok(()),
+        }
+    }
+
     fn visit_element(&mut self, element: &'a Element, message: &'a Element) {
         let text = element.get_text();
         let is_set = !text.is_empty() && text != "0" && !text.eq_ignore_ascii_case("false");
@@ -36,7 +52,9 @@ impl<'a> Envelope<'a> {
             }
             "BizPrcgDt" if is_set => self.processing_dates.push(element),
             _ if std::ptr::eq(element, message) => {
-                element.list_children("GrpHdr").for_each(|it| self.visit_element(it, message));
+                element
+                    .list_children("GrpHdr")
+                    .for_each(|element| self.visit_element(element, message));
             }
             _ => element.children.iter().for_each(|child| self.visit_element(child, message)),
         }

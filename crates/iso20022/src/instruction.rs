@@ -1,8 +1,9 @@
 //! A valid payment, and its comparison with what the ledger has recorded under its id.
 
-use zledger_types::{
-    Amount, Currency, PaymentDetails, Reference, Status, Transfer, TransferId, TransferRecord,
-};
+use std::collections::HashMap;
+
+use zledger_types::service::{Status, TransferRecord};
+use zledger_types::{Amount, Currency, PaymentDetails, Position, Reference, Transfer, TransferId};
 
 use crate::party::Party;
 use crate::terms::Terms;
@@ -20,8 +21,10 @@ pub struct Payment {
 /// A valid payment, before the directory is consulted.
 #[derive(Debug)]
 pub struct Instruction {
-    /// The ledger's id of the payment.
+    /// The ledger's id of the payment's first attempt.
     pub id: TransferId,
+    /// For a later attempt: its number, and the position of the first.
+    pub(crate) attempt: Option<(u8, Position)>,
     pub(crate) amount: Amount,
     pub(crate) currency: Currency,
     pub(crate) debtor: Party,
@@ -49,11 +52,11 @@ impl Payment {
             Err(reason) => (PaymentStatus::Rejected(reason), None, None),
             Ok(instruction) => {
                 let (route, record) = outcome.expect("a valid payment has an outcome");
-                let record = record.filter(|it| instruction.is_recorded_as(&it.transfer));
-                let status =
-                    instruction.get_status(record.as_ref().map(|it| (&it.transfer, it.status)));
+                let record = record.filter(|record| instruction.is_recorded_as(&record.transfer));
+                let status = instruction
+                    .get_status(record.as_ref().map(|record| (&record.transfer, record.status)));
                 let status = if record.is_some() { route.explain_status(status) } else { status };
-                (status, Some(instruction.id), record)
+                (status, Some(instruction.get_transfer_id()), record)
             }
         };
         TransactionReport {
@@ -73,6 +76,49 @@ impl Instruction {
         &self.details.end_to_end_id
     }
 
+    /// Returns the id of the selected attempt.
+    pub fn get_transfer_id(&self) -> TransferId {
+        self.attempt.map_or(self.id, |(number, _)| self.id.derive_attempt_id(number))
+    }
+
+    /// Selects attempt `number`, or another that none may follow, given the `records` of
+    /// [`TransferId::list_attempt_ids`]. The error is the number of a predecessor that is not recorded.
+    pub fn select_attempt(
+        &mut self,
+        number: u8,
+        records: &HashMap<TransferId, TransferRecord>,
+    ) -> Result<(), u8> {
+        // A region's rebuild restores an attempt that was credited, but not the rejected ones.
+        let recorded = self.id.list_attempt_ids().filter_map(|id| records.get(&id));
+        let last = recorded
+            .filter(|recorded| !recorded.permits_attempt())
+            .find_map(|record| record.transfer.get_attempt());
+        if let Some(last) = last
+            && (last.number == number || !records.contains_key(&self.id.derive_attempt_id(number)))
+        {
+            self.attempt = Some((last.number, last.first_position));
+            return Ok(());
+        }
+        for previous_number in 1..number {
+            let record = records.get(&self.get_transfer_id()).ok_or(previous_number)?;
+            if !self.start_next_attempt(record) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Selects the next attempt, if `record`, which has [`Self::get_transfer_id`], is this payment's
+    /// rejection for lack of funds. Returns whether it is.
+    fn start_next_attempt(&mut self, record: &TransferRecord) -> bool {
+        let is_permitted = record.permits_attempt() && self.is_recorded_as(&record.transfer);
+        if is_permitted {
+            let (number, first_position) = self.attempt.unwrap_or((1, record.position));
+            self.attempt = Some((number + 1, first_position));
+        }
+        is_permitted
+    }
+
     /// Returns the id under which release 0.1 recorded this payment, if that is not [`Self::id`].
     pub fn get_placeholder_id(&self) -> Option<TransferId> {
         self.placeholder_key.map(|(id, _)| id)
@@ -84,10 +130,10 @@ impl Instruction {
     }
 
     /// Rejects this duplicate if `original`, the record under [`Self::get_id_without_uetr`], has
-    /// moved the same amount.
+    /// moved the same amount, or a later attempt of it may have.
     pub fn reject_duplicate_of(&mut self, original: &TransferRecord) {
         let TransferRecord { transfer, status, .. } = original;
-        if matches!(status, Status::Settled | Status::Held)
+        if (matches!(status, Status::Settled | Status::Held) || original.permits_attempt())
             && (transfer.amount, transfer.currency) == (self.amount, self.currency)
         {
             self.duplicate_rejection = Some(ReasonCode::Duplication.with_detail(
@@ -104,9 +150,7 @@ impl Instruction {
 
     /// Returns whether the payment's dates and times give one result at both Unix times.
     pub fn has_same_schedule_at(&self, times_ms: [u64; 2]) -> bool {
-        let Ok(terms) = &self.terms else { return true };
-        let [first, second] = times_ms.map(|time_ms| terms.schedule.get_deadline_ms(time_ms));
-        first == second
+        self.terms.iter().all(|terms| terms.schedule.has_same_result_at(times_ms))
     }
 
     /// Returns this payment's status, given the transfer that the ledger has under its id.
@@ -122,9 +166,11 @@ impl Instruction {
     /// Returns whether `transfer` is the record of this payment, in the form of any version.
     pub fn is_recorded_as(&self, transfer: &Transfer) -> bool {
         let Some(payment) = transfer.get_payment() else { return false };
-        let key = (transfer.id, payment.digest);
+        let key = (transfer.get_first_id(), payment.digest);
         let has_digest = match transfer.reference.as_deref() {
-            Some(Reference::Payment(_)) => key == (self.id, self.details.digest),
+            Some(Reference::Payment(_) | Reference::Attempt(_)) => {
+                key == (self.id, self.details.digest)
+            }
             _ => key == (self.id, self.summary_digest) || Some(key) == self.placeholder_key,
         };
         has_digest && (transfer.amount, transfer.currency) == (self.amount, self.currency)
@@ -160,12 +206,15 @@ impl Instruction {
 /// then, and must not now.
 pub fn adopt_placeholder_record(payments: &mut [Payment], original: &Transfer) {
     let has_placeholder = |instruction: &&mut Result<Instruction, _>| {
-        instruction.as_ref().is_ok_and(|it| it.get_placeholder_id() == Some(original.id))
+        instruction
+            .as_ref()
+            .is_ok_and(|instruction| instruction.get_placeholder_id() == Some(original.id))
     };
     let instructions = payments.iter_mut().map(|payment| &mut payment.instruction);
     let mut instructions: Vec<_> = instructions.filter(has_placeholder).collect();
-    let is_original =
-        |it: &&mut Result<Instruction, _>| it.as_ref().is_ok_and(|it| it.is_recorded_as(original));
+    let is_original = |result: &&mut Result<Instruction, _>| {
+        result.as_ref().is_ok_and(|instruction| instruction.is_recorded_as(original))
+    };
     let Some(index) = instructions.iter().position(is_original) else { return };
     if let Ok(instruction) = instructions.remove(index) {
         instruction.id = original.id;

@@ -25,19 +25,18 @@ pub(crate) fn read_payments(
 ) -> Result<Vec<Payment>, StatusReason> {
     let header = message.require_element("GrpHdr")?;
     let transactions = list_transactions(message, "CdtTrfTxInf")?;
-    check_count(header, transactions.len())?;
+    check_count(header, transactions.len(), "CdtTrfTxInf")?;
     let amounts =
         transactions.iter().map(|transaction| transaction.require_element("IntrBkSttlmAmt"));
     check_totals(header, &amounts.collect::<Result<Vec<_>, _>>()?)?;
     let reader = PaymentReader {
         envelope,
         payment_type,
-        group_agents: [header.find_element("InstgAgt")?, header.find_element("InstdAgt")?],
+        group_agents: read_group_agents(header)?,
         group_date: read_id(header, "IntrBkSttlmDt")?,
         group_terms: Terms::read_group(header, envelope),
     };
-    reader.check_group_agents()?;
-    let all_ids = transactions.iter().map(|it| read_payment_ids(it));
+    let all_ids = transactions.iter().map(|element| read_payment_ids(element));
     let all_ids = all_ids.collect::<Result<Vec<_>, _>>()?;
     let transfer_ids = assign_transfer_ids(&all_ids, payment_type, message_id);
     let items = transactions.into_iter().zip(all_ids).zip(transfer_ids);
@@ -61,8 +60,9 @@ fn assign_transfer_ids(
     message_id: &str,
 ) -> Vec<TransferId> {
     let mut transfer_ids: Vec<_> =
-        all_ids.iter().map(|it| it.derive_transfer_id(payment_type)).collect();
-    let mut indexes: Vec<_> = (0..all_ids.len()).filter(|&it| transfer_ids[it].is_none()).collect();
+        all_ids.iter().map(|all_id| all_id.derive_transfer_id(payment_type)).collect();
+    let mut indexes: Vec<_> =
+        (0..all_ids.len()).filter(|&index| transfer_ids[index].is_none()).collect();
     indexes.sort_by_key(|&index| all_ids[index].transaction_id.is_some());
     let mut repeat_counts = HashMap::new();
     for index in indexes {
@@ -79,7 +79,7 @@ fn assign_transfer_ids(
 fn reject_repeats(payments: &mut [Payment]) {
     let mut used_ids = HashSet::new();
     for payment in payments {
-        if payment.instruction.as_ref().is_ok_and(|it| !used_ids.insert(it.id)) {
+        if payment.instruction.as_ref().is_ok_and(|instruction| !used_ids.insert(instruction.id)) {
             let name = if payment.ids.uetr.is_some() { "UETR" } else { "TxId" };
             let detail = format!("an earlier payment of this message has the same {name}");
             payment.instruction = Err(ReasonCode::Duplication.with_detail(detail));
@@ -101,20 +101,22 @@ pub(crate) fn list_transactions<'a>(
     }
 }
 
-fn check_count(header: &Element, count: usize) -> Result<(), StatusReason> {
+pub(crate) fn check_count(header: &Element, count: usize, name: &str) -> Result<(), StatusReason> {
     let stated = header.require_element("NbOfTxs")?.get_value()?;
     if stated.parse() == Ok(count) {
         return Ok(());
     }
-    let detail = format!("the message has {count} CdtTrfTxInf, but NbOfTxs is {stated:?}");
+    let detail = format!("the message has {count} {name}, but NbOfTxs is {stated:?}");
     Err(ReasonCode::InvalidNumberOfTransactions.with_detail(detail))
 }
 
-/// `CtrlSum` adds up the amounts regardless of currency. `TtlIntrBkSttlmAmt` also fixes it.
-fn check_totals(header: &Element, amounts: &[&Element]) -> Result<(), StatusReason> {
+/// `CtrlSum` adds up the amounts regardless of currency. The other totals also fix it.
+pub(crate) fn check_totals(header: &Element, amounts: &[&Element]) -> Result<(), StatusReason> {
     let read_units = |element: &Element| Decimal::parse(element.get_value().ok()?)?.to_sum_units();
     let sum = amounts.iter().try_fold(0_u128, |sum, amount| sum.checked_add(read_units(amount)?));
-    for (name, has_currency) in [("CtrlSum", false), ("TtlIntrBkSttlmAmt", true)] {
+    for (name, has_currency) in
+        [("CtrlSum", false), ("TtlIntrBkSttlmAmt", true), ("TtlRtrdIntrBkSttlmAmt", true)]
+    {
         let Some(total) = header.find_element(name)? else { continue };
         let detail = if sum.is_none() || read_units(total) != sum {
             format!("{name} is not the sum of IntrBkSttlmAmt: {:?}", total.get_text())
@@ -128,6 +130,18 @@ fn check_totals(header: &Element, amounts: &[&Element]) -> Result<(), StatusReas
     Ok(())
 }
 
+/// Returns `InstgAgt` and `InstdAgt`. Every transaction hashes them, so their size is limited.
+pub(crate) fn read_group_agents(header: &Element) -> Result<[Option<&Element>; 2], StatusReason> {
+    const MAX_AGENT_BYTES: usize = 4096;
+    let agents = [header.find_element("InstgAgt")?, header.find_element("InstdAgt")?];
+    let large_agent =
+        agents.into_iter().flatten().find(|agent| agent.compute_size() > MAX_AGENT_BYTES);
+    large_agent.map_or(Ok(agents), |agent| {
+        let detail = format!("GrpHdr/{} exceeds {MAX_AGENT_BYTES} bytes", agent.name);
+        Err(ReasonCode::InvalidFileFormat.with_detail(detail))
+    })
+}
+
 struct PaymentReader<'a> {
     envelope: &'a Envelope<'a>,
     payment_type: PaymentType,
@@ -139,16 +153,6 @@ struct PaymentReader<'a> {
 }
 
 impl PaymentReader<'_> {
-    /// Every transaction hashes the group's agents, so their size multiplies the work.
-    fn check_group_agents(&self) -> Result<(), StatusReason> {
-        const MAX_AGENT_BYTES: usize = 4096;
-        let mut agents = self.group_agents.into_iter().flatten();
-        agents.find(|agent| agent.compute_size() > MAX_AGENT_BYTES).map_or(Ok(()), |agent| {
-            let detail = format!("GrpHdr/{} exceeds {MAX_AGENT_BYTES} bytes", agent.name);
-            Err(ReasonCode::InvalidFileFormat.with_detail(detail))
-        })
-    }
-
     /// A structural error rejects the whole message, and an invalid amount only its payment.
     fn read_payment(
         &self,
@@ -175,18 +179,24 @@ impl PaymentReader<'_> {
         let instruction_id =
             ids.instruction_id.as_deref().filter(|_| !has_own_id && is_placeholder(&end_to_end_id));
         let accounts = self.group_terms.iter().flat_map(|terms| &terms.settlement_accounts);
-        let digest =
-            extend_digest(summary_digest, accounts.map(|it| it.id.as_str()).chain(instruction_id));
+        let digest = extend_digest(
+            summary_digest,
+            accounts.map(|account| account.id.as_str()).chain(instruction_id),
+        );
         let terms = self.group_terms.as_ref().map_err(Clone::clone);
         let amount = read_amount(transaction.require_element("IntrBkSttlmAmt")?);
         let instruction = amount.map(|(amount, currency)| Instruction {
             id,
+            attempt: None,
             amount,
             currency,
             debtor,
             creditor,
             terms: terms.and_then(|terms| terms.add_transaction(transaction)),
-            duplicate_rejection: self.check_duplicate_flags(has_own_id).err(),
+            duplicate_rejection: self
+                .envelope
+                .check_duplicate_flags(ids.uetr.is_some(), "UETR")
+                .err(),
             id_without_uetr: (self.envelope.duplicate_flag)
                 .and_then(|_| ids.derive_id_without_uetr(payment_type)),
             details: PaymentDetails {
@@ -202,19 +212,5 @@ impl PaymentReader<'_> {
             placeholder_key,
         });
         Ok(Payment { ids, instruction })
-    }
-
-    /// Without its own id, a payment's original may be recorded under any other `MsgId`.
-    fn check_duplicate_flags(&self, has_own_id: bool) -> Result<(), StatusReason> {
-        match self.envelope.duplicate_flag {
-            Some(flag) if !has_own_id => Err(ReasonCode::Duplication.with_detail(format!(
-                "{flag} is set, and without a UETR or TxId only MsgId identifies the original, which \
-                 may have settled; this copy is not paid. Query the original with its MsgId"
-            ))),
-            _ if self.envelope.is_copy => Err(ReasonCode::TransactionNotSupported.with_detail(
-                "CpyDplct marks the message as a copy for information, and no original is recorded",
-            )),
-            _ => Ok(()),
-        }
     }
 }

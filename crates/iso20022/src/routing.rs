@@ -6,8 +6,8 @@
 //! It is recorded as a transfer to the *null account*, `REGION:0:0`, which no bank can open.
 
 use zledger_types::{
-    AccountId, BankId, Directory, Genesis, PaymentDetails, ProtocolVersion, Reference, RegionId,
-    Transfer,
+    AccountId, AttemptDetails, BankId, Directory, Genesis, PaymentDetails, ProtocolVersion,
+    Reference, RegionId, Transfer,
 };
 
 use crate::party::{NamedAccount, Party};
@@ -104,7 +104,7 @@ impl<'a> Router<'a> {
         let [mut debit_names, mut credit_names] = [&terms.debit_accounts, &terms.credit_accounts]
             .map(|names| {
                 Vec::from_iter(
-                    names.iter().filter(|it| it.has_ledger_notation(self.context.genesis)),
+                    names.iter().filter(|name| name.has_ledger_notation(self.context.genesis)),
                 )
             });
         for name in &terms.settlement_accounts {
@@ -179,7 +179,7 @@ impl<'a> Router<'a> {
                 return Err(code.with_detail(detail));
             }
             let expected = instruction.currency.code();
-            if let Some(actual) = currency.as_ref().filter(|&it| it != expected) {
+            if let Some(actual) = currency.as_ref().filter(|&currency| currency != expected) {
                 let detail =
                     format!("{element_name}/Ccy is {actual:?}, but the amount is in {expected}");
                 return Err(ReasonCode::NotAllowedCurrency.with_detail(detail));
@@ -229,16 +229,24 @@ impl Route {
     /// accounts, and `has_debit_account` lets the record tell them apart.
     pub fn create_transfer(&self, instruction: &Instruction, has_debit_account: bool) -> Transfer {
         let credit_account = (self.credit_account.as_ref().map_err(|reason| reason.code))
-            .and_then(|&it| has_debit_account.then_some(it).ok_or(INVALID_DEBIT));
+            .and_then(|&account| has_debit_account.then_some(account).ok_or(INVALID_DEBIT));
         let null_account = create_zero_account(self.debit_account.region(), BankId::TREASURY);
         let rejection_code = credit_account.err().map(|code| code.as_str().to_owned());
         let payment = PaymentDetails { rejection_code, ..instruction.details.clone() };
-        let reference = match self.version < ProtocolVersion::V2 {
-            true => Reference::Text(instruction.format_summary(payment).into()),
-            false => Reference::Payment(payment.into()),
+        let reference = match instruction.attempt {
+            Some((number, first_position)) => {
+                let first_id = instruction.id;
+                Reference::Attempt(
+                    AttemptDetails { first_id, first_position, number, payment }.into(),
+                )
+            }
+            None if self.version < ProtocolVersion::V2 => {
+                Reference::Text(instruction.format_summary(payment).into())
+            }
+            None => Reference::Payment(payment.into()),
         };
         Transfer {
-            id: instruction.id,
+            id: instruction.get_transfer_id(),
             debit_account: self.debit_account,
             credit_account: credit_account.unwrap_or(null_account),
             amount: instruction.amount,

@@ -10,6 +10,7 @@ use crate::xml::Element;
 use crate::{ReasonCode, StatusReason};
 
 const DAY_MS: i64 = 86_400_000;
+const MAX_OFFSET_MS: i64 = 14 * 3_600_000;
 const START_TIME_NAME: &str = "FrTm";
 const TIME_NAMES: [&str; 4] = [START_TIME_NAME, "RjctTm", "TillTm", "CLSTm"];
 
@@ -27,6 +28,8 @@ struct LocalTime {
 pub(crate) struct Schedule {
     /// The UTC offset of `CreDtTm`.
     sender_offset_ms: Option<i64>,
+    /// `CreDtTm` in local time, which the sender's clock has therefore reached.
+    creation_local_ms: Option<i64>,
     /// The dates before which the payment must not settle.
     start_dates: Vec<LocalTime>,
     /// The date to which `times` refer.
@@ -41,9 +44,10 @@ impl Schedule {
         header: &Element,
         processing_dates: &[&Element],
     ) -> Result<Self, StatusReason> {
-        let creation_time = header.find_text("CreDtTm")?;
-        let sender_offset_ms = creation_time.and_then(|text| split_offset(text).1);
-        let mut schedule = Self { sender_offset_ms, ..Self::default() };
+        let (local_text, sender_offset_ms) =
+            split_offset(header.find_text("CreDtTm")?.unwrap_or(""));
+        let creation_local_ms = parse_date_time(local_text);
+        let mut schedule = Self { sender_offset_ms, creation_local_ms, ..Self::default() };
         let dates = processing_dates.iter().map(|element| {
             let time = parse_time("BizPrcgDt", element.get_value()?, parse_date_time)?;
             Ok(LocalTime { local_ms: get_midnight_ms(time.local_ms), ..time })
@@ -60,7 +64,8 @@ impl Schedule {
             self.start_dates.extend(self.settlement_date);
         }
         if let Some(request) = parent.find_element("SttlmTmReq")? {
-            let is_known = request.children.iter().all(|it| TIME_NAMES.contains(&it.name.as_str()));
+            let is_known =
+                request.children.iter().all(|element| TIME_NAMES.contains(&element.name.as_str()));
             if !is_known || !request.get_text().is_empty() {
                 let detail = format!("SttlmTmReq may contain only {}", TIME_NAMES.join(", "));
                 return Err(ReasonCode::InvalidFileFormat.with_detail(detail));
@@ -82,14 +87,19 @@ impl Schedule {
         self.start_dates.is_empty() && self.times.is_empty() && self.expiry_times.is_empty()
     }
 
+    /// Returns whether [`Self::get_deadline_ms`] has one result at both Unix times.
+    pub fn has_same_result_at(&self, times_ms: [u64; 2]) -> bool {
+        let [first, second] = times_ms.map(|time_ms| self.get_deadline_ms(time_ms));
+        first == second
+    }
+
     /// Returns the deadline of a payment that may settle at the Unix time `now_ms`.
     pub fn get_deadline_ms(&self, now_ms: u64) -> Result<Option<u64>, StatusReason> {
         let now_ms = now_ms as i64;
         let date_offset_ms = self.settlement_date.and_then(|date| date.offset_ms);
         let time_offset_ms = self.times.iter().find_map(|time| time.offset_ms);
-        let default_offset_ms =
-            date_offset_ms.or(time_offset_ms).or(self.sender_offset_ms).unwrap_or(0);
-        let get_offset_ms = |time: &LocalTime| time.offset_ms.unwrap_or(default_offset_ms);
+        let default_offset_ms = date_offset_ms.or(time_offset_ms).or(self.sender_offset_ms);
+        let get_offset_ms = |time: &LocalTime| time.offset_ms.or(default_offset_ms).unwrap_or(0);
         let resolve_date = |time: &LocalTime| (time.local_ms - get_offset_ms(time), time.name);
         let resolve_time = |time: &LocalTime| {
             let today_ms = get_midnight_ms(now_ms + get_offset_ms(time));
@@ -99,7 +109,12 @@ impl Schedule {
         let times = self.times.iter().map(resolve_time);
         let start_times = times.clone().filter(|&(_, name)| name == START_TIME_NAME);
         let start = start_times.chain(self.start_dates.iter().map(resolve_date)).max();
-        if let Some((start_ms, name)) = start.filter(|&(start_ms, _)| start_ms > now_ms) {
+        // Without any offset, `CreDtTm` shows how far east of UTC the sender is at least.
+        let is_local = default_offset_ms.is_none()
+            && self.start_dates.iter().all(|date| date.offset_ms.is_none());
+        let local_ms = self.creation_local_ms.filter(|_| is_local).unwrap_or(now_ms);
+        let reached_ms = local_ms.clamp(now_ms, now_ms + MAX_OFFSET_MS);
+        if let Some((start_ms, name)) = start.filter(|&(start_ms, _)| start_ms > reached_ms) {
             return Err(ReasonCode::FutureDateNotSupported.with_detail(format!(
                 "{name} begins at {}, and the ledger settles on arrival; send the payment then, \
                  with a new id",
@@ -139,10 +154,9 @@ fn parse_time(
 
 /// Separates a final `Z` or `+HH:MM`. Any other suffix stays, and makes the rest invalid.
 fn split_offset(text: &str) -> (&str, Option<i64>) {
-    const MAX_OFFSET_MS: i64 = 14 * 3_600_000;
     let split_numeric = || {
         let (rest, suffix) = text.split_at_checked(text.len().checked_sub("+HH:MM".len())?)?;
-        let sign = [('+', 1), ('-', -1)].into_iter().find(|it| suffix.starts_with(it.0))?.1;
+        let sign = [('+', 1), ('-', -1)].into_iter().find(|sign| suffix.starts_with(sign.0))?.1;
         let offset_ms = convert_time_of_day(Time::strptime("%H:%M", &suffix[1..]).ok()?);
         (offset_ms <= MAX_OFFSET_MS).then_some((rest, Some(sign * offset_ms)))
     };

@@ -1,93 +1,161 @@
 //! The account statement, camt.053.001.08, written one entry at a time.
 //!
 //! A hold is booked as a debit and its refund as a separate credit, so no entry is pending.
-//! `TxsSummry` would precede the entries, whose totals are known only after them, so the totals are
-//! in `AddtlStmtInf`.
 
-use jiff::Timestamp;
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use jiff::civil::{Date, date};
+use jiff::tz::TimeZone;
+use jiff::{SignedDuration, Timestamp};
 use uuid::Uuid;
 use zledger_api::{
     Direction, EntryKind, Reason, StatementEncoder, StatementEntry, StatementLine,
     StatementSummary, StatementTotals,
 };
 
-use crate::identification::{hash_ids, is_uetr};
+use crate::identification::{hash_ids, is_bic, is_uetr};
 use crate::xml::XmlWriter;
-use crate::{CONTENT_TYPE, ReasonCode};
+use crate::{CONTENT_TYPE, ReasonCode, get_day_bounds};
 
 const MAX_ACCOUNT_ID_LENGTH: usize = 34;
 
+/// The most entries and open holds of a statement that has `TxsSummry`, which precedes the entries
+/// and so costs one more pass over them before the first byte.
+pub const MAX_SUMMARIZED_ITEM_COUNT: usize = 100_000;
+
+/// What a camt.053 has besides the lines of its statement.
+pub struct StatementContext {
+    /// Dates a statement whose period has not ended. A closed statement is dated by the end of its
+    /// period, so that it is identical whenever it is pulled.
+    pub request_time: Timestamp,
+    /// Determines every date.
+    pub time_zone: TimeZone,
+    /// See [`select_bics`].
+    pub bics: HashMap<u16, String>,
+    /// Absent above [`MAX_SUMMARIZED_ITEM_COUNT`].
+    pub totals: Option<StatementTotals>,
+}
+
 /// Encodes one statement in constant memory.
 pub struct Camt053Encoder {
-    request_time: Timestamp,
+    context: Arc<StatementContext>,
     /// The lines after the summary need these parts of it.
+    account: String,
     currency: String,
     is_closed: bool,
 }
 
+/// Returns one BIC for each bank among the directory's `identifiers`, a head office's if it has one.
+pub fn select_bics(identifiers: impl Iterator<Item = (u16, String)>) -> HashMap<u16, String> {
+    let mut bics = Vec::from_iter(identifiers.filter(|(_, identifier)| is_bic(identifier)));
+    bics.sort_by_cached_key(|(_, bic)| (!bic.ends_with("XXX"), bic.clone()));
+    bics.into_iter().rev().collect()
+}
+
+impl StatementContext {
+    fn get_date(&self, time: Timestamp) -> Date {
+        self.time_zone.to_datetime(time).date()
+    }
+
+    fn format_time(&self, time: Timestamp) -> String {
+        time.display_with_offset(self.time_zone.to_offset(time)).to_string()
+    }
+
+    /// Returns the number of days since 1970, if the period is exactly one business day.
+    fn get_day_number(&self, summary: &StatementSummary) -> Option<i32> {
+        let (period, day) = ([summary.from?, summary.to?], self.get_date(summary.from?));
+        let is_whole_day = get_day_bounds(day, &self.time_zone).ok()? == period;
+        is_whole_day.then(|| (day - date(1970, 1, 1)).get_days())
+    }
+
+    fn find_bic(&self, account: &str) -> Option<&str> {
+        self.bics.get(&account.split(':').nth(1)?.parse().ok()?).map(String::as_str)
+    }
+}
+
 impl Camt053Encoder {
-    /// `request_time` dates a statement whose period has not ended. A closed statement is dated by
-    /// the end of its period, so that it is identical whenever it is pulled.
-    pub fn new(request_time: Timestamp) -> Self {
-        Self { request_time, currency: String::new(), is_closed: false }
+    /// Starts a statement, or one of its pages.
+    pub fn new(context: Arc<StatementContext>) -> Self {
+        Self { context, account: String::new(), currency: String::new(), is_closed: false }
     }
 
     fn write_summary(&mut self, writer: &mut XmlWriter<'_>, summary: &StatementSummary) {
+        self.account = summary.account.to_string();
         (self.currency, self.is_closed) = (summary.currency.to_string(), summary.is_closed);
-        let start = summary.from.unwrap_or(Timestamp::UNIX_EPOCH);
+        let (context, start) = (&*self.context, summary.from.unwrap_or(Timestamp::UNIX_EPOCH));
         // An importer books a closing balance as final, and reads no free text that says otherwise.
         let (closing_code, end) = match summary.to.filter(|_| summary.is_closed) {
-            Some(end) => ("CLBD", end.to_string()),
+            Some(end) => ("CLBD", end),
             None => {
-                let end =
-                    self.request_time.clamp(start, summary.to.unwrap_or(Timestamp::MAX).max(start));
-                ("ITBD", format!("{end:.3}"))
+                let latest_end = summary.to.unwrap_or(Timestamp::MAX).max(start);
+                ("ITBD", context.request_time.clamp(start, latest_end))
             }
         };
-        let start = start.to_string();
         let direction = summary.direction.map_or("", get_indicator);
-        let id = hash_ids(&["camt.053", &summary.account, &start, &end, direction]);
+        let id = hash_ids(&[
+            "camt.053",
+            &summary.account,
+            &start.to_string(),
+            &end.to_string(),
+            direction,
+        ]);
         let id = Uuid::from(id).simple().to_string();
         writer.open_document("camt.053.001.08");
         writer.open("BkToCstmrStmt");
         writer.write_element("GrpHdr", |writer| {
             writer.write_text("MsgId", &id);
-            writer.write_text("CreDtTm", &end);
+            writer.write_text("CreDtTm", &context.format_time(end));
         });
         writer.open("Stmt");
         writer.write_text("Id", &id);
+        // An importer would take the day's complete statement for a duplicate of a partial one.
+        let is_complete = summary.is_closed && summary.direction.is_none();
+        if let Some(number) = context.get_day_number(summary).filter(|_| is_complete) {
+            writer.write_text("ElctrncSeqNb", &number.to_string());
+            writer.write_text("LglSeqNb", &number.to_string());
+        }
         writer.write_element("FrToDt", |writer| {
-            writer.write_text("FrDtTm", &start);
-            writer.write_text("ToDtTm", &end);
+            writer.write_text("FrDtTm", &context.format_time(start));
+            writer.write_text("ToDtTm", &context.format_time(end));
         });
         writer.write_element("Acct", |writer| {
             write_account_id(writer, &summary.account);
             writer.write_text("Ccy", &self.currency);
         });
-        let opening = ("OPBD", &summary.opening_balance, &start);
-        for (code, amount, time) in [opening, (closing_code, &summary.closing_balance, &end)] {
+        let opening = ("OPBD", &summary.opening_balance, start);
+        // The end is exclusive, so a period that ends at midnight closes on the day before.
+        let last_time = (end - SignedDuration::from_nanos(1)).max(start);
+        for (code, amount, time) in [opening, (closing_code, &summary.closing_balance, last_time)] {
             writer.end_line();
             writer.write_element("Bal", |writer| {
                 writer.write_text("Tp/CdOrPrtry/Cd", code);
                 writer.write_amount("Amt", amount, &self.currency);
                 writer.write_text("CdtDbtInd", "CRDT");
-                writer.write_text("Dt/DtTm", time);
+                writer.write_text("Dt/Dt", &context.get_date(time).to_string());
+            });
+        }
+        if let Some(totals) = &context.totals {
+            writer.end_line();
+            writer.write_element("TxsSummry", |writer| {
+                write_tallies(writer, totals, summary.direction)
             });
         }
     }
 
     fn write_entry(&self, writer: &mut XmlWriter<'_>, entry: &StatementEntry) {
-        let (time, position) = (entry.time.to_string(), &entry.position);
+        let date = self.context.get_date(entry.time).to_string();
         writer.write_text("NtryRef", &entry.number.to_string());
         writer.write_amount("Amt", &entry.amount, &self.currency);
         writer.write_text("CdtDbtInd", get_indicator(entry.direction));
         writer.write_optional_text("RvslInd", (entry.kind == EntryKind::Refund).then_some("true"));
         writer.write_text("Sts/Cd", "BOOK");
-        writer.write_text("BookgDt/DtTm", &time);
-        writer.write_text("ValDt/DtTm", &time);
-        writer.write_text("AcctSvcrRef", &format!("{}-{}", position.height, position.index));
+        writer.write_text("BookgDt/Dt", &date);
+        writer.write_text("ValDt/Dt", &date);
+        writer.write_text("AcctSvcrRef", &format_entry_reference(&self.account, entry));
         writer.write_text("BkTxCd/Prtry/Cd", get_transaction_code(entry.kind));
-        writer.write_element("NtryDtls/TxDtls", |writer| write_details(writer, entry));
+        writer
+            .write_element("NtryDtls/TxDtls", |writer| write_details(writer, entry, &self.context));
     }
 
     fn write_totals(&self, writer: &mut XmlWriter<'_>, totals: &StatementTotals) {
@@ -96,8 +164,9 @@ impl Camt053Encoder {
             ("debits", &totals.debits),
             ("open holds", &totals.open_holds),
         ];
-        let tallies = tallies
-            .map(|(name, it)| format!("{name}: {} for {} {}", it.count, it.amount, self.currency));
+        let tallies = tallies.map(|(name, tally)| {
+            format!("{name}: {} for {} {}", tally.count, tally.amount, self.currency)
+        });
         let period = if self.is_closed { "closed" } else { "not closed" };
         writer
             .write_text("AddtlStmtInf", &format!("{}; the period is {period}", tallies.join("; ")));
@@ -124,33 +193,88 @@ impl StatementEncoder for Camt053Encoder {
     }
 }
 
-fn write_details(writer: &mut XmlWriter<'_>, entry: &StatementEntry) {
+/// Writes the counts and sums of the entries that a statement with the filter `direction` lists.
+fn write_tallies(
+    writer: &mut XmlWriter<'_>,
+    totals: &StatementTotals,
+    direction: Option<Direction>,
+) {
+    let tallies = [
+        (Direction::Credit, "TtlCdtNtries", &totals.credits),
+        (Direction::Debit, "TtlDbtNtries", &totals.debits),
+    ];
+    let tallies =
+        tallies.into_iter().filter(|tally| direction.is_none_or(|listed| listed == tally.0));
+    let count: u64 = tallies.clone().map(|(_, _, tally)| tally.count).sum();
+    writer.write_text("TtlNtries/NbOfNtries", &count.to_string());
+    for (_, name, tally) in tallies {
+        writer.write_element(name, |writer| {
+            writer.write_text("NbOfNtries", &tally.count.to_string());
+            writer.write_text("Sum", &tally.amount);
+        });
+    }
+}
+
+/// Returns a reference that is unique for the account, and the same in every statement.
+fn format_entry_reference(account: &str, entry: &StatementEntry) -> String {
+    let position = format!("{}-{}", entry.position.height, entry.position.index);
+    if entry.kind != EntryKind::Issuance {
+        return position;
+    }
+    // The items of a bulk issuance share their event, but each has another account or balance.
+    let digest = Uuid::from(hash_ids(&[account, &entry.balance])).simple().to_string();
+    format!("{position}-{}", &digest[..12])
+}
+
+fn write_details(writer: &mut XmlWriter<'_>, entry: &StatementEntry, context: &StatementContext) {
+    let mut buffer = Uuid::encode_buffer();
+    let id = &*entry.id.simple().encode_lower(&mut buffer);
     let text = entry.reference.as_deref().filter(|text| !text.is_empty());
     let payment = entry.iso20022.as_ref();
     writer.write_element("Refs", |writer| {
-        writer.write_optional_text("InstrId", payment.and_then(|it| it.instruction_id.as_deref()));
-        writer
-            .write_optional_text("EndToEndId", payment.and_then(|it| it.end_to_end_id.as_deref()));
-        let uetr = payment.map_or(entry.counterparty.as_ref().and(Some(entry.id)), |it| it.uetr);
+        writer.write_optional_text(
+            "InstrId",
+            payment.and_then(|payment| payment.instruction_id.as_deref()),
+        );
+        writer.write_optional_text(
+            "EndToEndId",
+            payment.and_then(|payment| payment.end_to_end_id.as_deref()),
+        );
+        let payment_id = entry.return_of.as_ref().map_or(entry.id, |link| link.original_id);
+        let uetr = payment
+            .map_or(entry.counterparty.as_ref().and(Some(payment_id)), |payment| payment.uetr);
         writer.write_optional_text("UETR", uetr.filter(is_uetr).map(String::from).as_deref());
-        writer.write_optional_text("TxId", payment.and_then(|it| it.transaction_id.as_deref()));
-        writer.write_text("ClrSysRef", entry.id.simple().encode_lower(&mut Uuid::encode_buffer()));
+        writer.write_text(
+            "TxId",
+            payment.and_then(|payment| payment.transaction_id.as_deref()).unwrap_or(id),
+        );
+        writer.write_text("ClrSysRef", id);
     });
     if let Some(account) = &entry.counterparty {
-        let path = match entry.kind {
-            EntryKind::Credit => "RltdPties/DbtrAcct",
-            _ => "RltdPties/CdtrAcct",
+        let (account_path, agent_path) = match entry.kind {
+            EntryKind::Credit => ("RltdPties/DbtrAcct", "RltdAgts/DbtrAgt/FinInstnId/BICFI"),
+            _ => ("RltdPties/CdtrAcct", "RltdAgts/CdtrAgt/FinInstnId/BICFI"),
         };
-        writer.write_element(path, |writer| write_account_id(writer, account));
+        writer.write_element(account_path, |writer| write_account_id(writer, account));
+        writer.write_optional_text(agent_path, context.find_bic(account));
     }
     writer.write_optional_text("RmtInf/Ustrd", text);
-    if let Some(time) = entry.original_time {
-        writer.write_text("RltdDts/AccptncDtTm", &time.to_string());
-    }
+    writer.write_element("RltdDts", |writer| {
+        if let Some(time) = entry.original_time {
+            writer.write_text("AccptncDtTm", &time.to_string());
+        }
+        writer.write_text("TxDtTm", &entry.time.to_string());
+    });
     if let Some(reason) = entry.reason {
         writer.write_element("RtrInf", |writer| {
             writer.write_text("Rsn/Cd", get_return_code(reason).as_str());
             writer.write_text("AddtlInf", &reason.to_string());
+        });
+    } else if let Some(link) = &entry.return_of {
+        writer.write_element("RtrInf", |writer| {
+            writer.write_optional_text("Rsn/Cd", link.reason_code.as_deref());
+            let (return_id, original_id) = (&link.return_id, link.original_id.simple());
+            writer.write_text("AddtlInf", &format!("return {return_id} of {original_id}"));
         });
     }
 }
@@ -188,8 +312,9 @@ fn get_return_code(reason: Reason) -> ReasonCode {
     match reason {
         Reason::AccountNotFound => ReasonCode::InvalidCreditorAccountNumber,
         Reason::AccountClosed => ReasonCode::ClosedAccountNumber,
-        Reason::AccountFrozen => ReasonCode::BlockedAccount,
+        Reason::AccountFrozen | Reason::BankSuspended => ReasonCode::BlockedAccount,
         Reason::CurrencyMismatch => ReasonCode::NotAllowedCurrency,
+        Reason::Cancelled => ReasonCode::FollowingCancellationRequest,
         _ => ReasonCode::Narrative,
     }
 }

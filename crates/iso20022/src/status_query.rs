@@ -4,9 +4,8 @@
 //! region, or recorded under an id that the query omits.
 
 use uuid::Uuid;
-use zledger_types::{
-    Amount, BankId, Currency, Genesis, PaymentType, Transfer, TransferId, TransferRecord,
-};
+use zledger_types::service::TransferRecord;
+use zledger_types::{Amount, BankId, Currency, Genesis, PaymentType, Transfer, TransferId};
 
 use crate::amount::read_amount;
 use crate::identification::{derive_fallback_id, is_placeholder, read_id};
@@ -20,14 +19,16 @@ use crate::{
 /// One `TxInf`.
 #[derive(Debug, Default)]
 pub struct StatusQuery {
-    ids: PaymentIds,
-    original: Option<MessageHeader>,
+    pub(crate) ids: PaymentIds,
+    pub(crate) original: Option<MessageHeader>,
     /// Each id that the payment can have. Empty if the query gives too little to derive one.
     candidate_ids: Vec<TransferId>,
     /// Ids that exist only if several payments match the query.
     repeat_ids: Vec<TransferId>,
-    /// These are from `OrgnlTxRef`.
-    amount: Option<(Amount, Currency)>,
+    /// The ledger's own id of the payment, if the query has it.
+    reference_id: Option<TransferId>,
+    /// These are from `OrgnlTxRef`, and for a cancellation from `OrgnlIntrBkSttlmAmt`.
+    amounts: Vec<(Amount, Currency)>,
     debit_accounts: Vec<NamedAccount>,
     credit_accounts: Vec<NamedAccount>,
 }
@@ -36,6 +37,13 @@ impl StatusQuery {
     /// Iterates over the ids to look up, of which there are at most 6.
     pub fn list_transfer_ids(&self) -> impl Iterator<Item = TransferId> {
         self.candidate_ids.iter().chain(&self.repeat_ids).copied()
+    }
+
+    /// Returns whether `id` is that of any attempt of a payment that the query can mean.
+    pub(crate) fn can_name(&self, id: TransferId) -> bool {
+        self.list_transfer_ids()
+            .flat_map(TransferId::list_attempt_ids)
+            .any(|transfer_id| transfer_id == id)
     }
 
     /// Returns whether `transfer`, which has one of the ids, agrees with the rest of the query.
@@ -47,14 +55,17 @@ impl StatusQuery {
     /// payment with that id, such as one that was rejected as a duplicate.
     fn find_mismatch(&self, transfer: &Transfer, genesis: &Genesis) -> Option<&'static str> {
         let payment = transfer.get_payment();
-        let recorded_id = payment.as_ref().map(|it| it.end_to_end_id.as_str());
+        let recorded_id = payment.as_ref().map(|payment| payment.end_to_end_id.as_str());
         let ids = self.ids.end_to_end_id.as_deref().zip(recorded_id);
         if ids.is_some_and(|(id, recorded)| {
             id != recorded && !is_placeholder(id) && !recorded.is_empty()
         }) {
             return Some("OrgnlEndToEndId");
         }
-        if self.amount.is_some_and(|amount| amount != (transfer.amount, transfer.currency)) {
+        if self.reference_id.is_some_and(|id| id != transfer.id && id != transfer.get_first_id()) {
+            return Some("ClrSysRef");
+        }
+        if self.amounts.iter().any(|&amount| amount != (transfer.amount, transfer.currency)) {
             return Some("IntrBkSttlmAmt");
         }
         // A payment that was rejected for its message is not recorded with its accounts.
@@ -63,8 +74,9 @@ impl StatusQuery {
         }
         let debit_names = self.debit_accounts.iter().map(|name| (name, transfer.debit_account));
         let credit_names = self.credit_accounts.iter().map(|name| (name, transfer.credit_account));
-        let mut names =
-            debit_names.chain(credit_names).filter(|(it, _)| it.has_ledger_notation(genesis));
+        let mut names = debit_names
+            .chain(credit_names)
+            .filter(|(account, _)| account.has_ledger_notation(genesis));
         let mismatch = names.find(|(name, account)| name.id != genesis.format_account_id(*account));
         mismatch.map(|(name, _)| name.element_name)
     }
@@ -88,23 +100,26 @@ impl StatusQuery {
             original: self.original,
             transfer_id: record.map(|record| record.transfer.id),
             status,
-            is_received: record.is_some_and(|it| it.transfer.debit_account.bank() != bank),
+            is_received: record.is_some_and(|record| record.transfer.debit_account.bank() != bank),
             record: record.cloned(),
         }
     }
 
-    fn select_record<'a>(
+    pub(crate) fn select_record<'a>(
         &self,
         records: &[&'a TransferRecord],
         genesis: &Genesis,
     ) -> Result<&'a TransferRecord, StatusReason> {
-        let has_repeat = records.iter().any(|it| self.repeat_ids.contains(&it.transfer.id));
-        let matches = records.iter().filter(|it| self.is_match(&it.transfer, genesis));
-        let mismatch = records.first().and_then(|it| self.find_mismatch(&it.transfer, genesis));
+        let has_repeat =
+            records.iter().any(|record| self.repeat_ids.contains(&record.transfer.get_first_id()));
+        let matches = records.iter().filter(|record| self.is_match(&record.transfer, genesis));
+        let mismatch =
+            records.first().and_then(|record| self.find_mismatch(&record.transfer, genesis));
         let detail = match (&matches.collect::<Vec<_>>()[..], mismatch) {
             ([record], _) if !has_repeat => return Ok(record),
             ([], None) if self.candidate_ids.is_empty() => {
-                "a TxInf needs OrgnlUETR, OrgnlTxId, ClrSysRef, or OrgnlEndToEndId with OrgnlGrpInf"
+                "a TxInf needs OrgnlUETR, OrgnlTxId, ClrSysRef, or OrgnlEndToEndId with OrgnlGrpInf; \
+                 only ClrSysRef names a return"
             }
             ([], None) => {
                 let detail = "this region has no payment with these ids; resending it is safe";
@@ -119,13 +134,16 @@ impl StatusQuery {
     }
 
     /// Adds what `transaction` says about the payment besides its own ids.
-    fn add_details(mut self, transaction: &Element) -> Result<Self, StatusReason> {
+    fn add_details(mut self, transaction: &Element, id_name: &str) -> Result<Self, StatusReason> {
+        let id = transaction.find_text(id_name)?.and_then(|id| id.parse::<Uuid>().ok());
+        self.reference_id = id.map(TransferId::from);
         if self.candidate_ids.is_empty() {
-            let id = transaction.find_text("ClrSysRef")?.and_then(|id| id.parse::<Uuid>().ok());
-            self.candidate_ids.extend(id.map(TransferId::from));
+            self.candidate_ids.extend(self.reference_id);
+        }
+        for path in ["OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"] {
+            self.amounts.extend(transaction.find_element(path)?.map(read_amount).transpose()?);
         }
         if let Some(reference) = transaction.find_element("OrgnlTxRef")? {
-            self.amount = reference.find_element("IntrBkSttlmAmt")?.map(read_amount).transpose()?;
             self.debit_accounts = NamedAccount::read(reference, "DbtrAcct")?;
             self.credit_accounts = NamedAccount::read(reference, "CdtrAcct")?;
         }
@@ -143,24 +161,36 @@ pub(crate) fn read_status_queries(message: &Element) -> Result<Vec<StatusQuery>,
         return Ok(groups.into_iter().map(create).collect());
     }
     let default_group = groups.first().filter(|_| groups.len() == 1);
-    let read_query = |transaction: &Element| {
-        let group = transaction.find_element("OrgnlGrpInf")?.map(read_group).transpose()?;
-        let ids = PaymentIds::read(transaction, "Orgnl")?;
-        create_query(ids, group.or_else(|| default_group.cloned())).add_details(transaction)
-    };
-    list_transactions(message, "TxInf")?.into_iter().map(read_query).collect()
+    let transactions = list_transactions(message, "TxInf")?.into_iter();
+    transactions.map(|element| read_query(element, default_group.cloned(), "ClrSysRef")).collect()
 }
 
-fn read_group(group: &Element) -> Result<MessageHeader, StatusReason> {
+/// Reads a `TxInf`, whose child `id_name` has the ledger's transfer id.
+pub(crate) fn read_query(
+    transaction: &Element,
+    default_group: Option<MessageHeader>,
+    id_name: &str,
+) -> Result<StatusQuery, StatusReason> {
+    let group = transaction.find_element("OrgnlGrpInf")?.map(read_group).transpose()?;
+    let ids = PaymentIds::read(transaction, "Orgnl")?;
+    create_query(ids, group.or(default_group)).add_details(transaction, id_name)
+}
+
+pub(crate) fn read_group(group: &Element) -> Result<MessageHeader, StatusReason> {
     let require_id = |name| read_id(group, name)?.ok_or_else(|| group.describe_absence(name));
     Ok(MessageHeader { id: require_id("OrgnlMsgId")?, name: require_id("OrgnlMsgNmId")? })
 }
 
 fn create_query(ids: PaymentIds, original: Option<MessageHeader>) -> StatusQuery {
     let name = original.as_ref().map_or("", |original| &original.name);
-    let named_type = PaymentType::ALL.into_iter().find(|it| name.starts_with(it.as_str()));
+    // The ids in a pacs.004 are its original's, so only `ClrSysRef` names a return.
+    let mut types = PaymentType::ALL.into_iter().chain([PaymentType::Return]);
+    let named_type = types.find(|payment_type| name.starts_with(payment_type.as_str()));
     let (mut candidate_ids, mut repeat_ids) = (Vec::new(), Vec::new());
-    for payment_type in PaymentType::ALL.into_iter().filter(|&it| named_type.unwrap_or(it) == it) {
+    for payment_type in PaymentType::ALL
+        .into_iter()
+        .filter(|&payment_type| named_type.unwrap_or(payment_type) == payment_type)
+    {
         match (ids.derive_transfer_id(payment_type), &original, &ids.end_to_end_id) {
             (Some(id), ..) => candidate_ids.push(id),
             (None, Some(original), Some(end_to_end_id)) => {

@@ -1,4 +1,4 @@
-//! What a client reads from a pacs.002, and its comparison with the evidence in it.
+//! What a client reads from a pacs.002 or camt.029, and its comparison with the evidence in it.
 
 use std::collections::HashSet;
 
@@ -7,15 +7,41 @@ use zledger_api::{self as api, OutcomeStatus};
 use zledger_types::Transfer;
 
 use crate::report::get_group_status;
+use crate::resolution::get_resolution_status;
 use crate::xml::{Element, parse_document};
 use crate::{Body, MessageError, ReasonCode, StatusReason, parse_message};
 
 /// The rejections that can follow from a message alone, and so have no record.
-const UNRECORDED_CODES: [&str; 6] = ["AM01", "AM02", "AM05", "AM11", "AM12", "FF01"];
+const UNRECORDED_CODES: [&str; 7] = ["AM01", "AM02", "AM05", "AM09", "AM11", "AM12", "FF01"];
+/// The reasons for which a status query or a return names no single payment.
+const NOT_FOUND_CODES: [&str; 2] = ["AG09", "NARR"];
+
+/// The elements that differ between a pacs.002 and a camt.029.
+struct ElementNames {
+    group_status: &'static str,
+    transaction_status: &'static str,
+    reason: &'static str,
+    transfer_id: &'static str,
+}
+
+const STATUS_REPORT_NAMES: ElementNames = ElementNames {
+    group_status: "GrpSts",
+    transaction_status: "TxSts",
+    reason: "StsRsnInf",
+    transfer_id: "ClrSysRef",
+};
+const RESOLUTION_NAMES: ElementNames = ElementNames {
+    group_status: "GrpCxlSts",
+    transaction_status: "TxCxlSts",
+    reason: "CxlStsRsnInf",
+    transfer_id: "OrgnlClrSysRef",
+};
 
 /// What a client reads from a report.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReportSummary {
+    /// Whether it is a camt.029, whose outcomes are those of cancellations.
+    pub is_resolution: bool,
     /// The message as a whole.
     pub group: TransactionSummary,
     /// Its transactions, in order.
@@ -29,7 +55,7 @@ pub struct ReportSummary {
 pub struct TransactionSummary {
     /// `OrgnlEndToEndId`, `OrgnlTxId`, `OrgnlUETR` or `OrgnlMsgId`, whichever comes first.
     pub original_id: String,
-    /// `TxSts` or `GrpSts`.
+    /// `TxSts` or `GrpSts`; in a camt.029, `TxCxlSts` or `GrpCxlSts`.
     pub status: String,
     /// The reason code.
     pub reason: Option<String>,
@@ -37,29 +63,52 @@ pub struct TransactionSummary {
     pub detail: Option<String>,
     /// The ledger's transfer id.
     pub transfer_id: Option<Uuid>,
+    /// For `ACSC`, the time at which the answering region settled the payment.
+    pub settlement_time: Option<jiff::Timestamp>,
     /// The recorded outcome from which `status` follows.
     pub outcome: Option<api::Outcome<Uuid>>,
 }
 
 /// A report that its own evidence, or the message that it answers, contradicts.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the pacs.002 is not proven for {original_id:?}: {cause}")]
+#[error("the report is not proven for {original_id:?}: {cause}")]
 pub struct ReportMismatch {
     original_id: String,
     cause: &'static str,
 }
 
 impl ReportSummary {
-    /// Parses the result of [`StatusReport::encode`](crate::StatusReport::encode).
+    /// Parses an encoded [`StatusReport`](crate::StatusReport) or [`Resolution`](crate::Resolution).
     pub fn parse(bytes: &[u8]) -> Result<Self, MessageError> {
         let document = parse_document(bytes)?;
-        let report = document.require_element("FIToFIPmtStsRpt")?;
-        let transactions = report.list_children("TxInfAndSts").map(|it| read_summary(it, "TxSts"));
-        let receipts = report.find_element("SplmtryData/Envlp/Receipts")?.into_iter();
+        let resolution = document.find_element("RsltnOfInvstgtn")?;
+        let (report, details, names) = match resolution {
+            Some(report) => (report, report.require_element("CxlDtls")?, &RESOLUTION_NAMES),
+            None => {
+                let report = document.require_element("FIToFIPmtStsRpt")?;
+                (report, report, &STATUS_REPORT_NAMES)
+            }
+        };
+        let evidence = report.find_element("SplmtryData/Envlp/Receipts")?;
+        let list_evidence =
+            |name| evidence.into_iter().flat_map(move |element| element.list_children(name));
+        let (mut transactions, mut outcomes) = (Vec::new(), list_evidence("Outcome"));
+        for element in details.list_children("TxInfAndSts") {
+            let mut summary = read_summary(element, names.transaction_status, names)?;
+            let outcome = match summary.status.as_str() {
+                "ACCR" => outcomes.next(),
+                _ => element.find_element("SplmtryData/Envlp/Outcome")?,
+            };
+            let outcome = outcome.zip(summary.transfer_id);
+            summary.outcome = outcome.map(|(element, id)| read_outcome(element, id)).transpose()?;
+            transactions.push(summary);
+        }
+        let group = details.require_element("OrgnlGrpInfAndSts")?;
         Ok(Self {
-            group: read_summary(report.require_element("OrgnlGrpInfAndSts")?, "GrpSts")?,
-            transactions: transactions.collect::<Result<_, _>>()?,
-            receipts: receipts.flat_map(|it| &it.children).map(|it| it.get_text().into()).collect(),
+            is_resolution: resolution.is_some(),
+            group: read_summary(group, names.group_status, names)?,
+            transactions,
+            receipts: list_evidence("Receipt").map(|element| element.get_text().into()).collect(),
         })
     }
 
@@ -67,14 +116,14 @@ impl ReportSummary {
     /// batch of transfers, whose receipts the caller verifies.
     pub fn to_batch_reply(&self) -> Result<api::BatchReply<Uuid>, ReportMismatch> {
         self.check_statuses()?;
-        let outcomes = self.transactions.iter().filter_map(|it| it.outcome.clone());
+        let outcomes = self.transactions.iter().filter_map(|summary| summary.outcome.clone());
         let results = outcomes.map(api::BatchResult::Recorded).collect();
         Ok(api::BatchReply { results, receipts: self.receipts.clone() })
     }
 
     /// Checks that the report answers `message`, and that each outcome is that of the payment which
     /// `message` has at its index. `find_transfer` returns the transfer whose receipt proves an
-    /// outcome.
+    /// outcome; for a camt.029, that must be the receipt of its cancellation.
     pub fn check_message<'a>(
         &self,
         message: &[u8],
@@ -85,24 +134,38 @@ impl ReportSummary {
         let message = parse_message(message).map_err(|_| other_message())?;
         let transaction_count = match &message.body {
             Ok(Body::Payments(payments)) => payments.len(),
+            Ok(Body::Returns(returns)) => returns.len(),
             Ok(Body::StatusQueries(queries)) => queries.len(),
+            Ok(Body::Cancellations(cancellations)) => cancellations.len(),
             Err(_) => 0,
         };
-        if (&message.header.id, transaction_count)
-            != (&self.group.original_id, self.transactions.len())
+        if (&message.header.id, message.case.is_some(), transaction_count)
+            != (&self.group.original_id, self.is_resolution, self.transactions.len())
         {
             return Err(other_message());
         }
         let mut paid_ids = HashSet::new();
         for (index, transaction) in self.transactions.iter().enumerate() {
+            if transaction.rejects_unknown_original()
+                && !matches!(message.body, Ok(Body::Returns(_)))
+            {
+                return Err(transaction.create_mismatch_error("it has no receipt"));
+            }
             let Some(outcome) = &transaction.outcome else { continue };
             let is_own = find_transfer(outcome).is_some_and(|transfer| match &message.body {
                 Ok(Body::Payments(payments)) => {
-                    payments[index].instruction.as_ref().is_ok_and(|it| it.is_recorded_as(transfer))
+                    payments[index]
+                        .instruction
+                        .as_ref()
+                        .is_ok_and(|instruction| instruction.is_recorded_as(transfer))
                         && paid_ids.insert(transfer.id)
                 }
-                Ok(Body::StatusQueries(queries)) => {
-                    queries[index].list_transfer_ids().any(|id| id == transfer.id)
+                Ok(Body::Returns(returns)) => {
+                    returns[index].is_recorded_as(transfer) && paid_ids.insert(transfer.id)
+                }
+                Ok(Body::StatusQueries(queries)) => queries[index].can_name(transfer.id),
+                Ok(Body::Cancellations(cancellations)) => {
+                    cancellations[index].query.can_name(transfer.id)
                 }
                 Err(_) => false,
             });
@@ -115,23 +178,34 @@ impl ReportSummary {
     }
 
     fn check_statuses(&self) -> Result<(), ReportMismatch> {
-        let statuses = self.transactions.iter().map(|it| it.status.as_str());
-        if self.group.status != get_group_status(statuses) {
-            return Err(self.group.create_mismatch_error("GrpSts is not that of the transactions"));
+        let statuses = self.transactions.iter().map(|summary| summary.status.as_str());
+        let get_status = if self.is_resolution { get_resolution_status } else { get_group_status };
+        if self.group.status != get_status(statuses) {
+            return Err(self
+                .group
+                .create_mismatch_error("the group status is not that of the transactions"));
         }
-        self.transactions.iter().try_for_each(TransactionSummary::check_status)
+        self.transactions.iter().try_for_each(|summary| summary.check_status(self.is_resolution))
     }
 }
 
 impl TransactionSummary {
-    fn check_status(&self) -> Result<(), ReportMismatch> {
+    fn check_status(&self, is_resolution: bool) -> Result<(), ReportMismatch> {
         let expected = match (&self.outcome, self.reason.as_deref()) {
+            (Some(outcome), _) if is_resolution && outcome.status == OutcomeStatus::Refunded => {
+                "ACCR"
+            }
+            (None, _) if is_resolution => "RJCR",
+            (Some(_), _) if is_resolution => {
+                return Err(self.create_mismatch_error("it has no refund"));
+            }
             (Some(outcome), _) => match outcome.status {
                 OutcomeStatus::Settled => "ACSC",
                 OutcomeStatus::Held => "PDNG",
                 _ => "RJCT",
             },
-            (None, Some("AG09" | "NARR")) => "PDNG",
+            _ if self.rejects_unknown_original() => "RJCT",
+            (None, Some(code)) if NOT_FOUND_CODES.contains(&code) => "PDNG",
             (None, Some(code)) if UNRECORDED_CODES.contains(&code) => "RJCT",
             (None, _) => {
                 return Err(self.create_mismatch_error("it has no receipt"));
@@ -140,7 +214,14 @@ impl TransactionSummary {
         let is_equal = self.status == expected;
         is_equal
             .then_some(())
-            .ok_or_else(|| self.create_mismatch_error("TxSts contradicts its outcome"))
+            .ok_or_else(|| self.create_mismatch_error("the status contradicts its outcome"))
+    }
+
+    /// Only the report of a pacs.004 may have such a status.
+    fn rejects_unknown_original(&self) -> bool {
+        let is_not_found =
+            self.reason.as_deref().is_some_and(|reason| NOT_FOUND_CODES.contains(&reason));
+        is_not_found && self.status == "RJCT" && self.outcome.is_none()
     }
 
     fn create_mismatch_error(&self, cause: &'static str) -> ReportMismatch {
@@ -148,21 +229,27 @@ impl TransactionSummary {
     }
 }
 
-fn read_summary(element: &Element, status_name: &str) -> Result<TransactionSummary, StatusReason> {
+fn read_summary(
+    element: &Element,
+    status_name: &str,
+    names: &ElementNames,
+) -> Result<TransactionSummary, StatusReason> {
     let id_names = ["OrgnlEndToEndId", "OrgnlTxId", "OrgnlUETR", "OrgnlMsgId"];
     let mut ids = id_names.into_iter().flat_map(|name| element.list_children(name));
     let read_detail = |reason: &Element| {
         reason.list_children("AddtlInf").map(Element::get_text).collect::<Vec<_>>().join(" ")
     };
-    let transfer_id = element.find_text("ClrSysRef")?.and_then(|id| id.parse().ok());
-    let outcome = element.find_element("SplmtryData/Envlp/Outcome")?.zip(transfer_id);
+    let transfer_id = element.find_text(names.transfer_id)?.and_then(|id| id.parse().ok());
     Ok(TransactionSummary {
         original_id: ids.next().map_or("", Element::get_text).to_owned(),
         status: element.require_element(status_name)?.get_text().to_owned(),
-        reason: element.find_text("StsRsnInf/Rsn/Cd")?.map(str::to_owned),
-        detail: element.find_element("StsRsnInf")?.map(read_detail),
+        reason: element.find_text(&format!("{}/Rsn/Cd", names.reason))?.map(str::to_owned),
+        detail: element.find_element(names.reason)?.map(read_detail),
         transfer_id,
-        outcome: outcome.map(|(outcome, id)| read_outcome(outcome, id)).transpose()?,
+        settlement_time: element
+            .find_text("FctvIntrBkSttlmDt/DtTm")?
+            .and_then(|text| text.parse().ok()),
+        outcome: None,
     })
 }
 

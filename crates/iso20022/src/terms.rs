@@ -57,7 +57,8 @@ impl Terms {
 }
 
 fn check_method(information: &Element, method: Option<&str>) -> Result<(), StatusReason> {
-    let cover_agent = information.children.iter().find(|it| it.name.contains("RmbrsmntAgt"));
+    let cover_agent =
+        information.children.iter().find(|element| element.name.contains("RmbrsmntAgt"));
     let detail = match (method, cover_agent) {
         (Some("COVE"), _) | (_, Some(_)) => format!(
             "{} says that a separate cover payment moves the money; send that pacs.009",

@@ -1,32 +1,30 @@
-//! Reads that another replica must answer: a mirror holder, or the leader of another region.
+//! Reads that another replica must answer: a mirror replica, or the leader of another region.
 //!
-//! The same actor does the work that takes milliseconds, which is proving and loading old blocks.
-//! It does one job at a time, fairly among banks, and handles all other inputs between jobs.
+//! An answer that takes milliseconds, or waits for the disk, is made in the [read
+//! queues](crate::read_queue), so that it delays no other call.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures_channel::oneshot;
 use serde::{Deserialize, Serialize};
-use zledger_storage::LogRepair;
+use zledger_storage::{LogRepair, run_without_waiting};
 use zledger_types::encoding::Format;
+use zledger_types::service::RemoteAccount;
 use zledger_types::{
-    AccountId, BankId, CertifiedHead, EventProof, PriorityClass, ProtocolVersion, RegionId,
-    RemoteAccount, RequestKey,
+    AccountId, CertifiedHead, EventProof, PriorityClass, ProtocolVersion, RegionId, RequestKey,
 };
 
 use crate::consensus_actor::EXPIRY_INTERVAL_US;
 use crate::context::Context;
-use crate::fair_queue::FairQueue;
 use crate::gateway_actor::RoutedMessage;
 use crate::history::{HistoryReader, Side};
 use crate::peer_versions::MemberVersions;
+use crate::read_queue::{ReadClass, Requester};
 use crate::repair::{RepairActor, RepairMessage};
-use crate::{Actor, GatewayInput, PeerMessage, Ports};
-
-/// The capacity of the job queue, of which one bank in one region gets at most half.
-const MAX_JOB_COUNT: usize = 1024;
+use crate::{Actor, GatewayInput, PeerMessage, Ports, ReadJob};
 
 /// A replica, or a region's leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +53,11 @@ pub enum Call {
     },
     /// Reads the protocol versions that the members of the callee's region support.
     ReadMemberVersions,
+    /// Makes the callee publish every head for a while, even if the ledger is idle. Its result is
+    /// always [`CallResult::Unavailable`].
+    RequestHeads,
+    /// Like `ReadCertifiedHead`, with the heads that it depends on.
+    ReadCertifiedCut,
 }
 
 /// The answer to a [`Call`].
@@ -70,6 +73,8 @@ pub enum CallResult {
     Steps(Vec<EventProof>),
     /// See [`Call::ReadMemberVersions`].
     MemberVersions(MemberVersions),
+    /// See [`Call::ReadCertifiedCut`].
+    CertifiedCut(zledger_types::Cut),
 }
 
 impl Call {
@@ -80,11 +85,18 @@ impl Call {
                 .mirror
                 .read(id, checkpoint)?
                 .map_or(CallResult::Unavailable, CallResult::Account),
-            Self::ReadCertifiedHead => (context.certified_head.lock().clone())
+            Self::ReadCertifiedCut => (context.gateway.get().certified_cut.as_deref().cloned())
+                .map_or(CallResult::Unavailable, CallResult::CertifiedCut),
+            Self::ReadCertifiedHead => (context.gateway.get().certified_cut.as_ref())
+                .and_then(|cut| cut.0[context.region().index()].clone())
                 .map_or(CallResult::Unavailable, CallResult::CertifiedHead),
             Self::ReadMemberVersions => CallResult::MemberVersions(
                 context.peer_versions.list_members(context.get_membership().get_current()),
             ),
+            Self::RequestHeads => {
+                context.activity_count.fetch_add(1, Ordering::Relaxed);
+                CallResult::Unavailable
+            }
             Self::ProveSteps { side, source, key, height } => {
                 let mut reader = HistoryReader::new(&context.history);
                 match reader.find_first_event(side, Some(source), key)? {
@@ -114,25 +126,33 @@ pub struct CallMessage {
 }
 
 impl CallMessage {
+    /// Returns whether the message shows a payment to whoever reads it.
+    pub(crate) fn contains_transfer(&self) -> bool {
+        matches!(self.body, Body::Result(CallResult::Steps(_)))
+    }
+
     pub(crate) fn get_version(&self) -> ProtocolVersion {
         match &self.body {
             Body::Call(
                 Call::ReadMirror(..) | Call::ReadCertifiedHead | Call::ProveSteps { .. },
             )
-            | Body::Result(
-                CallResult::Unavailable | CallResult::Account(_) | CallResult::CertifiedHead(_),
-            ) => ProtocolVersion::V1,
+            | Body::Result(CallResult::Unavailable | CallResult::Account(_)) => ProtocolVersion::V1,
+            Body::Result(CallResult::CertifiedHead(certified)) => {
+                CertifiedHead::find_version([certified])
+            }
+            Body::Call(Call::ReadCertifiedCut) | Body::Result(CallResult::CertifiedCut(_)) => {
+                ProtocolVersion::V2
+            }
             Body::Result(CallResult::Steps(steps)) => {
                 ProtocolVersion::find_highest(steps.iter().map(|step| step.event.get_version()))
             }
-            Body::Call(Call::ReadMemberVersions) | Body::Result(CallResult::MemberVersions(_)) => {
-                ProtocolVersion::V2
-            }
+            Body::Call(Call::ReadMemberVersions | Call::RequestHeads)
+            | Body::Result(CallResult::MemberVersions(_)) => ProtocolVersion::V2,
         }
     }
 }
 
-/// An input of [`CallHost`].
+/// An input of [`CallActor`].
 pub enum CallInput {
     /// Starts a call. The reply is dropped after `timeout_us`.
     Start {
@@ -147,15 +167,10 @@ pub enum CallInput {
     },
     /// A message to answer, complete or pass on.
     Message(Box<CallMessage>),
-    /// A message about a damaged log, from the replica with the index.
+    /// A message about a corrupted log, from the replica with the index.
     Repair(u8, RepairMessage),
-    /// Runs slow work for the bank, or drops it if the bank has too much waiting.
-    Run(BankId, Box<dyn FnOnce() + Send>),
-}
-
-enum Job {
-    Answer { caller: Address, id: u64, call: Call },
-    Run(Box<dyn FnOnce() + Send>),
+    /// Runs a job of [`Ports::spawn_read`] for a driver that has no threads.
+    Run(ReadJob),
 }
 
 struct PendingCall {
@@ -171,8 +186,6 @@ pub struct CallActor {
     /// Starts at a random value, so that no result for an earlier process matches a call.
     next_id: u64,
     next_expiry_us: u64,
-    /// By the requesting region and the bank.
-    jobs: FairQueue<(RegionId, BankId), Job>,
     repair: RepairActor,
 }
 
@@ -183,7 +196,6 @@ impl CallActor {
             pending: BTreeMap::new(),
             next_id: seed >> 1,
             next_expiry_us: 0,
-            jobs: FairQueue::new(MAX_JOB_COUNT),
             repair: RepairActor::new(repair),
         }
     }
@@ -214,12 +226,28 @@ impl CallActor {
     }
 
     fn respond_to_call(&mut self, caller: Address, id: u64, call: Call, ports: &impl Ports) {
-        let result = call.response(&self.context).unwrap_or_else(|error| {
-            tracing::error!(%error, ?call, "cannot answer a call");
-            self.context.health.record_read_error(&error);
-            CallResult::Unavailable
-        });
-        self.send_result(caller, id, result, ports);
+        let queue = match call {
+            Call::ProveSteps { key, .. } => {
+                (ReadClass::Processor, Requester::Bank(caller.region, key.bank))
+            }
+            _ => match run_without_waiting(|| call.response(&self.context)) {
+                Ok(result) => return self.send_result(caller, id, result, ports),
+                Err(_) => (ReadClass::Device, Requester::Mirror),
+            },
+        };
+        let (context, from) = (self.context.clone(), self.get_own_address());
+        let job = move || {
+            let result = call.response(&context).unwrap_or_else(|error| {
+                tracing::error!(%error, ?call, "cannot answer a call");
+                context.health.record_read_error(&error);
+                CallResult::Unavailable
+            });
+            let message = CallMessage { from, to: caller, id, body: Body::Result(result) };
+            Some(CallInput::Message(Box::new(message)).into())
+        };
+        if !self.context.reads.try_start(queue, ports, job) {
+            self.send_result(caller, id, CallResult::Unavailable, ports);
+        }
     }
 
     fn send_result(&mut self, to: Address, id: u64, result: CallResult, ports: &impl Ports) {
@@ -233,12 +261,6 @@ impl CallActor {
         ports: &impl Ports,
     ) {
         match body {
-            Body::Call(call @ Call::ProveSteps { key, .. }) => {
-                let job = Job::Answer { caller: from, id, call };
-                if self.jobs.push((from.region, key.bank), job, 1).is_err() {
-                    self.send_result(from, id, CallResult::Unavailable, ports);
-                }
-            }
             Body::Call(call) => self.respond_to_call(from, id, call, ports),
             Body::Result(result) => {
                 let is_callee = |_: &u64, call: &mut PendingCall| call.callee == from.region;
@@ -256,8 +278,8 @@ impl Actor for CallActor {
     fn handle(&mut self, input: CallInput, ports: &impl Ports) -> io::Result<()> {
         let message = match input {
             CallInput::Message(message) => message,
-            CallInput::Run(bank, work) => {
-                _ = self.jobs.push((self.context.region(), bank), Job::Run(work), 1);
+            CallInput::Run(job) => {
+                job().into_iter().for_each(|effect| ports.send(effect));
                 return Ok(());
             }
             CallInput::Repair(from, message) => {
@@ -280,11 +302,6 @@ impl Actor for CallActor {
     }
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
-        match self.jobs.pop() {
-            Some(Job::Answer { caller, id, call }) => self.respond_to_call(caller, id, call, ports),
-            Some(Job::Run(work)) => work(),
-            None => {}
-        }
         let now_us = ports.now().monotonic_us;
         if now_us >= self.next_expiry_us {
             self.next_expiry_us = now_us + EXPIRY_INTERVAL_US;
@@ -293,6 +310,6 @@ impl Actor for CallActor {
         let expiry_us = (!self.pending.is_empty()).then_some(self.next_expiry_us);
         let wake_time_us =
             self.repair.poll(&self.context, ports)?.into_iter().chain(expiry_us).min();
-        Ok(if self.jobs.is_empty() { wake_time_us } else { Some(now_us) })
+        Ok(wake_time_us)
     }
 }

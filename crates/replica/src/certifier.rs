@@ -7,30 +7,33 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::Format;
+use zledger_types::service::DetourStatus;
+use zledger_types::view::RegionView;
 use zledger_types::{
-    CertifiedHead, Cut, Hash, Head, Membership, QuarantineKind, RegionView, ReplicaSignature,
-    Signer,
+    CertifiedHead, Cut, Hash, Head, Membership, QuarantineKind, RegionId, ReplicaSignature, Signer,
 };
 
 use crate::health::create_quarantine_error;
 
-/// The number of uncertified seals to remember: about 15 seconds under load.
+/// The number of uncertified signing points to remember: about 25 seconds under load.
 const MAX_PENDING_SIGNING_POINTS: usize = 1024;
 
-/// A message about a sealed height.
+/// A message about a signing height.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SignatureMessage {
     /// To the leader.
     Signed(SignedHead),
     /// From the leader.
     Certified {
-        /// The sealed height.
+        /// The signing height.
         height: u64,
         /// The hash of the head that a majority signed.
         digest: Hash,
         /// The leader's round trip to each region, for status reports.
         round_trips_ms: Vec<Option<u32>>,
     },
+    /// From the leader, ahead of each `Certified` while a link takes a detour. For status reports.
+    Detours(BTreeMap<RegionId, DetourStatus>),
 }
 
 /// One replica's signature of a head.
@@ -43,9 +46,10 @@ pub struct SignedHead {
 
 #[derive(Default)]
 struct PendingSigningPoint {
-    /// This replica's head, its hash, and the state after its seal.
+    /// This replica's head, its hash, and the state after its signing point.
     own: Option<(Head, Hash, Arc<RegionView>)>,
-    /// Signatures that arrived before this replica executed the seal, and so knew its keys.
+    /// Signatures that arrived before this replica executed the signing point, and so knew its
+    /// keys.
     unverified: BTreeMap<u8, SignedHead>,
     /// Valid signatures by distinct replicas.
     signatures: BTreeMap<u8, SignedHead>,
@@ -86,7 +90,8 @@ impl Certifier {
         signer: Option<&Signer>,
     ) -> io::Result<(Option<SignedHead>, Option<Cut>)> {
         let (height, digest) = (head.height(), head.compute_hash());
-        let signed = signer.map(|it| SignedHead { height, digest, signature: it.sign(digest) });
+        let signed =
+            signer.map(|signer| SignedHead { height, digest, signature: signer.sign(digest) });
         let signing_point = self.pending.entry(height).or_default();
         signing_point.own = Some((head, digest, view));
         signing_point.signatures.extend(signed.map(|signed| (signed.signature.replica, signed)));

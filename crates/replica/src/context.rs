@@ -1,32 +1,34 @@
 //! What all of a replica's actors can read.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use zledger_consensus::Status;
 use zledger_mirror::MirrorReader;
+use zledger_types::view::RegionView;
 use zledger_types::{
-    AlarmKind, CertifiedHead, Genesis, Head, LinkSettings, Membership, Now, RegionId, RegionView,
-    Signer,
+    AlarmKind, Genesis, LinkSettings, Membership, Now, RegionId, Signer, get_unix_ms,
 };
 
+use crate::archive::Archive;
 use crate::consensus_actor::clock::RegionClock;
-use crate::consensus_actor::{HeadVerdict, Leadership};
 use crate::history::History;
 use crate::keys::SigningKeys;
 use crate::limiter::Limiter;
 use crate::peer_versions::PeerVersions;
+use crate::published::{ExecutorStatus, GatewayStatus, NodeStatus, Published};
+use crate::read_queue::ReadQueues;
 use crate::{Health, Settings};
 
-/// The replica's identity, its history, and the figures that actors publish for status reports.
+/// The replica's identity, its history, and what its actors publish.
 pub(crate) struct Context {
     pub genesis: Arc<Genesis>,
     /// The replica's identity. What it signs with depends on the height, and is in `keys`.
     pub signer: Arc<Signer>,
     pub keys: SigningKeys,
-    /// While suspended, the replicas that sent consensus messages. Its own state names none.
+    /// While suspended or awaiting an offer, the replicas that sent consensus messages. Its own state names none.
     pub heard_replicas: Mutex<BTreeSet<u8>>,
     pub peer_versions: PeerVersions,
     pub settings: Settings,
@@ -35,39 +37,30 @@ pub(crate) struct Context {
     /// Whether the replica takes no part in its region. Its history is then empty.
     pub is_suspended: bool,
     pub suspension_reason: Mutex<Option<String>>,
+    /// Whether the consensus actor ignores consensus, because the replica may be about to install a
+    /// snapshot.
+    pub is_awaiting_offer: AtomicBool,
     /// The end of the log at the start.
     pub recovered_height: u64,
-    /// The highest height at which this replica's head matched a certified one.
-    pub confirmed_height: AtomicU64,
     pub history: History,
+    pub archive: Arc<Archive>,
+    pub reads: ReadQueues,
     pub limiter: Arc<Limiter>,
     pub mirror: MirrorReader,
-    pub consensus_status: Mutex<Status>,
+    pub consensus_actor: Published<NodeStatus>,
+    pub executor: Published<ExecutorStatus>,
+    pub gateway: Published<GatewayStatus>,
     pub clock: Mutex<RegionClock>,
-    /// The `time_ms` of the last executed block.
-    pub executed_time_ms: AtomicU64,
-    /// The monotonic time at which the last seal was executed.
-    pub signing_point_at_ms: AtomicU64,
-    /// What the other regions say about the heads of a leadership.
-    pub head_verdict: Mutex<Option<(Leadership, HeadVerdict)>>,
-    /// Whether writes wait for that verdict.
-    pub is_waiting_for_regions: AtomicBool,
-    /// The leader's median round trip to each region.
-    pub round_trips_ms: Mutex<Vec<Option<u32>>>,
-    /// The holds and outcomes per second that the pacer allowed when this replica last led.
-    pub pacer_rate: AtomicU64,
-    /// The gateway's [`count_arrivals`](zledger_geo::Gateway::count_arrivals) in a leadership.
-    pub arrival_count: Mutex<Option<(Leadership, u64)>>,
-    /// The head of the last executed seal.
-    pub executed_head: Mutex<Option<Head>>,
-    /// The highest head that this replica certified as a leader.
-    pub certified_head: Mutex<Option<Arc<CertifiedHead>>>,
-    /// Whether there has been no request or delivery for about a second.
-    pub is_idle: AtomicBool,
+    /// Grows with each executed block that has anything but the periodic traffic of heads,
+    /// checkpoints and state roots, and with each request for current heads.
+    pub activity_count: AtomicU64,
+    /// The monotonic time before which this replica makes no further such request.
+    pub next_head_request_us: AtomicU64,
+    /// The latencies of the small writes that this replica served while it led, until the pacer
+    /// takes them.
+    pub write_latencies_us: Mutex<Vec<u64>>,
     /// About how many accounts the latest delta snapshot has.
     pub delta_row_count: AtomicU64,
-    /// Whether a snapshot is due, but waits for a burst of work or the previous snapshot to end.
-    pub is_snapshot_postponed: AtomicBool,
     pub is_writing_snapshot: AtomicBool,
     pub is_maintaining_index: AtomicBool,
     pub is_updating_mirror: AtomicBool,
@@ -78,7 +71,7 @@ impl Context {
     pub fn get_background_bytes_per_second(&self) -> u64 {
         /// No client waits for the disk of an idle replica.
         const IDLE_FACTOR: u64 = 16;
-        let factor = if self.is_idle.load(Ordering::Relaxed) { IDLE_FACTOR } else { 1 };
+        let factor = if self.executor.get().is_idle { IDLE_FACTOR } else { 1 };
         factor * self.settings.background_bytes_per_second
     }
 
@@ -88,6 +81,24 @@ impl Context {
 
     pub fn replica(&self) -> u8 {
         self.signer.replica
+    }
+
+    /// Returns the other replicas, as far as a suspended one knows them.
+    pub fn list_known_peers(&self) -> BTreeSet<u8> {
+        let mut peers = self.heard_replicas.lock().clone();
+        peers.extend(0..self.replica_count().max(self.replica()));
+        peers.remove(&self.replica());
+        peers
+    }
+
+    /// Returns whether the consensus actor drops the messages of other nodes.
+    pub fn is_ignoring_peers(&self) -> bool {
+        self.is_suspended || self.is_awaiting_offer.load(Ordering::Relaxed)
+    }
+
+    /// Returns the height of the last block that is both executed and durable.
+    pub fn get_stored_height(&self) -> u64 {
+        self.history.get_height().min(self.consensus_actor.get().consensus.durable_index)
     }
 
     /// Returns the members as far as this replica has executed.
@@ -108,7 +119,7 @@ impl Context {
     /// Returns whether a certified head confirms all that was read from the disk at the start.
     /// Until then the state may come from a rewritten log or snapshot, and answers no client.
     pub fn is_execution_confirmed(&self) -> bool {
-        self.confirmed_height.load(Ordering::Relaxed) >= self.recovered_height
+        self.gateway.get().confirmed_height >= self.recovered_height
     }
 
     /// Returns the kind of the executed alarm that says that this region lost or forked its history.
@@ -122,7 +133,13 @@ impl Context {
         Now { unix_ms: self.clock.lock().estimate_time(now).unix_ms, ..now }
     }
 
+    /// See [`RegionClock::find_undecidable_deadlines`].
+    pub fn find_undecidable_deadlines(&self, now: Now) -> Range<u64> {
+        let executed_unix_ms = get_unix_ms(self.executor.get().executed_time_ms);
+        self.clock.lock().find_undecidable_deadlines(executed_unix_ms, now)
+    }
+
     pub fn get_leader(&self) -> Option<u8> {
-        self.consensus_status.lock().leader.filter(|_| !self.health.has_failed())
+        self.consensus_actor.get().consensus.leader.filter(|_| !self.health.has_failed())
     }
 }

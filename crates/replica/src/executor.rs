@@ -1,5 +1,7 @@
 //! The execution actor: it owns the state machine, and turns committed entries into history.
 
+mod outbox;
+
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
@@ -7,14 +9,20 @@ use std::sync::atomic::Ordering;
 
 use zledger_consensus::Entry;
 use zledger_mirror::AccountScan;
-use zledger_state::{Execution, Ledger, SigningPoint};
-use zledger_types::{Block, Command, Control, Outcome, RegionView, get_unix_ms};
+use zledger_state::{BlockResults, Execution, Ledger, SigningPoint};
+use zledger_types::view::RegionView;
+use zledger_types::{Block, Command, Control, Outcome, Request, get_unix_ms};
 
+use self::outbox::ReadAheadOutbox;
 use crate::context::Context;
-use crate::history::{BlockRecord, ExecutedBlock, Files, decode_block};
+use crate::history::{BlockRecord, ExecutedBlock, decode_block, find_capture};
 use crate::settings::TICK_US;
 use crate::snapshot_schedule::{Conditions, SnapshotSchedule, Urgency};
-use crate::{Actor, ConsensusInput, GatewayInput, MirrorInput, Ports, SnapshotJob};
+use crate::state_root::Capture;
+use crate::{
+    Actor, ConsensusInput, GatewayInput, MaintenanceInput, MirrorInput, Ports, SnapshotJob,
+    StateRootInput,
+};
 
 /// A read of the state, which runs between two blocks.
 pub type Query = Box<dyn FnOnce(&Ledger) + Send>;
@@ -27,12 +35,12 @@ pub enum ExecutorInput {
         entries: Vec<Entry>,
         /// The queries.
         queries: Vec<Query>,
-        /// Whether the node waits for [`NodeInput::Executed`].
+        /// Whether the consensus actor waits for [`ConsensusInput::Executed`].
         needs_reply: bool,
     },
     /// Runs a query that takes about as long as a large block, after the blocks that are waiting.
     LargeQuery(Query),
-    /// Gives the mirror the accounts that changed after this height, as of the next seal.
+    /// Gives the mirror the accounts that changed after this height, as of the next signing point.
     RequestScan(u64),
 }
 
@@ -40,9 +48,9 @@ pub enum ExecutorInput {
 pub struct Executor {
     context: Arc<Context>,
     ledger: Ledger,
-    outbox: Files,
+    outbox: ReadAheadOutbox,
     scan_requests: Vec<u64>,
-    /// The inputs that wait for the id index to flush. The node's window bounds them.
+    /// The inputs that wait for the id index to flush. The consensus actor's window bounds them.
     deferred: VecDeque<ExecutorInput>,
     large_queries: VecDeque<Query>,
     schedule: SnapshotSchedule,
@@ -50,7 +58,7 @@ pub struct Executor {
 
 impl Executor {
     pub(crate) fn new(context: Arc<Context>, ledger: Ledger) -> Self {
-        let outbox = context.history.files.clone();
+        let outbox = ReadAheadOutbox::new(context.history.files.clone());
         Self {
             context,
             ledger,
@@ -64,16 +72,28 @@ impl Executor {
 
     fn execute(&mut self, entry: &Entry, ports: &impl Ports) -> io::Result<()> {
         assert_eq!(entry.index, self.ledger.height() + 1, "entries are executed in order");
-        let block = decode_block(entry)?;
+        let (execution, block) = match self.context.history.preparer.take_block(entry) {
+            Some(prepared) => {
+                (self.ledger.execute_prepared(&prepared, &mut self.outbox)?, prepared.into_block())
+            }
+            None => {
+                let block = decode_block(entry)?;
+                (self.ledger.execute(&block, &mut self.outbox)?, block)
+            }
+        };
         let Execution { header, header_hash, results, tree, checkpoints, signing_point } =
-            self.ledger.execute(&block, &mut self.outbox)?;
+            execution;
         self.clear_recorded_attestation(&block)?;
-        self.context.executed_time_ms.store(header.time_ms, Ordering::Relaxed);
+        self.context.executor.update(|status| status.executed_time_ms = header.time_ms);
         let concerns_gateway = !block.commands.is_empty()
             || self.ledger.administration().changed_height == entry.index;
         // The outbox limit must count every acknowledged hold.
-        let has_holds = results.outcomes.iter().any(|it| matches!(it, Outcome::Held { .. }));
-        let changes_view = block.is_signing_point || concerns_gateway || has_holds;
+        let has_holds =
+            results.outcomes.iter().any(|outcome| matches!(outcome, Outcome::Held { .. }));
+        let has_cancellations =
+            block.requests.iter().any(|request| matches!(request, Request::Cancel(_)));
+        let changes_view =
+            block.is_signing_point || concerns_gateway || has_holds || has_cancellations;
         // A lookup that covers the block relies on its accounts being counted.
         let (Context { limiter, health, .. }, now) =
             (&*self.context, self.context.read_time(ports.now()));
@@ -82,13 +102,26 @@ impl Executor {
         if block.is_signing_point {
             limiter.record_storage(&health.get_status(now.monotonic_us / 1000));
         }
+        let capture = find_capture(&block, &results);
+        self.record_state_roots(&block, &results, ports);
         let block = ExecutedBlock::new(block, BlockRecord::new(header, results, &tree), Some(tree));
         self.record_work(&block, ports);
         let history = &self.context.history;
-        let status = *self.context.consensus_status.lock();
+        let status = self.context.consensus_actor.get().consensus;
         let new_view = changes_view.then(|| Arc::new(self.ledger.get_view()));
         history.append(block, header_hash, &checkpoints, new_view.clone(), status.durable_index)?;
+        if let Some((SigningPoint { head, .. }, is_retained)) = signing_point.as_ref().zip(capture)
+        {
+            let mut capture = Capture::new(&mut self.ledger, head, entry.term, &history.files);
+            // Nobody waits for a capture that a restart executes again.
+            capture.is_retained =
+                is_retained && entry.index > self.context.recovered_height && status.is_recovered;
+            ports.send(StateRootInput::Capture(capture.into()));
+        }
         if let Some(view) = new_view {
+            if signing_point.is_some() || concerns_gateway {
+                self.outbox.read_ahead(&view, &self.context.reads, ports);
+            }
             match signing_point {
                 Some(signing_point) => {
                     self.publish_signing_point(signing_point, view, entry.term, ports)
@@ -106,15 +139,27 @@ impl Executor {
         let Block { requests, commands, is_signing_point, .. } = &executed.block;
         let is_delivery = |command| !matches!(command, &Command::Control(_));
         let has_writes = !requests.is_empty() || commands.iter().any(is_delivery);
+        if has_writes || !commands.iter().all(is_periodic) {
+            self.context.activity_count.fetch_add(1, Ordering::Relaxed);
+        }
         let was_idle = self.schedule.is_idle();
         self.schedule.record_block(executed.get_weight() as u64, has_writes);
         if *is_signing_point {
             let now = ports.now();
             self.schedule.record_signing_point(now.monotonic_us);
-            self.context.signing_point_at_ms.store(now.monotonic_ms(), Ordering::Relaxed);
+            self.context.executor.update(|status| status.signing_point_at_ms = now.monotonic_ms());
         }
         if self.schedule.is_idle() != was_idle {
-            self.context.is_idle.store(!was_idle, Ordering::Relaxed);
+            self.context.executor.update(|status| status.is_idle = !was_idle);
+        }
+    }
+
+    fn record_state_roots(&self, block: &Block, results: &BlockResults, ports: &impl Ports) {
+        for control in results.list_applied_controls(block) {
+            if let Control::RecordStateRoot(certified) = control {
+                self.context.history.raise_state_root(certified);
+                ports.send(StateRootInput::Record(certified.clone()));
+            }
         }
     }
 
@@ -162,10 +207,11 @@ impl Executor {
             self.schedule.record_snapshot();
             urgency = Urgency::NotDue;
             let needs_base = health.needs_snapshot.swap(false, Ordering::Relaxed);
-            ports.send(SnapshotJob::capture(&mut self.ledger, history, term, needs_base));
+            let job = SnapshotJob::capture(&mut self.ledger, history, term, needs_base);
+            ports.send(MaintenanceInput::Snapshot(job));
         }
         let is_postponed = urgency != Urgency::NotDue && !health.is_low_on_space();
-        self.context.is_snapshot_postponed.store(is_postponed, Ordering::Relaxed);
+        self.context.executor.update(|status| status.is_snapshot_postponed = is_postponed);
     }
 
     fn get_snapshot_conditions(&self, view: &RegionView) -> Conditions {
@@ -189,7 +235,8 @@ impl Executor {
                     entries.iter().try_for_each(|entry| self.execute(entry, ports))?;
                     queries.into_iter().for_each(|query| query(&self.ledger));
                     if needs_reply {
-                        ports.send(ConsensusInput::Executed);
+                        let (height, time_us) = (self.ledger.height(), ports.now().monotonic_us);
+                        ports.send(ConsensusInput::Executed { height, time_us });
                     }
                 }
                 ExecutorInput::LargeQuery(query) => self.large_queries.push_back(query),
@@ -222,6 +269,22 @@ impl Actor for Executor {
     }
 
     fn is_on_write_path(&self) -> bool {
-        self.context.consensus_status.lock().is_leader
+        self.context.consensus_actor.get().consensus.is_leader
     }
+}
+
+/// Returns whether an idle ledger has `command` too.
+fn is_periodic(command: &Command) -> bool {
+    use Control::*;
+    matches!(
+        command,
+        Command::Control(
+            RecordHeads { .. }
+                | WriteGlobalLog { .. }
+                | CommitGlobalLog(_)
+                | SetReadableCheckpoint(_)
+                | CaptureState { .. }
+                | RecordStateRoot(_)
+        )
+    )
 }

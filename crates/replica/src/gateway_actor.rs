@@ -1,38 +1,41 @@
 //! The actor that certifies heads and, on the leader, runs the [`Gateway`] to the other regions.
 
+mod head_schedule;
+mod store;
+
+use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zledger_geo::{Gateway, GatewayConfig, GatewayOutput, GatewayStore};
-use zledger_merkle::prove_range;
-use zledger_state::Outbox;
+use zledger_geo::{Gateway, GatewayConfig, GatewayOutput};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{
-    Checkpoint, Cut, Hash, Head, Now, PrefixProof, PriorityClass, ProtocolVersion, RegionId,
-    RegionView, Stream, Tree,
-};
+use zledger_types::service::DetourStatus;
+use zledger_types::view::RegionView;
+use zledger_types::{Cut, Head, Now, PriorityClass, ProtocolVersion, RegionId};
 
+use self::head_schedule::HeadSchedule;
+use self::store::HistoryStore;
 use crate::calls::CallMessage;
 use crate::certifier::{Certifier, SignatureMessage};
 use crate::consensus_actor::clock::{ClockMessage, RegionSampler};
 use crate::consensus_actor::{HeadVerdict, Leadership};
 use crate::context::Context;
+use crate::history_loader::HistoryLoader;
 use crate::restore::find_restore_height;
 use crate::settings::TICK_US;
 use crate::{Actor, CallInput, ConsensusInput, MirrorInput, PeerMessage, Ports, WanCommand};
 
-/// An input of [`GatewayHost`].
+/// An input of [`GatewayActor`].
 pub enum GatewayInput {
     /// This replica's leadership began or ended.
     Leadership(Option<Leadership>),
     /// A block with commands was executed.
     View(Arc<RegionView>),
-    /// A sealed block, which a leader proposed in this term, was executed.
+    /// A signing point, which a leader proposed in this term, was executed.
     Head(Box<Head>, Arc<RegionView>, u64),
     /// A message from another replica of the region.
     SigningPoint(SignatureMessage),
@@ -40,6 +43,8 @@ pub enum GatewayInput {
     Wan(RegionId, WanInput),
     /// Sends a message to the region's leader, by any route. It may be lost.
     Route(RegionId, PriorityClass, RoutedMessage),
+    /// A reader thread has loaded data that the gateway asked for.
+    HistoryLoaded,
 }
 
 /// An event of the transport between regions.
@@ -49,12 +54,16 @@ pub enum WanInput {
     Connected,
     /// The same, with a replica that its region has removed.
     RetiredConnected,
+    /// Like `Connected`, over a detour through this region.
+    DetourConnected(RegionId),
     /// The session ended.
     Disconnected,
     /// A message arrived.
     Message(Bytes),
-    /// A probe was answered after this round trip.
+    /// A probe of the direct link was answered after this round trip.
     ProbeReply(Duration),
+    /// The same for a probe of the detour through this region.
+    DetourReply(RegionId, Duration),
 }
 
 /// A message between regions that the gateway carries for another actor.
@@ -80,39 +89,6 @@ impl Format for RoutedMessage {
     }
 }
 
-#[derive(Clone)]
-struct HistoryStore(Arc<Context>);
-
-impl GatewayStore for HistoryStore {
-    fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
-        self.0.history.files.read_channel_batch(peer, stream, index)
-    }
-
-    fn prove_channel_batches(
-        &self,
-        peer: RegionId,
-        stream: Stream,
-        range: Range<u64>,
-        size: u64,
-    ) -> io::Result<Vec<Hash>> {
-        prove_range(&self.0.history.files.get_stream(peer, stream).tree, range, size)
-    }
-
-    fn prove_prefix(&self, tree: Tree, old_size: u64, new_size: u64) -> io::Result<PrefixProof> {
-        let files = &self.0.history.files;
-        let source = match tree {
-            Tree::Blocks => &files.blocks.tree,
-            Tree::Checkpoints => &files.checkpoints.tree,
-            Tree::Stream(peer, stream) => &files.get_stream(peer, stream).tree,
-        };
-        PrefixProof::create(source, old_size, new_size)
-    }
-
-    fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {
-        self.0.history.read_checkpoint(number)
-    }
-}
-
 /// The actor that faces the other regions.
 pub struct GatewayActor {
     context: Arc<Context>,
@@ -120,9 +96,13 @@ pub struct GatewayActor {
     leadership: Option<Leadership>,
     /// Created at the first view that includes every block from before `leadership`.
     gateway: Option<Gateway<HistoryStore>>,
+    loader: HistoryLoader,
     /// While set, no other party could verify a new head, so none is published.
     has_pending_members: bool,
+    /// What the leader has announced since its last `Certified`.
+    announced_detours: BTreeMap<RegionId, DetourStatus>,
     sampler: RegionSampler,
+    head_schedule: HeadSchedule,
     seed: u64,
     next_tick_us: u64,
 }
@@ -135,8 +115,11 @@ impl GatewayActor {
             certifier,
             leadership: None,
             gateway: None,
+            loader: HistoryLoader::default(),
             has_pending_members: false,
+            announced_detours: BTreeMap::new(),
             sampler: RegionSampler::default(),
+            head_schedule: HeadSchedule::default(),
             seed,
             next_tick_us: 0,
         }
@@ -154,12 +137,15 @@ impl GatewayActor {
                     genesis: self.context.genesis.clone(),
                     signer: self.context.signer.clone(),
                     settings: self.context.settings.link,
+                    disabled_detours: self.context.settings.disabled_detours.clone(),
                     seed: self.seed.wrapping_add(leadership.start_height),
                 };
-                let store = HistoryStore(self.context.clone());
+                let store =
+                    HistoryStore { context: self.context.clone(), loader: self.loader.clone() };
                 let now = self.context.read_time(ports.now());
                 self.gateway = Some(Gateway::new(config, store, view, now)?);
                 self.sampler = RegionSampler::default();
+                self.head_schedule = HeadSchedule::default();
                 ports.send(WanCommand::Activate(leadership.term));
             }
             (None, _) => {}
@@ -172,11 +158,11 @@ impl GatewayActor {
         Ok(())
     }
 
-    /// Only the leader that proposed a seal uses its certificate. After a restart of the whole
-    /// region, certifying every replayed seal would keep the new leader from its links for several
-    /// times the duration of the replay (`journal/power-loss.md`).
+    /// Only the leader that proposed a signing point uses its certificate. After a restart of the
+    /// whole region, certifying every replayed signing point would keep the new leader from its
+    /// links for several times the duration of the log replay (`journal/power-loss.md`).
     fn is_past_term(&self, term: u64) -> bool {
-        term < self.context.consensus_status.lock().term
+        term < self.context.consensus_actor.get().consensus.term
     }
 
     fn handle_head(
@@ -185,7 +171,7 @@ impl GatewayActor {
         view: Arc<RegionView>,
         ports: &impl Ports,
     ) -> io::Result<()> {
-        *self.context.executed_head.lock() = Some(head.clone());
+        self.context.gateway.update(|status| status.executed_head = Some(head.clone().into()));
         let signer = self.context.keys.find_in_set(view.membership.get_signing_set(view.height));
         let (signed, cut) = self.certifier.sign(head, view.clone(), signer.as_deref())?;
         if let Some(signed) = signed
@@ -209,8 +195,12 @@ impl GatewayActor {
                 let cut = self.certifier.add_signature(signed)?;
                 self.publish_cut(cut, ports);
             }
+            SignatureMessage::Detours(detours) => self.announced_detours = detours,
             SignatureMessage::Certified { height, digest, round_trips_ms } => {
-                *self.context.round_trips_ms.lock() = round_trips_ms;
+                self.context.gateway.update(|status| {
+                    status.detours = std::mem::take(&mut self.announced_detours).into();
+                    status.round_trips_ms = round_trips_ms.into();
+                });
                 self.certifier.confirm(height, digest)?;
             }
         }
@@ -223,25 +213,48 @@ impl GatewayActor {
         let head = cut.get_head(context.region()).expect("the certifier adds this region's head");
         let round_trips_ms: Vec<_> =
             context.genesis.region_ids().map(|region| gateway.get_rtt_ms(region)).collect();
-        context.round_trips_ms.lock().clone_from(&round_trips_ms);
+        let detours = gateway.list_detours();
+        context.gateway.update(|status| {
+            status.detours = detours.clone().into();
+            status.round_trips_ms = round_trips_ms.as_slice().into();
+        });
         let (height, digest) = (head.height(), head.compute_hash());
         let message = SignatureMessage::Certified { height, digest, round_trips_ms };
         let membership = context.get_membership();
         for &replica in
-            membership.get_current().members.keys().filter(|&&it| it != context.replica())
+            membership.get_current().members.keys().filter(|&&key| key != context.replica())
         {
+            if !detours.is_empty() {
+                ports.send((
+                    replica,
+                    PeerMessage::SigningPoint(SignatureMessage::Detours(detours.clone())),
+                ));
+            }
             ports.send((replica, PeerMessage::SigningPoint(message.clone())));
         }
         if !self.has_pending_members {
-            context.certified_head.lock().clone_from(&cut.0[context.region().index()]);
-            gateway.handle_head(cut);
+            context.gateway.update(|status| status.certified_cut = Some(cut.clone().into()));
+            let activity_count = context.activity_count.load(Ordering::Relaxed);
+            // A replica of version 1 cannot request heads.
+            if context.history.get_view().administration.protocol_version == ProtocolVersion::V1
+                || self.head_schedule.should_publish(&cut, context.region(), activity_count)
+            {
+                gateway.handle_head(cut);
+            }
         }
     }
 
     fn handle_wan(&mut self, region: RegionId, input: WanInput, now: Now) {
         let Some(gateway) = &mut self.gateway else { return };
+        if matches!(input, WanInput::Connected | WanInput::DetourConnected(_)) {
+            self.head_schedule = HeadSchedule::default();
+        }
         match input {
-            WanInput::Connected => gateway.handle_connected(now, region),
+            WanInput::Connected => gateway.handle_connected(now, region, None),
+            WanInput::DetourConnected(via) => gateway.handle_connected(now, region, Some(via)),
+            WanInput::DetourReply(via, round_trip) => {
+                gateway.handle_detour_reply(now, region, via, round_trip)
+            }
             WanInput::RetiredConnected => gateway.handle_retired_connected(region),
             WanInput::Disconnected => gateway.handle_disconnected(region),
             WanInput::Message(payload) => gateway.handle_message(now, region, payload),
@@ -279,11 +292,12 @@ impl Actor for GatewayActor {
     fn handle(&mut self, input: GatewayInput, ports: &impl Ports) -> io::Result<()> {
         match input {
             GatewayInput::Leadership(leadership) => {
-                self.leadership = leadership;
+                (self.leadership, self.loader) = (leadership, HistoryLoader::default());
                 if self.gateway.take().is_some() {
                     ports.send(WanCommand::Deactivate);
                 }
             }
+            GatewayInput::HistoryLoaded => {}
             GatewayInput::View(view) => self.handle_view(view, ports)?,
             GatewayInput::Head(_, view, term) if self.is_past_term(term) => {
                 self.handle_view(view, ports)?;
@@ -291,13 +305,21 @@ impl Actor for GatewayActor {
             GatewayInput::Head(head, view, _) => self.handle_head(*head, view, ports)?,
             GatewayInput::SigningPoint(message) => self.handle_signature_message(message, ports)?,
             GatewayInput::Wan(region, input) => self.handle_wan(region, input, ports.now()),
-            GatewayInput::Route(region, lane, message) => {
+            GatewayInput::Route(region, priority_class, message) => {
                 if let Some(gateway) = &mut self.gateway {
-                    gateway.send_routed(region, lane, message.encode().into());
+                    let payload = message.encode().into();
+                    match message {
+                        RoutedMessage::Call(call) if call.contains_transfer() => {
+                            gateway.send_confidential(region, priority_class, payload)
+                        }
+                        _ => gateway.send_routed(region, priority_class, payload),
+                    }
                 }
             }
         }
-        self.context.confirmed_height.store(self.certifier.confirmed_height(), Ordering::Relaxed);
+        self.context
+            .gateway
+            .update(|status| status.confirmed_height = self.certifier.confirmed_height());
         Ok(())
     }
 
@@ -313,12 +335,15 @@ impl Actor for GatewayActor {
         if let Some(request) = self.sampler.poll_request(&self.context, now) {
             let payload = Bytes::from(RoutedMessage::Clock(request).encode());
             for region in
-                self.context.genesis.region_ids().filter(|&it| it != self.context.region())
+                self.context.genesis.region_ids().filter(|&region| region != self.context.region())
             {
                 gateway.send_routed(region, PriorityClass::Control, payload.clone());
             }
         }
+        gateway.set_drain_rate(self.context.consensus_actor.get().pacer_rate);
         let outputs = gateway.poll_output(self.context.read_time(now))?;
+        let create_effect = || Some(GatewayInput::HistoryLoaded.into());
+        self.loader.start_loads(&self.context.reads, ports, create_effect);
         let verdict = if gateway.has_lost_history() || gateway.is_stopped() {
             HeadVerdict::Contradicted
         } else if gateway.is_head_accepted_by_peers() {
@@ -326,17 +351,26 @@ impl Actor for GatewayActor {
         } else {
             HeadVerdict::Pending
         };
-        *self.context.head_verdict.lock() = Some((leadership, verdict));
-        *self.context.arrival_count.lock() = Some((leadership, gateway.count_arrivals()));
+        self.context.gateway.update(|status| {
+            status.head_verdict = Some((leadership, verdict));
+            status.drain_demand = Some((leadership, gateway.get_drain_demand()));
+        });
         // The gateway bounds its work per call, so it may have more.
         let wake_time_us = if outputs.is_empty() { self.next_tick_us } else { now.monotonic_us };
         for output in outputs {
             match output {
-                GatewayOutput::Send(region, lane, payload) => {
-                    ports.send(WanCommand::Send(region, lane, payload));
+                GatewayOutput::Send(region, priority_class, payload) => {
+                    ports.send(WanCommand::Send(region, priority_class, payload));
+                }
+                GatewayOutput::DiscardDeliveries(region) => {
+                    ports.send(ConsensusInput::DiscardDeliveries(leadership, region))
+                }
+                GatewayOutput::SetDetour(region, policy) => {
+                    ports.send(WanCommand::SetDetour(region, policy))
                 }
                 GatewayOutput::Propose(command) => {
-                    ports.send(ConsensusInput::Propose(leadership, command))
+                    let min_count = self.context.settings.min_prefetch_count;
+                    ports.send(ConsensusInput::create_proposal(leadership, command, min_count))
                 }
                 GatewayOutput::Routed { from, payload } => {
                     deliver_routed(&self.context, from, &payload, ports)

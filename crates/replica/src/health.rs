@@ -2,7 +2,7 @@
 //!
 //! A running replica repairs almost nothing in place. It records the finding durably and stops, and
 //! [`Replica::open`](crate::Replica::open) acts on the record. So the start is the only recovery
-//! path, whether an actor, a client's read or the scrub found the damage.
+//! path, whether an actor, a client's read or the scrub found the corruption.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -11,12 +11,14 @@ use std::{fmt, io};
 use parking_lot::Mutex;
 use zledger_consensus::DiskOrigin;
 use zledger_storage::Disk;
-use zledger_types::{DiskAttestation, Quarantine, QuarantineKind, StorageStatus};
+use zledger_types::service::StorageStatus;
+use zledger_types::{DiskAttestation, Quarantine, QuarantineKind};
 
 use crate::ReplicaConfig;
 use crate::identity::Identity;
 
 const MAX_CAUSE_BYTES: usize = 400;
+const REPAIRED_SUFFIX: &str = "; repaired from peers";
 
 /// What a driver does after an actor or [`Replica::open`](crate::Replica::open) has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,10 +77,10 @@ pub struct Health {
     pub(crate) is_stopping: AtomicBool,
     min_available_bytes: u64,
     available_bytes: AtomicU64,
-    /// The damage count, and the monotonic time in milliseconds at which it was first seen.
+    /// The corruption count, and the monotonic time in milliseconds at which it was first seen.
     latest_corruption: Mutex<(u64, u64)>,
     pub(crate) scrub_pass_count: AtomicU64,
-    /// Makes the executor take a snapshot at the next seal.
+    /// Makes the executor take a snapshot at the next signing point.
     pub(crate) needs_snapshot: AtomicBool,
 }
 
@@ -111,8 +113,9 @@ impl Health {
         Ok(health)
     }
 
-    /// Records durably what `error` shows about the data directory, and stops the node. A driver
-    /// must call this with the error of any actor, or the next start may not repair the cause.
+    /// Records durably what `error` shows about the data directory, and stops the consensus actor.
+    /// A driver must call this with the error of any actor, or the next start may not repair the
+    /// cause.
     pub fn record_failure(&self, error: &io::Error) -> Recovery {
         let quarantine = error.get_ref().and_then(|inner| inner.downcast_ref::<QuarantineError>());
         let result = match quarantine {
@@ -168,26 +171,38 @@ impl Health {
         Ok(())
     }
 
-    /// Makes the next start locate the damage.
+    /// Makes the next start locate the corruption.
     pub(crate) fn mark_corrupted(&self, error: &io::Error) -> io::Result<()> {
         self.update_identity(|identity| {
             if !std::mem::replace(&mut identity.is_corrupted, true) {
-                add_damage(identity, error.to_string());
+                // The peers' bytes were no repair, as for channel batches that they have discarded.
+                let repaired = format!("{error}{REPAIRED_SUFFIX}");
+                identity.needs_rebuild |= identity.last_damage == Some(repaired);
+                add_corruption(identity, error.to_string());
             }
         })
     }
 
-    /// Reports damage that the caller repairs without a restart.
-    pub(crate) fn count_corruption(&self, cause: String) -> io::Result<()> {
-        self.update_identity(|identity| add_damage(identity, cause))
+    /// Records that the range of the latest corruption was replaced. If that corruption is found
+    /// again, the derived data is rebuilt.
+    pub(crate) fn mark_range_repaired(&self) -> io::Result<()> {
+        self.update_identity(|identity| {
+            identity.is_corrupted = false;
+            identity.last_damage.iter_mut().for_each(|cause| cause.push_str(REPAIRED_SUFFIX));
+        })
     }
 
-    /// Rewrites the identity files if one of them is damaged.
+    /// Reports corruption that the caller repairs without a restart.
+    pub(crate) fn count_corruption(&self, cause: String) -> io::Result<()> {
+        self.update_identity(|identity| add_corruption(identity, cause))
+    }
+
+    /// Rewrites the identity files if one of them is corrupted.
     pub(crate) fn repair_identity(&self) -> io::Result<()> {
         let store_guard = self.store_lock.lock();
-        let damaged_name = Identity::find_damaged_copy(&*self.disk)?;
+        let corrupted_name = Identity::find_corrupted_copy(&*self.disk)?;
         drop(store_guard);
-        damaged_name
+        corrupted_name
             .map_or(Ok(()), |name| self.count_corruption(format!("{name} is corrupt or missing")))
     }
 
@@ -200,7 +215,8 @@ impl Health {
         self.available_bytes.load(Ordering::Relaxed) < self.min_available_bytes
     }
 
-    /// Returns the age of the latest damage. Damage has the time of the first call after it.
+    /// Returns the age of the latest corruption. Corruption has the time of the first call after
+    /// it.
     pub(crate) fn measure_corruption_age_ms(&self, monotonic_ms: u64) -> Option<u64> {
         let count = self.identity.lock().damage_count;
         let mut latest = self.latest_corruption.lock();
@@ -218,15 +234,20 @@ impl Health {
             min_available_bytes: self.min_available_bytes,
             is_low_on_space: self.is_low_on_space(),
             scrub_pass_count: self.scrub_pass_count.load(Ordering::Relaxed),
+            index_read_count: 0,
             damage_count: identity.damage_count,
             last_damage: identity.last_damage.clone(),
             damage_age_ms,
+            state_root_height: None,
+            first_local_height: 1,
+            archived_height: 0,
+            archive_problems: Vec::new(),
             quarantine: identity.quarantine.clone(),
         }
     }
 }
 
-fn add_damage(identity: &mut Identity, cause: String) {
+fn add_corruption(identity: &mut Identity, cause: String) {
     tracing::warn!(cause, "the data directory is damaged");
     identity.damage_count += 1;
     identity.last_damage = Some(truncate_cause(cause));
@@ -235,7 +256,7 @@ fn add_damage(identity: &mut Identity, cause: String) {
 /// Without either copy, the replica may have been behind, and its index has an unknown secret.
 fn create_lost_identity(config: &ReplicaConfig) -> Identity {
     let seed = zledger_merkle::hash_leaf(&config.incarnation.to_le_bytes());
-    // Only the holder of the key can compute this, and the signature is never published.
+    // Only the mirror replica of the key can compute this, and the signature is never published.
     let secret = zledger_merkle::hash_leaf(&config.signer.sign(seed).s).0;
     let secret = *secret.first_chunk().expect("a hash has 32 bytes");
     let mut identity = Identity::new(&config.signer, DiskOrigin::RolledBack, secret);

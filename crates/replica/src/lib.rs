@@ -6,33 +6,43 @@
 //! actor a thread; a simulator can run them all on one.
 //!
 //! ```text
-//! Service -> Node -> LogHost                  ordering and durability
+//! Service -> ConsensusActor -> LogActor       ordering and durability
 //!             |
 //!          Executor -> History -> Service     execution, then the answer
 //!             |
-//!          GatewayHost, MirrorHost            other regions
+//!          GatewayActor, MirrorActor            other regions
 //!          Maintenance                        snapshots, indexes and the scrub
 //! ```
 
 mod activity;
 mod actor;
+mod archive;
 mod calls;
 mod certifier;
 mod consensus_actor;
 mod context;
+mod dispatch;
 mod executor;
 mod fair_queue;
 mod gateway_actor;
 mod health;
 mod history;
+mod history_loader;
 mod identity;
+mod installation;
 mod keys;
 mod limiter;
-mod log_host;
+mod log_actor;
+mod log_loader;
 mod maintenance;
 mod message;
 mod mirror_actor;
+mod peer_copy;
 mod peer_versions;
+mod published;
+mod range_repair;
+mod read_queue;
+pub mod readmission;
 mod recovery;
 mod repair;
 mod replica;
@@ -43,20 +53,24 @@ mod settings;
 mod shedding;
 mod snapshot_schedule;
 mod snapshots;
+mod state_root;
 
 pub use actor::{Actor, Effect, Ports, WanCommand};
+pub use archive::{ArchiveDestination, ArchiveSettings, ArchiveStore, MemoryArchive};
 pub use calls::{CallActor, CallInput};
-pub use consensus_actor::{ConsensusActor, ConsensusInput};
+pub use consensus_actor::{ConsensusActor, ConsensusInput, Deferral, Delivery};
+pub use dispatch::ActorKind;
 pub use executor::{Executor, ExecutorInput};
 pub use gateway_actor::{GatewayActor, GatewayInput, WanInput};
 pub use health::{Health, Recovery};
 pub use history::decode_block;
 pub use identity::format_directory;
 pub use keys::KeyStore;
-pub use log_host::{LogActor, Preallocation};
-pub use maintenance::Maintenance;
+pub use log_actor::{LogActor, Preallocation};
+pub use maintenance::{Maintenance, MaintenanceInput};
 pub use message::PeerMessage;
 pub use mirror_actor::{MirrorActor, MirrorInput};
+pub use read_queue::{ReadClass, ReadJob};
 pub use replica::{Replica, ReplicaConfig};
 pub use restore::{
     LogPage, RestoreScope, create_restore_entry, is_restore_entry, restore_directory,
@@ -65,4 +79,5 @@ pub use service::Service;
 pub use settings::Settings;
 pub use shedding::SheddingClass;
 pub use snapshots::SnapshotJob;
+pub use state_root::{SnapshotMessage, StateRootInput};
 pub use zledger_consensus::{DiskOrigin, WriteBatch};

@@ -56,7 +56,7 @@ impl Actor for LogActor {
     }
 }
 
-/// Prepares log segments ahead of [`LogHost`].
+/// Prepares log segments ahead of [`LogActor`].
 pub struct Preallocation {
     context: Arc<Context>,
     preallocator: Preallocator,
@@ -67,8 +67,8 @@ impl Preallocation {
         Self { preallocator: context.history.log.get_preallocator(), context }
     }
 
-    /// Returns the log space for the replay that follows an outage, assuming that each peer buffers
-    /// as many holds as this region does. The replay uses that space without replacing it.
+    /// Returns the log space for the drain that follows an outage, assuming that each peer buffers
+    /// as many holds as this region does. The drain uses that space without replacing it.
     fn get_reserve_bytes(&self) -> u64 {
         let view = self.context.history.get_view();
         if !self.context.settings.reserves_log_space

@@ -1,7 +1,7 @@
 //! The background actor: it syncs the derived files, builds the indexes and writes snapshots, all
 //! within one budget of disk bandwidth, because the log's syncs queue behind these writes.
-//! A snapshot goes first, since it bounds the time of a restart. When there is no such work, the
-//! actor runs the scrub.
+//! A snapshot goes first, since it bounds the time of a restart. The actor also runs the scrub,
+//! which has its own pace.
 
 use std::io;
 use std::sync::Arc;
@@ -10,10 +10,14 @@ use std::sync::atomic::Ordering;
 use zledger_storage::{Disk, IndexMaintainer};
 
 use crate::activity::ActivityMaintainer;
+use crate::archive::{ArchiverActor, is_archive_error};
 use crate::context::Context;
-use crate::scrub::Scrub;
+use crate::peer_copy::PeerCopy;
+use crate::range_repair::respond_to_range_request;
+use crate::scrub::{Scrub, ScrubPace};
 use crate::snapshots::PendingSnapshot;
-use crate::{Actor, Ports, SnapshotJob};
+use crate::state_root::StateRootActor;
+use crate::{Actor, Effect, Ports, SnapshotJob, SnapshotMessage, StateRootInput};
 
 const FILE_SYNC_INTERVAL_US: u64 = 2_000_000;
 const IDLE_INTERVAL_US: u64 = 50_000;
@@ -23,9 +27,24 @@ const MERGE_COST_FACTOR: u64 = 3;
 /// While a snapshot is written, the merges of the id index get one of this many steps.
 const STEPS_PER_MERGE_STEP: u64 = 8;
 /// A file system may pass freed space to the device as a discard, which blocks it for longer than
-/// a write. One step frees this many parcels of each outbox, and their size counts several times.
+/// a write. One step frees this many channel batches of each outbox, and their size counts several
+/// times.
 const DISCARD_STEP_CHANNEL_BATCH_COUNT: u64 = 16;
 const DISCARD_COST_FACTOR: u64 = 4;
+
+/// An input of [`Maintenance`].
+pub enum MaintenanceInput {
+    /// Stores a snapshot.
+    Snapshot(SnapshotJob),
+    /// Concerns a state root.
+    StateRoot(StateRootInput),
+}
+
+impl From<StateRootInput> for Effect {
+    fn from(input: StateRootInput) -> Self {
+        MaintenanceInput::StateRoot(input).into()
+    }
+}
 
 /// The background actor.
 pub struct Maintenance {
@@ -36,20 +55,37 @@ pub struct Maintenance {
     snapshot: Option<PendingSnapshot>,
     /// The height of the stored base snapshot, or 0.
     base_height: u64,
-    /// For each region, the first hold parcel that the stored snapshot needs.
+    /// For each region, the first hold batch that the stored snapshot needs.
     first_needed_channel_batches: Vec<u64>,
     step_count: u64,
     next_file_sync_us: u64,
     scrub: Scrub,
-    next_scrub_us: u64,
+    scrub_pace: ScrubPace,
+    roots: StateRootActor,
+    archiver: ArchiverActor,
+    peer_copy: Option<PeerCopy>,
+    /// The time until which the budget is spent.
+    spent_until_us: u64,
+    /// Whether a message or a query has caused this poll, which then must not exceed the budget.
+    has_message: bool,
 }
 
 impl Maintenance {
-    pub(crate) fn new(context: Arc<Context>, disk: Arc<dyn Disk>, base_height: u64) -> Self {
+    pub(crate) fn new(
+        context: Arc<Context>,
+        disk: Arc<dyn Disk>,
+        base_height: u64,
+        peer_copy: Option<PeerCopy>,
+    ) -> Self {
         let index = context.history.index.get_maintainer();
         Self {
             scrub: Scrub::new(&*disk, context.history.get_height()),
-            next_scrub_us: 0,
+            scrub_pace: ScrubPace::default(),
+            roots: StateRootActor::default(),
+            peer_copy,
+            archiver: ArchiverActor::default(),
+            spent_until_us: 0,
+            has_message: false,
             context,
             disk,
             index,
@@ -62,7 +98,7 @@ impl Maintenance {
         }
     }
 
-    /// Returns the cost in bytes. Merges yield to a replay and to a snapshot.
+    /// Returns the cost in bytes. Merges yield to a drain and to a snapshot.
     fn step_id_index(&mut self) -> io::Result<u64> {
         self.step_count += 1;
         let index = &self.context.history.index;
@@ -70,21 +106,24 @@ impl Maintenance {
         if self.is_draining() && !is_urgent {
             return Ok(0);
         }
-        if self.snapshot.as_ref().is_some_and(|it| index.get_durable_height() >= it.height())
+        if self
+            .snapshot
+            .as_ref()
+            .is_some_and(|snapshot| index.get_durable_height() >= snapshot.height())
             && !index.is_backlogged()
             && !self.step_count.is_multiple_of(STEPS_PER_MERGE_STEP)
         {
             return Ok(0);
         }
+        let factor = if is_urgent || !self.index.is_merging() { 1 } else { MERGE_COST_FACTOR };
         let has_work = self.index.run_step()?;
         let step_bytes = self.context.settings.index.step_entries as u64 * INDEX_BYTES_PER_ENTRY;
-        let factor = if is_urgent { 1 } else { MERGE_COST_FACTOR };
         Ok(if has_work { factor * step_bytes } else { 0 })
     }
 
-    /// Returns the cost in bytes. The activity index yields to a replay, to a snapshot, and to the
+    /// Returns the cost in bytes. The activity index yields to a drain, to a snapshot, and to the
     /// id index, which execution waits for.
-    fn step_indexes(&mut self) -> io::Result<u64> {
+    fn step_indexes(&mut self, ports: &impl Ports) -> io::Result<u64> {
         let Context { history, health, .. } = &*self.context;
         let is_paused = self.is_draining()
             || self.snapshot.is_some()
@@ -92,10 +131,41 @@ impl Maintenance {
             || health.is_low_on_space();
         let cost =
             self.step_id_index()? + self.activity.run_step(&self.context.history, is_paused)?;
-        self.context
-            .is_maintaining_index
-            .store(cost > 0 || self.snapshot.is_some(), Ordering::Relaxed);
-        Ok(cost)
+        let root_cost = self.roots.run_step(is_paused, &self.context, ports)?;
+        let is_busy = cost > 0 || self.snapshot.is_some() || self.roots.is_busy();
+        self.context.is_maintaining_index.store(is_busy, Ordering::Relaxed);
+        Ok(cost + root_cost)
+    }
+
+    fn handle_message(
+        &mut self,
+        from: u8,
+        message: SnapshotMessage,
+        ports: &impl Ports,
+    ) -> io::Result<()> {
+        self.has_message = true;
+        match (message, &mut self.peer_copy) {
+            (SnapshotMessage::RangeRequest(request), copy) => {
+                // The range may still be in a buffer.
+                self.context.history.files.sync_all()?;
+                let disk = copy.as_ref().and_then(PeerCopy::get_readable_disk);
+                respond_to_range_request(
+                    (from, request),
+                    disk.unwrap_or(&*self.disk),
+                    &self.context,
+                    ports,
+                );
+            }
+            (reply, Some(copy)) if reply.is_reply() => {
+                copy.handle_reply((from, reply), &self.context, ports)?
+            }
+            (message, _) => self.roots.handle_input(
+                StateRootInput::Message(from, message.into()),
+                &self.context,
+                ports,
+            ),
+        }
+        Ok(())
     }
 
     fn is_draining(&self) -> bool {
@@ -122,54 +192,83 @@ impl Maintenance {
             return Ok(0);
         }
         let files = &self.context.history.files;
+        let first_needed_channel_batches =
+            self.roots.limit_discard(&self.first_needed_channel_batches);
         let byte_count = files.discard_resolved_holds(
-            &self.first_needed_channel_batches,
+            &first_needed_channel_batches,
             DISCARD_STEP_CHANNEL_BATCH_COUNT,
         )?;
         Ok(byte_count * DISCARD_COST_FACTOR)
     }
 
-    /// Returns the time until the next poll. The scrub yields to the replay of a backlog.
-    fn step_scrub(&mut self, now_us: u64) -> io::Result<u64> {
-        let (context, settings) = (&self.context, &self.context.settings);
-        if self.is_draining() || context.is_suspended || settings.scrub_bytes_per_second == 0 {
-            return Ok(IDLE_INTERVAL_US);
+    fn step_scrub(&mut self, now_us: u64, has_other_work: bool) -> io::Result<()> {
+        let (context, pace) = (&self.context, &mut self.scrub_pace);
+        pace.refill(context, now_us, has_other_work);
+        while pace.can_step() {
+            match self.scrub.run_step(context, &self.disk)? {
+                Some(_) if self.scrub.has_failed => pace.pause_until(now_us + IDLE_INTERVAL_US),
+                Some(byte_count) => pace.charge_step(byte_count),
+                None => pace.pause_until(now_us + context.settings.scrub_pause_ms * 1000),
+            }
         }
-        if now_us >= self.next_scrub_us {
-            self.next_scrub_us = now_us
-                + match self.scrub.run_step(context, &self.disk)? {
-                    Some(byte_count) => byte_count * 1_000_000 / settings.scrub_bytes_per_second,
-                    None => settings.scrub_pause_ms * 1000,
-                };
-        }
-        Ok(IDLE_INTERVAL_US.min(self.next_scrub_us - now_us))
+        let corruption = context.history.index.take_summary_corruption();
+        corruption.map_or(Ok(()), |cause| context.health.count_corruption(cause))
     }
 }
 
 impl Actor for Maintenance {
-    type Input = SnapshotJob;
+    type Input = MaintenanceInput;
 
-    fn handle(&mut self, job: SnapshotJob, _ports: &impl Ports) -> io::Result<()> {
-        let disk = self.disk.clone();
-        self.snapshot = Some(PendingSnapshot::start(job, self.base_height, &self.context, disk)?);
+    fn handle(&mut self, input: MaintenanceInput, ports: &impl Ports) -> io::Result<()> {
+        match input {
+            MaintenanceInput::Snapshot(job) => {
+                let (context, disk) = (&self.context, self.disk.clone());
+                self.snapshot = Some(PendingSnapshot::start(job, self.base_height, context, disk)?);
+            }
+            MaintenanceInput::StateRoot(StateRootInput::Message(from, message)) => {
+                self.handle_message(from, *message, ports)?;
+            }
+            MaintenanceInput::StateRoot(input) => {
+                self.has_message |= matches!(input, StateRootInput::Query(..));
+                self.roots.handle_input(input, &self.context, ports)
+            }
+        }
         Ok(())
     }
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
         let start_us = ports.now().monotonic_us;
+        if let Some(peer_copy) = &mut self.peer_copy
+            && let Some(wake_time_us) = peer_copy.poll(&self.context, ports)?
+        {
+            return Ok(Some(wake_time_us));
+        }
+        if std::mem::take(&mut self.has_message) && start_us < self.spent_until_us {
+            return Ok(Some(self.spent_until_us));
+        }
         self.context.health.measure_available_bytes()?;
         self.context.health.measure_corruption_age_ms(start_us / 1000);
         if start_us >= self.next_file_sync_us {
             self.next_file_sync_us = start_us + FILE_SYNC_INTERVAL_US;
             self.context.history.files.sync()?;
         }
-        let cost = self.step_indexes()? + self.step_snapshot()?;
-        let delay_us = match cost + self.step_discard(cost)? {
-            0 => self.step_scrub(start_us)?,
+        let is_paused = self.is_draining() && !self.context.health.is_low_on_space();
+        self.archiver.poll(&self.context, self.scrub.snapshot_height, is_paused, ports);
+        let index_cost = match self.step_indexes(ports) {
+            // Derived files are being built again from archived blocks, which may return.
+            Err(error) if is_archive_error(&error) => 0,
+            result => result?,
+        };
+        let cost = index_cost + self.step_snapshot()?;
+        let cost = cost + self.step_discard(cost)?;
+        self.step_scrub(start_us, cost > 0)?;
+        let delay_us = match cost {
+            0 => return Ok(Some(start_us + IDLE_INTERVAL_US)),
             // Memtables or runs would otherwise accumulate without bound.
             _ if self.context.history.index.is_backlogged() => 0,
             byte_count => byte_count * 1_000_000 / self.context.get_background_bytes_per_second(),
         };
-        Ok(Some(start_us + delay_us))
+        self.spent_until_us = start_us + delay_us;
+        Ok(Some(self.spent_until_us))
     }
 }

@@ -10,7 +10,9 @@ use crate::calls::CallMessage;
 use crate::certifier::SignatureMessage;
 use crate::consensus_actor::ConsensusActorMessage;
 use crate::repair::RepairMessage;
-use crate::{CallInput, ConsensusInput, Effect, GatewayInput, MirrorInput};
+use crate::{
+    CallInput, ConsensusInput, Effect, GatewayInput, MirrorInput, SnapshotMessage, StateRootInput,
+};
 
 /// A message from an actor to the same actor on another replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,8 +25,10 @@ pub enum PeerMessage {
     Mirror(Bytes),
     /// Reads that another replica must answer.
     Call(Box<CallMessage>),
-    /// Entries for a damaged log.
+    /// Entries for a corrupted log.
     Repair(RepairMessage),
+    /// State roots.
+    Snapshot(Box<SnapshotMessage>),
 }
 
 impl Format for PeerMessage {
@@ -33,10 +37,12 @@ impl Format for PeerMessage {
     fn get_version(&self) -> ProtocolVersion {
         match self {
             Self::ConsensusActor(message) => message.get_version(),
+            Self::SigningPoint(SignatureMessage::Detours(_)) => ProtocolVersion::V2,
             Self::SigningPoint(_) => ProtocolVersion::V1,
             Self::Mirror(payload) => ProtocolVersion::of_encoding(payload),
             Self::Call(message) => message.get_version(),
             Self::Repair(message) => message.get_version(),
+            Self::Snapshot(_) => ProtocolVersion::V2,
         }
     }
 }
@@ -50,6 +56,7 @@ impl PeerMessage {
             Self::Mirror(payload) => MirrorInput::ReplicaMessage(from, payload).into(),
             Self::Repair(message) => CallInput::Repair(from, message).into(),
             Self::Call(message) => CallInput::Message(message).into(),
+            Self::Snapshot(message) => StateRootInput::Message(from, message).into(),
         }
     }
 }

@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use zledger_mirror::{AccountScan, Mirror, MirrorOutput};
-use zledger_types::{AccountChanges, Command, RegionId, RegionView};
+use zledger_types::view::RegionView;
+use zledger_types::{AccountChanges, RegionId};
 
 use crate::consensus_actor::Leadership;
 use crate::context::Context;
@@ -14,7 +15,7 @@ use crate::gateway_actor::RoutedMessage;
 use crate::settings::TICK_US;
 use crate::{Actor, ConsensusInput, ExecutorInput, GatewayInput, PeerMessage, Ports};
 
-/// An input of [`MirrorHost`].
+/// An input of [`MirrorActor`].
 pub enum MirrorInput {
     /// The term or the leader changed.
     Leader {
@@ -25,7 +26,7 @@ pub enum MirrorInput {
         /// Present if this replica accepts proposals.
         leadership: Option<Leadership>,
     },
-    /// A sealed block was executed.
+    /// A signing point was executed.
     SigningPoint(Arc<AccountChanges>, Arc<RegionView>),
     /// The answer to [`ExecutorInput::RequestScan`].
     Scan(AccountScan),
@@ -81,12 +82,16 @@ impl Actor for MirrorActor {
                 MirrorOutput::SendToReplica(replica, payload) => {
                     ports.send((replica, PeerMessage::Mirror(payload)));
                 }
-                MirrorOutput::SendToRegion(region, lane, payload) => {
-                    ports.send(GatewayInput::Route(region, lane, RoutedMessage::Mirror(payload)));
+                MirrorOutput::SendToRegion(region, priority_class, payload) => {
+                    ports.send(GatewayInput::Route(
+                        region,
+                        priority_class,
+                        RoutedMessage::Mirror(payload),
+                    ));
                 }
                 MirrorOutput::Propose(control) => {
                     if let Some(leadership) = self.leadership {
-                        ports.send(ConsensusInput::Propose(leadership, Command::Control(control)));
+                        ports.send(ConsensusInput::Propose(leadership, control));
                     }
                 }
                 MirrorOutput::RequestScan { since_height } => {

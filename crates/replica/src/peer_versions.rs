@@ -23,6 +23,10 @@ impl PeerVersions {
         };
     }
 
+    pub fn is_connected(&self, replica: u8) -> bool {
+        self.0.lock().contains_key(&replica)
+    }
+
     pub fn list_members(&self, set: &MemberSet) -> MemberVersions {
         let versions = self.0.lock();
         set.members.keys().map(|replica| (*replica, versions.get(replica).copied())).collect()

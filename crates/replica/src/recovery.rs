@@ -1,7 +1,10 @@
-//! Opens the stored data, and decides what to do if some of it is damaged.
+//! Opens the stored data, and decides what to do if some of it is corrupted.
 //!
-//! After any damage, the whole log is scanned. If the log is damaged, it is repaired from the other
-//! replicas. Otherwise the damage is in derived data, which is discarded and rebuilt by execution.
+//! A corrupted range of a derived file is copied from the other replicas, if they have it.
+//!
+//! After any other corruption, the whole log is scanned. If the log is corrupted, it is repaired
+//! from the other replicas. Otherwise the corruption is in derived data, which is discarded and
+//! rebuilt by execution.
 
 use std::io;
 use std::sync::Arc;
@@ -13,10 +16,14 @@ use zledger_storage::{
     is_unfinished_snapshot_name,
 };
 use zledger_types::encoding::Format;
-use zledger_types::{Quarantine, QuarantineKind};
+use zledger_types::{CertifiedStateRoot, Quarantine, QuarantineKind};
 
+use crate::archive::Archive;
 use crate::consensus_actor::StoredWatermark;
 use crate::history::{DERIVED_PREFIX, Files, INDEX_NAME, SnapshotLayout};
+use crate::installation::{Installer, PROGRESS_NAME, Progress, WAIT_REASON};
+use crate::log_loader::LogLoader;
+use crate::range_repair::RangeRepair;
 use crate::settings::TICK_US;
 use crate::snapshots::{LoadedSnapshot, load_latest_snapshot};
 use crate::{Health, ReplicaConfig};
@@ -25,6 +32,8 @@ use crate::{Health, ReplicaConfig};
 pub(crate) enum Suspension {
     Quarantine(Quarantine),
     Repair(Box<LogRepair>),
+    Installation(Box<Installer>),
+    RangeRepair(Box<RangeRepair>),
 }
 
 impl Suspension {
@@ -32,6 +41,8 @@ impl Suspension {
     pub fn describe_wait(&self) -> String {
         match self {
             Self::Repair(_) => "the repair of its log".to_owned(),
+            Self::RangeRepair(repair) => repair.describe_wait(),
+            Self::Installation(_) => WAIT_REASON.to_owned(),
             Self::Quarantine(Quarantine { kind: QuarantineKind::RewrittenBlock, cause }) => {
                 format!(
                     "an operator to move its data directory aside, as evidence, and run \
@@ -40,16 +51,10 @@ impl Suspension {
             }
             // The majority may be the side that is wrong, after more rollbacks than it tolerates.
             Self::Quarantine(Quarantine { kind: QuarantineKind::Divergence, cause }) => format!(
-                "an operator to find out which history is right (docs/storage.md, Quarantine). \
-                 Keep its data directory, because {cause}"
+                "an operator to find out which history is right \
+                 (docs/operators/disk-faults.md, Quarantine). Keep its data directory, because \
+                 {cause}"
             ),
-        }
-    }
-
-    pub fn into_repair(self) -> Option<Box<LogRepair>> {
-        match self {
-            Self::Repair(repair) => Some(repair),
-            Self::Quarantine(_) => None,
         }
     }
 }
@@ -62,9 +67,14 @@ pub(crate) struct StoredState {
     pub ledger: Ledger,
     /// The height of the base snapshot that `ledger` was loaded from, or 0.
     pub base_height: u64,
+    /// The last root that was recorded up to that snapshot.
+    pub state_root: Option<Arc<CertifiedStateRoot>>,
     pub files: Files,
+    pub archive: Arc<Archive>,
     pub index: Index,
-    pub consensus: Consensus<LogReader>,
+    pub consensus: Consensus<LogLoader>,
+    /// The source of `consensus`.
+    pub log_loader: LogLoader,
 }
 
 /// A suspended replica gets an empty state in memory. Its actors then report its status and reach
@@ -86,11 +96,22 @@ pub(crate) fn recover_state(
     if identity.needs_rebuild {
         remove_derived(&*config.disk, health)?;
     }
-    if !identity.is_corrupted {
+    if !identity.is_corrupted
+        && let Some(progress @ (Progress::Started | Progress::History(..))) =
+            Progress::load(&*config.disk)?
+    {
+        match Installer::open(config, health, progress) {
+            Err(error) if is_corruption(&error) => health.mark_corrupted(&error)?,
+            result => return suspend(Suspension::Installation(result?.into())),
+        }
+    } else if !identity.is_corrupted {
         match open_intact_state(config, health) {
-            Err(error) if is_damage(&error) => health.mark_corrupted(&error)?,
+            Err(error) if is_corruption(&error) => health.mark_corrupted(&error)?,
             result => return Ok((result?, None)),
         }
+    }
+    if let Some(repair) = RangeRepair::start(&config.disk, &health.get_identity()) {
+        return suspend(Suspension::RangeRepair(repair.into()));
     }
     let salvage = Salvage::scan(config.disk.clone())?;
     if salvage.is_corrupted() {
@@ -100,7 +121,7 @@ pub(crate) fn recover_state(
     remove_derived(&*config.disk, health)?;
     match open_intact_state(config, health) {
         // Rewriting the log also resolves a contradiction between intact sectors.
-        Err(error) if is_damage(&error) => suspend(begin_repair(config, salvage)?),
+        Err(error) if is_corruption(&error) => suspend(begin_repair(config, salvage)?),
         result => {
             let state = result?;
             health.update_identity(|identity| identity.is_corrupted = false)?;
@@ -109,7 +130,7 @@ pub(crate) fn recover_state(
     }
 }
 
-fn is_damage(error: &io::Error) -> bool {
+pub(crate) fn is_corruption(error: &io::Error) -> bool {
     use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
     matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
 }
@@ -120,11 +141,11 @@ fn begin_repair(config: &ReplicaConfig, salvage: Salvage) -> io::Result<Suspensi
     Ok(Suspension::Repair(Box::new(LogRepair::begin(salvage, config.settings.log)?)))
 }
 
-/// Also stores that the replica is behind, because a reboot erases the marker that shows it.
+/// Also stores that the replica is behind, because a reboot erases the watermark that shows it.
 fn open_intact_state(config: &ReplicaConfig, health: &Health) -> io::Result<StoredState> {
     health.update_identity(|identity| {
-        // The marker is from before the format: of an earlier cluster, or of this one.
-        if std::mem::take(&mut identity.is_unused) && decode_marker(config).is_some() {
+        // The watermark is from before the format: of an earlier cluster, or of this one.
+        if std::mem::take(&mut identity.is_unused) && decode_watermark(config).is_some() {
             identity.origin = DiskOrigin::Reformatted;
         }
     })?;
@@ -146,20 +167,38 @@ fn open_state(
     // An unfinished snapshot is useless, and may be what filled the disk.
     remove_files(&*disk, is_unfinished_snapshot_name)?;
     let (writer, log) = Log::open(disk.clone(), config.settings.log)?;
-    let (LoadedSnapshot { ledger, base_height, .. }, files, index) =
+    let (LoadedSnapshot { ledger, base_height, layout }, files, index) =
         load_derived(config, &disk, &log)?;
+    let (settings, region) = (config.settings.archive.clone(), config.signer.region);
+    let archive = Arc::new(Archive::new(settings, &config.genesis, region, files.clone()));
+    log.set_archive(archive.clone());
     let recovered = Recovered {
         hard_state: writer.get_hard_state(),
         last_index: log.get_last_index(),
         applied_index: ledger.height(),
     };
     tracing::info!(recovered.applied_index, recovered.last_index, ?origin, "loaded the state");
-    let consensus = Consensus::new(configure_consensus(config, origin), recovered, log.clone())?;
-    Ok(StoredState { disk, writer, log, ledger, base_height, files, index, consensus })
+    let log_loader = LogLoader::new(log.clone());
+    let mut consensus =
+        Consensus::new(configure_consensus(config, origin), recovered, log_loader.clone())?;
+    consensus.enable_silence_detection();
+    Ok(StoredState {
+        disk,
+        writer,
+        log,
+        ledger,
+        base_height,
+        state_root: layout.state_root,
+        files,
+        archive,
+        index,
+        consensus,
+        log_loader,
+    })
 }
 
-/// An unreadable marker proves nothing, which is the same as having none.
-fn decode_marker(config: &ReplicaConfig) -> Option<StoredWatermark> {
+/// An unreadable watermark proves nothing, which is the same as having none.
+fn decode_watermark(config: &ReplicaConfig) -> Option<StoredWatermark> {
     StoredWatermark::decode(config.watermark.as_deref()?).ok()
 }
 
@@ -176,7 +215,7 @@ fn configure_consensus(config: &ReplicaConfig, origin: DiskOrigin) -> zledger_co
         seed: config.incarnation,
         rejoin: Some(RejoinConfig {
             incarnation: config.incarnation,
-            watermark: decode_marker(config).map(|watermark| watermark.0),
+            watermark: decode_watermark(config).map(|watermark| watermark.0),
             tolerated_rollbacks: config.settings.tolerated_rollbacks,
             voter_wait_ticks: (config.settings.recovery_wait_ms * 1000 / TICK_US) as u32,
             disk: origin,
@@ -215,9 +254,14 @@ fn load_derived(
 /// The flag makes a start after a crash remove the rest.
 fn remove_derived(disk: &dyn Disk, health: &Health) -> io::Result<()> {
     health.update_identity(|identity| identity.needs_rebuild = true)?;
-    remove_files(disk, |name| name.starts_with(DERIVED_PREFIX) || is_snapshot_name(name))?;
-    disk.sync_directory()?;
+    remove_files(disk, |name| name == PROGRESS_NAME)?;
+    remove_derived_files(disk)?;
     health.update_identity(|identity| identity.needs_rebuild = false)
+}
+
+pub(crate) fn remove_derived_files(disk: &dyn Disk) -> io::Result<()> {
+    remove_files(disk, |name| name.starts_with(DERIVED_PREFIX) || is_snapshot_name(name))?;
+    disk.sync_directory()
 }
 
 fn remove_files(disk: &dyn Disk, is_selected: impl Fn(&str) -> bool) -> io::Result<()> {

@@ -1,7 +1,7 @@
-//! Fills the gaps of a damaged log with entries from the other replicas.
+//! Fills the gaps of a corrupted log with entries from the other replicas.
 //!
 //! This needs no leader, and a replica under repair also serves its intact entries. So a region in
-//! which every log is damaged recovers, provided that each entry is intact somewhere.
+//! which every log is corrupted recovers, provided that each entry is intact somewhere.
 //!
 //! A peer's entry equals the lost one if both replicas know it to be committed, or if the peer has
 //! the intact entry after the gap, by Raft's log matching property.
@@ -9,14 +9,17 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_consensus::{DiskOrigin, Entry, LogSource};
 use zledger_storage::{LogRepair, RepairStep, Salvage};
 use zledger_types::ProtocolVersion;
 
+use crate::archive::is_archive_error;
 use crate::context::Context;
 use crate::message::find_entry_version;
+use crate::read_queue::{ReadClass, Requester};
 use crate::{PeerMessage, Ports};
 
 const MAX_REPLY_BYTES: u64 = 512 << 10;
@@ -67,7 +70,7 @@ pub struct Reply {
 pub(crate) struct RepairActor {
     repair: Option<Box<LogRepair>>,
     gap: Option<Gap>,
-    /// The proven peers without a leader that could not fill `gap`.
+    /// The recovered peers without a leader that could not fill `gap`.
     lacking_peers: BTreeSet<u8>,
     peer: u8,
     request_timeout_at_us: u64,
@@ -88,20 +91,18 @@ impl RepairActor {
         &mut self,
         from: u8,
         message: RepairMessage,
-        context: &Context,
+        context: &Arc<Context>,
         ports: &impl Ports,
     ) -> io::Result<()> {
         match message {
             RepairMessage::Request(gap) if gap.indexes.start > 0 && !gap.indexes.is_empty() => {
-                let reply = match &self.repair {
-                    Some(repair) => read_from_salvage(repair.get_salvage(), &gap)?,
-                    None => match read_from_log(context, &gap) {
-                        // A leader has replaced the entries with fewer ones during the read.
-                        Err(error) if error.kind() == io::ErrorKind::InvalidInput => return Ok(()),
-                        result => result?,
-                    },
-                };
-                ports.send((from, PeerMessage::Repair(RepairMessage::Reply(gap, reply))));
+                match &self.repair {
+                    Some(repair) => {
+                        let reply = read_from_salvage(repair.get_salvage(), &gap)?;
+                        ports.send((from, PeerMessage::Repair(RepairMessage::Reply(gap, reply))));
+                    }
+                    None => start_log_read(from, gap, context, ports),
+                }
                 Ok(())
             }
             RepairMessage::Reply(gap, reply) if self.gap.as_ref() == Some(&gap) => {
@@ -132,9 +133,7 @@ impl RepairActor {
         } else {
             return Ok(Some(self.request_timeout_at_us));
         }
-        let mut peers = context.heard_replicas.lock().clone();
-        peers.extend(0..context.replica_count().max(context.replica()));
-        peers.remove(&context.replica());
+        let peers = context.list_known_peers();
         if let Some(&peer) = peers.range(self.peer..).next().or(peers.first()) {
             self.peer = peer;
             ports.send((self.peer, PeerMessage::Repair(RepairMessage::Request(gap.clone()))));
@@ -177,7 +176,8 @@ impl RepairActor {
             // Half of an even region has every committed entry, but cannot elect a leader without
             // this replica. So the replica must give up the entries without one.
             self.lacking_peers.insert(from);
-            let lacking_count = voters.iter().filter(|it| self.lacking_peers.contains(it)).count();
+            let lacking_count =
+                voters.iter().filter(|voter| self.lacking_peers.contains(voter)).count();
             let is_half = 2 * lacking_count >= voters.len().max(1);
             if is_half { self.finish_repair(true, context) } else { Ok(()) }
         } else {
@@ -208,8 +208,25 @@ fn read_from_salvage(salvage: &Salvage, gap: &Gap) -> io::Result<Reply> {
     })
 }
 
+/// Answers `peer` from a reader thread. Without an answer, it asks another replica.
+fn start_log_read(peer: u8, gap: Gap, context: &Arc<Context>, ports: &impl Ports) {
+    let class = ReadClass::select_for_log(&context.history.log, gap.indexes.start);
+    let job_context = context.clone();
+    let job = move || match read_from_log(&job_context, &gap) {
+        Ok(reply) => Some((peer, PeerMessage::Repair(RepairMessage::Reply(gap, reply))).into()),
+        // A leader has replaced the entries with fewer ones during the read.
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => None,
+        Err(error) if is_archive_error(&error) => None,
+        Err(error) => {
+            job_context.health.record_failure(&error);
+            None
+        }
+    };
+    context.reads.try_start((class, Requester::Consensus), ports, job);
+}
+
 fn read_from_log(context: &Context, gap: &Gap) -> io::Result<Reply> {
-    let (status, history) = (*context.consensus_status.lock(), &context.history);
+    let (status, history) = (context.consensus_actor.get().consensus, &context.history);
     let Range { start, end } = gap.indexes;
     // The log may change during the read, so the next entry is checked before and after it.
     let had_next_entry = history.is_durable(end, gap.next_term)?;

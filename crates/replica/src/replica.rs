@@ -10,10 +10,14 @@ use zledger_types::{Genesis, Signer};
 
 use crate::consensus_actor::clock::RegionClock;
 use crate::context::Context;
-use crate::history::History;
+use crate::history::{History, KeyHasher};
+use crate::installation::Probe;
 use crate::keys::SigningKeys;
 use crate::limiter::Limiter;
+use crate::peer_copy::PeerCopy;
 use crate::peer_versions::PeerVersions;
+use crate::published::{ExecutorStatus, NodeStatus, Published};
+use crate::read_queue::ReadQueues;
 use crate::recovery::{StoredState, Suspension, recover_state};
 use crate::{
     CallActor, ConsensusActor, Executor, GatewayActor, Health, LogActor, Maintenance, MirrorActor,
@@ -30,7 +34,7 @@ pub struct ReplicaConfig {
     pub settings: Settings,
     /// The formatted data directory.
     pub disk: Arc<dyn Disk>,
-    /// The last value passed to [`Ports::store_marker`], if it survived.
+    /// The last value passed to [`Ports::store_watermark`], if it survived.
     pub watermark: Option<Vec<u8>>,
     /// Random for each start.
     pub incarnation: u64,
@@ -54,14 +58,36 @@ pub struct Replica<P> {
 impl<P: Ports> Replica<P> {
     /// Loads the latest snapshot. The actors then execute the rest of the log.
     ///
-    /// If the log is damaged, the actors only repair it, and one of them then fails with an error
+    /// If the log is corrupted, the actors only repair it, and one of them then fails with an error
     /// whose recovery is [`Recovery::Reopen`](crate::Recovery::Reopen).
     pub fn open(config: ReplicaConfig, ports: P) -> io::Result<Self> {
         let health = Arc::new(Health::open(&config)?);
         let (state, suspension) = recover_state(&config, &health)?;
-        let StoredState { disk, writer, log, ledger, base_height, files, index, consensus } = state;
+        let StoredState {
+            disk,
+            writer,
+            log,
+            ledger,
+            base_height,
+            state_root,
+            files,
+            archive,
+            index,
+            consensus,
+            log_loader,
+        } = state;
         let suspension_reason = suspension.as_ref().map(Suspension::describe_wait);
-        let repair = suspension.and_then(Suspension::into_repair);
+        let (repair, peer_copy) = match suspension {
+            Some(Suspension::Repair(repair)) => (Some(repair), None),
+            Some(Suspension::Installation(installer)) => (None, Some(PeerCopy::Install(installer))),
+            Some(Suspension::RangeRepair(repair)) => (None, Some(PeerCopy::RepairRange(repair))),
+            Some(Suspension::Quarantine(_)) => (None, None),
+            None => (
+                None,
+                Probe::start(&disk, consensus.get_recovery_state(), ledger.height())?
+                    .map(PeerCopy::Probe),
+            ),
+        };
         let ReplicaConfig { genesis, signer, settings, incarnation, .. } = config;
         let mirror_config = MirrorConfig {
             genesis: genesis.clone(),
@@ -72,22 +98,30 @@ impl<P: Ports> Replica<P> {
                 .min(genesis.get_replica_count(signer.region)),
         };
         let (mirror, mirror_reader) = Mirror::open(mirror_config, disk.clone())?;
-        let (secret, cache_weight) =
-            (health.get_identity().index_secret, settings.block_cache_weight);
+        let (hasher, cache_weight) =
+            (KeyHasher::new(&health.get_identity()), settings.block_cache_weight);
         let voters = ledger.get_view().membership.get_current().list_voters().collect();
         let clock = RegionClock::new(genesis.regions().len(), signer.replica, voters, ports.now());
         let context = Arc::new(Context {
             clock: Mutex::new(clock),
-            executed_time_ms: ledger.time_ms().into(),
-            signing_point_at_ms: 0.into(),
+            consensus_actor: Published::new(NodeStatus::new(consensus.get_status())),
+            executor: Published::new(ExecutorStatus {
+                executed_time_ms: ledger.time_ms(),
+                ..Default::default()
+            }),
+            gateway: Published::default(),
+            activity_count: 0.into(),
+            next_head_request_us: 0.into(),
             incarnation,
             health: health.clone(),
             is_suspended: suspension_reason.is_some(),
             suspension_reason: Mutex::new(suspension_reason),
+            is_awaiting_offer: matches!(peer_copy, Some(PeerCopy::Probe(_))).into(),
             recovered_height: log.get_last_index(),
-            confirmed_height: 0.into(),
             limiter: Arc::new(Limiter::new(&ledger)),
-            history: History::new(log, files, index, &secret, cache_weight, ledger.get_view()),
+            history: History::new(log, files, index, hasher, cache_weight, ledger.get_view()),
+            archive,
+            reads: ReadQueues::default(),
             genesis,
             keys: SigningKeys::new(signer.clone()),
             heard_replicas: Mutex::default(),
@@ -95,30 +129,27 @@ impl<P: Ports> Replica<P> {
             signer,
             settings,
             mirror: mirror_reader,
-            consensus_status: Mutex::new(consensus.get_status()),
-            head_verdict: Mutex::default(),
-            is_waiting_for_regions: false.into(),
-            round_trips_ms: Mutex::default(),
-            arrival_count: Mutex::default(),
-            executed_head: Mutex::default(),
-            certified_head: Mutex::default(),
-            pacer_rate: 0.into(),
-            is_idle: false.into(),
+            write_latencies_us: Mutex::default(),
             delta_row_count: 0.into(),
-            is_snapshot_postponed: false.into(),
             is_writing_snapshot: false.into(),
             is_maintaining_index: false.into(),
             is_updating_mirror: false.into(),
         });
+        state_root.inspect(|root| context.history.raise_state_root(root));
         Ok(Self {
-            consensus_actor: ConsensusActor::new(context.clone(), consensus, incarnation),
+            consensus_actor: ConsensusActor::new(
+                context.clone(),
+                consensus,
+                log_loader,
+                incarnation,
+            ),
             log: LogActor::new(writer, health.clone()),
             preallocation: Preallocation::new(context.clone()),
             executor: Executor::new(context.clone(), ledger),
             gateway: GatewayActor::new(context.clone(), incarnation),
             mirror: MirrorActor::new(context.clone(), mirror),
             calls: CallActor::new(context.clone(), incarnation, repair),
-            maintenance: Maintenance::new(context.clone(), disk, base_height),
+            maintenance: Maintenance::new(context.clone(), disk, base_height, peer_copy),
             service: Service::new(context, ports),
             health,
         })

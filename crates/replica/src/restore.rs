@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use zledger_consensus::{Configuration, DiskOrigin, Entry, HardState, LogSource};
 use zledger_storage::{Disk, Log, LogOptions, LogReader};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{Block, ProtocolVersion, RegionView, Request, Signer};
+use zledger_types::view::RegionView;
+use zledger_types::{Block, Command, Control, ProtocolVersion, RegionId, Request, Signer};
 
 use crate::consensus_actor::Leadership;
 use crate::identity::Identity;
@@ -41,9 +42,19 @@ pub enum RestoreScope {
 
 /// Returns the entry that follows `last`, the end of a backup, in the log of a restored region.
 /// `serial` must differ between two restores from one backup, and be the same on all hosts.
-pub fn create_restore_entry(last: &Entry, serial: u32, requests: Vec<Request>) -> Entry {
+///
+/// The lost blocks may have sent any hold, so none for `unconfirmed_peers` is cancelled until that
+/// region accepts a new head. They are all other regions, or none below protocol version 2.
+pub fn create_restore_entry(
+    last: &Entry,
+    serial: u32,
+    requests: Vec<Request>,
+    unconfirmed_peers: &[RegionId],
+) -> Entry {
     let term = (last.term / TERMS_PER_RESTORE + 1) * TERMS_PER_RESTORE + u64::from(serial);
-    let payload = Block { requests, ..Block::default() }.encode().into();
+    let create_command = |&peer| Command::Control(Control::SetHeadConfirmed(peer, false));
+    let commands = unconfirmed_peers.iter().map(create_command).collect();
+    let payload = Block { requests, commands, ..Block::default() }.encode().into();
     Entry { index: last.index + 1, term, payload, ..Entry::default() }
 }
 
@@ -63,7 +74,8 @@ pub(crate) fn find_restore_height(
         return Ok(0);
     }
     let checkpoint = view.global.latest_checkpoint.as_ref();
-    let covered_height = checkpoint.map_or(0, |it| it.cut.get_height(view.membership.region));
+    let covered_height =
+        checkpoint.map_or(0, |checkpoint| checkpoint.cut.get_height(view.membership.region));
     // The leader's own entries may not be stored yet.
     let last_height = view.height.min(log.get_last_index());
     let mut heights = covered_height.min(last_height)..=last_height;
@@ -108,7 +120,7 @@ pub fn restore_directory(
             entry.index <= commit_index && Configuration::from_entry(entry).is_some()
         };
         configuration_index =
-            entries.iter().rfind(is_configuration).map_or(configuration_index, |it| it.index);
+            entries.iter().rfind(is_configuration).map_or(configuration_index, |entry| entry.index);
         writer
             .append(&HardState { term, vote: None, commit_index, configuration_index }, &entries)?;
         writer.sync()?;

@@ -1,9 +1,10 @@
 //! The background verification of everything that the replica stores.
 //!
-//! Damage in rarely read history would otherwise accumulate until no replica has an intact copy.
-//! Checksums cannot show a deliberate rewrite, so every block is also hashed again and compared
-//! with the header chain, whose end the replica has compared with a certified head.
+//! Corruption in rarely read history would otherwise accumulate until no replica has an intact
+//! copy. Checksums cannot show a deliberate rewrite, so every block is also hashed again and
+//! compared with the header chain, whose end the replica has compared with a certified head.
 
+mod pace;
 mod position;
 
 use std::collections::VecDeque;
@@ -21,9 +22,11 @@ use zledger_storage::{Disk, ScrubCursor, SnapshotReader, verify_header};
 use zledger_types::Hash;
 use zledger_types::encoding::Format;
 
+pub(crate) use self::pace::ScrubPace;
 use self::position::{load_position, remove_position, store_position};
+use crate::archive::run_without_archive;
 use crate::context::Context;
-use crate::history::{ExecutedBlock, HashedFile, create_rewritten_block_error};
+use crate::history::{BlockRecord, ExecutedBlock, HashedFile, create_rewritten_block_error};
 
 /// The least cost of reading one small item, in bytes of the scrub's budget.
 const ITEM_COST_BYTES: u64 = 512;
@@ -36,7 +39,7 @@ const STEP_BYTES: u64 = 64 << 10;
 const POSITION_INTERVAL_BYTES: u64 = 1 << 20;
 /// One read of the log returns at most this many entries, and about `STEP_BYTES`.
 const MAX_BATCH_ENTRIES: u64 = 1024;
-/// The parcels, checkpoints or resolutions that one read of a file returns.
+/// The channel batches, checkpoints or resolutions that one read of a file returns.
 const BATCH_ITEM_COUNT: u64 = 16;
 
 /// What one pass verifies, in order.
@@ -64,9 +67,10 @@ enum Stage {
 
 /// What the log and the derived files hold for one block.
 struct StoredBlock {
-    entry: Entry,
+    /// `None` if it is only in the archive, which the archiver verifies.
+    entry: Option<Entry>,
     record: Bytes,
-    /// The nodes of the header tree that were appended with it, from the leaf upwards.
+    /// The nodes of the header tree that were stored with it, from the lowest upwards.
     nodes: Vec<Hash>,
 }
 
@@ -81,7 +85,7 @@ struct Chain {
 pub(crate) struct Scrub {
     stage: Stage,
     /// Whether the last step failed. A file can be renamed or removed during one attempt.
-    has_failed: bool,
+    pub has_failed: bool,
     /// Whether the pass began in an earlier process.
     is_resumed: bool,
     /// The bytes verified in this pass and process, and their count when the position was stored.
@@ -160,7 +164,7 @@ impl Scrub {
                 let last_hash = context.genesis.id();
                 let chain = Chain { headers: Frontier::default(), last_hash, time_ms: 0 };
                 Stage::Blocks {
-                    end_height: get_stored_height(context),
+                    end_height: context.get_stored_height(),
                     chain,
                     blocks: VecDeque::new(),
                 }
@@ -192,7 +196,7 @@ impl Scrub {
                 if blocks.is_empty() {
                     // After a restart, the blocks above the snapshot may not be executed again yet.
                     let first = chain.headers.size() + 1;
-                    let end = (*end_height).min(get_stored_height(context)) + 1;
+                    let end = (*end_height).min(context.get_stored_height()) + 1;
                     let end = end.min(first + MAX_BATCH_ENTRIES);
                     *blocks = read_stored_blocks(context, first..end)?;
                 }
@@ -234,22 +238,27 @@ impl Scrub {
     }
 }
 
-/// Returns the height of the last block that is both executed and durable.
-fn get_stored_height(context: &Context) -> u64 {
-    context.history.get_height().min(context.consensus_status.lock().durable_index)
-}
-
 /// Returns the first blocks of `heights`, with about `STEP_BYTES` of payload, in a few reads.
 fn read_stored_blocks(context: &Context, heights: Range<u64>) -> io::Result<VecDeque<StoredBlock>> {
-    let HashedFile { records, tree } = &context.history.files.blocks;
-    let entries = context.history.log.read_entries(heights.start, heights.end, STEP_BYTES)?;
+    let (records, tree) =
+        (&context.history.files.blocks.records, &context.history.files.blocks.tree);
+    let (log, Range { start, end }) = (&context.history.log, heights);
+    let entries = match end.min(log.get_first_index()).saturating_sub(start) {
+        0 => run_without_archive(|| log.read_entries(start, end, STEP_BYTES))?
+            .into_iter()
+            .map(Some)
+            .collect(),
+        count => vec![None; count as usize],
+    };
     if entries.is_empty() {
         return Ok(VecDeque::new());
     }
-    let indexes = heights.start - 1..heights.start - 1 + entries.len() as u64;
+    let indexes = start - 1..start - 1 + entries.len() as u64;
     let mut nodes = tree.read_nodes(indexes.clone())?.into_iter();
-    let blocks = entries.into_iter().zip(records.read_range(indexes)?).map(|(entry, record)| {
-        let node_count = entry.index.trailing_zeros() as usize + 1;
+    let items = (start..).zip(entries).zip(records.read_range(indexes)?);
+    let blocks = items.map(|((height, entry), record)| {
+        let omitted_count = tree.count_omitted_levels(height - 1);
+        let node_count = (height.trailing_zeros() as usize + 1).saturating_sub(omitted_count);
         StoredBlock { entry, record, nodes: nodes.by_ref().take(node_count).collect() }
     });
     Ok(blocks.collect())
@@ -257,12 +266,21 @@ fn read_stored_blocks(context: &Context, heights: Range<u64>) -> io::Result<VecD
 
 fn verify_next_block(chain: &mut Chain, stored_block: &StoredBlock) -> io::Result<u64> {
     let index = chain.headers.size();
-    let stored = ExecutedBlock::decode(&stored_block.entry, &stored_block.record)?;
-    stored.get_tree()?;
-    let (block, header) = (&stored.block, &stored.record.header);
-    let time_ms = chain.time_ms.max(block.time_ms);
+    let (header, (time_ms, is_signing_point), weight) = if let Some(entry) = &stored_block.entry {
+        let stored = ExecutedBlock::decode(entry, &stored_block.record)?;
+        stored.get_tree()?;
+        (
+            stored.record.header,
+            (stored.block.time_ms, stored.block.is_signing_point),
+            stored.get_weight(),
+        )
+    } else {
+        let header = BlockRecord::decode(&stored_block.record)?.header;
+        (header, (header.time_ms, header.is_signing_point), 0)
+    };
+    let time_ms = chain.time_ms.max(time_ms);
     if (header.previous, header.time_ms, header.is_signing_point)
-        != (chain.last_hash, time_ms, block.is_signing_point)
+        != (chain.last_hash, time_ms, is_signing_point)
     {
         return Err(create_rewritten_block_error(
             index + 1,
@@ -271,15 +289,15 @@ fn verify_next_block(chain: &mut Chain, stored_block: &StoredBlock) -> io::Resul
     }
     let (last_hash, mut headers, mut nodes) =
         (header.compute_hash(), chain.headers.clone(), Vec::new());
-    headers.push_with(last_hash, |consensus_actor| nodes.push(consensus_actor));
-    if nodes != stored_block.nodes {
+    headers.push_with(last_hash, |node| nodes.push(node));
+    if !nodes.ends_with(&stored_block.nodes) {
         return Err(create_rewritten_block_error(
             index + 1,
             "its header is not in the header tree",
         ));
     }
     *chain = Chain { headers, last_hash, time_ms };
-    Ok(BLOCK_COST_BYTES + EVENT_COST_BYTES * stored.get_weight() as u64)
+    Ok(BLOCK_COST_BYTES + EVENT_COST_BYTES * weight as u64)
 }
 
 fn verify_items(context: &Context, indexes: Range<u64>) -> io::Result<u64> {
@@ -287,9 +305,9 @@ fn verify_items(context: &Context, indexes: Range<u64>) -> io::Result<u64> {
     let limit_indexes = |length: u64| indexes.start.min(length)..indexes.end.min(length);
     for HashedFile { records, tree } in files.list_channel_batch_and_checkpoint_files() {
         let Range { start, end } = limit_indexes(records.len());
-        tree.read_nodes(start..end)?;
+        tree.read_nodes(limit_indexes(tree.len()))?;
         byte_count += ITEM_COST_BYTES * (end - start);
-        // Resolved hold parcels are discarded, by the thread that runs the scrub.
+        // Resolved hold batches are discarded, by the thread that runs the scrub.
         let retained = start.max(records.get_first_index())..end;
         if !retained.is_empty() {
             let records = records.read_range(retained)?;
@@ -325,7 +343,8 @@ fn verify_next_chunk(
 
 /// Opens the latest snapshot, which must have `height`, and its base.
 fn open_snapshots(height: u64, disk: &Arc<dyn Disk>) -> io::Result<Vec<SnapshotReader>> {
-    let latest = SnapshotReader::open_latest(disk.clone())?.filter(|it| it.height() == height);
+    let latest =
+        SnapshotReader::open_latest(disk.clone())?.filter(|reader| reader.height() == height);
     let latest = latest.ok_or_else(|| {
         let message = format!("the snapshot at height {height} is missing");
         io::Error::new(io::ErrorKind::InvalidData, message)

@@ -1,9 +1,11 @@
 //! The tuning parameters of a replica. None of them affects the result of a block.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zledger_storage::{IndexOptions, LogOptions};
-use zledger_types::LinkSettings;
+use zledger_types::{LinkSettings, RegionId};
+
+use crate::ArchiveSettings;
 
 /// The length of one consensus tick.
 pub(crate) const TICK_US: u64 = 10_000;
@@ -16,30 +18,40 @@ pub struct Settings {
     /// about 0.2 ms of a lightly loaded commit. It is off because it takes a quarter more CPU and
     /// syncs; turn it on where both are idle. See `journal/single-region-targets.md`.
     pub overlap_rounds: bool,
-    /// Whether log segments are zero-filled during an outage, which halves the replay's writes. It
+    /// Whether log segments are zero-filled during an outage, which halves the drain's writes. It
     /// is off because only a disk that several replicas share gains from it. See
     /// `journal/replay-pacing.md`.
     pub reserves_log_space: bool,
+    /// A channel batch with this many holds reaches the followers ahead of its block. A smaller one
+    /// is live traffic, which should not wait for that. See `journal/parcel-prefetch.md`.
+    pub min_prefetch_count: usize,
     /// The thresholds of the link modes.
     pub link: LinkSettings,
     /// The provisioned bandwidth of the link to each region, by its name, where it is known.
     pub link_bandwidths_mbit: BTreeMap<String, u32>,
+    /// The regions to which no detour is taken, unless an operator's command allows it.
+    pub disabled_detours: BTreeSet<RegionId>,
     /// The number of replicas that hold mirrors of the other regions.
     pub mirror_replica_count: u8,
     /// How many undetected disk rollbacks a region survives at once.
     pub tolerated_rollbacks: u8,
-    /// How long a region without a proven quorum waits for its other voters, and then for the
+    /// How long a region without a recovered quorum waits for its other voters, and then for the
     /// other regions.
     pub recovery_wait_ms: u64,
     /// The work between snapshots under a steady load, in units of one transfer. Half the number
     /// of accounts in the last delta is added.
     pub snapshot_interval: u64,
+    /// The work between state roots, in the same unit. There is also one every hour.
+    pub state_root_interval: u64,
     /// The total weight of the recent blocks that stay decoded in memory.
     pub block_cache_weight: usize,
     /// The disk bandwidth of snapshots and index merges under load.
     pub background_bytes_per_second: u64,
-    /// The read bandwidth of the scrub. 0 turns it off.
+    /// The least read bandwidth of the scrub while there is no other background work. 0 turns it off.
     pub scrub_bytes_per_second: u64,
+    /// The scrub reads as fast as a pass needs to end within this time. The default leaves two days
+    /// of a week for restarts.
+    pub max_scrub_pass_ms: u64,
     /// The time between the end of one pass of the scrub and the start of the next.
     pub scrub_pause_ms: u64,
     /// With less free disk space, new cross-region transfers are refused and snapshots postponed.
@@ -48,6 +60,8 @@ pub struct Settings {
     pub log: LogOptions,
     /// The sizes of the id index's memtables and caches.
     pub index: IndexOptions,
+    /// Where old blocks go.
+    pub archive: ArchiveSettings,
 }
 
 impl Default for Settings {
@@ -56,19 +70,24 @@ impl Default for Settings {
             election_timeout_ms: 300,
             overlap_rounds: false,
             reserves_log_space: false,
+            min_prefetch_count: 32,
             link: LinkSettings::default(),
             link_bandwidths_mbit: BTreeMap::new(),
+            disabled_detours: BTreeSet::new(),
             mirror_replica_count: 3,
             tolerated_rollbacks: 1,
             recovery_wait_ms: 10_000,
             snapshot_interval: 2_000_000,
+            state_root_interval: 20_000_000,
             block_cache_weight: 200_000,
             background_bytes_per_second: 8 << 20,
             scrub_bytes_per_second: 2 << 20,
+            max_scrub_pass_ms: 5 * 24 * 3600 * 1000,
             scrub_pause_ms: 10_000,
             min_available_bytes: 1 << 30,
             log: LogOptions::default(),
             index: IndexOptions::default(),
+            archive: ArchiveSettings::default(),
         }
     }
 }

@@ -1,8 +1,9 @@
 //! The inputs that a driver must drop when their actor falls behind.
 //!
-//! Every other input is bounded by its producer; `docs/back-pressure.md` lists how. These have no
-//! such bound, because their producer must not wait: settlement goes on when the mirror or the
-//! gateway is blocked. Each is retransmitted, superseded by the next seal, or ends in a timeout.
+//! Every other input is bounded by its producer; `docs/contributors/back-pressure.md` lists how.
+//! These have no such bound, because their producer must not wait: settlement goes on when the
+//! mirror or the gateway is blocked. Each is retransmitted, superseded by the next signing point,
+//! or ends in a timeout.
 
 use zledger_types::Account;
 

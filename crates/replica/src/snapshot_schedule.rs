@@ -2,7 +2,7 @@
 //!
 //! A restart repeats the work since the last snapshot, so that work is bounded. The bound follows
 //! the load: a snapshot is nearly free on an idle replica, and costs the most during a burst such
-//! as the replay of a backlog, when the disk is busy and execution changes every captured page.
+//! as the drain of a backlog, when the disk is busy and execution changes every captured page.
 //! See `journal/restart.md`.
 
 /// A replica is idle after this long without a request or a delivery.
@@ -53,7 +53,7 @@ pub(crate) struct SnapshotSchedule {
     window_start_us: u64,
     /// The time since the last window with a burst, if there was one.
     burst_age_us: Option<u64>,
-    /// The time of the first seal after the last request or delivery.
+    /// The time of the first signing point after the last request or delivery.
     quiet_since_us: Option<u64>,
     is_idle: bool,
 }
@@ -118,7 +118,7 @@ mod tests {
         is_draining: false,
     };
 
-    /// Seals one block every 250 ms, and returns the urgency after the last one.
+    /// Adds a signing point every 250 ms, and returns the urgency after the last one.
     fn run_blocks(weights: impl IntoIterator<Item = u64>, conditions: Conditions) -> Urgency {
         let mut schedule = SnapshotSchedule::default();
         for (index, weight) in (0..).zip(weights) {

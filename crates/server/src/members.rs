@@ -20,6 +20,8 @@ use zledger_wan::{PeerReplica, RegionDirectory, Wan};
 
 use crate::authenticator::Authenticator;
 use crate::ports::ServerPorts;
+use crate::resolver::Resolver;
+use crate::wan::UNRESOLVED_ADDRESS;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const KEY_RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -28,15 +30,16 @@ const KEY_RETRY_DELAY: Duration = Duration::from_secs(5);
 #[derive(Debug)]
 pub(crate) struct PeerDirectory {
     membership: Arc<Membership>,
-    /// From the configuration file, by index.
-    configured: Vec<SocketAddr>,
+    /// From the configuration file, by index. `None` for a name that has not resolved.
+    configured: Vec<Option<SocketAddr>>,
     /// The replicas that have connected, and the address that each announced.
     announced: BTreeMap<u8, Option<SocketAddr>>,
 }
 
 impl PeerDirectory {
     pub fn new(config: &ServerConfig, membership: Membership) -> Self {
-        let configured = config.peers.iter().map(|peer| peer.peer_address).collect();
+        let configured =
+            config.peers.iter().map(|peer| peer.peer_address.get_socket_address()).collect();
         Self { membership: Arc::new(membership), configured, announced: BTreeMap::new() }
     }
 
@@ -73,7 +76,8 @@ impl PeerDirectory {
             return None;
         }
         let recorded = || member?.endpoints.as_ref()?.peer_address.parse().ok();
-        self.configured.get(usize::from(replica)).copied().or_else(recorded).or_else(|| *announced?)
+        let configured = self.configured.get(usize::from(replica)).copied().flatten();
+        configured.or_else(recorded).or_else(|| *announced?)
     }
 }
 
@@ -114,7 +118,7 @@ impl KeyStore for KeyFile {
     }
 }
 
-/// What follows the member sets.
+/// What follows the member sets and the addresses of DNS names.
 pub(crate) struct MemberFollower {
     pub config: ServerConfig,
     pub genesis: Arc<Genesis>,
@@ -122,6 +126,7 @@ pub(crate) struct MemberFollower {
     pub peers: watch::Sender<PeerDirectory>,
     pub wan: Wan,
     pub authenticator: Arc<Authenticator>,
+    pub resolver: Resolver,
 }
 
 impl MemberFollower {
@@ -132,13 +137,13 @@ impl MemberFollower {
     }
 
     /// Polls, so that executing a block wakes nothing for it.
-    async fn run(self) {
+    async fn run(mut self) {
         let (mut applied, mut erase_at) = (None, None);
         loop {
             let (state, now) = (self.get_state(), tokio::time::Instant::now());
             let is_current =
                 |applied: &(_, _)| Arc::ptr_eq(&applied.0, &state.0) && applied.1 == state.1;
-            if !applied.as_ref().is_some_and(is_current) {
+            if self.resolver.take_change() || !applied.as_ref().is_some_and(is_current) {
                 self.apply_state(&state);
                 (applied, erase_at) = (Some(state), Some(now));
             }
@@ -165,14 +170,19 @@ impl MemberFollower {
     /// Each update of a transport makes it check the proofs of its connections again.
     fn apply_state(&self, (membership, is_enforced): &(Arc<Membership>, bool)) {
         self.authenticator.apply_state(membership.clone(), *is_enforced);
-        self.peers.send_modify(|directory| directory.membership = membership.clone());
+        let configured =
+            self.config.peers.iter().map(|peer| self.resolver.get_address(&peer.peer_address));
+        self.peers.send_modify(|directory| {
+            directory.membership = membership.clone();
+            directory.configured = configured.collect();
+        });
         for remote in &self.config.remote_regions {
             if let Some(region) = self.genesis.find_region(&remote.name) {
-                let directory = build_directory(
-                    &membership.history,
-                    (region, &remote.name),
-                    &remote.wan_addresses,
-                );
+                let addresses: Vec<_> = (remote.wan_addresses.iter())
+                    .map(|host| self.resolver.get_address(host).unwrap_or(UNRESOLVED_ADDRESS))
+                    .collect();
+                let directory =
+                    build_directory(&membership.history, (region, &remote.name), &addresses);
                 self.wan.set_directory(region.0, directory);
             }
         }
@@ -211,8 +221,8 @@ mod tests {
         let replica_keys = vec![(&key).into()];
         let genesis = Genesis::new(vec![Region { name: "sg".into(), banks: vec![], replica_keys }]);
         let mut history = MemberHistory::clone(&genesis.unwrap().get_member_history());
-        let [old, recorded, relay] =
-            ["10.0.0.1:1", "10.0.0.2:1", "10.0.0.3:1"].map(|it| it.parse::<SocketAddr>().unwrap());
+        let [old, recorded, relay] = ["10.0.0.1:1", "10.0.0.2:1", "10.0.0.3:1"]
+            .map(|text| text.parse::<SocketAddr>().unwrap());
         let (wan_address, peer_address, api_url) = (recorded.to_string(), "".into(), "".into());
         let endpoints = Some(Endpoints { peer_address, wan_address, api_url });
         let members = [(1, Member { key: (&key).into(), is_voter: true, endpoints })].into();

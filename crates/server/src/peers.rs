@@ -11,7 +11,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use rustix::net::sockopt;
@@ -35,7 +35,7 @@ use crate::queue::{Budget, Queued};
 const MAX_FRAME_BYTES: usize = 16 << 20;
 /// Messages for a peer that is this far behind are dropped.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
-/// A connection is not read while this much from its peer waits for the node.
+/// A connection is not read while this much from its peer waits for the consensus actor.
 const MAX_UNHANDLED_BYTES: usize = 16 << 20;
 const MAX_PENDING_HANDSHAKES: usize = 256;
 const BUFFER_BYTES: usize = 64 << 10;
@@ -107,17 +107,21 @@ impl PeerIdentity {
     }
 }
 
+/// It is set when the peer's [`Dialer`] starts. Earlier messages are dropped.
+type FrameSender = Arc<OnceLock<mpsc::UnboundedSender<Frame>>>;
+
 /// The messages for one peer.
 pub(crate) struct PeerQueue {
-    frames: mpsc::UnboundedSender<Frame>,
+    frames: FrameSender,
     budget: Budget,
 }
 
 impl PeerQueue {
     pub fn send(&self, message: &PeerMessage) {
+        let Some(frames) = self.frames.get() else { return };
         let frame = message.encode();
         if let Some(charge) = self.budget.try_charge(frame.capacity()) {
-            _ = self.frames.send(Queued::new(frame, Some(charge)));
+            _ = frames.send(Queued::new(frame, Some(charge)));
         }
     }
 }
@@ -134,6 +138,13 @@ struct Dialer {
     frames: mpsc::UnboundedReceiver<Frame>,
 }
 
+/// The dialler of an index that has had no address, with the two ends that its start connects.
+struct IdleDialer {
+    dialer: Dialer,
+    sender: mpsc::UnboundedSender<Frame>,
+    queue: FrameSender,
+}
+
 #[derive(Clone)]
 struct Acceptor {
     tls: Arc<rustls::ServerConfig>,
@@ -147,7 +158,7 @@ struct Acceptor {
 
 /// The connections before they start.
 pub(crate) struct PeerNetwork {
-    dialers: Vec<Dialer>,
+    dialers: Vec<IdleDialer>,
     acceptor: Acceptor,
 }
 
@@ -169,13 +180,14 @@ impl PeerNetwork {
         let connector = TlsConnector::from(Arc::new(client_tls));
         let (mut dialers, mut queues) = (Vec::new(), Vec::new());
         let announcement: Arc<str> =
-            config.advertise.as_ref().map_or("", |it| &it.peer_address).into();
+            config.advertise.as_ref().map_or("", |endpoints| &endpoints.peer_address).into();
         for replica in 0..=u8::MAX {
             let (sender, frames) = mpsc::unbounded_channel();
-            queues.push(PeerQueue { frames: sender, budget: Budget::new(MAX_QUEUED_BYTES) });
+            let queue = FrameSender::default();
+            queues.push(PeerQueue { frames: queue.clone(), budget: Budget::new(MAX_QUEUED_BYTES) });
             if replica != config.replica {
                 let server_name = get_replica_server_name(&config.region, replica).try_into()?;
-                dialers.push(Dialer {
+                let dialer = Dialer {
                     region,
                     authenticator: authenticator.clone(),
                     replica,
@@ -185,7 +197,8 @@ impl PeerNetwork {
                     server_name,
                     connector: connector.clone(),
                     frames,
-                });
+                };
+                dialers.push(IdleDialer { dialer, sender, queue });
             }
         }
         let budgets = queues.iter().map(|_| Budget::new(MAX_UNHANDLED_BYTES)).collect();
@@ -203,11 +216,25 @@ impl PeerNetwork {
     /// Spawns the connection tasks on the current runtime.
     pub fn start(self, listener: std::net::TcpListener, ports: &ServerPorts) -> io::Result<()> {
         listener.set_nonblocking(true)?;
+        let (mut idle, mut directory) = (self.dialers, self.acceptor.directory.subscribe());
         tokio::spawn(self.acceptor.run(TcpListener::from_std(listener)?, ports.clone()));
-        for dialer in self.dialers {
-            tokio::spawn(dialer.run(ports.clone()));
-        }
+        start_dialers(&mut idle, &directory.borrow_and_update(), ports);
+        let ports = ports.clone();
+        tokio::spawn(async move {
+            while directory.changed().await.is_ok() {
+                start_dialers(&mut idle, &directory.borrow_and_update(), &ports);
+            }
+        });
         Ok(())
+    }
+}
+
+/// Spawns each of `idle` whose replica has an address in `directory`.
+fn start_dialers(idle: &mut Vec<IdleDialer>, directory: &PeerDirectory, ports: &ServerPorts) {
+    let has_address = |idle: &mut IdleDialer| directory.get_address(idle.dialer.replica).is_some();
+    for IdleDialer { dialer, sender, queue } in idle.extract_if(.., has_address) {
+        queue.set(sender).expect("a dialler starts once");
+        tokio::spawn(dialer.run(ports.clone()));
     }
 }
 

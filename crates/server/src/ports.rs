@@ -1,7 +1,8 @@
 //! The real clock, and the queues between a replica's threads.
 //!
 //! No send blocks. An input is either bounded by its producer, or charged to a [`Budget`] and
-//! dropped when that is exhausted. `docs/back-pressure.md` lists every queue and its bound.
+//! dropped when that is exhausted. `docs/contributors/back-pressure.md` lists every queue and its
+//! bound.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -11,43 +12,45 @@ use tokio::sync::mpsc::{
     UnboundedReceiver as Receiver, UnboundedSender as Sender, unbounded_channel,
 };
 use zledger_replica::{
-    CallInput, ConsensusInput, Effect, ExecutorInput, GatewayInput, MirrorInput, Ports,
-    SheddingClass, SnapshotJob, WriteBatch,
+    CallInput, Effect, ExecutorInput, GatewayInput, MaintenanceInput, MirrorInput, Ports,
+    ReadClass, ReadJob, SheddingClass, WriteBatch,
 };
 use zledger_types::Now;
 use zledger_wan::Wan;
 
+use crate::consensus_queue::ConsensusQueue;
 use crate::peers::PeerQueue;
 use crate::queue::{Budget, Charge, Queued};
 use crate::scheduling::ThreadClass;
 use crate::watermark::WatermarkFile;
 
 pub(crate) struct Senders {
-    node: Sender<Queued<ConsensusInput>>,
+    consensus_actor: Arc<ConsensusQueue>,
     log: Sender<Queued<WriteBatch>>,
     executor: Sender<Queued<ExecutorInput>>,
     pub gateway: Sender<Queued<GatewayInput>>,
     mirror: Sender<Queued<MirrorInput>>,
     calls: Sender<Queued<CallInput>>,
-    snapshots: Sender<Queued<SnapshotJob>>,
+    snapshots: Sender<Queued<MaintenanceInput>>,
 }
 
 pub(crate) struct Receivers {
-    pub node: Receiver<Queued<ConsensusInput>>,
+    pub consensus_actor: Arc<ConsensusQueue>,
     pub log: Receiver<Queued<WriteBatch>>,
     pub executor: Receiver<Queued<ExecutorInput>>,
     pub gateway: Receiver<Queued<GatewayInput>>,
     pub mirror: Receiver<Queued<MirrorInput>>,
     pub calls: Receiver<Queued<CallInput>>,
-    pub snapshots: Receiver<Queued<SnapshotJob>>,
+    pub snapshots: Receiver<Queued<MaintenanceInput>>,
 }
 
 pub(crate) fn create_queues() -> (Senders, Receivers) {
-    let (node, log, executor) = (unbounded_channel(), unbounded_channel(), unbounded_channel());
+    let (consensus_actor, log, executor) =
+        (Arc::<ConsensusQueue>::default(), unbounded_channel(), unbounded_channel());
     let (gateway, mirror, calls, snapshots) =
         (unbounded_channel(), unbounded_channel(), unbounded_channel(), unbounded_channel());
     let senders = Senders {
-        node: node.0,
+        consensus_actor: consensus_actor.clone(),
         log: log.0,
         executor: executor.0,
         gateway: gateway.0,
@@ -56,7 +59,7 @@ pub(crate) fn create_queues() -> (Senders, Receivers) {
         snapshots: snapshots.0,
     };
     let receivers = Receivers {
-        node: node.1,
+        consensus_actor,
         log: log.1,
         executor: executor.1,
         gateway: gateway.1,
@@ -96,7 +99,9 @@ impl ServerPorts {
     pub fn send_charged(&self, effect: Effect, charge: Charge) {
         let Shared { senders, peers, wan, .. } = &*self.0;
         match effect {
-            Effect::ConsensusActor(input) => _ = senders.node.send(Queued::new(input, charge)),
+            Effect::ConsensusActor(input) => {
+                senders.consensus_actor.send(Queued::new(input, charge))
+            }
             Effect::Log(batch) => _ = senders.log.send(Queued::new(batch, charge)),
             Effect::Executor(input) => _ = senders.executor.send(Queued::new(input, charge)),
             Effect::Gateway(input) => _ = senders.gateway.send(Queued::new(input, charge)),
@@ -142,6 +147,13 @@ impl Ports for ServerPorts {
 
     fn run_blocking<T>(&self, work: impl FnOnce() -> T) -> T {
         tokio::task::block_in_place(work)
+    }
+
+    fn spawn_read(&self, class: ReadClass, job: ReadJob) {
+        let ports = self.clone();
+        crate::readers::spawn_read(class, move || {
+            job().into_iter().for_each(|effect| ports.send(effect))
+        });
     }
 
     fn is_request_cancelled() -> bool {

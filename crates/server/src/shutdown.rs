@@ -22,7 +22,7 @@ pub(crate) struct ApiServer {
     pub stop: oneshot::Sender<()>,
 }
 
-/// Hands over the leadership first, so that requests in flight complete at the successor, and their
+/// Transfers the leadership first, so that requests in flight complete at the successor, and their
 /// replies name it.
 pub(crate) async fn shut_down(service: &Service<ServerPorts>, api: ApiServer) {
     let status = service.get_status();

@@ -1,4 +1,4 @@
-//! The file of the rejoin marker, which is valid only until the machine reboots.
+//! The file of the rejoin watermark, which is valid only until the machine reboots.
 //!
 //! An unsynced file on a disk is still written back, and so can be restored together with the data
 //! directory, as in an image of the machine. It would then prove that rolled-back directory. So the
@@ -14,20 +14,20 @@ use zledger_types::Signer;
 
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 
-/// Returns the path of the marker of `signer`'s replica in its runtime `directory`.
+/// Returns the path of the watermark of `signer`'s replica in its runtime `directory`.
 pub fn get_watermark_path(directory: &Path, signer: &Signer) -> PathBuf {
     directory.join(format!("marker-{}-{}-{}", signer.ledger, signer.region, signer.replica))
 }
 
-/// Holds the boot id, a length byte and the marker. One small write is atomic when the process is
-/// killed.
+/// Holds the boot id, a length byte and the watermark. One small write is atomic when the process
+/// is killed.
 pub(crate) struct WatermarkFile {
     file: File,
     boot_id: Vec<u8>,
 }
 
 impl WatermarkFile {
-    /// Opens or creates the file of `signer`'s replica, and returns this boot's marker in it.
+    /// Opens or creates the file of `signer`'s replica, and returns this boot's watermark in it.
     pub fn open(directory: &Path, signer: &Signer) -> anyhow::Result<(Self, Option<Vec<u8>>)> {
         let boot_id =
             fs::read(BOOT_ID_PATH).with_context(|| format!("cannot read {BOOT_ID_PATH}"))?;
@@ -58,7 +58,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn marker_survives_a_restart_but_not_a_reboot() {
+    fn watermark_survives_a_restart_but_not_a_reboot() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("marker");
         let open_in_boot =

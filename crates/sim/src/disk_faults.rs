@@ -1,4 +1,4 @@
-//! Faults that lose or damage stored data, and the limit on how many a region suffers at once.
+//! Faults that lose or corruption stored data, and the limit on how many a region suffers at once.
 
 use std::io;
 
@@ -21,7 +21,8 @@ impl World {
         for address in self.list_replicas(region) {
             let is_losing_power = self.is_losing_power(address);
             let machine = &mut self.machines[address];
-            let status = machine.process.as_ref().map(|it| it.replica.service.get_status());
+            let status =
+                machine.process.as_ref().map(|process| process.replica.service.get_status());
             if status.is_some_and(|status| status.waiting_for.is_none())
                 && !is_losing_power
                 && !machine.has_corrupt_log
@@ -31,9 +32,9 @@ impl World {
         }
     }
 
-    /// Returns whether the region, with `targets` lowered to `trust`, has at most as many damaged
-    /// disks as it could survive if none of them were detected. Unless its members change, it must
-    /// also remain a quorum without an attestation.
+    /// Returns whether the region, with `targets` lowered to `recovery_state`, has at most as many
+    /// corrupted disks as it could survive if none of them were detected. Unless its members
+    /// change, it must also remain a quorum without an attestation.
     pub fn is_tolerable(&self, targets: &[Address], recovery_state: RecoveryState) -> bool {
         let get_recovery_state = |address| {
             let limit =
@@ -49,7 +50,7 @@ impl World {
                 <= tolerated_rollbacks.min(self.scenario.min_voter_count - 1);
         }
         let voters = self.list_voters(region);
-        let live = voters.iter().copied().filter(|&it| !self.machines[it].is_retired);
+        let live = voters.iter().copied().filter(|&voter| !self.machines[voter].is_retired);
         let tally: Tally = live.map(get_recovery_state).collect();
         tally.data_lost_count <= tolerated_rollbacks
             && QuorumRule::new(voters.len() as u8, tolerated_rollbacks).is_quorum(tally)
@@ -83,7 +84,7 @@ impl World {
         }
     }
 
-    /// Without a restart, only the scrub or a read of old data finds the damage.
+    /// Without a restart, only the scrub or a read of old data finds the corruption.
     pub fn corrupt_disk(&mut self, address: Address) {
         for _ in 0..self.random.draw_uniform(1..=6) {
             self.flip_bits(address).expect("the disk has no injected error");
@@ -93,8 +94,9 @@ impl World {
         }
     }
 
-    /// Derived data may be damaged on any number of replicas. Damage to the log or the identity can
-    /// lose entries, and may be found at any later time, so it counts as a rollback from now on.
+    /// Derived data may be corrupted on any number of replicas. Corruption to the log or the
+    /// identity can lose entries, and may be found at any later time, so it counts as a rollback
+    /// from now on.
     fn flip_bits(&mut self, address: Address) -> io::Result<()> {
         let is_primary =
             self.random.draw_bool(0.5) && self.is_tolerable(&[address], RecoveryState::DataLost);

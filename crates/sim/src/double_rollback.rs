@@ -68,7 +68,7 @@ impl World {
     pub fn has_double_rollback(&self, region: RegionId) -> bool {
         let replicas = self.list_replicas(region);
         let data_lost_count = replicas
-            .filter(|&it| self.machines[it].recovery_state == RecoveryState::DataLost)
+            .filter(|&address| self.machines[address].recovery_state == RecoveryState::DataLost)
             .count();
         data_lost_count > self.scenario.settings.tolerated_rollbacks.into()
     }

@@ -7,9 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use zledger_replica::{ConsensusInput, Effect, ExecutorInput, GatewayInput};
-use zledger_types::{
-    Command, Control, OutcomeBatch, Reason, Refusal, RegionId, RegionView, Transfer,
-};
+use zledger_types::view::RegionView;
+use zledger_types::{Command, Control, OutcomeBatch, Reason, Refusal, RegionId, Transfer};
 
 use crate::machine::Address;
 use crate::world::World;
@@ -23,9 +22,11 @@ pub enum InjectedBug {
     AcknowledgeBeforeSync,
     /// A new leader delivers the last transfer of the previous one again, under the next number.
     DoubleCredit,
+    /// The destination's leader drops the masks of cancelled holds.
+    CreditCancelledHold,
     /// A source refunds its oldest hold after 2 s, without the destination's decision.
     RefundOnTimer,
-    /// The marker is restored with the disk, so a replica that has forgotten entries votes.
+    /// The watermark is restored with the disk, so a replica that has forgotten entries votes.
     VoteWithRestoredDisk,
     /// A region's restore leaves no trace in its terms, so it votes in the global consensus at once.
     VoteWithRestoredRegion,
@@ -64,28 +65,40 @@ impl World {
             }
             (
                 InjectedBug::DoubleCredit,
-                Effect::ConsensusActor(ConsensusInput::Propose(leadership, command)),
+                Effect::ConsensusActor(ConsensusInput::Deliver(leadership, delivery)),
             ) => {
-                self.repeat_delivery(address.region, leadership.term, command);
+                let mut command = delivery.decode_command();
+                self.repeat_delivery(address.region, leadership.term, &mut command);
+                return ConsensusInput::create_proposal(*leadership, command, usize::MAX).into();
+            }
+            (
+                InjectedBug::CreditCancelledHold,
+                Effect::ConsensusActor(ConsensusInput::Deliver(leadership, delivery)),
+            ) => {
+                let mut command = delivery.decode_command();
+                if let Command::DeliverHolds(_, channel_batch) = &mut command {
+                    channel_batch.mask = None;
+                }
+                return ConsensusInput::create_proposal(*leadership, command, usize::MAX).into();
             }
             (
                 InjectedBug::InconsistentCut,
-                Effect::ConsensusActor(ConsensusInput::Propose(_, command)),
+                Effect::ConsensusActor(ConsensusInput::Propose(_, control)),
             ) => {
-                omit_first_head(command);
+                omit_first_head(control);
             }
             (InjectedBug::RefundOnTimer, Effect::Gateway(GatewayInput::Head(_, view, _))) => {
                 self.injected.views.insert(address.region, view.clone());
             }
             (
                 InjectedBug::RefundOnTimer,
-                Effect::ConsensusActor(ConsensusInput::Propose(leadership, _)),
+                Effect::ConsensusActor(
+                    ConsensusInput::Propose(leadership, _) | ConsensusInput::Deliver(leadership, _),
+                ),
             ) => {
                 for command in self.create_refund(address).into_iter().flatten() {
-                    self.route_effect(
-                        address,
-                        ConsensusInput::Propose(*leadership, command).into(),
-                    );
+                    let input = ConsensusInput::create_proposal(*leadership, command, usize::MAX);
+                    self.route_effect(address, input.into());
                 }
             }
             _ => {}
@@ -123,8 +136,8 @@ impl World {
     }
 }
 
-fn omit_first_head(command: &mut Command) {
-    if let Command::Control(Control::WriteGlobalLog { entries, .. }) = command {
+fn omit_first_head(control: &mut Control) {
+    if let Control::WriteGlobalLog { entries, .. } = control {
         let proposals = entries.iter_mut().filter_map(|entry| entry.proposal.as_mut());
         proposals.for_each(|proposal| proposal.cut.0[0] = None);
     }

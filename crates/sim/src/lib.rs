@@ -7,9 +7,11 @@
 //! A run has a safety phase, in which clients and faults are active, and a liveness phase, in
 //! which everything must settle. The checker sees every commit, head and reply in both.
 
+mod archive_faults;
 mod attestation;
 mod batch;
 mod budget;
+mod cancellations;
 mod check;
 mod client;
 mod clocks;
@@ -20,6 +22,7 @@ mod double_rollback;
 mod event_queue;
 mod faults;
 mod injected;
+mod installation;
 mod lan;
 mod logs;
 mod machine;
@@ -28,6 +31,7 @@ mod permanent_faults;
 mod phases;
 mod process;
 mod random;
+mod readmission;
 mod region_restore;
 mod scenario;
 mod upgrade;

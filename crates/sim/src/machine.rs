@@ -1,7 +1,8 @@
-//! What outlives a process: a machine's disk, marker and clock. Also starts and ends processes.
+//! What outlives a process: a machine's disk, watermark and clock. Also starts and ends processes.
 
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::{fmt, io};
 
 use zledger_consensus::RecoveryState;
@@ -14,6 +15,7 @@ use crate::check::{Verdict, fail};
 use crate::coverage::Counter;
 use crate::disk::ObservedDisk;
 use crate::faults::FaultStep;
+use crate::installation::classify_restart;
 use crate::members::MemoryKeyStore;
 use crate::process::{Process, Thread, VirtualPorts};
 use crate::scenario::{MILLISECOND_US, SECOND_US};
@@ -31,7 +33,7 @@ impl fmt::Display for Address {
     }
 }
 
-/// A copy of a machine's disk, and its marker at that time.
+/// A copy of a machine's disk, and its watermark at that time.
 pub(crate) struct Backup {
     pub disk: MemoryDisk,
     pub watermark: Option<Vec<u8>>,
@@ -41,6 +43,8 @@ pub(crate) struct Machine {
     pub signer: Arc<Signer>,
     pub keys: MemoryKeyStore,
     pub disk: MemoryDisk,
+    /// See [`ObservedDisk::outbox_wait_count`].
+    pub outbox_wait_count: Arc<AtomicU64>,
     /// The injected fault. [`Fault::FailAfter`] ends in a power loss or a kill.
     pub disk_fault: Option<Fault>,
     /// Whether any file, or one that is not derived, has ever had a bit flipped.
@@ -66,6 +70,7 @@ impl Machine {
             keys: MemoryKeyStore::new(signer.key.clone()),
             signer: Arc::new(signer),
             disk: MemoryDisk::new(),
+            outbox_wait_count: Arc::default(),
             disk_fault: None,
             has_flipped_bit: false,
             has_corrupt_log: false,
@@ -133,6 +138,7 @@ impl World {
         if machine.process.is_some() || machine.is_retired {
             return Ok(());
         }
+        machine.disk.set_cold(self.scenario.has_cold_disks);
         let config = ReplicaConfig {
             genesis: self.genesis.clone(),
             signer: machine.signer.clone(),
@@ -140,6 +146,7 @@ impl World {
             disk: Arc::new(ObservedDisk {
                 disk: machine.disk.clone(),
                 coverage: self.coverage.clone(),
+                outbox_wait_count: machine.outbox_wait_count.clone(),
                 deferred_sync: (self.injected.bug == Some(InjectedBug::AcknowledgeBeforeSync))
                     .then(Arc::default),
             }),
@@ -148,7 +155,8 @@ impl World {
         };
         machine.set_clocks(self.now_us);
         let keys = machine.keys.clone();
-        let result = Process::open(config, machine.ports.clone(), self.now_us);
+        self.count_installation_start(address);
+        let result = Process::open(config, self.machines[address].ports.clone(), self.now_us);
         self.check_warnings(address)?;
         let process = match result {
             Ok(process) => self.machines[address].process.insert(process),
@@ -200,7 +208,8 @@ impl World {
     ) -> Verdict {
         tracing::info!(?thread, %error, "the replica failed");
         let machine = &self.machines[address];
-        let recovery = machine.process.as_ref().map(|it| it.replica.health.record_failure(error));
+        let recovery =
+            machine.process.as_ref().map(|process| process.replica.health.record_failure(error));
         self.check_warnings(address)?;
         match machine.disk_fault {
             Some(Fault::FailAfter(_)) => {
@@ -209,6 +218,9 @@ impl World {
             }
             _ if machine.has_failed_process() => {}
             Some(_) => self.coverage.count(Counter::DiskError),
+            None if let Some(counter) = classify_restart(error, recovery) => {
+                self.coverage.count(counter)
+            }
             None if machine.has_flipped_bit && recovery == Some(Recovery::Reopen) => {
                 self.coverage.count(Counter::RestartAfterCorruption);
             }
@@ -219,7 +231,7 @@ impl World {
             return Ok(());
         };
         // As in the server, the other threads run until the process exits.
-        process.threads[thread as usize].has_failed = true;
+        process.threads[thread.index()].has_failed = true;
         let time_us = self.now_us + self.random.draw_logarithmic(1..=SECOND_US / 2);
         self.schedule_event(time_us, Event::Exit(address));
         Ok(())

@@ -37,9 +37,12 @@ struct Arguments {
     /// Whether an operator changes replicas, keys and leaders [default: in every third seed].
     #[arg(long, value_name = "BOOL")]
     change_members: Option<bool>,
+    /// Whether regions lose every disk and are readmitted [default: in every seventh seed].
+    #[arg(long, value_name = "BOOL")]
+    lose_regions: Option<bool>,
     /// Plant a bug that the checker should find.
     #[arg(long)]
-    plant: Option<InjectedBug>,
+    inject: Option<InjectedBug>,
     /// Print the faults, the replicas' logs and each seed's trace hash.
     #[arg(long)]
     verbose: bool,
@@ -53,7 +56,8 @@ impl Arguments {
             has_exact_timers: self.exact_timers,
             max_event_count: self.max_events,
             changes_members: self.change_members,
-            injected_bug: self.plant,
+            loses_regions: self.lose_regions,
+            injected_bug: self.inject,
             is_verbose: self.verbose,
         }
     }

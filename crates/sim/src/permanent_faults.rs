@@ -26,9 +26,13 @@ impl World {
             1 | 2 => {
                 self.coverage.count(Counter::PermanentCut);
                 self.cut_link(region, peer, variant == 1, u64::MAX);
+                self.coverage.count_if(
+                    self.has_usable_detour(region, peer),
+                    Counter::PermanentCutWithDetour,
+                );
             }
             3 => {
-                self.coverage.count(Counter::PermanentDetour);
+                self.coverage.count(Counter::PermanentSlowLink);
                 for (from, to) in [(region, peer), (peer, region)] {
                     let path = self.wan.get_path(from, to);
                     // The wave stays in its first, slow half period.
@@ -47,7 +51,7 @@ impl World {
 
     pub fn list_live_addresses(&self) -> Vec<Address> {
         let mut addresses: Vec<_> =
-            self.genesis.region_ids().flat_map(|it| self.list_voters(it)).collect();
+            self.genesis.region_ids().flat_map(|region| self.list_voters(region)).collect();
         addresses.retain(|&address| !self.machines[address].is_retired);
         addresses
     }

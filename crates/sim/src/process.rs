@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::rc::Rc;
 
-use zledger_replica::{Actor, Effect, Ports, Replica, ReplicaConfig, SheddingClass};
+use zledger_replica::{ActorKind, Effect, Ports, Replica, ReplicaConfig, SheddingClass};
 use zledger_types::Now;
 
 use crate::client::Clients;
@@ -13,30 +13,28 @@ use crate::client::Clients;
 /// What is a thread in the server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Thread {
-    ConsensusActor,
-    Log,
-    Preallocation,
-    Executor,
-    Gateway,
-    Mirror,
-    Calls,
-    Maintenance,
+    Actor(ActorKind),
     /// Polls the futures of client requests.
     Service,
 }
 
 impl Thread {
-    pub const ALL: [Self; 9] = [
-        Self::ConsensusActor,
-        Self::Log,
-        Self::Preallocation,
-        Self::Executor,
-        Self::Gateway,
-        Self::Mirror,
-        Self::Calls,
-        Self::Maintenance,
-        Self::Service,
-    ];
+    pub const ALL: [Self; ActorKind::ALL.len() + 1] = {
+        let (mut threads, mut index) = ([Self::Service; _], 0);
+        while index < ActorKind::ALL.len() {
+            threads[index] = Self::Actor(ActorKind::ALL[index]);
+            index += 1;
+        }
+        threads
+    };
+
+    /// The position in [`Self::ALL`].
+    pub fn index(self) -> usize {
+        match self {
+            Self::Actor(actor) => actor as usize,
+            Self::Service => ActorKind::ALL.len(),
+        }
+    }
 }
 
 /// What a machine provides to each of its processes.
@@ -82,7 +80,7 @@ pub(crate) struct ThreadState {
 pub(crate) struct Process {
     pub replica: Replica<VirtualPorts>,
     pub clients: Clients,
-    /// Indexed by [`Thread`].
+    /// Indexed by [`Thread::index`].
     pub threads: [ThreadState; Thread::ALL.len()],
     /// The origin of the process's monotonic clock.
     pub started_at_us: u64,
@@ -114,27 +112,11 @@ impl Process {
         ports: &VirtualPorts,
     ) -> io::Result<Option<u64>> {
         let replica = &mut self.replica;
-        for input in self.threads[thread as usize].inputs.drain(..input_count) {
-            match input {
-                Effect::ConsensusActor(input) => replica.node.handle(input, ports),
-                Effect::Log(input) => replica.log.handle(input, ports),
-                Effect::Executor(input) => replica.executor.handle(input, ports),
-                Effect::Gateway(input) => replica.gateway.handle(input, ports),
-                Effect::Mirror(input) => replica.mirror.handle(input, ports),
-                Effect::Call(input) => replica.calls.handle(input, ports),
-                Effect::Snapshot(input) => replica.maintenance.handle(input, ports),
-                Effect::Peer(_) | Effect::Wan(_) => unreachable!("the networks take these"),
-            }?;
+        for input in self.threads[thread.index()].inputs.drain(..input_count) {
+            replica.handle_input(input, ports)?;
         }
         match thread {
-            Thread::ConsensusActor => replica.node.poll(ports),
-            Thread::Log => replica.log.poll(ports),
-            Thread::Preallocation => replica.preallocation.poll(ports),
-            Thread::Executor => replica.executor.poll(ports),
-            Thread::Gateway => replica.gateway.poll(ports),
-            Thread::Mirror => replica.mirror.poll(ports),
-            Thread::Calls => replica.calls.poll(ports),
-            Thread::Maintenance => replica.maintenance.poll(ports),
+            Thread::Actor(actor) => replica.poll_actor(actor, ports),
             Thread::Service => {
                 self.clients.poll_requests();
                 Ok(None)

@@ -9,8 +9,9 @@ use std::collections::BTreeMap;
 use zledger_consensus::Entry;
 use zledger_replica::{ConsensusInput, Effect, ExecutorInput};
 use zledger_types::encoding::Format;
+use zledger_types::service::ReceiptMode;
 use zledger_types::{
-    AdminAction, AdminRequest, Block, Command, ProtocolVersion, ReceiptMode, RegionId, Request,
+    AdminAction, AdminRequest, Block, Command, Control, Head, ProtocolVersion, RegionId, Request,
     TransferId,
 };
 
@@ -81,7 +82,8 @@ impl World {
     /// Reports the handshakes of the process at `address`, which has just started or ended.
     pub fn report_handshakes(&mut self, address: Address) {
         for peer in self.list_replicas(address.region) {
-            let is_open = [address, peer].iter().all(|&it| self.machines[it].process.is_some());
+            let is_open =
+                [address, peer].iter().all(|&address| self.machines[address].process.is_some());
             let version = is_open.then(|| self.get_common_version(address, peer));
             self.route_effect(address, ConsensusInput::PeerVersion(peer.replica, version).into());
             self.route_effect(peer, ConsensusInput::PeerVersion(address.replica, version).into());
@@ -95,7 +97,7 @@ impl World {
         let target = self.draw_target();
         let key = (target.region, target.replica);
         match self.random.draw_index(20) {
-            0 if self.upgrade.upgraded.get(&key).is_some_and(|it| !it.has_new_entry) => {
+            0 if self.upgrade.upgraded.get(&key).is_some_and(|machine| !machine.has_new_entry) => {
                 self.coverage.count(Counter::Downgrade);
                 self.upgrade.upgraded.remove(&key);
                 self.restart_with_other_release(target);
@@ -124,6 +126,15 @@ impl World {
         addresses.into_iter().for_each(|address| self.restart_with_other_release(address));
     }
 
+    /// Upgrades `address` for good if its restore has `entries` that the older release cannot read.
+    /// That release would refuse both the backup and the restored directory.
+    pub fn install_release_for(&mut self, address: Address, entries: &[Entry]) {
+        if entries.iter().any(is_new_entry) {
+            let machine = UpgradedMachine { has_new_entry: true };
+            self.upgrade.upgraded.insert((address.region, address.replica), machine);
+        }
+    }
+
     /// Sends the activation to every region until it succeeds.
     pub fn require_activation(&mut self) {
         for region in self.genesis.region_ids() {
@@ -134,10 +145,9 @@ impl World {
 
     /// Checks that no machine stores, and no region originates, what its version lacks.
     pub fn check_versions(&mut self, address: Address, effect: &Effect) -> Verdict {
-        let is_new = |entry: &&Entry| ProtocolVersion::of_encoding(&entry.payload) > OLD_VERSION;
         match effect {
             _ if self.scenario.upgrade_plan == UpgradePlan::None => {}
-            Effect::Log(batch) if batch.entries.iter().any(|entry| is_new(&entry)) => {
+            Effect::Log(batch) if batch.entries.iter().any(is_new_entry) => {
                 require!(
                     self.get_installed_version(address) == NEW_VERSION,
                     Stability,
@@ -152,7 +162,7 @@ impl World {
                 self.upgrade.upgraded.entry(key).or_default().has_new_entry = true;
             }
             Effect::Executor(ExecutorInput::Execute { entries, .. }) => {
-                for entry in entries.iter().filter(is_new) {
+                for entry in entries.iter().filter(|entry| is_new_entry(entry)) {
                     self.check_new_entry(address.region, entry)?;
                 }
             }
@@ -161,9 +171,15 @@ impl World {
         Ok(())
     }
 
-    /// Before its activation, a region may record only another region's holds in a later version.
+    /// Before its activation, a region may record in a later version only other regions' holds,
+    /// and heads that follow their own region's activation.
     fn check_new_entry(&mut self, region: RegionId, entry: &Entry) -> Verdict {
-        if self.upgrade.activation_heights.get(&region).is_some_and(|&it| it <= entry.index) {
+        if self
+            .upgrade
+            .activation_heights
+            .get(&region)
+            .is_some_and(|&activation_height| activation_height <= entry.index)
+        {
             return Ok(());
         }
         let block = Block::decode(&entry.payload).expect("the checker has decoded the entry");
@@ -178,8 +194,28 @@ impl World {
             self.upgrade.activation_heights.insert(region, entry.index);
             return Ok(());
         }
-        let is_allowed = |command: &Command| {
-            matches!(command, Command::DeliverHolds(..)) || command.get_version() == OLD_VERSION
+        let is_activated = |head: &Head| {
+            let activation_height = self.upgrade.activation_heights.get(&head.region);
+            head.get_version() == OLD_VERSION
+                || activation_height
+                    .is_some_and(|&activation_height| activation_height <= head.blocks.size)
+        };
+        let is_allowed = |command: &Command| match command {
+            Command::DeliverHolds(..) => true,
+            Command::Control(Control::RecordHeads { head, dependencies }) => {
+                dependencies.iter().chain([head]).all(|certified| is_activated(&certified.head))
+            }
+            Command::Control(Control::WriteGlobalLog { entries, .. }) => {
+                entries.iter().flat_map(|entry| &entry.proposal).all(|proposal| {
+                    let regions = self.genesis.region_ids();
+                    let heads =
+                        Vec::from_iter(regions.filter_map(|region| proposal.cut.get_head(region)));
+                    let has_new_head = heads.iter().any(|head| head.get_version() > OLD_VERSION);
+                    heads.iter().all(|head| is_activated(head))
+                        && (has_new_head || proposal.get_version() == OLD_VERSION)
+                })
+            }
+            _ => command.get_version() == OLD_VERSION,
         };
         require!(
             first_new_request.is_none() && block.commands.iter().all(is_allowed),
@@ -209,4 +245,8 @@ impl World {
         let request = AdminRequest { id, operator: Default::default(), action };
         Operation::Submit(vec![Request::Administer(Box::new(request))], ReceiptMode::Individual)
     }
+}
+
+fn is_new_entry(entry: &Entry) -> bool {
+    ProtocolVersion::of_encoding(&entry.payload) > OLD_VERSION
 }

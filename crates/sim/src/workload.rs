@@ -1,8 +1,11 @@
 //! What the clients send, and when they send it again.
 
+use std::collections::BTreeSet;
+
+use zledger_types::service::{ReceiptMode, ServiceError};
 use zledger_types::{
     AccountAction, AccountId, Amount, BankId, BulkIssuance, Currency, MAX_CHANNEL_BATCH_SIZE,
-    ReceiptMode, RegionId, Request, ServiceError, StatusChange, SupplyChange, Transfer, TransferId,
+    RegionId, Request, StatusChange, SupplyChange, Transfer, TransferId,
 };
 
 use crate::check::{Invocation, Verdict};
@@ -26,6 +29,8 @@ pub(crate) struct Workload {
     pub transfers: Vec<Transfer>,
     /// The number of required jobs that have not succeeded.
     pub required_count: usize,
+    /// The regions that have refused one of them in the current wait, for an undecidable deadline.
+    pub paused_regions: BTreeSet<RegionId>,
     /// The last checkpoint that a remote read returned, in any region.
     remote_checkpoint: u64,
 }
@@ -96,8 +101,23 @@ impl World {
 
     pub fn start_job(&mut self, job: Job) {
         let random_replica = self.random.draw_index(self.list_replicas(job.region).count()) as u8;
+        self.send_job(job, random_replica);
+    }
+
+    /// After the faults, a retry goes to a member, as with an updated cluster file. A first attempt
+    /// can still go to a removed replica.
+    pub fn restart_job(&mut self, job: Job) {
+        if self.is_safety_phase() {
+            return self.start_job(job);
+        }
+        let members = &self.checker.get_membership(job.region).get_current().members;
+        let random_replica = self.random.choose_item(&Vec::from_iter(members.keys().copied()));
+        self.send_job(job, random_replica);
+    }
+
+    fn send_job(&mut self, job: Job, default_replica: u8) {
         let address =
-            Address { region: job.region, replica: job.replica.unwrap_or(random_replica) };
+            Address { region: job.region, replica: job.replica.unwrap_or(default_replica) };
         let Some(process) = &mut self.machines[address].process else {
             return self.retry_job(job);
         };
@@ -110,15 +130,24 @@ impl World {
         self.checker.check_reply(invocation, &job.operation, reply)?;
         self.record_trace(std::mem::discriminant(reply));
         match reply {
+            Reply::Evidence(page) => self.add_evidence(job.region, page.clone())?,
             Reply::Remote(remote) => self.workload.remote_checkpoint = remote.checkpoint,
             Reply::Error(ServiceError::Overloaded(_))
                 if job.is_required && self.is_outbox_stuck(&job.operation) => {}
             Reply::Error(error) => {
                 tracing::debug!(job.is_required, %error, "an operation failed");
+                if job.is_required && error.to_string().contains("ledger time is paused") {
+                    self.workload.paused_regions.insert(job.region);
+                }
                 self.retry_job(job);
                 return Ok(());
             }
-            Reply::Proof(proof) if !proof.unavailable_regions.is_empty() => {
+            Reply::Proof(proof)
+                if proof
+                    .unavailable_regions
+                    .iter()
+                    .any(|&region| self.can_supply_event(region, job.region)) =>
+            {
                 self.retry_job(job);
                 return Ok(());
             }
@@ -126,6 +155,15 @@ impl World {
         }
         self.workload.required_count -= usize::from(job.is_required);
         Ok(())
+    }
+
+    /// Returns whether `source` must eventually get an event from `destination`. Under protocol
+    /// version 2 it takes only a session, so that no relay reads it.
+    fn can_supply_event(&self, destination: RegionId, source: RegionId) -> bool {
+        self.is_link_up(source, destination)
+            || [source, destination]
+                .iter()
+                .all(|end| !self.scenario.settings.disabled_detours.contains(end))
     }
 
     /// Returns whether `operation` is a transfer over a dead link whose outbox, according to the
@@ -141,7 +179,7 @@ impl World {
     }
 
     pub fn retry_job(&mut self, job: Job) {
-        let is_write = matches!(job.operation, Operation::Submit(..));
+        let is_write = matches!(job.operation, Operation::Submit(..) | Operation::Cancel(..));
         if job.is_required || is_write && self.random.draw_bool(0.6) {
             let delay_us = self.random.draw_uniform(MILLISECOND_US..=SECOND_US / 2);
             self.schedule_timer(delay_us, Event::Retry(Box::new(job)));
@@ -164,6 +202,21 @@ impl World {
         }
     }
 
+    /// Issues more than an opening balance, and sends all of it to another region. If `source` loses
+    /// that block, its rebuild has a shortfall.
+    pub fn send_issued_money(&mut self, source: RegionId) {
+        let (destination, amount) =
+            (self.draw_other_region(source), create_amount(3 * OPENING_BALANCE));
+        let credit_account = self.draw_account(destination);
+        let transfer = Transfer { credit_account, amount, ..self.draw_transfer(source) };
+        let Transfer { debit_account: account, currency, .. } = transfer;
+        let id = TransferId(self.random.draw_bytes());
+        let issuance = Request::Issue(SupplyChange { id, account, amount, currency });
+        let operation =
+            Operation::Submit(vec![issuance, Request::Transfer(transfer)], ReceiptMode::Shared);
+        self.start_job(Job { region: source, replica: None, operation, is_required: false });
+    }
+
     /// Returns an operation on an earlier transfer, with a preference for recent ones.
     fn draw_repeated_operation(&mut self) -> Option<(RegionId, Operation)> {
         let count = self.workload.transfers.len();
@@ -175,7 +228,8 @@ impl World {
         let (source, key) = (transfer.debit_account.region(), transfer.get_key());
         let either = self.random.choose_item(&[source, source, transfer.credit_account.region()]);
         Some(match self.random.draw_index(10) {
-            0..4 => (either, Operation::ReadTransfer(key)),
+            0 => (source, Operation::Cancel(vec![key], ReceiptMode::Individual)),
+            1..4 => (either, Operation::ReadTransfer(key)),
             // Only these proofs can need the other region.
             6 if let Some(held) = self.checker.find_undelivered_outcome(source) => {
                 (source, Operation::Prove(held.get_key()))
@@ -207,6 +261,9 @@ impl World {
                 let min_checkpoint = self.random.choose_item(&[0, self.workload.remote_checkpoint]);
                 return Operation::ReadRemote(self.draw_account(remote_region), min_checkpoint);
             }
+            500..520 if let Some(operation) = self.draw_cancellation(region, remote_region) => {
+                return operation;
+            }
             350..370 => return Operation::ReadCheckpoint,
             370..372 => self.draw_large_batch(region),
             372..500 => {
@@ -219,7 +276,7 @@ impl World {
         Operation::Submit(requests, if is_small { mode } else { ReceiptMode::Shared })
     }
 
-    /// Returns more than one parcel of transfers on one channel.
+    /// Returns more than one channel batch of transfers on one channel.
     fn draw_large_batch(&mut self, region: RegionId) -> Vec<Request> {
         let template = Transfer { amount: create_amount(1), ..self.draw_transfer(region) };
         let ids = (0..MAX_CHANNEL_BATCH_SIZE + 20).map(|_| TransferId(self.random.draw_bytes()));

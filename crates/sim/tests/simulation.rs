@@ -1,4 +1,4 @@
-//! The fixed seeds, their replay, and the planted bugs.
+//! The fixed seeds, their replay, and the injected bugs.
 
 use std::num::NonZero;
 use std::ops::{ControlFlow, Range};
@@ -6,6 +6,8 @@ use std::ops::{ControlFlow, Range};
 use zledger_sim::{Counter, Counts, InjectedBug, Options, Property, run_seeds, run_simulation};
 
 const FIXED_SEEDS: Range<u64> = 0..300;
+/// The fixed seeds have about 25 readmissions, too few to reach each of their paths reliably.
+const LOSS_SEEDS: Range<u64> = 300..380;
 const REFERENCE_SIZE: Option<(u8, u8)> = Some((3, 7));
 
 fn get_thread_count() -> usize {
@@ -15,14 +17,18 @@ fn get_thread_count() -> usize {
 #[test]
 fn fixed_seeds_pass_and_reach_every_counter() {
     let mut counts = Counts::default();
-    let failure = run_seeds(FIXED_SEEDS, &Options::default(), get_thread_count(), |report| {
-        counts += &report.counts;
-        match report.violation {
-            Some(violation) => ControlFlow::Break(format!("seed {}: {violation}", report.seed)),
-            None => ControlFlow::Continue(()),
-        }
-    });
-    assert_eq!(failure.break_value(), None);
+    let with_losses =
+        Options { size: Some((4, 1)), loses_regions: Some(true), ..Options::default() };
+    for (seeds, options) in [(FIXED_SEEDS, Options::default()), (LOSS_SEEDS, with_losses)] {
+        let failure = run_seeds(seeds, &options, get_thread_count(), |report| {
+            counts += &report.counts;
+            match report.violation {
+                Some(violation) => ControlFlow::Break(format!("seed {}: {violation}", report.seed)),
+                None => ControlFlow::Continue(()),
+            }
+        });
+        assert_eq!(failure.break_value(), None, "{options:?}");
+    }
     let unreached: Vec<_> = Counter::ALL.iter().filter(|&&counter| counts[counter] == 0).collect();
     assert!(unreached.is_empty(), "no seed reached {unreached:?}");
 }
@@ -92,6 +98,11 @@ fn acknowledgement_before_sync_is_caught() {
 #[test]
 fn double_credit_is_caught() {
     assert_caught(InjectedBug::DoubleCredit, Property::ExactlyOnce);
+}
+
+#[test]
+fn credit_of_a_cancelled_hold_is_caught() {
+    assert_caught(InjectedBug::CreditCancelledHold, Property::ExactlyOnce);
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Times decoding and executing uniformly spread holds, credits and releases on one thread, and
-//! then encoding and loading snapshots of the result.
+//! then hashing, encoding and loading snapshots of the result.
 //!
-//! `cargo run --release -p zledger-state --example measure_replay`
+//! `cargo run --release -p zledger-state --example measure_drain`
 
 #[allow(dead_code, reason = "the tests use the rest")]
 #[path = "../tests/ledger/region.rs"]
@@ -13,7 +13,8 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use region::{A, B, TestRegion, create_genesis, create_id, create_transfer, get_euro};
 use rustix::time::{ClockId, clock_gettime};
-use zledger_state::Ledger;
+use zledger_merkle::hash_leaf;
+use zledger_state::{Ledger, PreparedBlock, Snapshot};
 use zledger_types::encoding::Format;
 use zledger_types::{Amount, Block, BulkIssuance, Request, Stream, TransferId};
 
@@ -42,6 +43,8 @@ fn main() {
     let mut random = StdRng::seed_from_u64(1);
     let mut draw_request = |_| {
         let [payer, payee] = [A, B].map(|id| create_id(id, random.random_range(0..ACCOUNT_COUNT)));
+        let is_refused = random.random_bool(0.01);
+        let payee = if is_refused { create_id(B, ACCOUNT_COUNT) } else { payee };
         Request::Transfer(create_transfer(payer, payee, 1))
     };
     let blocks = (0..TRANSFER_COUNT / BLOCK_SIZE).map(|_| Block {
@@ -49,12 +52,16 @@ fn main() {
         ..Block::default()
     });
     time_blocks("hold", &mut a, blocks.collect());
+    // One signing point adds only about a million holds to the tree.
+    a.add_signing_point();
     time_deliveries("credit", &mut b, &mut a, Stream::Holds);
     time_deliveries("release", &mut a, &mut b, Stream::Outcomes);
     assert_eq!(a.ledger.get_view().peers[B.index()].resolved_count, TRANSFER_COUNT);
 
-    a.signing_point();
+    a.add_signing_point();
     let snapshot = time_snapshot_step("capture", || a.ledger.create_snapshot());
+    let byte_count = time_snapshot_step("hash the accounts", || hash_accounts(&snapshot));
+    println!("{byte_count} bytes");
     let delta = time_snapshot_step("encode a delta", || snapshot.encode_chunks(base_height));
     let [base, delta] = [base, delta].map(|chunks| {
         println!("{} bytes", chunks.iter().map(Vec::len).sum::<usize>());
@@ -63,6 +70,18 @@ fn main() {
     time_snapshot_step("load", || {
         Ledger::load_snapshot(create_genesis(), base, Some(delta)).unwrap()
     });
+}
+
+/// Hashes the leaves of a state root's tree of accounts, and returns their total size.
+fn hash_accounts(snapshot: &Snapshot) -> usize {
+    let mut buffer = Vec::new();
+    let sizes = (0..snapshot.get_account_page_count()).map(|index| {
+        buffer.clear();
+        snapshot.get_account_page(index).encode_into(&mut buffer);
+        std::hint::black_box(hash_leaf(&buffer));
+        buffer.len()
+    });
+    sizes.sum()
 }
 
 fn get_cpu_time() -> Duration {
@@ -84,12 +103,33 @@ fn time_deliveries(name: &str, region: &mut TestRegion, peer: &mut TestRegion, s
     time_blocks(name, region, blocks.collect());
 }
 
+/// Executes every other block prepared. Prints the lower quartile of each step's times, which other
+/// processes disturb less than the mean.
 fn time_blocks(name: &str, region: &mut TestRegion, blocks: Vec<Block>) {
     let payloads = Vec::from_iter(blocks.iter().map(Block::encode));
-    let start = get_cpu_time();
-    for payload in &payloads {
-        region.ledger.execute(&Block::decode(payload).unwrap(), &mut region.outbox).unwrap();
+    let mut samples = Samples::new();
+    let TestRegion { ledger, outbox, .. } = region;
+    for (index, payload) in payloads.iter().enumerate() {
+        let block = time_step(&mut samples, "decode", || Block::decode(payload).unwrap());
+        if index % 2 == 0 {
+            time_step(&mut samples, "execute", || ledger.execute(&block, outbox).unwrap());
+        } else {
+            let block = time_step(&mut samples, "prepare", || PreparedBlock::new(block));
+            time_step(&mut samples, "finish", || ledger.execute_prepared(&block, outbox).unwrap());
+        }
     }
-    let cpu_ns = (get_cpu_time() - start).as_nanos() / u128::from(TRANSFER_COUNT);
-    println!("{name}: {cpu_ns} ns of CPU time per transfer");
+    for (step, mut durations) in samples {
+        durations.sort_unstable();
+        let total_ns = durations[durations.len() / 4].as_nanos() * payloads.len() as u128;
+        println!("{name}, {step}: {} ns per transfer", total_ns / u128::from(TRANSFER_COUNT));
+    }
+}
+
+type Samples = std::collections::BTreeMap<&'static str, Vec<Duration>>;
+
+fn time_step<T>(samples: &mut Samples, step: &'static str, run: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let result = run();
+    samples.entry(step).or_default().push(start.elapsed());
+    result
 }

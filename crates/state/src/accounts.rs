@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use zledger_types::{Account, AccountId, AccountStatus, BankId, Currency};
 
-use crate::index::{AccountIndex, RowIndex, prefetch_words};
+use crate::index::{AccountIndex, RowIndex, prefetch_word};
 use crate::pages::{FrozenPage, Page};
 
 /// A page is 32 KiB: few enough to freeze in under a millisecond, and quick to copy.
 pub(crate) const PAGE_SIZE: usize = 1024;
 /// A scan keeps a copy of at most this many changed rows instead of their page.
 const MAX_COMPACTED_ROWS: usize = PAGE_SIZE / 3;
+/// The rows that a drain changed have left the CPU cache by the next signing point.
+const SIGNING_POINT_PREFETCH_COUNT: usize = 256;
 
 const CURRENCY_BITS: u32 = 10;
 const ATTRIBUTE_BITS: u32 = CURRENCY_BITS + 2;
@@ -90,7 +92,7 @@ pub(crate) struct Accounts {
     /// The height of the block in execution, with which changed rows are stamped.
     height: u64,
     signing_point_height: u64,
-    /// The rows whose stamp is above `sealed_height`.
+    /// The rows whose stamp is above `signing_point_height`.
     changed: Vec<RowIndex>,
 }
 
@@ -128,10 +130,10 @@ impl Accounts {
     /// Loads the slots and then the rows of `ids` into the CPU cache, and returns the first row with
     /// each id's fingerprint. The misses of each pass overlap, whereas one lookup takes two in series.
     pub fn prefetch(&self, ids: impl Iterator<Item = AccountId>) -> Vec<Option<RowIndex>> {
-        let hashes: Vec<_> = ids.map(|id| self.index.hash_id(id)).collect();
-        prefetch_words(hashes.iter().map(|&hash| self.index.get_home_slot(hash)));
-        let rows: Vec<_> = hashes.iter().map(|&hash| self.index.find(hash, |_| true)).collect();
-        prefetch_words(rows.iter().flatten().map(|&index| &self.get(index).available));
+        let hashes = ids.map(|id| self.index.hash_id(id));
+        let hashes = Vec::from_iter(hashes.inspect(|&hash| self.index.prefetch_slots(hash)));
+        let rows = Vec::from_iter(hashes.iter().map(|&hash| self.index.find(hash, |_| true)));
+        rows.iter().flatten().for_each(|&index| prefetch_word(&self.get(index).available));
         rows
     }
 
@@ -147,12 +149,14 @@ impl Accounts {
         rows
     }
 
+    #[inline]
     pub fn get(&self, index: RowIndex) -> &Row {
         let position = index.0 as usize;
         self.pages[position / PAGE_SIZE].get_row(position % PAGE_SIZE)
     }
 
     /// Returns the row for writing, and records that it changed.
+    #[inline]
     pub fn modify(&mut self, index: RowIndex) -> &mut Row {
         let position = index.0 as usize;
         let row = self.pages[position / PAGE_SIZE].modify_row(position % PAGE_SIZE);
@@ -177,11 +181,16 @@ impl Accounts {
         self.changed.push(index);
     }
 
-    /// Returns the accounts that changed since the previous seal.
-    pub fn signing_point(&mut self) -> Vec<Account> {
+    /// Returns the accounts that changed since the previous signing point.
+    pub fn add_signing_point(&mut self) -> Vec<Account> {
         self.signing_point_height = self.height;
         let changed = std::mem::take(&mut self.changed);
-        changed.into_iter().map(|index| self.get(index).to_account()).collect()
+        let mut accounts = Vec::with_capacity(changed.len());
+        for indexes in changed.chunks(SIGNING_POINT_PREFETCH_COUNT) {
+            indexes.iter().for_each(|&index| prefetch_word(&self.get(index).available));
+            accounts.extend(indexes.iter().map(|&index| self.get(index).to_account()));
+        }
+        accounts
     }
 
     /// Shares every page. Later writes do not change the result.
@@ -263,7 +272,8 @@ mod tests {
         changed.clone().for_each(|index| _ = accounts.modify(RowIndex(index)));
         let frozen = accounts.freeze();
         let pages = Vec::from_iter(frozen.pages.iter().cloned().map(FrozenPage::into_rows));
-        let mut scan = frozen.into_changed_since(1).map(|it| it.id.to_bits() as u32).peekable();
+        let mut scan =
+            frozen.into_changed_since(1).map(|account| account.id.to_bits() as u32).peekable();
         scan.peek();
         // The table and this test hold each page.
         assert_eq!(Vec::from_iter(pages.iter().map(Arc::strong_count)), [2, 3, 2]);

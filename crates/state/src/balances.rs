@@ -1,10 +1,10 @@
 //! The rules that change balances, and the totals that must follow them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zledger_types::{
-    AccountAction, AccountId, AccountStatus, Amount, Currency, MAX_REGION_COUNT, ProtocolVersion,
-    Reason, StatusChange, SupplyChange, Totals, Transfer,
+    AccountAction, AccountId, AccountStatus, Amount, BankId, Currency, MAX_REGION_COUNT,
+    ProtocolVersion, Reason, StatusChange, SupplyChange, Totals, Transfer,
 };
 
 use crate::accounts::Accounts;
@@ -17,11 +17,16 @@ const MAX_SUPPLY: u64 = MAX_REGION_COUNT as u64 * Amount::MAX.get();
 pub(crate) struct Balances {
     pub accounts: Accounts,
     pub totals: BTreeMap<Currency, Totals>,
+    /// A copy of the set in the region's `Administration`.
+    pub suspended_banks: BTreeSet<BankId>,
+    /// Set while a rebuild repeats what has already happened, despite any freeze or suspension.
+    pub ignores_restrictions: bool,
 }
 
 impl Balances {
     pub fn open_account(&mut self, id: AccountId, currency: Currency) -> Result<(), Reason> {
         let Some(index) = self.accounts.find(id) else {
+            self.check_bank(id)?;
             self.accounts.open(id, currency);
             return Ok(());
         };
@@ -95,6 +100,7 @@ impl Balances {
         time_ms: u64,
         version: ProtocolVersion,
     ) -> Result<(), Reason> {
+        self.check_bank(transfer.debit_account)?;
         let payer = self.find_open(transfer.debit_account, transfer.currency)?;
         // Any later reason describes the payee's account, so a payer without funds must not get it.
         if self.accounts.get(payer).available < transfer.amount.get()
@@ -110,7 +116,8 @@ impl Balances {
     }
 
     /// Moves the amount of a transfer to another region from `available` to `held`.
-    pub fn hold(&mut self, transfer: &Transfer) -> Result<(), Reason> {
+    pub fn hold_transfer(&mut self, transfer: &Transfer) -> Result<(), Reason> {
+        self.check_bank(transfer.debit_account)?;
         let payer = self.find_open(transfer.debit_account, transfer.currency)?;
         let amount = transfer.amount.get();
         // Money that returns before its hold is released can be held again, so the supply cap
@@ -144,6 +151,14 @@ impl Balances {
         Ok(())
     }
 
+    /// Returns the row of the payer, if it holds the amount of `transfer`.
+    pub fn find_holder(&self, transfer: &Transfer) -> Option<RowIndex> {
+        self.accounts.find(transfer.debit_account).filter(|&index| {
+            let row = self.accounts.get(index);
+            row.currency() == transfer.currency && row.held >= transfer.amount.get()
+        })
+    }
+
     /// Ends a hold, and returns its money to the row `payer` if `is_refund`. It cannot fail: an account
     /// with an open hold cannot be closed, and freezing is ignored.
     pub fn resolve(&mut self, payer: RowIndex, transfer: &Transfer, is_refund: bool) {
@@ -170,11 +185,17 @@ impl Balances {
         transfer: &Transfer,
         time_ms: u64,
     ) -> Result<RowIndex, Reason> {
+        self.check_bank(transfer.credit_account)?;
         let index = self.check_open(row, transfer.currency)?;
-        match transfer.deadline_ms {
-            Some(deadline_ms) if deadline_ms < time_ms => Err(Reason::DeadlineExpired),
-            _ => Ok(index),
-        }
+        if transfer.is_overdue(time_ms) { Err(Reason::DeadlineExpired) } else { Ok(index) }
+    }
+
+    #[inline]
+    fn check_bank(&self, account: AccountId) -> Result<(), Reason> {
+        let banks = &self.suspended_banks;
+        let is_active =
+            banks.is_empty() || !banks.contains(&account.bank()) || self.ignores_restrictions;
+        is_active.then_some(()).ok_or(Reason::BankSuspended)
     }
 
     fn find_open(&self, id: AccountId, currency: Currency) -> Result<RowIndex, Reason> {
@@ -187,6 +208,9 @@ impl Balances {
         match row.status() {
             AccountStatus::Open if row.attributes() == u16::from(currency) => Ok(index),
             AccountStatus::Open => Err(Reason::CurrencyMismatch),
+            AccountStatus::Frozen if self.ignores_restrictions && row.currency() == currency => {
+                Ok(index)
+            }
             AccountStatus::Frozen => Err(Reason::AccountFrozen),
             AccountStatus::Closed => Err(Reason::AccountClosed),
         }

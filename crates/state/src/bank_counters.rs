@@ -3,8 +3,8 @@
 //! A hold, release or refund updates one row. The holds themselves stay in the outbox. To find a
 //! row's oldest open hold without reading the whole backlog, the row keeps a bounded list of
 //! *spans*: ranges of sequence numbers that start and end with one of its holds, and that together
-//! contain all of them. Holds end in order, so the oldest open one is in the first span that does
-//! not end below the channel's cursor.
+//! contain all of them. Holds are resolved in order, so the oldest open one is in the first span
+//! that does not end below the channel's cursor, or after it if holds were cancelled.
 
 use std::collections::VecDeque;
 
@@ -33,13 +33,13 @@ pub(crate) struct CounterRow {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Span {
     pub first_sequence: u64,
-    /// The index of the hold parcel that contains `first_sequence`.
+    /// The index of the hold batch that contains `first_sequence`.
     pub channel_batch_index: u64,
     pub last_sequence: u64,
 }
 
 impl BankCounters {
-    /// Counts the hold `sequence`, which is in the parcel at `parcel_index`.
+    /// Counts the hold `sequence`, which is in the channel batch at `channel_batch_index`.
     pub fn record_hold(
         &mut self,
         transfer: &Transfer,
@@ -70,8 +70,18 @@ impl BankCounters {
         let row = self.get_or_insert_row(transfer);
         let Some(reason) = refusal else { return row.released.record(transfer.amount) };
         let create_refund = || (reason, Tally::default());
-        let (_, tally) = find_or_push(&mut row.refunds, |it| it.0 == reason, create_refund);
+        let (_, tally) = find_or_push(&mut row.refunds, |refund| refund.0 == reason, create_refund);
         tally.record(transfer.amount);
+    }
+
+    /// Returns whether the open holds of the bank and currency of `transfer` can include it.
+    pub fn has_open_hold(&self, transfer: &Transfer) -> bool {
+        let rows = self.0.get(usize::from(transfer.debit_account.bank().0));
+        rows.into_iter().flatten().filter(|row| row.currency == transfer.currency).any(|row| {
+            let hold = Tally { count: 1, amount: transfer.amount.into() };
+            let mut ended = row.refunds.iter().map(|refund| refund.1).chain([row.released, hold]);
+            ended.try_fold(row.sent, Tally::checked_sub).is_some()
+        })
     }
 
     /// Iterates over the rows of `bank`, or of all banks.
@@ -82,14 +92,14 @@ impl BankCounters {
             .flat_map(|(id, rows)| rows.iter().map(move |row| (id, row)))
     }
 
-    /// Iterates over the banks that have open holds, with the number of those.
+    /// Iterates over the banks, with the number of their open holds.
     pub fn list_open_counts(&self) -> impl Iterator<Item = (BankId, u64)> {
         let counts =
             self.0.iter().map(|rows| rows.iter().flat_map(CounterRow::count_open_holds).sum());
-        (0..).map(BankId).zip(counts).filter(|&(_, count)| count > 0)
+        (0..).map(BankId).zip(counts)
     }
 
-    /// Returns whether the rows, which may come from a damaged snapshot, have `open_count` open
+    /// Returns whether the rows, which may come from a corrupted snapshot, have `open_count` open
     /// holds in all.
     pub fn has_open_count(&self, open_count: u64) -> bool {
         let mut counts = self.0.iter().flatten().map(CounterRow::count_open_holds);
@@ -119,10 +129,10 @@ impl BankCounters {
 }
 
 impl CounterRow {
-    /// Returns the span that contains the row's oldest open hold.
+    /// Returns the span at which the search for the row's oldest open hold starts, if it has one.
     pub fn find_open_span(&self, resolved_count: u64) -> Option<Span> {
         let index = self.spans.partition_point(|span| span.last_sequence < resolved_count);
-        self.spans.get(index).copied()
+        self.spans.get(index).copied().filter(|_| self.count_open_holds() != Some(0))
     }
 
     /// Returns `None` if more holds have ended than were sent.

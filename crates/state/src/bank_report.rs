@@ -5,10 +5,8 @@ use std::collections::BTreeMap;
 use std::io;
 
 use zledger_types::encoding::Format;
-use zledger_types::{
-    BankFlows, BankId, BankReport, Currency, HoldBatch, OldestHold, OutgoingCursors, RegionId,
-    Stream,
-};
+use zledger_types::service::{BankFlows, BankReport, OldestHold, OutgoingCursors};
+use zledger_types::{BankId, Currency, HoldBatch, MaskTable, RegionId, Stream};
 
 use crate::bank_counters::BankCounters;
 use crate::{Ledger, Outbox};
@@ -26,10 +24,11 @@ pub(crate) struct ChannelState<'a> {
     pub destination: RegionId,
     pub counters: &'a BankCounters,
     pub cursors: OutgoingCursors,
-    /// The index of the parcel that contains sequence number `cursors.resolved_count`.
+    /// The index of the channel batch that contains sequence number `cursors.resolved_count`.
     pub resolving_index: u64,
-    /// The parcel that is not in the outbox yet, and its index.
+    /// The channel batch that is not in the outbox yet, and its index.
     pub open_channel_batch: (u64, &'a HoldBatch),
+    pub masks: &'a MaskTable,
 }
 
 #[derive(Debug)]
@@ -37,9 +36,10 @@ struct ChannelDraft {
     destination: RegionId,
     cursors: OutgoingCursors,
     rows: BTreeMap<(BankId, Currency), BankFlows>,
-    /// For each row with an open hold, the index of a parcel at or before the oldest.
+    /// For each row with an open hold, the index of a channel batch at or before the oldest.
     searches: Vec<(u64, (BankId, Currency))>,
     open_channel_batch: (u64, HoldBatch),
+    masks: MaskTable,
 }
 
 impl Ledger {
@@ -49,7 +49,9 @@ impl Ledger {
         BankReportDraft {
             height: self.height(),
             time_ms: self.chain.time_ms,
-            channels: channels.map(|it| ChannelDraft::new(&it.get_report_state(), bank)).collect(),
+            channels: channels
+                .map(|channel| ChannelDraft::new(&channel.get_report_state(), bank))
+                .collect(),
         }
     }
 }
@@ -60,7 +62,7 @@ impl BankReportDraft {
         self.channels.iter().map(|channel| channel.cursors.resolved_count).sum()
     }
 
-    /// Finds the oldest open holds in `outbox`, which must still have the parcels that were
+    /// Finds the oldest open holds in `outbox`, which must still have the channel batches that were
     /// unresolved when the draft was made.
     pub fn complete(self, outbox: &impl Outbox) -> io::Result<BankReport> {
         let Self { height, time_ms, channels } = self;
@@ -94,17 +96,13 @@ impl ChannelDraft {
                     .push((span.channel_batch_index.max(state.resolving_index), (bank, currency)));
             }
         }
-        Self {
-            destination,
-            cursors,
-            rows,
-            searches,
-            open_channel_batch: (open_index, channel_batch.clone()),
-        }
+        let (open_channel_batch, masks) =
+            ((open_index, channel_batch.clone()), state.masks.clone());
+        Self { destination, cursors, rows, searches, open_channel_batch, masks }
     }
 
-    /// Reads each parcel at most once. Every skipped parcel precedes the search of each row that
-    /// lacks its hold, so the first open hold that is read for a row is its oldest.
+    /// Reads each channel batch at most once. Every skipped channel batch precedes the search of
+    /// each row that lacks its hold, so the first open hold that is read for a row is its oldest.
     fn find_oldest_holds(&mut self, outbox: &impl Outbox) -> io::Result<()> {
         let mut searches = std::mem::take(&mut self.searches);
         searches.sort_unstable();
@@ -134,7 +132,9 @@ impl ChannelDraft {
     fn assign_holds(&mut self, channel_batch: &HoldBatch) {
         let resolved_count =
             self.cursors.resolved_count.saturating_sub(channel_batch.first_sequence);
-        for transfer in channel_batch.transfers.iter().skip(resolved_count as usize) {
+        let mask = self.masks.get_mask(channel_batch.first_sequence).copied().unwrap_or_default();
+        let unresolved = (0..).zip(&channel_batch.transfers).skip(resolved_count as usize);
+        for (_, transfer) in unresolved.filter(|hold| mask.get_reason(hold.0).is_none()) {
             let key = (transfer.debit_account.bank(), transfer.currency);
             if let Some(row) = self.rows.get_mut(&key) {
                 row.oldest_hold.get_or_insert_with(|| OldestHold {

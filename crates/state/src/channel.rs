@@ -3,23 +3,35 @@
 //! A delivery takes effect only if it starts exactly at the cursor. A duplicate is below the
 //! cursor and a gap is above it, so no retry, old leader or mode change applies anything twice.
 
+mod audit_state;
+mod cancellation;
+mod invariants;
+
 use std::collections::BTreeMap;
 use std::io;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zledger_merkle::{Frontier, hash_leaf};
 use zledger_types::encoding::Format;
+use zledger_types::service::OutgoingCursors;
+use zledger_types::view::{ChannelView, PeerView};
 use zledger_types::{
-    ChannelSummary, ChannelView, Currency, Flows, HoldBatch, MAX_CHANNEL_BATCH_SIZE, OutcomeBatch,
-    OutgoingCursors, PeerView, ProtocolVersion, Refusal, RegionId, Stream, Transfer,
+    ChannelSummary, Currency, Extended, Flows, Hash, HoldBatch, MAX_CHANNEL_BATCH_SIZE,
+    OutcomeBatch, ProtocolVersion, Refusal, RegionId, Stream, Transfer,
 };
 
 use crate::balances::Balances;
 use crate::bank_counters::BankCounters;
 use crate::bank_report::ChannelState;
+use crate::unsent::UnsentHolds;
 use crate::{CommandResult, Outbox};
 
+/// A signing point adds at most this many channel batches to the tree of holds, in about a
+/// millisecond. They last longer than the interval to the next signing point.
+const MAX_CHANNEL_BATCHES_PER_SIGNING_POINT: usize = 4096;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct Channel {
     region: RegionId,
     peer: RegionId,
@@ -30,11 +42,37 @@ pub(crate) struct Channel {
     outcome_tree: Frontier,
     open_holds: HoldBatch,
     open_outcomes: OutcomeBatch,
-    /// The index of the hold parcel that contains sequence number `view.resolved_count`.
+    /// The index of the hold batch that contains sequence number `view.resolved_count`.
+    #[serde(skip)]
     resolving_index: u64,
-    /// That parcel, once it is closed and has been read back.
+    #[serde(skip)]
+    unsent: UnsentHolds,
+    /// That channel batch, once it is closed and has been read back.
     #[serde(skip)]
     resolving: Option<HoldBatch>,
+}
+
+/// The fields of a [`Channel`] before `resolving_index`.
+#[derive(Deserialize)]
+struct LeadingFields(#[serde(with = "Channel")] Channel);
+
+#[derive(Serialize)]
+struct BorrowedLeadingFields<'a>(#[serde(with = "Channel")] &'a Channel);
+
+/// While `unsent` is empty, this is the layout of release 0.1.
+impl Serialize for Channel {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let unsent = Some(&self.unsent).filter(|unsent| **unsent != UnsentHolds::default());
+        (BorrowedLeadingFields(self), Extended(self.resolving_index, unsent)).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Channel {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (LeadingFields(channel), Extended(resolving_index, unsent)) =
+            Deserialize::deserialize(deserializer)?;
+        Ok(Self { resolving_index, unsent: unsent.unwrap_or_default(), ..channel })
+    }
 }
 
 impl Channel {
@@ -50,13 +88,15 @@ impl Channel {
             open_holds: HoldBatch::default(),
             open_outcomes: OutcomeBatch::default(),
             resolving_index: 0,
+            unsent: UnsentHolds::default(),
             resolving: None,
         }
     }
 
     /// Returns whether the banks' counters agree with the channel's.
     pub fn has_consistent_counters(&self) -> bool {
-        let open_count = self.view.sent_count.checked_sub(self.view.resolved_count);
+        let ended_count = self.view.resolved_count.saturating_add(self.unsent.count_cancelled());
+        let open_count = self.view.sent_count.checked_sub(ended_count);
         open_count.is_some_and(|count| self.banks.has_open_count(count))
     }
 
@@ -64,23 +104,28 @@ impl Channel {
         self.resolving_index
     }
 
-    pub fn get_view(&self) -> ChannelView {
+    /// `can_cancel` is the region's part of the condition, and `time_ms` that of the last block.
+    pub fn get_view(&self, can_cancel: bool, time_ms: u64) -> ChannelView {
+        let buffered_counts = self.banks.list_open_counts().map(|(bank, open_count)| {
+            (bank, open_count + self.unsent.bank_counts.get(&bank).unwrap_or(&0))
+        });
         ChannelView {
             flows: self.flows.clone(),
             resolving_index: self.resolving_index,
-            closed_count: self.open_holds.first_sequence,
-            buffered_counts: self.banks.list_open_counts().collect(),
+            cancellations: self.get_cancellation_view(can_cancel, time_ms),
+            buffered_counts: buffered_counts.filter(|&(_, count)| count > 0).collect(),
         }
     }
 
     pub fn get_report_state(&self) -> ChannelState<'_> {
-        let PeerView { sent_count, resolved_count, .. } = self.view;
+        let PeerView { sent_count, resolved_count, refunded_count, .. } = self.view;
         ChannelState {
             destination: self.peer,
             counters: &self.banks,
-            cursors: OutgoingCursors { sent_count, resolved_count },
+            cursors: OutgoingCursors { sent_count, resolved_count, refunded_count },
             resolving_index: self.resolving_index,
-            open_channel_batch: (self.hold_tree.size(), &self.open_holds),
+            open_channel_batch: (self.count_closed_channel_batches(), &self.open_holds),
+            masks: &self.unsent.masks,
         }
     }
 
@@ -93,6 +138,7 @@ impl Channel {
             decided_count: self.view.decided_count,
             flows: self.flows.clone(),
             is_stopped: self.view.alarm.is_some(),
+            cancelled: self.unsent.tallies.clone(),
         }
     }
 
@@ -101,28 +147,52 @@ impl Channel {
         &mut self,
         transfer: &Transfer,
         time_ms: u64,
+        version: ProtocolVersion,
         outbox: &mut impl Outbox,
     ) -> io::Result<u64> {
+        let is_next_second = time_ms / 1000 != self.open_holds.time_ms / 1000;
+        if is_next_second && version >= ProtocolVersion::V2 && !self.open_holds.transfers.is_empty()
+        {
+            self.close_holds(version, outbox)?;
+        }
         let sequence = self.view.sent_count;
         self.view.sent_count += 1;
         self.flows.entry(transfer.currency).or_default().sent.record(transfer.amount);
-        self.banks.record_hold(transfer, sequence, self.hold_tree.size(), self.view.resolved_count);
+        let channel_batch_index = self.count_closed_channel_batches();
+        self.banks.record_hold(transfer, sequence, channel_batch_index, self.view.resolved_count);
+        if transfer.deadline_ms.is_some() && version >= ProtocolVersion::V2 {
+            self.unsent.last_deadline_sequence = Some(sequence);
+        }
         if self.open_holds.transfers.is_empty() {
             self.open_holds.time_ms = time_ms;
         }
         self.view.oldest_held_time_ms.get_or_insert(self.open_holds.time_ms);
         self.open_holds.transfers.push(transfer.clone());
         if self.open_holds.transfers.len() == MAX_CHANNEL_BATCH_SIZE {
-            self.close_holds(outbox)?;
+            self.close_holds(version, outbox)?;
         }
         Ok(sequence)
     }
 
-    /// Credits or refuses each transfer of the peer's `parcel`.
+    /// Credits or refuses each transfer of the peer's `channel_batch`.
     pub fn deliver_holds(
         &mut self,
         channel_batch: &HoldBatch,
         time_ms: u64,
+        balances: &mut Balances,
+        outbox: &mut impl Outbox,
+    ) -> io::Result<CommandResult> {
+        let get_cancellation = |offset: u32| channel_batch.mask.as_ref()?.get_reason(offset.into());
+        self.decide_holds(channel_batch, time_ms, get_cancellation, balances, outbox)
+    }
+
+    /// Like [`Self::deliver_holds`]. It refuses each offset for which `get_refusal` has a reason.
+    #[inline]
+    pub fn decide_holds(
+        &mut self,
+        channel_batch: &HoldBatch,
+        time_ms: u64,
+        get_refusal: impl Fn(u32) -> Option<zledger_types::Reason>,
         balances: &mut Balances,
         outbox: &mut impl Outbox,
     ) -> io::Result<CommandResult> {
@@ -136,12 +206,14 @@ impl Channel {
         if !is_next {
             return Ok(CommandResult::Ignored);
         }
-        let payees =
-            balances.accounts.find_all(channel_batch.transfers.iter().map(|it| it.credit_account));
+        let payees = balances
+            .accounts
+            .find_all(channel_batch.transfers.iter().map(|transfer| transfer.credit_account));
         let mut refusals = Vec::new();
         for ((offset, transfer), payee) in (0..).zip(&channel_batch.transfers).zip(payees) {
             let flows = self.flows.entry(transfer.currency).or_default();
-            match balances.credit(payee, transfer, time_ms) {
+            match get_refusal(offset).map_or_else(|| balances.credit(payee, transfer, time_ms), Err)
+            {
                 Ok(()) => flows.credited.record(transfer.amount),
                 Err(reason) => {
                     flows.refused.record(transfer.amount);
@@ -160,7 +232,8 @@ impl Channel {
         Ok(CommandResult::Decided(refusals))
     }
 
-    /// Releases or refunds each hold that the peer's `parcel` decides.
+    /// Releases or refunds each hold that the peer's `channel_batch` decides, unless it was
+    /// cancelled.
     pub fn deliver_outcomes(
         &mut self,
         channel_batch: &OutcomeBatch,
@@ -174,39 +247,43 @@ impl Channel {
                 channel_batch.count as _,
             )
             && channel_batch.first_sequence + u64::from(channel_batch.count)
-                <= self.open_holds.first_sequence
+                <= self.get_sendable_count()
             && channel_batch.is_valid();
-        if !is_next {
+        let Some(skips) = is_next.then(|| self.list_skips(channel_batch)).flatten() else {
             return Ok(CommandResult::Ignored);
-        }
-        let mut refunded = Vec::with_capacity(channel_batch.refusals.len());
+        };
+        let mut refunded = Vec::with_capacity(channel_batch.refusals.len() - skips.len());
+        let (mut refusals, mut skipped) =
+            (channel_batch.refusals.iter().peekable(), skips.iter().peekable());
         let mut payers = Vec::new().into_iter();
         for offset in 0..channel_batch.count {
             self.load_resolving(outbox)?;
-            let holds = self.resolving.as_ref().expect("the hold is in a closed parcel");
+            let holds = self.resolving.as_ref().expect("the hold is in a closed channel batch");
             let index = (self.view.resolved_count - holds.first_sequence) as usize;
             if payers.len() == 0 {
                 let upcoming =
                     holds.transfers[index..].iter().take((channel_batch.count - offset) as usize);
-                payers =
-                    balances.accounts.find_all(upcoming.map(|it| it.debit_account)).into_iter();
+                payers = balances
+                    .accounts
+                    .find_all(upcoming.map(|upcoming| upcoming.debit_account))
+                    .into_iter();
             }
             let transfer = &holds.transfers[index];
+            let payer = payers.next().flatten().expect("a hold has an account");
             let refusal =
-                channel_batch.refusals.get(refunded.len()).filter(|it| it.offset == offset);
-            let is_refund = refusal.is_some();
-            self.banks.record_resolution(transfer, refusal.map(|refusal| refusal.reason));
-            balances.resolve(
-                payers.next().flatten().expect("a hold has an account"),
-                transfer,
-                is_refund,
-            );
-            let flows = self.flows.entry(transfer.currency).or_default();
-            if is_refund {
-                flows.refunded.record(transfer.amount);
-                refunded.push(transfer.clone());
+                refusals.next_if(|refusal| refusal.offset == offset).map(|refusal| refusal.reason);
+            if refusal.is_some() && skipped.next_if_eq(&&offset).is_some() {
+                self.unsent.record_skip(transfer);
             } else {
-                flows.released.record(transfer.amount);
+                self.banks.record_resolution(transfer, refusal);
+                balances.resolve(payer, transfer, refusal.is_some());
+                let flows = self.flows.entry(transfer.currency).or_default();
+                if refusal.is_some() {
+                    flows.refunded.record(transfer.amount);
+                    refunded.push(transfer.clone());
+                } else {
+                    flows.released.record(transfer.amount);
+                }
             }
             self.view.resolved_count += 1;
             if index + 1 == holds.transfers.len() {
@@ -218,24 +295,49 @@ impl Channel {
         self.view.oldest_held_time_ms = (!oldest.transfers.is_empty()).then_some(oldest.time_ms);
         self.view.refunded_count += refunded.len() as u64;
         self.view.delivered_outcome_batches += 1;
-        Ok(CommandResult::Resolved(refunded))
+        if skips.is_empty() {
+            return Ok(CommandResult::Resolved(refunded));
+        }
+        self.unsent.remove_resolved(self.view.resolved_count);
+        Ok(CommandResult::ResolvedWithSkips(refunded, skips))
     }
 
-    /// Closes the open parcels, so that the trees cover everything that may be sent.
-    pub fn signing_point(
+    /// Closes the open channel batches, and adds to the trees what may be sent.
+    pub fn add_signing_point(
         &mut self,
         version: ProtocolVersion,
         outbox: &mut impl Outbox,
     ) -> io::Result<()> {
         let send_limit = self.view.link.get_send_limit().filter(|_| version >= ProtocolVersion::V2);
-        let can_be_sent = send_limit.is_none_or(|limit| self.open_holds.first_sequence < limit);
-        if can_be_sent && !self.open_holds.transfers.is_empty() {
-            self.close_holds(outbox)?;
+        let send_limit = send_limit.unwrap_or(u64::MAX);
+        if self.open_holds.first_sequence < send_limit && !self.open_holds.transfers.is_empty() {
+            self.close_holds(version, outbox)?;
         }
+        for _ in 0..MAX_CHANNEL_BATCHES_PER_SIGNING_POINT {
+            let Some(leaf) = self.unsent.pop_leaf(send_limit) else { break };
+            self.append_leaf(Stream::Holds, leaf, outbox)?;
+        }
+        let sendable_count = self.get_sendable_count();
+        self.unsent.last_deadline_sequence.take_if(|sequence| *sequence < sendable_count);
         if self.open_outcomes.count > 0 {
             self.close_outcomes(outbox)?;
         }
         Ok(())
+    }
+
+    /// Closes the open channel batch of `stream`, unless it is empty, by the rules of version 2.
+    pub fn close_channel_batch(
+        &mut self,
+        stream: Stream,
+        outbox: &mut impl Outbox,
+    ) -> io::Result<()> {
+        match stream {
+            Stream::Holds if !self.open_holds.transfers.is_empty() => {
+                self.close_holds(ProtocolVersion::V2, outbox)
+            }
+            Stream::Outcomes if self.open_outcomes.count > 0 => self.close_outcomes(outbox),
+            _ => Ok(()),
+        }
     }
 
     /// Returns whether the peer's recorded head vouches for `count` records from `first_sequence`.
@@ -252,9 +354,13 @@ impl Channel {
         summary.is_some_and(|summary| first_sequence + count as u64 <= get_counter(summary))
     }
 
+    fn count_closed_channel_batches(&self) -> u64 {
+        self.hold_tree.size() + self.unsent.channel_batches.len() as u64
+    }
+
     #[inline]
     fn load_resolving(&mut self, outbox: &impl Outbox) -> io::Result<()> {
-        if self.resolving.is_none() && self.resolving_index < self.hold_tree.size() {
+        if self.resolving.is_none() && self.resolving_index < self.count_closed_channel_batches() {
             let bytes =
                 outbox.read_channel_batch(self.peer, Stream::Holds, self.resolving_index)?;
             self.resolving = Some(HoldBatch::decode(&bytes)?);
@@ -262,30 +368,39 @@ impl Channel {
         Ok(())
     }
 
-    fn close_holds(&mut self, outbox: &mut impl Outbox) -> io::Result<()> {
-        let bytes = self.open_holds.encode();
+    fn close_holds(
+        &mut self,
+        version: ProtocolVersion,
+        outbox: &mut impl Outbox,
+    ) -> io::Result<()> {
+        let (first_sequence, bytes) = (self.open_holds.first_sequence, self.open_holds.encode());
         self.open_holds.first_sequence = self.view.sent_count;
         self.open_holds.transfers.clear();
-        self.append_channel_batch(Stream::Holds, &bytes, outbox)
+        outbox.append_channel_batch(self.peer, Stream::Holds, &bytes)?;
+        if version < ProtocolVersion::V2 {
+            return self.append_leaf(Stream::Holds, hash_leaf(&bytes), outbox);
+        }
+        self.unsent.channel_batches.push_back((first_sequence, hash_leaf(&bytes)));
+        Ok(())
     }
 
     fn close_outcomes(&mut self, outbox: &mut impl Outbox) -> io::Result<()> {
         let next = OutcomeBatch { first_sequence: self.view.decided_count, ..Default::default() };
         let bytes = std::mem::replace(&mut self.open_outcomes, next).encode();
-        self.append_channel_batch(Stream::Outcomes, &bytes, outbox)
+        outbox.append_channel_batch(self.peer, Stream::Outcomes, &bytes)?;
+        self.append_leaf(Stream::Outcomes, hash_leaf(&bytes), outbox)
     }
 
-    fn append_channel_batch(
+    fn append_leaf(
         &mut self,
         stream: Stream,
-        channel_batch: &[u8],
+        leaf: Hash,
         outbox: &mut impl Outbox,
     ) -> io::Result<()> {
-        let leaf = hash_leaf(channel_batch);
         match stream {
             Stream::Holds => self.hold_tree.push(leaf),
             Stream::Outcomes => self.outcome_tree.push(leaf),
         }
-        outbox.append_channel_batch(self.peer, stream, channel_batch, leaf)
+        outbox.append_leaf(self.peer, stream, leaf)
     }
 }

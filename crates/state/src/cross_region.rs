@@ -5,12 +5,14 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
+use zledger_types::view::GlobalState;
 use zledger_types::{
-    Administration, CertifiedHead, Checkpoint, Control, Cut, Genesis, GlobalEntry, GlobalState,
-    Membership, RegionId,
+    Administration, CertifiedHead, Checkpoint, Control, Cut, Genesis, GlobalEntry, Membership,
+    ProtocolVersion, Reason, RegionId,
 };
 
 use crate::channel::Channel;
+use crate::rules::record_member_set;
 
 /// What a region knows about, and owes to, the other regions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +47,27 @@ impl CrossRegionState {
         self.channels.get_mut(peer.index()).filter(|_| peer != self.region)
     }
 
+    /// Ends the deliveries from `peer` until a head of `epoch` becomes the recorded head, unless
+    /// that epoch is already recorded. It fails after diverged checkpoints, whose chains have no
+    /// common head of the faulty region.
+    pub fn close_channel(&mut self, peer: RegionId, epoch: u32) -> Result<(), Reason> {
+        let has_diverged = self.global.base.number > 0;
+        let is_new = epoch > self.administration.readmissions.get_epoch(peer);
+        let channel = self.get_channel(peer).filter(|_| !has_diverged);
+        let view = &mut channel.ok_or(Reason::InvalidCommand)?.view;
+        if is_new {
+            (view.recorded_head, view.alarm) = (None, None);
+        }
+        Ok(())
+    }
+
+    /// Returns whether holds that are not in their tree can be cancelled. A region that has lost or
+    /// forked its history may have sent any hold.
+    pub fn can_cancel(&self) -> bool {
+        self.administration.protocol_version >= ProtocolVersion::V2
+            && self.channels[self.region.index()].view.alarm.is_none()
+    }
+
     /// Applies `control`, and appends the checkpoints that it commits to `checkpoints`. Returns
     /// `None`, and changes nothing, if it names no peer region or a global entry that is not
     /// stored. A panic would stop every replica at this block, also after each restart.
@@ -63,6 +86,9 @@ impl CrossRegionState {
                 self.global.write_count += 1;
             }
             Control::CommitGlobalLog(index) => self.commit_global(genesis, *index, checkpoints)?,
+            Control::SetHeadConfirmed(peer, is_confirmed) => {
+                self.get_channel(*peer)?.set_head_confirmed(*is_confirmed);
+            }
             Control::SetGlobalBase(base) => self.global.base = self.global.base.max(*base),
             Control::SetReadableCheckpoint(number) => {
                 self.readable_checkpoint = self.readable_checkpoint.max(*number);
@@ -72,12 +98,26 @@ impl CrossRegionState {
                 attestation.verify(&self.membership.history).ok()?;
             }
             Control::RecordMemberSet(endorsed) => {
-                Arc::make_mut(&mut self.membership).record_set(endorsed)?
+                record_member_set(Arc::make_mut(&mut self.membership), endorsed)?
+            }
+            Control::CaptureState { .. } => {
+                (control.get_version() <= self.administration.protocol_version).then_some(())?;
+            }
+            Control::RecordStateRoot(certified) => {
+                let set = self.membership.get_signing_set(certified.root.height);
+                certified.verify(genesis.id(), set).ok()?;
             }
             Control::RaiseAlarm(alarm) => {
                 let channel = self.channels.get_mut(alarm.region.index())?;
+                let epoch = self.administration.readmissions.get_epoch(alarm.region);
+                let is_closed = epoch > 0
+                    && alarm.region != self.region
+                    && channel.view.recorded_head.is_none();
+                (!is_closed && !alarm.precedes_epoch(epoch)).then_some(())?;
                 channel.view.alarm.get_or_insert_with(|| alarm.clone());
             }
+            // The ledger executes these, because they need the outbox or the height.
+            Control::Rebuild(_) | Control::AdoptReadmission(_) => return None,
         }
         Some(())
     }
@@ -87,6 +127,8 @@ impl CrossRegionState {
         head: &Arc<CertifiedHead>,
         dependencies: &[Arc<CertifiedHead>],
     ) -> Option<()> {
+        let epoch = self.administration.readmissions.get_epoch(head.head.region);
+        (head.head.get_epoch() == epoch).then_some(())?;
         let recorded_head = &mut self.get_channel(head.head.region)?.view.recorded_head;
         if recorded_head
             .as_ref()

@@ -1,23 +1,25 @@
-//! Block execution, the hash chain, and seals.
+//! Block execution, the hash chain, and signing points.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_merkle::{Frontier, MemoryTree};
 use zledger_types::encoding::Format;
+use zledger_types::view::RegionView;
 use zledger_types::{
-    Account, AccountChanges, AccountId, AdminContext, AdminRequest, Administration, Block,
-    BlockHeader, Checkpoint, Command, Genesis, Hash, Head, Outcome, Reason, RegionId, RegionView,
-    Request, Transfer,
+    Account, AccountChanges, AccountId, AdminRequest, Administration, Block, BlockHeader,
+    Checkpoint, Command, Genesis, Hash, Head, NumberedHold, Outcome, Reason, RegionId, Request,
+    Transfer,
 };
 
 use crate::accounts::Accounts;
 use crate::balances::Balances;
 use crate::channel::Channel;
 use crate::cross_region::CrossRegionState;
-use crate::{BlockResults, CommandResult, FrozenAccounts, Outbox};
+use crate::rules::{AdminContext, apply_command, execute_member_action, refine_rejection};
+use crate::{BlockResults, CommandResult, FrozenAccounts, Outbox, PreparedBlock};
 
 /// The accounts of this many requests fit in the first-level cache.
 const PREFETCH_REQUEST_COUNT: usize = 128;
@@ -61,16 +63,16 @@ pub struct Execution {
     pub tree: MemoryTree,
     /// The checkpoints that it committed.
     pub checkpoints: Vec<Arc<Checkpoint>>,
-    /// Present if the block is sealed.
+    /// Present if the block is a signing point.
     pub signing_point: Option<SigningPoint>,
 }
 
-/// The summary of a region after a sealed block.
+/// The summary of a region after a signing point.
 #[derive(Debug)]
 pub struct SigningPoint {
     /// The head that each replica signs.
     pub head: Head,
-    /// The accounts that changed since the previous seal.
+    /// The accounts that changed since the previous signing point.
     pub changes: AccountChanges,
 }
 
@@ -84,8 +86,12 @@ impl Ledger {
             signing_point_height: 0,
             accounts_height: 0,
         };
-        let balances =
-            Balances { accounts: Accounts::from_pages(0, Vec::new()), totals: BTreeMap::new() };
+        let balances = Balances {
+            accounts: Accounts::from_pages(0, Vec::new()),
+            totals: BTreeMap::new(),
+            suspended_banks: BTreeSet::new(),
+            ignores_restrictions: false,
+        };
         Self { chain, balances, cross_region: CrossRegionState::new(&genesis, region), genesis }
     }
 
@@ -112,10 +118,16 @@ impl Ledger {
 
     /// Returns a copy of the cross-region state.
     pub fn get_view(&self) -> RegionView {
+        let (can_cancel, time_ms) = (self.cross_region.can_cancel(), self.chain.time_ms);
         RegionView {
             height: self.height(),
             peers: self.cross_region.channels.iter().map(|channel| channel.view.clone()).collect(),
-            channels: self.cross_region.channels.iter().map(Channel::get_view).collect(),
+            channels: self
+                .cross_region
+                .channels
+                .iter()
+                .map(|channel| channel.get_view(can_cancel, time_ms))
+                .collect(),
             foreign_heads: self.cross_region.foreign_heads.clone(),
             global: self.cross_region.global.clone(),
             readable_checkpoint: self.cross_region.readable_checkpoint,
@@ -129,7 +141,7 @@ impl Ledger {
         &self.cross_region.administration
     }
 
-    /// Returns, for each region, the index of the first hold parcel that is still needed.
+    /// Returns, for each region, the index of the first hold batch that is still needed.
     pub fn get_first_unresolved_channel_batches(&self) -> Vec<u64> {
         self.cross_region.channels.iter().map(Channel::resolving_index).collect()
     }
@@ -141,21 +153,41 @@ impl Ledger {
 
     /// Executes the next block. After an error from `outbox`, the state must be discarded.
     pub fn execute(&mut self, block: &Block, outbox: &mut impl Outbox) -> io::Result<Execution> {
+        self.execute_block(block, |results| results.build_tree(block), outbox)
+    }
+
+    /// Like [`Self::execute`], with less hashing.
+    pub fn execute_prepared(
+        &mut self,
+        prepared: &PreparedBlock,
+        outbox: &mut impl Outbox,
+    ) -> io::Result<Execution> {
+        self.execute_block(prepared.get_block(), |results| prepared.build_tree(results), outbox)
+    }
+
+    fn execute_block(
+        &mut self,
+        block: &Block,
+        build_tree: impl FnOnce(&BlockResults) -> MemoryTree,
+        outbox: &mut impl Outbox,
+    ) -> io::Result<Execution> {
         let height = self.height() + 1;
         self.chain.time_ms = self.chain.time_ms.max(block.time_ms);
         self.balances.accounts.begin_block(height);
         let (mut results, mut checkpoints) = (BlockResults::default(), Vec::new());
         results.outcomes.reserve_exact(block.requests.len());
+        self.balances.ignores_restrictions = self.is_rebuilding();
         for requests in block.requests.chunks(PREFETCH_REQUEST_COUNT) {
             self.balances.accounts.prefetch(requests.iter().flat_map(list_accounts).flatten());
             for request in requests {
                 results.outcomes.push(self.execute_request(request, outbox)?);
             }
         }
+        self.balances.ignores_restrictions = false;
         for command in &block.commands {
             results.commands.push(self.execute_command(command, outbox, &mut checkpoints)?);
         }
-        let tree = results.build_tree(block);
+        let tree = build_tree(&results);
         let header = BlockHeader {
             region: self.cross_region.region,
             height,
@@ -168,7 +200,7 @@ impl Ledger {
         self.chain.last_hash = header_hash;
         self.chain.headers.push(header_hash);
         let signing_point =
-            block.is_signing_point.then(|| self.signing_point(outbox)).transpose()?;
+            block.is_signing_point.then(|| self.add_signing_point(outbox)).transpose()?;
         Ok(Execution { header, header_hash, results, tree, checkpoints, signing_point })
     }
 
@@ -182,11 +214,12 @@ impl Ledger {
             Request::Transfer(transfer)
                 if transfer.credit_account.region() != self.cross_region.region =>
             {
-                return self.hold(transfer, outbox);
+                return self.hold_transfer(transfer, outbox);
             }
             Request::Transfer(transfer) => {
                 let version = self.cross_region.administration.protocol_version;
-                balances.settle(transfer, self.chain.get_unix_ms(), version)
+                let result = balances.settle(transfer, self.chain.get_unix_ms(), version);
+                result.map_err(|reason| refine_rejection(transfer, reason))
             }
             Request::OpenAccount(id, _) if id.region() != self.cross_region.region => {
                 Err(Reason::AccountNotFound)
@@ -198,36 +231,64 @@ impl Ledger {
             }
             Request::Redeem(change) => balances.redeem(change),
             Request::IssueBulk(issuance) => balances.issue(issuance.currency, &issuance.items),
-            Request::Administer(request) => self.administer(request),
+            Request::Attributed(request) => {
+                return self.execute_request(&request.operation, outbox);
+            }
+            Request::Administer(request) => self.execute_admin_request(request),
+            Request::Cancel(hold) => self.cancel(hold, Reason::Cancelled).ok_or(Reason::TooLate),
         };
         Ok(result.map_or_else(Outcome::Rejected, |()| Outcome::Settled))
     }
 
-    fn administer(&mut self, request: &AdminRequest) -> Result<(), Reason> {
+    fn execute_admin_request(&mut self, request: &AdminRequest) -> Result<(), Reason> {
         let context = AdminContext {
             genesis: &self.genesis,
             region: self.cross_region.region,
             height: self.height() + 1,
             time_ms: self.chain.get_unix_ms(),
         };
-        // Either step can reject the command, and only the second changes the state itself.
-        let administration = self.cross_region.administration.apply(context, request)?;
-        Arc::make_mut(&mut self.cross_region.membership)
-            .execute_action(&request.action, context.height)?;
+        // Any step can reject the command. At most one, after the first, changes the state itself.
+        let administration = apply_command(&self.cross_region.administration, context, request)?;
+        if let zledger_types::AdminAction::ApproveReadmission(approved) = &request.action {
+            self.cross_region.close_channel(approved.region, approved.epoch)?;
+        }
+        let membership = Arc::make_mut(&mut self.cross_region.membership);
+        execute_member_action(membership, &request.action, context.height)?;
+        self.balances.suspended_banks.clone_from(&administration.suspended_banks);
         self.cross_region.administration = Arc::new(administration);
         Ok(())
     }
 
-    fn hold(&mut self, transfer: &Transfer, outbox: &mut impl Outbox) -> io::Result<Outcome> {
+    fn hold_transfer(
+        &mut self,
+        transfer: &Transfer,
+        outbox: &mut impl Outbox,
+    ) -> io::Result<Outcome> {
+        let version = self.cross_region.administration.protocol_version;
         let Some(channel) = self.cross_region.get_channel(transfer.credit_account.region()) else {
             return Ok(Outcome::Rejected(Reason::AccountNotFound));
         };
-        Ok(match self.balances.hold(transfer) {
+        Ok(match self.balances.hold_transfer(transfer) {
             Ok(()) => Outcome::Held {
-                sequence: channel.send(transfer, self.chain.get_unix_ms(), outbox)?,
+                sequence: channel.send(transfer, self.chain.get_unix_ms(), version, outbox)?,
             },
             Err(reason) => Outcome::Rejected(reason),
         })
+    }
+
+    fn cancel(&mut self, hold: &NumberedHold, reason: Reason) -> Option<()> {
+        self.cross_region.can_cancel().then_some(())?;
+        let channel = self.cross_region.get_channel(hold.transfer.credit_account.region())?;
+        channel.cancel(hold, reason, &mut self.balances)
+    }
+
+    fn expire(&mut self, holds: &[NumberedHold]) -> CommandResult {
+        let unix_ms = self.chain.get_unix_ms();
+        let expire = |hold: &NumberedHold| {
+            (hold.transfer.is_overdue(unix_ms) || self.is_rebuilding())
+                && self.cancel(hold, Reason::DeadlineExpired).is_some()
+        };
+        CommandResult::Expired(holds.iter().map(expire).collect())
     }
 
     fn execute_command(
@@ -238,6 +299,17 @@ impl Ledger {
     ) -> io::Result<CommandResult> {
         let (balances, cross_region) = (&mut self.balances, &mut self.cross_region);
         let result = match command {
+            Command::Control(zledger_types::Control::Rebuild(step)) => {
+                Some(self.execute_rebuild_step(step, outbox))
+            }
+            Command::Control(zledger_types::Control::AdoptReadmission(adoption)) => {
+                self.adopt_readmission(adoption).map(|()| Ok(CommandResult::Applied))
+            }
+            Command::DeliverHolds(peer, channel_batch)
+                if cross_region.administration.readmissions.dictated_outcomes.is_some() =>
+            {
+                Some(self.deliver_dictated_holds(*peer, channel_batch, outbox))
+            }
             Command::DeliverHolds(peer, channel_batch) => {
                 (cross_region.get_channel(*peer)).map(|channel| {
                     channel.deliver_holds(channel_batch, self.chain.get_unix_ms(), balances, outbox)
@@ -247,22 +319,31 @@ impl Ledger {
                 .map(|channel| channel.deliver_outcomes(channel_batch, balances, outbox)),
             Command::Control(control) => (cross_region.apply(&self.genesis, control, checkpoints))
                 .map(|()| Ok(CommandResult::Applied)),
+            Command::ExpireHolds(holds) => Some(Ok(self.expire(holds))),
         };
         result.unwrap_or(Ok(CommandResult::Ignored))
     }
 
-    fn signing_point(&mut self, outbox: &mut impl Outbox) -> io::Result<SigningPoint> {
+    fn add_signing_point(&mut self, outbox: &mut impl Outbox) -> io::Result<SigningPoint> {
         let version = self.cross_region.administration.protocol_version;
         self.cross_region
             .channels
             .iter_mut()
-            .try_for_each(|channel| channel.signing_point(version, outbox))?;
-        let (height, accounts) = (self.height(), self.balances.accounts.signing_point());
+            .try_for_each(|channel| channel.add_signing_point(version, outbox))?;
+        let (height, accounts) = (self.height(), self.balances.accounts.add_signing_point());
         let previous_height = std::mem::replace(&mut self.chain.signing_point_height, height);
         if !accounts.is_empty() {
             self.chain.accounts_height = height;
         }
-        let head = Head {
+        let head = self.create_head();
+        if let Err(violation) = self.check_invariants(&head) {
+            panic!("after block {height}, {violation}");
+        }
+        Ok(SigningPoint { head, changes: AccountChanges { previous_height, height, accounts } })
+    }
+
+    pub(crate) fn create_head(&self) -> Head {
+        Head {
             region: self.cross_region.region,
             blocks: self.chain.headers.head(),
             time_ms: self.chain.time_ms,
@@ -270,8 +351,23 @@ impl Ledger {
             totals: self.balances.totals.clone(),
             channels: self.cross_region.channels.iter().map(Channel::summarize).collect(),
             checkpoints: self.cross_region.checkpoint_tree.head(),
-        };
-        Ok(SigningPoint { head, changes: AccountChanges { previous_height, height, accounts } })
+            readmissions: self.cross_region.administration.readmissions.summarize(),
+        }
+    }
+
+    /// Checks the cursors and the totals, so that no replica signs or loads a `head` that other
+    /// regions would raise an alarm about. Execution preserves these relations for any block whose
+    /// cancellations have the transfers of their holds.
+    pub(crate) fn check_invariants(&self, head: &Head) -> Result<(), String> {
+        for (peer, channel) in self.cross_region.channels.iter().enumerate() {
+            if let Some(relation) = channel.find_violated_invariant() {
+                return Err(format!("the channel with region {peer} violates: {relation}"));
+            }
+        }
+        let is_valid = head.is_valid(self.genesis.regions().len());
+        is_valid
+            .then_some(())
+            .ok_or_else(|| format!("the totals differ from the flows in {head:?}"))
     }
 }
 
@@ -282,6 +378,7 @@ fn list_accounts(request: &Request) -> [Option<AccountId>; 2] {
             [Some(*payer), Some(*payee).filter(|payee| payee.region() == payer.region())]
         }
         Request::OpenAccount(id, _) => [Some(*id), None],
+        Request::Cancel(hold) => [Some(hold.transfer.debit_account), None],
         _ => [None, None],
     }
 }

@@ -1,4 +1,4 @@
-//! Where closed parcels go, so that the state does not grow with the backlog.
+//! Where closed channel batches go, so that the state does not grow with the backlog.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -6,18 +6,23 @@ use std::io;
 use bytes::Bytes;
 use zledger_types::{Hash, RegionId, Stream};
 
-/// The closed parcels of every stream that a region sends.
+/// The closed channel batches of every stream that a region sends.
 pub trait Outbox {
-    /// Appends an encoded parcel whose leaf hash is `leaf`.
+    /// Appends an encoded channel batch.
     fn append_channel_batch(
         &mut self,
         peer: RegionId,
         stream: Stream,
         channel_batch: &[u8],
-        leaf: Hash,
     ) -> io::Result<()>;
 
-    /// Returns the parcel that was appended at `index`.
+    /// Appends the leaf of the first channel batch that has none. Only an outbox that proves
+    /// channel batches needs it.
+    fn append_leaf(&mut self, _peer: RegionId, _stream: Stream, _leaf: Hash) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Returns the channel batch that was appended at `index`.
     fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes>;
 }
 
@@ -28,7 +33,7 @@ pub struct MemoryOutbox {
 }
 
 impl MemoryOutbox {
-    /// Returns the encoded parcels of one stream.
+    /// Returns the encoded channel batches of one stream.
     pub fn get_channel_batches(&self, peer: RegionId, stream: Stream) -> &[Bytes] {
         self.streams.get(&(peer, stream)).map_or(&[], Vec::as_slice)
     }
@@ -40,7 +45,6 @@ impl Outbox for MemoryOutbox {
         peer: RegionId,
         stream: Stream,
         channel_batch: &[u8],
-        _leaf: Hash,
     ) -> io::Result<()> {
         self.streams.entry((peer, stream)).or_default().push(Bytes::copy_from_slice(channel_batch));
         Ok(())
@@ -48,7 +52,8 @@ impl Outbox for MemoryOutbox {
 
     fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
         let channel_batch = self.get_channel_batches(peer, stream).get(index as usize).cloned();
-        channel_batch
-            .ok_or_else(|| io::Error::other(format!("{stream:?} parcel {index} does not exist")))
+        channel_batch.ok_or_else(|| {
+            io::Error::other(format!("{stream:?} channel batch {index} does not exist"))
+        })
     }
 }

@@ -13,7 +13,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{AccountId, Currency, Genesis, ProtocolVersion, Totals};
+use zledger_types::{
+    AccountId, Administration, AuditState, Currency, Genesis, Head, Membership, ProtocolVersion,
+    Totals,
+};
 
 use crate::Ledger;
 use crate::accounts::{Accounts, PAGE_SIZE, Row};
@@ -90,17 +93,46 @@ impl StoredRow {
     }
 }
 
+/// Returns the chunk of a base that has `rows`.
+pub(crate) fn encode_base_chunk(rows: impl Iterator<Item = Row>) -> Vec<u8> {
+    const { assert!(ROWS_PER_CHUNK == zledger_types::ACCOUNTS_PER_PAGE) };
+    let mut previous = create_zero_row();
+    let stored = rows.map(|row| StoredRow::new(&row, &std::mem::replace(&mut previous, row), 0));
+    AccountChunk(stored.collect()).encode()
+}
+
 fn create_zero_row() -> Row {
     Row::new(AccountId::from_bits(0), 0, 0)
 }
 
-/// The state after a sealed block. Another thread can encode it while execution continues.
+/// The state after a signing point. Another thread can encode it while execution continues.
 pub struct Snapshot {
     summary: Summary,
-    pages: Vec<FrozenPage>,
+    pub(crate) pages: Vec<FrozenPage>,
 }
 
 impl Snapshot {
+    /// Returns the first chunk of a base: all state other than the accounts.
+    pub fn encode_summary(&self) -> Vec<u8> {
+        self.summary.encode()
+    }
+
+    /// Returns the state after the block of `head`, without the channels' `open_channel_batches`.
+    pub fn describe_state(&self, head: Head) -> AuditState {
+        let Summary { chain, cross_region, .. } = &self.summary;
+        AuditState {
+            head,
+            last_header: chain.last_hash,
+            headers: chain.headers.clone(),
+            checkpoints: cross_region.checkpoint_tree.clone(),
+            latest_checkpoint: cross_region.global.latest_checkpoint.as_deref().cloned(),
+            uncommitted: cross_region.global.uncommitted.clone(),
+            administration: Administration::clone(&cross_region.administration),
+            membership: Membership::clone(&cross_region.membership),
+            channels: cross_region.channels.iter().map(Channel::describe_state).collect(),
+        }
+    }
+
     /// The number of accounts.
     pub fn account_count(&self) -> u64 {
         self.summary.account_count
@@ -154,7 +186,7 @@ impl Ledger {
     /// Captures the state.
     ///
     /// # Panics
-    /// If the last block was not sealed.
+    /// If the last block was not a signing point.
     pub fn create_snapshot(&mut self) -> Snapshot {
         assert_eq!(self.chain.signing_point_height, self.height(), "a snapshot follows a seal");
         let summary = Summary {
@@ -200,7 +232,16 @@ impl Ledger {
             return Err(create_data_error(message));
         }
         let accounts = Accounts::from_pages(chain.signing_point_height, pages);
-        Ok(Self { genesis, chain, balances: Balances { accounts, totals }, cross_region })
+        let suspended_banks = cross_region.administration.suspended_banks.clone();
+        let ledger = Self {
+            genesis,
+            chain,
+            balances: Balances { accounts, totals, suspended_banks, ignores_restrictions: false },
+            cross_region,
+        };
+        let checked = ledger.check_invariants(&ledger.create_head());
+        checked.map_err(|violation| create_data_error(format!("in the snapshot, {violation}")))?;
+        Ok(ledger)
     }
 }
 
@@ -287,7 +328,8 @@ impl BalanceSums {
 
     /// Also returns `false` if a row's code is that of no currency.
     fn matches(&self, totals: &BTreeMap<Currency, Totals>) -> bool {
-        let mut codes = self.0.keys().copied().chain(totals.keys().map(|&it| it.into()));
+        let mut codes =
+            self.0.keys().copied().chain(totals.keys().map(|&currency| currency.into()));
         codes.all(|code| {
             Currency::try_from(code).is_ok_and(|currency| {
                 let expected = totals.get(&currency).copied().unwrap_or_default();

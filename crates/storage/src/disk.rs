@@ -9,6 +9,8 @@
 mod direct;
 mod file_system;
 mod memory;
+mod nonblocking;
+mod reclaimer;
 
 use std::fmt::Debug;
 use std::io;
@@ -17,6 +19,8 @@ use std::sync::Arc;
 
 pub use file_system::FileSystemDisk;
 pub use memory::{Fault, MemoryDisk};
+pub use nonblocking::{check_may_wait, run_without_waiting};
+pub use reclaimer::Reclaimer;
 
 /// The unit of atomic writes, in bytes.
 pub(crate) const SECTOR_SIZE: usize = 512;
@@ -32,10 +36,14 @@ pub trait Disk: Send + Sync + Debug {
     /// Returns the names of all files in ascending order.
     fn list(&self) -> io::Result<Vec<String>>;
 
+    /// Hints whether [`Self::list`] may ignore changes by other processes. A start lists the
+    /// directory over a dozen times, and each takes 0.1 s with the log segments of a year.
+    fn set_listing_cached(&self, _is_cached: bool) {}
+
     /// Renames a file atomically, and replaces any file named `new_name`.
     fn rename(&self, old_name: &str, new_name: &str) -> io::Result<()>;
 
-    /// Removes a file. Its open handles remain usable.
+    /// Removes a file. Its open handles remain usable, and its space may be freed later.
     fn remove(&self, name: &str) -> io::Result<()>;
 
     /// Makes all earlier creations, renames and removals durable.
@@ -49,7 +57,8 @@ pub trait Disk: Send + Sync + Debug {
 
 /// An open file. All access is positional, so threads can share one handle.
 pub trait File: Send + Sync + Debug {
-    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`]. See also
+    /// [`run_without_waiting`].
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
     /// Writes all of `data` at `offset`, and extends the file if necessary.
@@ -73,6 +82,13 @@ pub trait File: Send + Sync + Debug {
     /// Hints that this handle's writes need no caching, and its reads no read-ahead, because either
     /// would delay the log's syncs. Writes are still durable only after [`Self::sync`].
     fn bypass_cache(&self) {}
+
+    /// Hints that this handle's reads load only the requested pages. The kernel's read-ahead can be
+    /// several MiB, which the log's syncs would wait for.
+    fn disable_read_ahead(&self) {}
+
+    /// Starts to load `range` into the cache, so that several reads can overlap.
+    fn prefetch(&self, _range: Range<u64>) {}
 
     /// Frees the space of `range` if the file system can. Its contents become unspecified.
     fn deallocate(&self, _range: Range<u64>) -> io::Result<()> {

@@ -56,6 +56,32 @@ pub(crate) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     postcard::from_bytes_exact(bytes).ok()
 }
 
+/// Replaces the file `name` atomically and durably, after making all new file names durable.
+pub(crate) fn store_value(
+    disk: &dyn Disk,
+    name: String,
+    magic: Magic,
+    value: &impl Serialize,
+) -> io::Result<()> {
+    let mut body = encode_value(value);
+    let mut file = StoredFile::create(disk, &format!("{name}.tmp"), magic, [body.len() as u64, 0])?;
+    body.extend(compute_checksum([0, HEADER_SIZE], &body));
+    file.write_at(HEADER_SIZE, &body)?;
+    disk.sync_directory()?;
+    file.publish_as(disk, name)
+}
+
+pub(crate) fn read_value<T: DeserializeOwned>(
+    disk: &dyn Disk,
+    name: &str,
+    magic: Magic,
+) -> io::Result<T> {
+    let (file, [size, _]) = StoredFile::open(disk, name, magic)?;
+    let size = (size as usize).saturating_add(CHECKSUM_SIZE);
+    let body = file.read_block(HEADER_SIZE, size, [0, HEADER_SIZE])?;
+    decode_value(&body).ok_or_else(|| file.create_corruption_error(HEADER_SIZE, "malformed value"))
+}
+
 /// Checks that the file `name` exists and has an intact header.
 pub fn verify_header(disk: &dyn Disk, name: &str) -> io::Result<()> {
     StoredFile::open_unverified(disk, name)?.read_block(0, HEADER_SIZE as usize, [0, 0]).map(drop)

@@ -13,7 +13,7 @@
 //! argument is [`std::io::ErrorKind::InvalidInput`] and changes nothing. After a failed write or
 //! sync, the object refuses all further writes, because the kernel may have dropped the data.
 //!
-//! `docs/storage.md` specifies the file formats.
+//! `docs/contributors/storage.md` specifies the file formats.
 
 mod derived;
 mod disk;
@@ -24,12 +24,18 @@ mod log;
 mod scrub;
 mod snapshot;
 
-pub use derived::{ArrayFile, RecordFile, TreeFile};
-pub use disk::{Disk, Fault, File, FileSystemDisk, MemoryDisk};
+pub use derived::{
+    ArrayFile, LeafSource, RecordFile, TreeFile, find_discarded_range, read_derived_header,
+    read_length_file, write_length_file,
+};
+pub use disk::{
+    Disk, Fault, File, FileSystemDisk, MemoryDisk, Reclaimer, check_may_wait, run_without_waiting,
+};
+pub use error::parse_corruption;
 pub use format::verify_header;
 pub use index::{Index, IndexMaintainer, IndexOptions};
 pub use log::{
-    Log, LogOptions, LogReader, LogRepair, LogWriter, Preallocator, RepairStep, Salvage,
+    Log, LogOptions, LogReader, LogRepair, LogStart, LogWriter, Preallocator, RepairStep, Salvage,
 };
 pub use scrub::ScrubCursor;
 pub use snapshot::{SnapshotReader, SnapshotWriter, is_snapshot_name, is_unfinished_snapshot_name};

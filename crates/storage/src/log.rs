@@ -6,6 +6,9 @@
 //! and costs one write and one sync. The batch that fills a segment also carries the segment's
 //! seal, which holds its sparse [index](layout), so changing segments adds no sync.
 //!
+//! Once old segments are archived, the log [starts](start) at a later one, and passes reads of the
+//! earlier entries to the archive.
+//!
 //! # Invariants
 //!
 //! - Only the last batch can be torn, because a batch is written after the previous one is synced.
@@ -14,7 +17,7 @@
 //! - A segment is sealed only after its successor exists durably, so a missing last segment is
 //!   detected.
 
-mod damaged_stream;
+mod corrupted_stream;
 mod layout;
 mod preallocator;
 mod reader;
@@ -24,6 +27,7 @@ mod repair;
 mod salvage;
 mod sector;
 mod segment;
+mod start;
 mod writer;
 
 use std::io;
@@ -33,6 +37,7 @@ pub use preallocator::Preallocator;
 pub use reader::LogReader;
 pub use repair::{LogRepair, RepairStep};
 pub use salvage::Salvage;
+pub use start::LogStart;
 pub use writer::LogWriter;
 
 use crate::Disk;
@@ -95,6 +100,16 @@ impl Log {
             return Err(io::Error::new(io::ErrorKind::AlreadyExists, message));
         }
         Segment::create(&**disk, 0, SECTOR_SIZE as u64).map(drop)
+    }
+
+    /// Replaces the closed log with an empty one at `start`, which is beyond its commit index. Its
+    /// term and vote are lost. A crash leaves one of the two logs.
+    pub fn restart_at(disk: &Arc<dyn Disk>, mut start: LogStart) -> io::Result<()> {
+        start.sequence = SegmentName::list_all(&**disk)?
+            .last()
+            .map_or(0, |segment_name| segment_name.sequence + 1);
+        Segment::create(&**disk, start.sequence, SECTOR_SIZE as u64)?;
+        start.store(&**disk)
     }
 
     /// Opens the log and truncates a torn tail. Everything that remains is durable.

@@ -121,8 +121,8 @@ impl Supervisor {
         let supervisor = Self::configure_replicas(&options, directory, ports, links).await?;
         if new_ledger.is_some() {
             let format_disk = async |replica: &Replica| {
-                let is_spare = replica.name.index >= topology.replica_count;
-                let mode = if is_spare { "replacement" } else { "new" };
+                let is_standby = replica.name.index >= topology.replica_count;
+                let mode = if is_standby { "replacement" } else { "new" };
                 replica.process.lock().await.format_disk(mode).await
             };
             try_join_all(supervisor.replicas.iter().map(format_disk)).await?;

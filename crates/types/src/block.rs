@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{Format, Tag};
+use crate::encoding::{Format, Tag, append_encoding, deliveries};
 use crate::{
-    Alarm, CertifiedHead, GlobalEntry, Hash, HoldBatch, LinkState, OutcomeBatch, ProtocolVersion,
-    RegionId, Request, TreeHead,
+    Alarm, CertifiedHead, GlobalEntry, Hash, HoldBatch, LinkState, NumberedHold, OutcomeBatch,
+    ProtocolVersion, RegionId, Request, TreeHead,
 };
 
 /// The payload of one entry of a region's log. An entry without a payload is an empty block.
@@ -24,8 +24,27 @@ pub struct Block {
     pub commands: Vec<Command>,
 }
 
+impl Block {
+    /// Returns the start of the encoding of this block with `command_count` further commands, whose
+    /// highest version is `version`. Their [encodings](Command::encode_in_block) complete it.
+    pub fn encode_prefix(&self, command_count: usize, version: ProtocolVersion) -> Vec<u8> {
+        let Self { time_ms, is_signing_point, requests, commands } = self;
+        let mut buffer = Vec::with_capacity(128);
+        buffer.extend_from_slice(&[Self::TAG as u8, self.get_version().max(version).0]);
+        // A sequence is its length and its elements.
+        let fields = (time_ms, is_signing_point, requests, commands.len() + command_count);
+        append_encoding(&fields, &mut buffer);
+        commands.iter().for_each(|command| append_encoding(command, &mut buffer));
+        buffer
+    }
+}
+
 impl Format for Block {
     const TAG: Tag = Tag::Block;
+
+    fn read_body(input: &mut &[u8]) -> Option<Self> {
+        deliveries::read_block(input)
+    }
 
     fn get_version(&self) -> ProtocolVersion {
         let commands = self.commands.iter().map(Command::get_version);
@@ -38,21 +57,31 @@ impl Format for Block {
 /// A write that the region's own leader originates. A stale or repeated one has no effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// Credits or refuses the next parcel from the region. A recorded head must cover it.
+    /// Credits or refuses the next channel batch from the region. A recorded head must cover it.
     DeliverHolds(RegionId, HoldBatch),
     /// Releases or refunds the next holds for the region. A recorded head must cover it.
     DeliverOutcomes(RegionId, OutcomeBatch),
     /// Changes state other than balances.
     Control(Control),
+    /// Refunds each of these holds whose deadline has passed, if it never left the region.
+    ExpireHolds(Vec<NumberedHold>),
 }
 
 impl Command {
+    /// Returns the bytes that the command has in the encoding of a block.
+    pub fn encode_in_block(&self) -> Vec<u8> {
+        let mut buffer = Vec::new();
+        deliveries::write_command(self, &mut buffer);
+        buffer
+    }
+
     /// Returns the lowest version that has the command.
     pub fn get_version(&self) -> ProtocolVersion {
         match self {
             Self::DeliverHolds(_, channel_batch) => channel_batch.get_version(),
             Self::DeliverOutcomes(_, channel_batch) => channel_batch.get_version(),
             Self::Control(control) => control.get_version(),
+            Self::ExpireHolds(_) => ProtocolVersion::V2,
         }
     }
 
@@ -63,6 +92,7 @@ impl Command {
             Self::DeliverOutcomes(_, channel_batch) => channel_batch.count as usize,
             Self::Control(Control::WriteGlobalLog { entries, .. }) => 1 + 64 * entries.len(),
             Self::Control(_) => 1,
+            Self::ExpireHolds(holds) => holds.len(),
         }
     }
 }
@@ -72,7 +102,8 @@ impl Command {
 pub enum Control {
     /// Records verified heads of other regions. Heads below the recorded ones are ignored.
     RecordHeads {
-        /// A head whose consistency with the recorded anchor was proven. It becomes the anchor.
+        /// A head whose consistency with the recorded head was verified. It becomes the recorded
+        /// head.
         head: Arc<CertifiedHead>,
         /// The heads of third regions that `head` depends on, unless already recorded.
         dependencies: Vec<Arc<CertifiedHead>>,
@@ -105,21 +136,44 @@ pub enum Control {
     SetGlobalBase(crate::GlobalBase),
     /// Records the next member set of another region, or the endorsement of this region's.
     RecordMemberSet(Arc<crate::EndorsedMemberSet>),
+    /// Makes every replica compute the [`StateRoot`](crate::StateRoot) after this block, if it is
+    /// sealed. It changes no state.
+    CaptureState {
+        /// Whether the replicas also keep that state for a while, so that it can be copied.
+        is_retained: bool,
+    },
+    /// Records the root of an earlier block of this region. It changes no state.
+    RecordStateRoot(Arc<crate::CertifiedStateRoot>),
+    /// Records whether the region has accepted a head from after this region's last restore. The
+    /// restored state may have forgotten what was sent, so no hold for it is cancelled until then.
+    SetHeadConfirmed(RegionId, bool),
+    /// A step of this region's readmission. Only a restore writes it.
+    Rebuild(crate::RebuildStep),
+    /// Has the effect of an approval, for a readmission that a majority of the others has approved.
+    AdoptReadmission(Box<crate::Adoption>),
 }
 
 impl Control {
     /// Returns the lowest version that has the command.
     pub fn get_version(&self) -> ProtocolVersion {
         match self {
-            Self::RecordHeads { .. }
-            | Self::SetLinkState(..)
-            | Self::WriteGlobalLog { .. }
+            Self::RecordHeads { head, dependencies } => {
+                CertifiedHead::find_version(dependencies.iter().chain([head]))
+            }
+            Self::WriteGlobalLog { entries, .. } => ProtocolVersion::find_highest(
+                entries.iter().flat_map(|entry| &entry.proposal).map(Format::get_version),
+            ),
+            Self::RaiseAlarm(alarm) => alarm.get_version(),
+            Self::SetHeadConfirmed(..) | Self::Rebuild(_) | Self::AdoptReadmission(_) => {
+                ProtocolVersion::V2
+            }
+            Self::SetLinkState(..)
             | Self::CommitGlobalLog(_)
             | Self::SetReadableCheckpoint(_)
-            | Self::RaiseAlarm(_)
             | Self::RecordAttestation(_)
             | Self::SetGlobalBase(_)
             | Self::RecordMemberSet(_) => ProtocolVersion::V1,
+            Self::CaptureState { .. } | Self::RecordStateRoot(_) => ProtocolVersion::V2,
         }
     }
 }
@@ -135,7 +189,7 @@ pub struct BlockHeader {
     pub previous: Hash,
     /// A packed [`LedgerTime`](crate::LedgerTime), which never decreases along the chain.
     pub time_ms: u64,
-    /// See [`Block::is_sealed`].
+    /// See [`Block::is_signing_point`].
     pub is_signing_point: bool,
     /// The tree of the block's events.
     pub events: TreeHead,

@@ -1,20 +1,23 @@
 //! The two streams that one region sends to another, and their counters.
 //!
-//! Each stream is an RFC 6962 tree whose leaves are *parcels*: runs of consecutive holds or
-//! outcomes. A parcel closes at a seal or when it is full, so every replica forms the same
-//! parcels. From protocol version 2 on, a seal leaves a parcel of holds open while its link
-//! may not send it, so an outage stores full parcels however slowly its holds arrive.
+//! Each stream is an RFC 6962 tree whose leaves are *channel batches*: runs of consecutive holds or
+//! outcomes. A channel batch closes at a signing point or when it is full, so every replica forms
+//! the same channel batches. From protocol version 2 on, a signing point leaves a batch of holds
+//! open while its link may not send it, so an outage stores large channel batches. Such a channel
+//! batch never spans two seconds, so both regions know the second of each hold.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{Format, Tag};
+use crate::encoding::{Format, Tag, deliveries};
 use crate::head::can_extend;
-use crate::{Currency, Head, ProtocolVersion, Reason, RegionId, Tally, Transfer, TreeHead};
+use crate::{
+    CancellationMask, Currency, Head, ProtocolVersion, Reason, RegionId, Tally, Transfer, TreeHead,
+};
 
-/// The largest number of holds or outcomes in one parcel.
+/// The largest number of holds or outcomes in one channel batch.
 pub const MAX_CHANNEL_BATCH_SIZE: usize = 256;
 
 /// One of the two streams from a region to a peer region.
@@ -27,20 +30,41 @@ pub enum Stream {
 }
 
 /// Consecutive holds for one destination.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct HoldBatch {
     /// The sequence number of the first transfer.
     pub first_sequence: u64,
     /// The block time of the first transfer.
     pub time_ms: u64,
-    /// From 1 to [`MAX_PARCEL_SIZE`] transfers.
+    /// From 1 to [`MAX_CHANNEL_BATCH_SIZE`] transfers.
     pub transfers: Vec<Transfer>,
+    /// The holds that the source has refunded. Only a delivery has it here: the outbox stores the
+    /// channel batch before its mask is known, and the stream has the mask in front of the channel
+    /// batch.
+    pub mask: Option<Box<CancellationMask>>,
 }
 
 impl HoldBatch {
-    /// Returns whether the parcel has a valid size, and only transfers between these regions.
+    /// Returns the `first_sequence` of an encoded channel batch, without decoding its transfers.
+    pub fn decode_first_sequence(bytes: &[u8]) -> Option<u64> {
+        postcard::take_from_bytes(bytes.get(2..)?).ok().map(|(sequence, _)| sequence)
+    }
+
+    /// Decodes an item of [`Stream::Holds`].
+    fn decode_item(item: &[u8]) -> Option<Self> {
+        let (mask, channel_batch) = CancellationMask::split_item(item);
+        let mask = mask.map(CancellationMask::decode).transpose().ok()?.map(Box::new);
+        Self::decode(channel_batch)
+            .ok()
+            .filter(|batch| batch.mask.is_none())
+            .map(|batch| Self { mask, ..batch })
+    }
+
+    /// Returns whether the channel batch has a valid size, and only transfers between these
+    /// regions.
     pub fn is_valid(&self, source: RegionId, destination: RegionId) -> bool {
         (1..=MAX_CHANNEL_BATCH_SIZE).contains(&self.transfers.len())
+            && self.mask.as_ref().is_none_or(|mask| mask.is_valid(self.transfers.len()))
             && self.transfers.iter().all(|transfer| {
                 transfer.debit_account.region() == source
                     && transfer.credit_account.region() == destination
@@ -49,10 +73,19 @@ impl HoldBatch {
 }
 
 impl Format for HoldBatch {
-    const TAG: Tag = Tag::HoldBatch;
+    const TAG: Tag = Tag::HoldParcel;
+
+    fn write_body(&self, buffer: &mut Vec<u8>) {
+        deliveries::write_channel_batch(self, buffer);
+    }
+
+    fn read_body(input: &mut &[u8]) -> Option<Self> {
+        deliveries::read_channel_batch(input)
+    }
 
     fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::find_highest(self.transfers.iter().map(Transfer::get_version))
+        let mask = self.mask.as_deref().map(CancellationMask::get_version);
+        ProtocolVersion::find_highest(self.transfers.iter().map(Transfer::get_version).chain(mask))
     }
 }
 
@@ -61,7 +94,7 @@ impl Format for HoldBatch {
 pub struct OutcomeBatch {
     /// The sequence number of the first hold.
     pub first_sequence: u64,
-    /// From 1 to [`MAX_PARCEL_SIZE`].
+    /// From 1 to [`MAX_CHANNEL_BATCH_SIZE`].
     pub count: u32,
     /// The refused holds, in increasing order of offset.
     pub refusals: Vec<Refusal>,
@@ -73,14 +106,15 @@ impl OutcomeBatch {
         self.first_sequence.saturating_add(self.count.into())
     }
 
-    /// Returns the reason why the hold `sequence` was refused, if the parcel lists one.
+    /// Returns the reason why the hold `sequence` was refused, if the channel batch lists one.
     pub fn find_refusal(&self, sequence: u64) -> Option<Reason> {
         let offset = sequence.checked_sub(self.first_sequence)?;
         let refusal = self.refusals.iter().find(|refusal| u64::from(refusal.offset) == offset);
         refusal.map(|refusal| refusal.reason)
     }
 
-    /// Returns whether the parcel has a valid size, and its refusals are ordered and in range.
+    /// Returns whether the channel batch has a valid size, and its refusals are ordered and in
+    /// range.
     pub fn is_valid(&self) -> bool {
         (1..=MAX_CHANNEL_BATCH_SIZE).contains(&(self.count as usize))
             && self.refusals.is_sorted_by(|a, b| a.offset < b.offset)
@@ -89,7 +123,13 @@ impl OutcomeBatch {
 }
 
 impl Format for OutcomeBatch {
-    const TAG: Tag = Tag::OutcomeBatch;
+    const TAG: Tag = Tag::OutcomeParcel;
+
+    fn get_version(&self) -> ProtocolVersion {
+        ProtocolVersion::find_highest(
+            self.refusals.iter().map(|refusal| refusal.reason.get_version()),
+        )
+    }
 }
 
 /// A leaf of either stream.
@@ -111,7 +151,7 @@ impl ChannelBatch {
         stream: Stream,
     ) -> Option<Self> {
         let channel_batch = match stream {
-            Stream::Holds => Self::Holds(HoldBatch::decode(bytes).ok()?),
+            Stream::Holds => Self::Holds(HoldBatch::decode_item(bytes)?),
             Stream::Outcomes => Self::Outcomes(OutcomeBatch::decode(bytes).ok()?),
         };
         let is_valid = match &channel_batch {
@@ -122,7 +162,7 @@ impl ChannelBatch {
         (is_valid && channel_batch.get_sequences().end <= limit).then_some(channel_batch)
     }
 
-    /// Returns the sequence numbers of the parcel's transfers.
+    /// Returns the sequence numbers of the channel batch's transfers.
     pub fn get_sequences(&self) -> Range<u64> {
         let (first_sequence, count) = match self {
             Self::Holds(holds) => (holds.first_sequence, holds.transfers.len() as u64),
@@ -135,22 +175,22 @@ impl ChannelBatch {
 /// A hold that the destination did not credit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Refusal {
-    /// The distance from the parcel's `first_sequence`.
+    /// The distance from the channel batch's `first_sequence`.
     pub offset: u32,
     /// The cause.
     pub reason: Reason,
 }
 
 /// A region's side of both channels that it shares with one peer region.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ChannelSummary {
-    /// The tree of hold parcels for the peer.
+    /// The tree of hold batches for the peer.
     pub holds: TreeHead,
-    /// The tree of outcome parcels for the peer.
+    /// The tree of outcome batches for the peer.
     pub outcomes: TreeHead,
     /// The number of holds for the peer, and so the next sequence number.
     pub sent_count: u64,
-    /// The number of those that were released or refunded.
+    /// The number of those whose outcome has arrived.
     pub resolved_count: u64,
     /// The number of the peer's holds that were credited or refused.
     pub decided_count: u64,
@@ -158,9 +198,18 @@ pub struct ChannelSummary {
     pub flows: BTreeMap<Currency, Flows>,
     /// Whether the region has recorded an alarm about the peer.
     pub is_stopped: bool,
+    /// The part of [`Flows::refunded`] that is not resolved: holds that were cancelled or expired
+    /// here, and whose refusal has not arrived. It has no empty tally.
+    pub cancelled: BTreeMap<Currency, Tally>,
 }
 
 impl ChannelSummary {
+    /// Returns the refunds in `currency` of resolved holds, or `None` if `cancelled` is too large.
+    pub fn get_resolved_refunds(&self, currency: Currency) -> Option<Tally> {
+        let refunded = self.flows.get(&currency).map(|flows| flows.refunded).unwrap_or_default();
+        refunded.checked_sub(self.cancelled.get(&currency).copied().unwrap_or_default())
+    }
+
     /// Returns the tree of `stream`.
     pub fn get_tree(&self, stream: Stream) -> TreeHead {
         match stream {
@@ -179,8 +228,9 @@ impl ChannelSummary {
 
     /// Returns whether no tree, counter or tally shrinks from this summary to `later`.
     pub(crate) fn can_precede(&self, later: &Self) -> bool {
-        let list_tallies =
-            |it: &Flows| [it.sent, it.released, it.refunded, it.credited, it.refused];
+        let list_tallies = |flows: &Flows| {
+            [flows.sent, flows.released, flows.refunded, flows.credited, flows.refused]
+        };
         can_extend(&self.holds, &later.holds)
             && can_extend(&self.outcomes, &later.outcomes)
             && self.sent_count <= later.sent_count

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Format, Tag};
-use crate::{CertifiedHead, ChannelSummary, Currency, Genesis, Hash, Head, RegionId, Tally};
+use crate::{
+    CertifiedHead, ChannelSummary, Currency, Genesis, Hash, Head, ProtocolVersion, RegionId, Tally,
+};
 
 /// One certified head per region, indexed by region. A region without one is at its empty state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +46,8 @@ pub struct GlobalTotals {
     pub held: u128,
     /// Sent, and neither credited nor refunded.
     pub in_flight: u128,
+    /// The part of `issued - redeemed` that is a [`Shortfall`](crate::Shortfall).
+    pub shortfall: u128,
 }
 
 /// The books of a valid [`Cut`].
@@ -119,7 +123,8 @@ impl Cut {
     /// Returns the regions about which a majority of all regions has recorded an alarm.
     pub fn list_stopped_regions(&self) -> Vec<RegionId> {
         let is_stopped = |region: &RegionId| {
-            let sides = self.iter().filter_map(|it| it.head.channels.get(region.index()));
+            let sides =
+                self.iter().filter_map(|certified| certified.head.channels.get(region.index()));
             2 * sides.filter(|side| side.is_stopped).count() > self.0.len()
         };
         self.list_regions().filter(is_stopped).collect()
@@ -131,7 +136,7 @@ impl Cut {
 
     fn reconcile_without(&self, excluded: &[RegionId]) -> Result<Reconciliation, CutError> {
         let regions = || self.list_regions().filter(|region| !excluded.contains(region));
-        let mut balances =
+        let mut reconciliation =
             Reconciliation { excluded_regions: excluded.to_vec(), ..Default::default() };
         for (region, head) in regions().filter_map(|region| Some((region, self.get_head(region)?)))
         {
@@ -140,10 +145,16 @@ impl Cut {
             }
             check_held(head)?;
             for peer in excluded {
-                add_external_flows(&head.channels[peer.index()], &mut balances);
+                add_external_flows(&head.channels[peer.index()], &mut reconciliation);
+            }
+            for (currency, tally) in
+                head.readmissions.iter().flat_map(|summary| &summary.shortfalls)
+            {
+                let totals = reconciliation.totals.entry(*currency).or_default();
+                totals.shortfall = totals.shortfall.saturating_add(tally.amount);
             }
             for (currency, regional) in &head.totals {
-                let totals = balances.totals.entry(*currency).or_default();
+                let totals = reconciliation.totals.entry(*currency).or_default();
                 totals.issued = totals.issued.saturating_add(regional.issued);
                 totals.redeemed = totals.redeemed.saturating_add(regional.redeemed);
                 totals.available += u128::from(regional.available);
@@ -151,16 +162,16 @@ impl Cut {
             }
         }
         for (from, to) in regions().flat_map(|from| regions().map(move |to| (from, to))) {
-            self.add_corridors(from, to, &mut balances)
+            self.add_corridors(from, to, &mut reconciliation)
                 .ok_or(CutError::Inconsistent { from, to })?;
         }
-        for (&currency, totals) in &balances.totals {
+        for (&currency, totals) in &reconciliation.totals {
             let supply = totals.issued.checked_sub(totals.redeemed);
             if supply.is_none() || supply != totals.available.checked_add(totals.in_flight) {
                 return Err(CutError::NotConserved { currency });
             }
         }
-        Ok(balances)
+        Ok(reconciliation)
     }
 
     /// Returns `None` if the channel from `source` to `destination` is inconsistent.
@@ -168,7 +179,7 @@ impl Cut {
         &self,
         source: RegionId,
         destination: RegionId,
-        balances: &mut Reconciliation,
+        reconciliation: &mut Reconciliation,
     ) -> Option<()> {
         let empty = ChannelSummary::default();
         let get_side = |region, peer: RegionId| {
@@ -183,15 +194,15 @@ impl Cut {
             let outgoing = sender.flows.get(&currency).copied().unwrap_or_default();
             let incoming = receiver.flows.get(&currency).copied().unwrap_or_default();
             incoming.credited.checked_sub(outgoing.released)?;
-            incoming.refused.checked_sub(outgoing.refunded)?;
+            incoming.refused.checked_sub(sender.get_resolved_refunds(currency)?)?;
             let (sent, credited, refunded) = (outgoing.sent, incoming.credited, outgoing.refunded);
             let open = sent.checked_sub(credited)?.checked_sub(refunded)?;
             if sent != Tally::default() {
-                let totals = balances.totals.entry(currency).or_default();
+                let totals = reconciliation.totals.entry(currency).or_default();
                 totals.in_flight = totals.in_flight.saturating_add(open.amount);
                 let corridor =
                     Corridor { source, destination, currency, sent, credited, refunded, open };
-                balances.corridors.push(corridor);
+                reconciliation.corridors.push(corridor);
             }
         }
         Some(())
@@ -205,9 +216,9 @@ fn check_held(head: &Head) -> Result<(), CutError> {
 
 /// Books a channel with an excluded region from the other `side` alone. Money that came from the
 /// excluded region counts as issued, and money that it credited counts as redeemed.
-fn add_external_flows(side: &ChannelSummary, balances: &mut Reconciliation) {
+fn add_external_flows(side: &ChannelSummary, reconciliation: &mut Reconciliation) {
     for (&currency, flows) in &side.flows {
-        let totals = balances.totals.entry(currency).or_default();
+        let totals = reconciliation.totals.entry(currency).or_default();
         // `check_held` has verified that this does not underflow.
         let open_amount = flows.sent.amount - flows.released.amount - flows.refunded.amount;
         totals.issued = totals.issued.saturating_add(flows.credited.amount);
@@ -227,6 +238,10 @@ pub struct CheckpointProposal {
 
 impl Format for CheckpointProposal {
     const TAG: Tag = Tag::CheckpointProposal;
+
+    fn get_version(&self) -> ProtocolVersion {
+        CertifiedHead::find_version(self.cut.iter())
+    }
 }
 
 /// An entry of the global log. Once committed, entry `n` becomes checkpoint `n`.
@@ -259,6 +274,10 @@ pub struct Checkpoint {
 
 impl Format for Checkpoint {
     const TAG: Tag = Tag::Checkpoint;
+
+    fn get_version(&self) -> ProtocolVersion {
+        CertifiedHead::find_version(self.cut.iter())
+    }
 }
 
 impl Checkpoint {
@@ -282,4 +301,14 @@ impl Checkpoint {
             cut,
         }
     }
+}
+
+/// The checkpoint after which the honest regions resume global consensus, once a faulty region has
+/// made their logs diverge. Each fills its own chain up to it with entries that have no proposal.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GlobalBase {
+    /// The checkpoint's number.
+    pub number: u64,
+    /// Its term.
+    pub term: u64,
 }

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{Format, Tag};
+use crate::encoding::{Format, Tag, deliveries};
 use crate::{Control, Outcome, ProtocolVersion, Reason, RegionId, Request, Transfer};
 
 /// A command together with its result. It borrows from its block where it can.
@@ -46,17 +46,47 @@ pub enum Event<'a> {
     },
     /// State other than balances changed.
     Control(Cow<'a, Control>),
+    /// The source returned a hold that never left it to the payer. It is the event of a
+    /// [`Request::Cancel`] that took effect, or of an expiry.
+    Cancellation {
+        /// The hold's number in its channel.
+        sequence: u64,
+        /// The transfer.
+        transfer: Cow<'a, Transfer>,
+        /// [`Reason::Cancelled`] or [`Reason::DeadlineExpired`].
+        reason: Reason,
+    },
+    /// The refusals of consecutive holds arrived, each of which has had its `Cancellation`.
+    Skip {
+        /// The region that refused them.
+        destination: RegionId,
+        /// The number of the first hold.
+        first_sequence: u64,
+        /// The number of holds.
+        count: u32,
+    },
 }
 
 impl Format for Event<'_> {
     const TAG: Tag = Tag::Event;
 
+    #[inline]
+    fn write_body(&self, buffer: &mut Vec<u8>) {
+        deliveries::write_event(self, buffer);
+    }
+
     fn get_version(&self) -> ProtocolVersion {
         match self {
-            Self::Request { request, .. } => request.get_version(),
-            Self::Decision { transfer, .. } | Self::Refund { transfer, .. } => {
-                transfer.get_version()
+            Self::Request { request, outcome: Outcome::Rejected(reason) } => {
+                request.get_version().max(reason.get_version())
             }
+            Self::Request { request, .. } => request.get_version(),
+            Self::Decision { transfer, refusal: None, .. } => transfer.get_version(),
+            Self::Decision { transfer, refusal: Some(reason), .. }
+            | Self::Refund { transfer, reason, .. } => {
+                transfer.get_version().max(reason.get_version())
+            }
+            Self::Cancellation { .. } | Self::Skip { .. } => ProtocolVersion::V2,
             Self::Release { .. } => ProtocolVersion::V1,
             Self::Control(control) => control.get_version(),
         }
@@ -71,8 +101,10 @@ impl Event<'_> {
                 Request::Transfer(transfer) => Some(transfer),
                 _ => None,
             },
-            Self::Decision { transfer, .. } | Self::Refund { transfer, .. } => Some(transfer),
-            Self::Release { .. } | Self::Control(_) => None,
+            Self::Decision { transfer, .. }
+            | Self::Refund { transfer, .. }
+            | Self::Cancellation { transfer, .. } => Some(transfer),
+            Self::Release { .. } | Self::Skip { .. } | Self::Control(_) => None,
         }
     }
 
@@ -95,6 +127,12 @@ impl Event<'_> {
                 Event::Refund { sequence, transfer: to_owned(transfer), reason }
             }
             Self::Control(control) => Event::Control(to_owned(control)),
+            Self::Cancellation { sequence, transfer, reason } => {
+                Event::Cancellation { sequence, transfer: to_owned(transfer), reason }
+            }
+            Self::Skip { destination, first_sequence, count } => {
+                Event::Skip { destination, first_sequence, count }
+            }
         }
     }
 }

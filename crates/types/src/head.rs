@@ -1,13 +1,14 @@
 //! Heads: one region's signed summary of its chain and its money.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Format, Tag};
 use crate::{
-    ChannelSummary, Currency, Flows, Genesis, RegionId, ReplicaSignature, SignatureError, Stream,
-    TreeHead,
+    ChannelSummary, Currency, Flows, Genesis, ProtocolVersion, RegionId, ReplicaSignature,
+    SignatureError, Stream, TreeHead,
 };
 
 /// The money of one currency in one region, in minor units.
@@ -23,8 +24,8 @@ pub struct Totals {
     pub held: u64,
 }
 
-/// A region's state after a sealed block.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A region's state after a signing point.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Head {
     /// The region.
     pub region: RegionId,
@@ -32,7 +33,7 @@ pub struct Head {
     pub blocks: TreeHead,
     /// The [`time_ms`](crate::BlockHeader::time_ms) of the last block.
     pub time_ms: u64,
-    /// The latest sealed height, up to this one, by which an account had changed. Heads that
+    /// The latest signing height, up to this one, by which an account had changed. Heads that
     /// agree on it have the same accounts.
     pub accounts_height: u64,
     /// The region's money.
@@ -41,16 +42,36 @@ pub struct Head {
     pub channels: Vec<ChannelSummary>,
     /// The tree of the checkpoints that the region knows.
     pub checkpoints: TreeHead,
+    /// Present once the region has approved a readmission, or was readmitted.
+    pub readmissions: Option<Box<crate::ReadmissionSummary>>,
 }
 
 impl Format for Head {
     const TAG: Tag = Tag::Head;
+
+    fn get_version(&self) -> ProtocolVersion {
+        let has_no_cancellation = self.channels.iter().all(|channel| channel.cancelled.is_empty());
+        match has_no_cancellation && self.readmissions.is_none() {
+            true => ProtocolVersion::V1,
+            false => ProtocolVersion::V2,
+        }
+    }
 }
 
 impl Head {
     /// The height of the last block.
     pub fn height(&self) -> u64 {
         self.blocks.size
+    }
+
+    /// Returns the epoch of the region's chain that the head belongs to.
+    pub fn get_epoch(&self) -> u32 {
+        self.find_epoch_start(self.region).map_or(0, |start| start.epoch)
+    }
+
+    /// Returns the latest readmission of `region` that the head's chain has recorded.
+    pub fn find_epoch_start(&self, region: RegionId) -> Option<&crate::EpochStart> {
+        self.readmissions.as_ref()?.epochs.iter().rfind(|start| start.region == region)
     }
 
     /// Returns the size and root of `tree`, or `None` if it names no region.
@@ -86,17 +107,19 @@ impl Head {
 
     /// Iterates over the currencies of the totals and the channels, with repetitions.
     pub(crate) fn list_currencies(&self) -> impl Iterator<Item = Currency> {
-        let flow_currencies = self.channels.iter().flat_map(|channel| channel.flows.keys());
+        let flow_currencies = (self.channels.iter())
+            .flat_map(|summary| summary.flows.keys().chain(summary.cancelled.keys()));
         self.totals.keys().chain(flow_currencies).copied()
     }
 
-    /// Returns whether `held = sent - released - refunded`.
+    /// Returns whether `held = sent - released - refunded`, and `refunded` includes `cancelled`.
     pub(crate) fn is_held_correct(&self, currency: Currency) -> bool {
         let expected = self.list_flows(currency).try_fold(0_u128, |sum, flows| {
             let open = flows.sent.checked_sub(flows.released)?.checked_sub(flows.refunded)?;
             sum.checked_add(open.amount)
         });
         expected == Some(self.totals.get(&currency).map_or(0, |totals| totals.held.into()))
+            && self.channels.iter().all(|channel| channel.get_resolved_refunds(currency).is_some())
     }
 
     /// Returns whether `issued + credited = available + held + released + redeemed`, or `None` if
@@ -144,9 +167,18 @@ pub struct CertifiedHead {
 
 impl Format for CertifiedHead {
     const TAG: Tag = Tag::CertifiedHead;
+
+    fn get_version(&self) -> ProtocolVersion {
+        self.head.get_version()
+    }
 }
 
 impl CertifiedHead {
+    /// Returns the version of a value that contains `heads`.
+    pub fn find_version<'a>(heads: impl IntoIterator<Item = &'a Arc<Self>>) -> ProtocolVersion {
+        ProtocolVersion::find_highest(heads.into_iter().map(|head| head.get_version()))
+    }
+
     /// Checks that a majority of the voters at the head's height signed it.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), SignatureError> {
         let (region, history) = (self.head.region, genesis.get_member_history());

@@ -18,7 +18,8 @@ impl PublicKey {
         self.0.as_bytes()
     }
 
-    pub(crate) fn verify(&self, ledger: Hash, digest: Hash, signature: &ReplicaSignature) -> bool {
+    /// Returns whether `signature` is this key's signature of `digest` in `ledger`.
+    pub fn verify(&self, ledger: Hash, digest: Hash, signature: &ReplicaSignature) -> bool {
         let signature = ed25519_dalek::Signature::from_components(signature.r, signature.s);
         self.0.verify_strict(&SignedDigest { ledger, digest }.encode(), &signature).is_ok()
     }

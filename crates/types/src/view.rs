@@ -1,14 +1,21 @@
-//! The part of a region's replicated state that concerns other regions.
+//! The part of a region's replicated state that concerns other regions, as its actors read it.
+//!
+//! No block, head or proof has these types. A snapshot stores [`PeerView`] and [`GlobalState`].
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use zledger_flow_control::fits_fair_share;
 
 use crate::{
-    Administration, Alarm, BankId, CertifiedHead, Checkpoint, Currency, Cut, Flows, GlobalEntry,
-    LinkMode, LinkState, Membership, RegionId,
+    Administration, Alarm, BankId, CertifiedHead, Checkpoint, Currency, Cut, Flows, GlobalBase,
+    GlobalEntry, LinkMode, LinkState, MaskTable, Membership, NumberedHold, RegionId, Tally,
 };
+
+/// Live traffic keeps far fewer holds in transit, and a drain of fewer ends too soon to matter.
+const LARGE_BACKLOG_COUNT: u64 = 50_000;
 
 /// A copy of the cross-region state after one block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,17 +45,55 @@ impl RegionView {
     pub fn collect_known_heads(&self) -> Cut {
         let GlobalState { latest_checkpoint, uncommitted, .. } = &self.global;
         let proposals = uncommitted.iter().filter_map(|entry| entry.proposal.as_ref());
-        let cuts = latest_checkpoint.iter().map(|it| &it.cut).chain(proposals.map(|it| &it.cut));
+        let cuts = latest_checkpoint
+            .iter()
+            .map(|checkpoint| &checkpoint.cut)
+            .chain(proposals.map(|proposal| &proposal.cut));
         let mut known = self.foreign_heads.clone();
-        let heads = cuts.flat_map(Cut::iter).filter(|it| it.head.region != self.membership.region);
+        let heads = cuts
+            .flat_map(Cut::iter)
+            .filter(|certified| certified.head.region != self.membership.region);
         heads.for_each(|certified| known.raise_head(certified));
         known
     }
 
-    /// Returns whether any link is replaying the backlog of an outage.
-    pub fn is_reconciling(&self) -> bool {
-        self.peers.iter().any(|peer| peer.link.mode == LinkMode::Reconciling)
+    /// Returns whether a readmission of `peer` is approved, and no head of its new epoch is recorded.
+    pub fn is_channel_closed(&self, peer: RegionId) -> bool {
+        peer != self.membership.region
+            && self.administration.readmissions.get_epoch(peer) > 0
+            && self.peers[peer.index()].recorded_head.is_none()
     }
+
+    /// Returns whether any link is draining the backlog of an outage. A detour has no mode for
+    /// that.
+    pub fn is_reconciling(&self) -> bool {
+        self.peers.iter().any(|peer| {
+            peer.link.mode == LinkMode::Reconciling
+                || peer.link.is_flushing_continuously()
+                    && peer.sent_count - peer.resolved_count >= LARGE_BACKLOG_COUNT
+        })
+    }
+
+    /// Returns whether a large backlog is in transit to or from `region`, this view's. Unlike
+    /// [`Self::is_reconciling`], it holds in any mode, also under heavy live traffic.
+    pub fn is_draining_large_backlog(&self, region: RegionId) -> bool {
+        self.peers.iter().any(|peer| count_draining(region, peer) >= LARGE_BACKLOG_COUNT)
+    }
+}
+
+/// Counts both directions, because this end can be `Connected` while the peer still drains.
+fn count_draining(region: RegionId, peer: &PeerView) -> u64 {
+    // After a long outage, a flush starts the drain before the hold-down ends.
+    if peer.link.mode == LinkMode::Autonomous && peer.link.target_count <= peer.resolved_count {
+        return 0;
+    }
+    let channel = peer
+        .recorded_head
+        .as_ref()
+        .and_then(|recorded_head| recorded_head.head.channels.get(region.index()));
+    let incoming =
+        channel.map_or(0, |channel| channel.sent_count.saturating_sub(peer.decided_count));
+    incoming.saturating_add(peer.sent_count.saturating_sub(peer.resolved_count))
 }
 
 /// The cursors and link state for one other region.
@@ -56,19 +101,19 @@ impl RegionView {
 pub struct PeerView {
     /// The number of holds for the peer.
     pub sent_count: u64,
-    /// The number of those that were released or refunded.
+    /// The number of those whose outcome has arrived.
     pub resolved_count: u64,
-    /// The number of those that were refunded.
+    /// The number of holds that were refunded, after a refusal or a cancellation.
     pub refunded_count: u64,
     /// The number of the peer's holds that were credited or refused.
     pub decided_count: u64,
-    /// The number of the peer's hold parcels that were delivered.
+    /// The number of the peer's hold batches that were delivered.
     pub delivered_hold_batches: u64,
-    /// The number of the peer's outcome parcels that were delivered.
+    /// The number of the peer's outcome batches that were delivered.
     pub delivered_outcome_batches: u64,
-    /// The time of the parcel that contains the oldest unresolved hold.
+    /// The time of the channel batch that contains the oldest unresolved hold.
     pub oldest_held_time_ms: Option<u64>,
-    /// The peer's highest head whose consistency with the earlier anchors was proven.
+    /// The peer's highest head whose consistency with the earlier recorded heads was verified.
     pub recorded_head: Option<Arc<CertifiedHead>>,
     /// This end of the link.
     pub link: LinkState,
@@ -81,11 +126,11 @@ pub struct PeerView {
 pub struct ChannelView {
     /// The counters of the [`PeerView`] by currency, with amounts.
     pub flows: BTreeMap<Currency, Flows>,
-    /// The index of the hold parcel that contains the oldest unresolved hold, or the next hold.
+    /// The index of the hold batch that contains the oldest unresolved hold, or the next hold.
     pub resolving_index: u64,
-    /// The number of holds in closed parcels.
-    pub closed_count: u64,
-    /// The number of unresolved holds of each bank that has any.
+    /// The holds that are not sent yet, and the cancelled ones.
+    pub cancellations: CancellationView,
+    /// The number of unresolved holds of each bank that has any. Cancelled ones are stored too.
     pub buffered_counts: Vec<(BankId, u64)>,
 }
 
@@ -98,7 +143,8 @@ impl ChannelView {
             own_count += if other == bank { count } else { 0 };
             total_count += count;
         }
-        own_count <= capacity.saturating_sub(total_count).max(1)
+        // The last of the holds decides, with all of them stored.
+        fits_fair_share(own_count.saturating_sub(1), 1, capacity.saturating_sub(total_count))
     }
 }
 
@@ -119,19 +165,46 @@ pub struct GlobalState {
     pub base: GlobalBase,
 }
 
-/// The checkpoint after which the honest regions resume global consensus, once a faulty region has
-/// made their logs diverge. Each fills its own chain up to it with entries that have no proposal.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct GlobalBase {
-    /// The checkpoint's number.
-    pub number: u64,
-    /// Its term.
-    pub term: u64,
-}
-
 impl GlobalState {
     /// Returns the number of the latest checkpoint, or 0.
     pub fn get_checkpoint_number(&self) -> u64 {
         self.latest_checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.number)
+    }
+}
+
+/// What a [`ChannelView`] says about holds that were or can be cancelled.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CancellationView {
+    /// The number of holds in the tree. Any of them may have been sent, and no other.
+    pub sendable_count: u64,
+    /// The indexes of the closed channel batches that are not in the tree.
+    pub unsent_channel_batches: Range<u64>,
+    /// Whether the region's version and history allow a cancellation.
+    pub is_enabled: bool,
+    /// Whether the region was restored, and the peer has not accepted a new head since.
+    pub needs_confirmation: bool,
+    /// The cancelled holds. It may also have resolved ones.
+    pub masks: MaskTable,
+    /// See [`ChannelSummary::cancelled`](crate::ChannelSummary::cancelled).
+    pub tallies: BTreeMap<Currency, Tally>,
+    /// Whether a hold that is not in the tree has a deadline.
+    pub has_deadlines: bool,
+    /// The holds of the open channel batch that are not cancelled, and whose deadline has passed.
+    pub overdue_holds: Vec<NumberedHold>,
+    /// The [`time_ms`](crate::BlockHeader::time_ms) of the last block.
+    pub time_ms: u64,
+}
+
+impl CancellationView {
+    /// Returns whether a cancellation of the hold `sequence` would take effect.
+    pub fn can_cancel(&self, sequence: u64) -> bool {
+        self.is_enabled
+            && sequence >= self.sendable_count
+            && self.masks.find_reason(sequence).is_none()
+    }
+
+    /// Returns the number of cancelled holds that the destination has yet to refuse.
+    pub fn count_cancelled(&self) -> u64 {
+        self.tallies.values().map(|tally| tally.count).sum()
     }
 }

@@ -9,6 +9,7 @@ use rustls::pki_types::CertificateDer;
 use crate::PeerReplica;
 use crate::endpoint::{ALPN_PREFIX, Peer};
 use crate::error::SessionError;
+use crate::tunnel::{FrameClass, TunnelAddress};
 
 /// The control connection, the dialler's bulk connection and the acceptor's, in this order.
 pub(crate) const CONNECTION_COUNT: usize = 3;
@@ -39,6 +40,8 @@ impl AttemptId {
 /// Authenticated connections to one replica. They close when the last clone is dropped.
 #[derive(Clone, Debug)]
 pub(crate) struct Connections {
+    /// The relay, if they take a detour.
+    pub via: Option<u8>,
     pub remote_replica: u8,
     pub certificate: CertificateDer<'static>,
     pub control: Connection,
@@ -49,31 +52,38 @@ pub(crate) struct Connections {
 impl Connections {
     pub async fn dial_region(
         peer: &Peer,
+        via: Option<u8>,
         replica: u8,
         target: &PeerReplica,
     ) -> Result<Self, SessionError> {
         let id = AttemptId { region: peer.local_region, nonce: rand::random() };
+        let transport = peer.get_transport(via);
         let [first, second, third] = std::array::from_fn(|index| {
-            let mut config = peer.client_config.clone();
+            let class = if index == 0 { FrameClass::Control } else { FrameClass::Bulk };
+            let address = via.map_or(target.address, |via| {
+                TunnelAddress { region: peer.region, via, class }.encode()
+            });
+            let mut config = transport.client_config.clone();
             config.initial_dst_cid_provider(Arc::new(move || id.encode(index)));
-            peer.endpoint.connect_with(config, target.address, &target.server_name)
+            transport.endpoint.connect_with(config, address, &target.server_name)
         });
         let connections = complete_handshakes([first?, second?, third?]).await?;
         let (remote_replica, certificate) = verify_identity(peer, &connections, Some(replica))?;
         let [control, outbound_bulk, inbound_bulk] = connections;
-        Ok(Self { remote_replica, certificate, control, outbound_bulk, inbound_bulk })
+        Ok(Self { via, remote_replica, certificate, control, outbound_bulk, inbound_bulk })
     }
 
     pub async fn accept(
         peer: &Peer,
+        via: Option<u8>,
         incoming: [Incoming; CONNECTION_COUNT],
     ) -> Result<Self, SessionError> {
-        let [first, second, third] =
-            incoming.map(|incoming| incoming.accept_with(peer.server_config.clone()));
+        let [first, second, third] = incoming
+            .map(|incoming| incoming.accept_with(peer.get_transport(via).server_config.clone()));
         let connections = complete_handshakes([first?, second?, third?]).await?;
         let (remote_replica, certificate) = verify_identity(peer, &connections, None)?;
         let [control, inbound_bulk, outbound_bulk] = connections;
-        Ok(Self { remote_replica, certificate, control, outbound_bulk, inbound_bulk })
+        Ok(Self { via, remote_replica, certificate, control, outbound_bulk, inbound_bulk })
     }
 
     /// Returns the version that the handshake selected.
@@ -101,10 +111,12 @@ fn verify_identity(
     expected_replica: Option<u8>,
 ) -> Result<(u8, CertificateDer<'static>), SessionError> {
     let [first, others @ ..] = connections.each_ref().map(get_certificate);
-    let certificate = first.filter(|first| others.iter().all(|it| it.as_ref() == Some(first)));
-    match (certificate.as_ref().and_then(|it| (peer.identify)(it)), certificate) {
+    let certificate =
+        first.filter(|first| others.iter().all(|other| other.as_ref() == Some(first)));
+    match (certificate.as_ref().and_then(|der| (peer.identify)(der)), certificate) {
         (Some((region, replica)), Some(certificate))
-            if region == peer.region && expected_replica.is_none_or(|it| it == replica) =>
+            if region == peer.region
+                && expected_replica.is_none_or(|expected_replica| expected_replica == replica) =>
         {
             Ok((replica, certificate))
         }

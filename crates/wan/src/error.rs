@@ -53,8 +53,8 @@ pub(crate) enum SessionError {
     Acknowledgement(#[from] quinn::StoppedError),
     #[error("cannot read a stream: {0}")]
     Read(#[from] quinn::ReadToEndError),
-    #[error("cannot send a probe: {0}")]
-    Probe(#[from] quinn::SendDatagramError),
+    #[error("cannot send a datagram: {0}")]
+    Datagram(#[from] quinn::SendDatagramError),
     #[error(transparent)]
     Task(#[from] tokio::task::JoinError),
     #[error("the certificate identifies (region, replica) {actual:?}, expected {expected}")]
@@ -76,6 +76,10 @@ pub(crate) enum SessionError {
     Timeout,
     #[error("a newer session replaced this one")]
     Replaced,
+    #[error("detours are turned off for the link")]
+    Forbidden,
+    #[error("neither end uses the detour")]
+    Unused,
     #[error("the endpoint was deactivated")]
     Deactivated,
 }

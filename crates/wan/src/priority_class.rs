@@ -1,9 +1,10 @@
-//! Ordered message lanes on top of short QUIC streams.
+//! Ordered message priority classes on top of short QUIC streams.
 //!
-//! A lane is a sequence of length-prefixed messages, cut into numbered *segments*. Each segment is
-//! one unidirectional stream, and the receiver restores their order. A single long stream would
-//! fail under loss at high rates, because quinn limits the number of gaps in a stream. Numbering
-//! also lets a small segment be sent twice, which hides most losses from latency-critical traffic.
+//! A priority class is a sequence of length-prefixed messages, cut into numbered *segments*. Each
+//! segment is one unidirectional stream, and the receiver restores their order. A single long
+//! stream would fail under loss at high rates, because quinn limits the number of gaps in a stream.
+//! Numbering also lets a small segment be sent twice, which hides most losses from latency-critical
+//! traffic.
 
 mod receiver;
 mod sender;
@@ -11,7 +12,7 @@ mod sender;
 use bytes::{Buf, BufMut, Bytes};
 
 pub(crate) use receiver::{Reassembler, receive_segments};
-pub(crate) use sender::{Outbox, QueuedBytes};
+pub(crate) use sender::{QueuedBytes, SendQueue};
 
 use crate::error::SessionError;
 
@@ -22,7 +23,7 @@ const PREFIX_BYTES: usize = 4;
 /// A segment is delivered whole, and a retransmission waits for the segment in transmission, so
 /// this size is the granularity of progress on a narrow link. It is far below quinn's 1,024 gaps.
 const MAX_SEGMENT_BYTES: usize = 64 << 10;
-/// The sender's limit for each lane.
+/// The sender's limit for each priority class.
 const MAX_UNACKNOWLEDGED_SEGMENTS: usize = 2048;
 
 /// A class of traffic. Each is ordered and lossless within a session, independently of the others.
@@ -37,7 +38,7 @@ pub enum PriorityClass {
 }
 
 impl PriorityClass {
-    /// All lanes, indexed by `Lane as usize`.
+    /// All priority classes, indexed by `PriorityClass as usize`.
     pub const ALL: [Self; 3] = [Self::Control, Self::Bulk, Self::Background];
 
     /// Returns the most bytes that may be sent and not yet acknowledged, per remote region.
@@ -49,7 +50,8 @@ impl PriorityClass {
     }
 }
 
-/// The content of one stream: the lane as a `u8`, the sequence number as a `u64`, and the bytes.
+/// The content of one stream: the priority class as a `u8`, the sequence number as a `u64`, and the
+/// bytes.
 #[derive(Clone, Debug, Eq, PartialEq)]
 pub(crate) struct Segment {
     pub priority_class: PriorityClass,
@@ -79,8 +81,8 @@ impl Segment {
     }
 }
 
-/// Returns the messages that a session would deliver from these encoded segments of one lane, or
-/// `None` if it would end with an error. Fuzzers use it to reach the parser without QUIC.
+/// Returns the messages that a session would deliver from these encoded segments of one priority
+/// class, or `None` if it would end with an error. Fuzzers use it to reach the parser without QUIC.
 #[doc(hidden)]
 pub fn reassemble_messages(segments: impl IntoIterator<Item = Bytes>) -> Option<Vec<Bytes>> {
     let (mut reassembler, mut messages) = (Reassembler::new(PriorityClass::Control), Vec::new());

@@ -1,6 +1,8 @@
 //! The transport's guarantees, tested through the relay.
 
 mod common;
+#[path = "transport/detours.rs"]
+mod detours;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -55,7 +57,8 @@ async fn expect_no_event(leader: &mut Leader) {
     assert!(result.is_err(), "got {result:?}");
 }
 
-/// Checks that every lane works in both directions, and that nothing else was delivered first.
+/// Checks that every priority class works in both directions, and that nothing else was delivered
+/// first.
 async fn exchange_messages(first: &mut Leader, second: &mut Leader) {
     for priority_class in PriorityClass::ALL {
         first.send(priority_class, "request");
@@ -66,7 +69,7 @@ async fn exchange_messages(first: &mut Leader, second: &mut Leader) {
 }
 
 #[tokio::test]
-async fn lanes_are_ordered_and_lossless_under_loss() {
+async fn priority_classes_are_ordered_and_lossless_under_loss() {
     let mut sizes = vec![0, 1, MAX_MESSAGE_BYTES / 8, 256 << 10];
     sizes.extend((0..300).map(|index| index * 37 % 5000));
     let messages: Vec<Bytes> =
@@ -299,7 +302,7 @@ async fn unknown_replica_may_dial_in_until_it_is_retired() {
 }
 
 #[tokio::test]
-async fn retired_replica_gets_only_the_control_lane_and_yields_to_any_other() {
+async fn retired_replica_gets_only_the_control_class_and_yields_to_any_other() {
     for (region, peer) in [(0, 1), (1, 0)] {
         let network = create_network();
         let mut leader = Leader::start(network.create_config((region, 1)), 1);

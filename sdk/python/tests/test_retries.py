@@ -6,7 +6,8 @@ import httpx
 import pytest
 
 from zledger import OutcomeUnknownError, RefusedError, UnavailableError
-from zledger._transport import Call, _Attempts, _Region
+from zledger._region import Region
+from zledger._transport import Call, _Attempts
 
 STATUSES = {
     "ok": 200,
@@ -32,7 +33,7 @@ def run_call(codes: list[str], *, is_write: bool = True, retry_after: int = 0) -
         headers = {"retry-after": str(retry_after)}
         return httpx.Response(STATUSES[code], headers=headers, stream=httpx.ByteStream(body))
 
-    region = _Region(["https://a.invalid", "https://b.invalid"], 0)
+    region = Region(["https://a.invalid", "https://b.invalid"], 0)
     call = Call("sg", "/", body=b"same", is_write=is_write)
     timeout = 60 if codes[-1] == "ok" else 1
     with httpx.Client(transport=httpx.MockTransport(send_reply)) as http:

@@ -7,20 +7,19 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{AccountId, Genesis, ProtocolVersion, SignedTreeHead, Statement};
+use zledger_types::{Genesis, ProtocolVersion, SignedTreeHead, StateRoot, TreeHeadClaim};
 
-use super::accounts::Account;
+use super::links::{check_links, record_links, record_page};
 use super::machine::Machine;
 use super::pages::read_pages;
 use super::spill::Spill;
 use super::{Fault, ReplayOptions, require_rule};
 use crate::RegionExport;
-use crate::record_file::{RecordFile, add_path, flatten_lists};
+use crate::record_file::{RecordFile, add_path};
 
 const STATE_FILE_NAME: &str = "state";
-const CHUNK_ACCOUNT_COUNT: usize = 16_384;
 
-/// The first record of the state file. Chunks of accounts follow it.
+/// The first record of the state file. Pages of accounts follow it.
 #[derive(Serialize, Deserialize)]
 pub struct RegionState {
     /// A saved state applies only to the export that it was computed from.
@@ -78,6 +77,19 @@ impl RegionReplay {
         Ok(Self { state, spill, statement, directory })
     }
 
+    /// Loads the state of `root` from the pages in `file`, unless this replay is a resumed one.
+    pub fn start_at_root(
+        &mut self,
+        genesis: &Genesis,
+        root: &StateRoot,
+        file: &RecordFile,
+    ) -> Result<(), Fault> {
+        if self.state.spill_lengths.is_empty() {
+            self.state.machine = Machine::load(genesis, root, file, &mut self.spill)?;
+        }
+        Ok(())
+    }
+
     /// Calls `report_bytes` with the size of each page, and stops if that breaks.
     pub fn run(
         &mut self,
@@ -92,9 +104,11 @@ impl RegionReplay {
             {
                 let page = page?;
                 for block in &page.blocks {
+                    record_links(block, self.state.machine.is_rebuilding(), &mut self.spill)?;
                     self.state.machine.apply_block(genesis, block, &mut self.spill)?;
                 }
                 let start = std::mem::replace(&mut self.state.offset, page.end_offset);
+                record_page(&page.blocks, start, &mut self.spill)?;
                 let is_interrupted = report_bytes(page.end_offset - start).is_break();
                 if is_interrupted || save_time.elapsed() >= options.save_interval {
                     self.save_state()?;
@@ -106,11 +120,11 @@ impl RegionReplay {
             }
             Ok(())
         })?;
-        if self.state.is_complete { Ok(()) } else { self.check_end() }
+        if self.state.is_complete { Ok(()) } else { self.check_end(file) }
     }
 
-    fn check_end(&mut self) -> Result<(), Fault> {
-        let (machine, Statement { blocks, checkpoints, .. }) =
+    fn check_end(&mut self, file: &RecordFile) -> Result<(), Fault> {
+        let (machine, TreeHeadClaim { blocks, checkpoints, .. }) =
             (&mut self.state.machine, self.statement.statement);
         if machine.headers.head() != blocks {
             return Err(Fault::Hash(format!(
@@ -125,13 +139,14 @@ impl RegionReplay {
         require_rule(machine.accounts.has_correct_totals(), || {
             "the totals are not the sums of the accounts".into()
         })?;
-        self.state.account_count = std::mem::take(&mut machine.accounts.table).len() as u64;
+        self.state.account_count = machine.accounts.remove_all();
         if let Some(key) = machine.keys.find_duplicate(&mut self.spill.keys)? {
             return Err(Fault::Rule(format!(
                 "id {} of bank {} has two outcomes",
                 key.id, key.bank
             )));
         }
+        check_links(file, &self.spill, machine.roots.start_height)?;
         machine.close_channel_batches(false, &mut self.spill)?;
         self.state.is_complete = true;
         Ok(self.save_state()?)
@@ -144,10 +159,7 @@ impl RegionReplay {
         let temporary_path = path.with_extension("new");
         let mut file = RecordFile::open_for_append(&temporary_path, 0)?;
         file.append(&self.state.encode())?;
-        let mut accounts = self.state.machine.accounts.table.iter();
-        while accounts.len() > 0 {
-            file.append_value(&accounts.by_ref().take(CHUNK_ACCOUNT_COUNT).collect::<Vec<_>>())?;
-        }
+        self.state.machine.accounts.list_pages().try_for_each(|page| file.append_value(&page))?;
         file.sync()?;
         fs::rename(&temporary_path, &path).map_err(|error| add_path(&path, error))
     }
@@ -161,8 +173,8 @@ fn load_state(path: &Path) -> io::Result<Option<RegionState>> {
         return Ok(None);
     }
     let mut state = RegionState::decode(&record).map_err(|error| add_path(path, error.into()))?;
-    let accounts =
-        flatten_lists::<(AccountId, Account)>(file.read_range(offset, file.get_length()));
-    state.machine.accounts.table = accounts.collect::<io::Result<_>>()?;
+    for page in file.read_range(offset, file.get_length()) {
+        state.machine.accounts.add_page(page?);
+    }
     Ok(Some(state))
 }

@@ -1,4 +1,4 @@
-//! Checks that all replicas of one region are on one chain with its witnesses.
+//! Checks that all replicas of one region are on one chain with its signed commitments.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use crate::{Failure, SignedCommitment};
 pub(super) struct Observation<'a> {
     /// The replica that signed `statement`.
     pub remote: &'a Remote,
-    /// It contains the witnesses, and all that the other replicas showed.
+    /// It contains the signed commitments, and all that the other replicas showed.
     pub statement: SignedTreeHead,
     pub head: Option<Arc<CertifiedHead>>,
     /// The number of replicas that signed a statement.
@@ -23,7 +23,8 @@ pub(super) struct Observation<'a> {
 }
 
 impl Observation<'_> {
-    /// Returns the witnesses to keep once `statement` is known to contain all earlier ones.
+    /// Returns the signed commitments to keep once `statement` is known to contain all earlier
+    /// ones.
     pub fn list_pins(&self, statement: SignedTreeHead) -> Vec<SignedCommitment> {
         let head = self.head.clone().map(SignedCommitment::Head);
         head.into_iter().chain([SignedCommitment::Statement(statement)]).collect()
@@ -47,19 +48,23 @@ pub(super) async fn observe_region<'a>(
     commitments: &[SignedCommitment],
 ) -> Result<Observation<'a>, Failure> {
     let (mut observations, mut last_failure) = (Vec::new(), None);
-    for result in join_all(replicas.iter().map(|it| observe_replica(it, commitments))).await {
+    for result in
+        join_all(replicas.iter().map(|replica| observe_replica(replica, commitments))).await
+    {
         match result {
             Ok(observation) => observations.push(observation),
             Err(failure @ Failure::Finding(_)) => return Err(failure),
             Err(failure) => last_failure = Some(failure),
         }
     }
-    observations.sort_by_key(|it| Reverse(it.statement.statement.blocks.size));
-    let heads: Vec<_> = observations.iter().filter_map(|it| it.head.clone()).collect();
-    let statements = observations.iter().map(|it| SignedCommitment::Statement(it.statement));
+    observations.sort_by_key(|observation| Reverse(observation.statement.statement.blocks.size));
+    let heads: Vec<_> =
+        observations.iter().filter_map(|observation| observation.head.clone()).collect();
+    let statements =
+        observations.iter().map(|observation| SignedCommitment::Statement(observation.statement));
     let shown: Vec<_> =
         statements.chain(heads.iter().cloned().map(SignedCommitment::Head)).collect();
-    let signers: Vec<_> = observations.iter().map(|it| it.remote).collect();
+    let signers: Vec<_> = observations.iter().map(|observation| observation.remote).collect();
     let replica_count = signers.len();
     for observation in observations {
         match observation.remote.attest(&shown).await {
@@ -104,7 +109,7 @@ async fn observe_replica<'a>(
         _ => None,
     });
     if let Some(finding) =
-        head.as_ref().and_then(|it| find_head_fault(&remote.genesis, it, known_heads))
+        head.as_ref().and_then(|head| find_head_fault(&remote.genesis, head, known_heads))
     {
         return Err(finding.into());
     }

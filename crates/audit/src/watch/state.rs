@@ -11,7 +11,7 @@ use zledger_types::{AuditTree, Checkpoint, Genesis, Hash};
 use crate::checkpoints::CheckpointChain;
 use crate::members::{add_member_sets, encode_member_sets, find_fork};
 use crate::readable::{decode_evidence, encode_base64, get_region_name};
-use crate::{Finding, SignedCommitment};
+use crate::{Finding, Incident, SignedCommitment};
 
 const VERSION: u8 = 1;
 
@@ -19,8 +19,10 @@ const VERSION: u8 = 1;
 #[derive(Clone, Debug)]
 pub struct WatchState {
     pub(super) checkpoints: CheckpointChain,
-    /// The verified witnesses of each region.
+    /// The verified signed commitments of each region.
     pub(super) commitments: Vec<Vec<SignedCommitment>>,
+    /// The incidents whose lost blocks were removed from `commitments`.
+    pub(super) incidents: Vec<Incident>,
     /// Present if the file has a member set that conflicts with a known one. Nothing else is loaded.
     pub(super) fork: Option<Finding>,
 }
@@ -32,16 +34,38 @@ struct StateDocument {
     ledger: Hash,
     checkpoint_tree: Frontier,
     last_checkpoint: Option<String>,
+    #[serde(rename = "witnesses")]
     commitments: BTreeMap<String, Vec<String>>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     member_sets: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    incidents: Vec<Incident>,
 }
 
 impl WatchState {
     /// Returns the state of a watcher that has seen nothing.
     pub fn new(genesis: &Genesis) -> Self {
         let commitments = vec![Vec::new(); genesis.regions().len()];
-        Self { checkpoints: CheckpointChain::default(), commitments, fork: None }
+        Self {
+            checkpoints: CheckpointChain::default(),
+            commitments,
+            incidents: Vec::new(),
+            fork: None,
+        }
+    }
+
+    /// Unpins what each new one of `incidents` has lost. Returns whether any was new.
+    pub(super) fn add_incidents(&mut self, genesis: &Genesis, incidents: &[Incident]) -> bool {
+        let known_count = self.incidents.len();
+        for incident in incidents {
+            if !self.incidents.contains(incident) {
+                let is_kept =
+                    |commitment: &SignedCommitment| !incident.may_have_lost(genesis, commitment);
+                self.commitments.iter_mut().for_each(|pins| pins.retain(is_kept));
+                self.incidents.push(incident.clone());
+            }
+        }
+        self.incidents.len() > known_count
     }
 
     /// Reads the file at `path` and verifies its signatures, so it may be another party's.
@@ -64,14 +88,16 @@ impl WatchState {
             last_checkpoint: self.checkpoints.last.as_ref().map(encode_base64),
             commitments: commitments.collect(),
             member_sets: encode_member_sets(genesis),
+            incidents: self.incidents.clone(),
         };
         Ok(zledger_config::write_json(path, &document)?)
     }
 
     /// Returns the highest pinned height of the region with index `region_index`.
     pub(super) fn get_height(&self, region_index: usize) -> u64 {
-        let heights =
-            self.commitments[region_index].iter().map(|it| it.get_min_size(AuditTree::Blocks));
+        let heights = self.commitments[region_index]
+            .iter()
+            .map(|commitment| commitment.get_min_size(AuditTree::Blocks));
         heights.max().unwrap_or(0)
     }
 
@@ -96,7 +122,8 @@ impl WatchState {
             last.as_ref().map_or(tree.size() == 0, is_last),
             "`last_checkpoint` is not the last leaf of `checkpoint_tree`"
         );
-        let mut state = Self { checkpoints: CheckpointChain { tree, last }, ..Self::new(genesis) };
+        let checkpoints = CheckpointChain { tree, last };
+        let mut state = Self { checkpoints, incidents: document.incidents, ..Self::new(genesis) };
         for base64 in document.commitments.values().flatten() {
             let commitment: SignedCommitment = decode_evidence(base64)?;
             commitment.verify(genesis)?;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use serde_json::{Value, json};
+use zledger_audit::rules::create_checkpoint;
 use zledger_merkle::{MemoryTree, prove_inclusion, prove_range};
 use zledger_types::encoding::Format;
 use zledger_types::*;
@@ -149,6 +150,7 @@ impl Ledger {
             blocks: build_tree(&self.create_headers(region)).head(),
             time_ms: 3,
             accounts_height: 1,
+            readmissions: None,
             totals: BTreeMap::new(),
             channels,
             checkpoints: TreeHead::default(),
@@ -162,7 +164,7 @@ impl Ledger {
         let entry = GlobalEntry { term: 1, proposal: Some(CheckpointProposal { time_ms: 4, cut }) };
         let mut checkpoints = Vec::new();
         for _ in 0..6 {
-            checkpoints.push(Checkpoint::derive(&self.genesis, checkpoints.last(), &entry));
+            checkpoints.push(create_checkpoint(&self.genesis, checkpoints.last(), &entry));
         }
         let tree = build_tree(&checkpoints);
         let Ok(checkpoint_path) = prove_inclusion(&tree, 5, 6);

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
-use zledger_audit::{Finding, export_history};
+use zledger_audit::{ExportOptions, Finding, export_history};
 
 use super::{ClusterOptions, create_progress_bar, create_runtime, report_failure, save_evidence};
 
@@ -19,6 +19,9 @@ pub struct Arguments {
     /// Read the blocks from this replica of each region [default: any follower]
     #[arg(long, value_name = "INDEX")]
     replica: Option<usize>,
+    /// Start a new export at each region's present state and its certified root, not at block 1
+    #[arg(long)]
+    from_state: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -31,15 +34,20 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
         bar.set_length(total_count);
         bar.set_position(block_count);
     };
-    let export = export_history(&cluster, &arguments.output, arguments.replica, report_progress);
+    let options = ExportOptions { replica: arguments.replica, is_from_state: arguments.from_state };
+    let export = export_history(&cluster, &arguments.output, options, report_progress);
     let result = create_runtime()?.block_on(export);
     bar.finish_and_clear();
     match result {
         Ok(manifest) if arguments.json => {
             writeln!(output, "{}", serde_json::to_string(&manifest)?)?
         }
-        Ok(manifest) => manifest.regions.iter().try_for_each(|it| {
-            writeln!(output, "{}: {} blocks, {} bytes", it.region, it.height, it.byte_count)
+        Ok(manifest) => manifest.regions.iter().try_for_each(|region| {
+            writeln!(
+                output,
+                "{}: {} blocks, {} bytes",
+                region.region, region.height, region.byte_count
+            )
         })?,
         Err(failure) => {
             let findings = report_failure(failure, arguments.json, output)?;

@@ -82,7 +82,7 @@ fn list_saved_member_sets(replies_path: &Path) -> Result<Vec<PathBuf>> {
         entry
             .file_name()
             .to_str()
-            .is_some_and(|it| it.starts_with(&prefix) && it.ends_with(".json"))
+            .is_some_and(|name| name.starts_with(&prefix) && name.ends_with(".json"))
     });
     Ok(entries.iter().map(fs::DirEntry::path).collect())
 }
@@ -90,8 +90,9 @@ fn list_saved_member_sets(replies_path: &Path) -> Result<Vec<PathBuf>> {
 /// Offline, nothing shows whether a later set has retired a key.
 fn describe_known_keys(genesis: &Genesis) -> String {
     let history = genesis.get_member_history();
-    let describe_set =
-        |it| format!("{} of {}", history.get_latest(it).number, genesis.get_region_name(it));
+    let describe_set = |region| {
+        format!("{} of {}", history.get_latest(region).number, genesis.get_region_name(region))
+    };
     let sets: Vec<_> = genesis.region_ids().map(describe_set).collect();
     format!(
         "not checked: the present chain, and whether a key was retired after member set {}",
@@ -144,7 +145,7 @@ fn is_signature_error(error: &AuditError) -> bool {
     }
 }
 
-/// Returns the JSON replies in the file at `path`. A pacs.002 becomes the reply to a batch.
+/// Returns the JSON replies in the file at `path`. An XML report becomes the reply to a batch.
 fn open_replies(path: &Path) -> Result<Box<dyn BufRead>> {
     let mut input = open_input(path)?;
     if !input.fill_buf()?.starts_with(b"<") {
@@ -152,7 +153,7 @@ fn open_replies(path: &Path) -> Result<Box<dyn BufRead>> {
     }
     let mut report = Vec::new();
     input.take(MAX_DOCUMENT_BYTES).read_to_end(&mut report)?;
-    let summary = ReportSummary::parse(&report).context("expected a pacs.002")?;
+    let summary = ReportSummary::parse(&report).context("expected a pacs.002 or camt.029")?;
     Ok(Box::new(io::Cursor::new(serde_json::to_vec(&summary.to_batch_reply()?)?)))
 }
 

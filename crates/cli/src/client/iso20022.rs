@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 use zledger_client::api::MAX_BATCH_BODY_BYTES;
-use zledger_iso20022::{ReportSummary, TransactionSummary};
+use zledger_iso20022::{Body, ReportSummary, TransactionSummary, parse_message};
 
 use super::output::{format_table, print_document};
 use super::{Options, run_to_completion};
@@ -22,7 +22,8 @@ pub struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Send a pacs.008, pacs.009 or pacs.028, and show the pacs.002. Repeating it is safe
+    /// Send a pacs.004, pacs.008, pacs.009, pacs.028 or camt.056, and show the reply. Repeating it
+    /// is safe
     Submit(SubmitArguments),
 }
 
@@ -36,7 +37,10 @@ struct SubmitArguments {
     /// The debit account's region [default: the sending bank's home region]
     #[arg(long)]
     region: Option<String>,
-    /// Also write the pacs.002 to this file
+    /// Make this attempt of each payment whose earlier attempts were all rejected with AM04
+    #[arg(long, value_name = "NUMBER", default_value_t = 1)]
+    attempt: u8,
+    /// Also write the pacs.002 or camt.029 to this file
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
 }
@@ -46,22 +50,35 @@ pub fn run(Arguments { command: Command::Submit(arguments), options }: Arguments
 }
 
 async fn submit_message(options: &Options, arguments: SubmitArguments) -> Result<()> {
-    let SubmitArguments { file, bank, region, output } = arguments;
+    let SubmitArguments { file, bank, region, attempt, output } = arguments;
     let message = read_message(&file).with_context(|| format!("cannot read {}", file.display()))?;
+    options.check_acting_bank(bank)?;
     let (client, region) = options.open_sender_route(bank, region).await?;
-    let reply = client.send_iso20022(&region, message).await?;
-    let summary = ReportSummary::parse(&reply).context("the reply is not a pacs.002")?;
+    let has_returns =
+        parse_message(&message).is_ok_and(|message| matches!(message.body, Ok(Body::Returns(_))));
+    let reply = client.send_iso20022_attempt(&region, message, attempt).await?;
+    let summary =
+        ReportSummary::parse(&reply).context("the reply is not a pacs.002 or camt.029")?;
     print_summary(options.json, &summary)?;
     if let Some(path) = output {
         zledger_config::create_private_file(&path)
             .and_then(|mut file| file.write_all(&reply))
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let ReportSummary { group, transactions, .. } = summary;
+    let ReportSummary { group, transactions, is_resolution, .. } = summary;
     let (count, id) = (transactions.len(), group.original_id);
     ensure!(count > 0, "message {id} was rejected: {}", group.detail.unwrap_or_default());
-    let rejected_count = transactions.iter().filter(|it| it.status == "RJCT").count();
-    ensure!(rejected_count == 0, "{rejected_count} of {count} payments are rejected");
+    let (code, state) = match (is_resolution, has_returns) {
+        (true, _) => ("RJCR", "not cancelled"),
+        (_, true) => ("RJCT", "not returned"),
+        _ => ("RJCT", "rejected"),
+    };
+    // A return whose original was not found is `PDNG`, but nothing is on its way.
+    let has_failed = |summary: &&TransactionSummary| {
+        summary.status == code || has_returns && summary.outcome.is_none()
+    };
+    let rejected_count = transactions.iter().filter(has_failed).count();
+    ensure!(rejected_count == 0, "{rejected_count} of {count} payments are {state}");
     Ok(())
 }
 
@@ -95,6 +112,6 @@ fn convert_summary(summary: &TransactionSummary) -> Value {
     let TransactionSummary { original_id, status, reason, detail, transfer_id, .. } = summary;
     json!({
         "id": original_id, "status": status, "reason": reason, "detail": detail,
-        "transfer_id": transfer_id,
+        "transfer_id": transfer_id, "settlement_time": summary.settlement_time,
     })
 }

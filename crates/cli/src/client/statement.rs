@@ -5,12 +5,18 @@ use std::io::Write;
 use anyhow::Result;
 use clap::{Args, ValueEnum};
 use indicatif::ProgressBar;
-use jiff::Timestamp;
+use jiff::{Timestamp, Unit, civil::Date, tz::TimeZone};
 use zledger_client::{
-    Pager, StatementQuery,
-    api::{AccountId, CsvEncoder, Direction, MAX_PAGE_ITEMS, StatementEncoder, StatementLine},
+    Client, Pager, StatementQuery,
+    api::{
+        AccountId, CsvEncoder, Direction, MAX_PAGE_ITEMS, StatementEncoder, StatementLine,
+        StatementPage, StatementTotals,
+    },
 };
-use zledger_iso20022::Camt053Encoder;
+use zledger_iso20022::{
+    Camt053Encoder, MAX_SUMMARIZED_ITEM_COUNT, StatementContext, get_day_bounds, parse_time_zone,
+    select_bics,
+};
 
 use super::{Options, output::write_escaped};
 use crate::escape::Notation;
@@ -25,6 +31,13 @@ pub struct Arguments {
     /// The exclusive end [default: now]
     #[arg(long, value_name = "TIME", value_parser = super::parse_time)]
     to: Option<Timestamp>,
+    /// One business day, such as 2027-01-08
+    #[arg(long, conflicts_with_all = ["from", "to"])]
+    date: Option<Date>,
+    /// The IANA time zone of --date, and of the dates in a camt.053
+    #[arg(long, value_name = "NAME", env = "ZLEDGER_TIME_ZONE", default_value = "UTC")]
+    #[arg(value_parser = parse_time_zone)]
+    time_zone: TimeZone,
     /// List only the entries in this direction
     #[arg(long, value_parser = ["credit", "debit"])]
     direction: Option<String>,
@@ -43,22 +56,29 @@ enum Format {
 }
 
 pub(super) async fn print_statement(options: &Options, arguments: Arguments) -> Result<()> {
-    let Arguments { account, from, to, direction, format } = arguments;
+    let Arguments { account, from, to, date, time_zone, direction, format } = arguments;
+    let client = options.open_owner_session(&account)?.client;
+    let direction = direction.map(|name| serde_json::from_value(name.into())).transpose()?;
+    let [from, to] = match date {
+        Some(date) => get_day_bounds(date, &time_zone)?.map(Some),
+        None => [from, to],
+    };
+    let mut query =
+        StatementQuery { from, to, direction, cursor: None, limit: Some(MAX_PAGE_ITEMS) };
+    let mut pager = Pager::new(&client, account.get_region());
+    let mut page = pager.get_account_statement(&account, &query).await?;
     let (mut encoder, notation): (Box<dyn StatementEncoder>, _) =
         match if options.json { Format::Json } else { format } {
             Format::Text => (Box::new(TextEncoder::default()), Notation::Backslash),
             Format::Json => (Box::new(JsonEncoder::default()), Notation::Backslash),
-            Format::Camt053 => (Box::new(Camt053Encoder::new(Timestamp::now())), Notation::Xml),
+            Format::Camt053 => {
+                let context = read_context(&client, &page, time_zone).await?;
+                (Box::new(Camt053Encoder::new(context.into())), Notation::Xml)
+            }
             Format::Csv => (Box::new(CsvEncoder::default()), Notation::choose_for_csv_on_stdout()),
         };
-    let client = options.open_owner_session(&account)?.client;
-    let direction = direction.map(|name| serde_json::from_value(name.into())).transpose()?;
-    let mut query =
-        StatementQuery { from, to, direction, cursor: None, limit: Some(MAX_PAGE_ITEMS) };
     let (progress, mut entry_count) = (ProgressBar::new_spinner(), 0);
-    let mut pager = Pager::new(&client, account.get_region());
     loop {
-        let mut page = pager.get_account_statement(&account, &query).await?;
         let is_first = std::mem::replace(&mut query.cursor, page.next_cursor.take()).is_none();
         entry_count += page.entries.len();
         let mut output = Vec::new();
@@ -70,6 +90,37 @@ pub(super) async fn print_statement(options: &Options, arguments: Arguments) -> 
             return Ok(());
         }
         progress.set_message(format!("{entry_count} entries"));
+        page = pager.get_account_statement(&account, &query).await?;
+    }
+}
+
+async fn read_context(
+    client: &Client,
+    first_page: &StatementPage,
+    time_zone: TimeZone,
+) -> Result<StatementContext> {
+    let request_time = Timestamp::now().round(Unit::Millisecond)?;
+    let banks = client.get_directory(first_page.summary.account.get_region()).await?.banks;
+    let identifiers =
+        banks.into_iter().flat_map(|bank| std::iter::repeat(bank.bank).zip(bank.identifiers));
+    let (bics, totals) = (select_bics(identifiers), read_totals(client, first_page).await?);
+    Ok(StatementContext { request_time, time_zone, bics, totals })
+}
+
+/// Reads ahead to the end of the statement, unless it is too long to summarize.
+async fn read_totals(
+    client: &Client,
+    first_page: &StatementPage,
+) -> Result<Option<StatementTotals>> {
+    let (account, mut page, mut item_count) = (&first_page.summary.account, first_page.clone(), 0);
+    loop {
+        item_count += page.entries.len() + page.open_holds.len();
+        if item_count > MAX_SUMMARIZED_ITEM_COUNT {
+            return Ok(None);
+        }
+        let cursor @ Some(_) = page.next_cursor else { return Ok(page.totals) };
+        let query = StatementQuery { cursor, limit: Some(MAX_PAGE_ITEMS), ..Default::default() };
+        page = client.get_account_statement(account, &query).await?;
     }
 }
 
@@ -116,8 +167,9 @@ impl StatementEncoder for TextEncoder {
                     ("debits", &totals.debits),
                     ("open holds", &totals.open_holds),
                 ];
-                let lines =
-                    tallies.map(|(name, it)| format!("{name:15}  {} in {}\n", it.amount, it.count));
+                let lines = tallies.map(|(name, tally)| {
+                    format!("{name:15}  {} in {}\n", tally.amount, tally.count)
+                });
                 lines.concat() + &self.closing_line
             }
         };

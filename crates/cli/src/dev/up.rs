@@ -29,7 +29,7 @@ pub(super) struct Arguments {
     /// Further hosts in each region for `admin add-replica`, up to 9 with the replicas [default: 0,
     /// or that of the resumed cluster]
     #[arg(long, value_name = "COUNT")]
-    preallocated_segments: Option<u8>,
+    spares: Option<u8>,
     /// The banks in each region [default: 14, or that of the resumed cluster]
     #[arg(long, value_name = "COUNT")]
     banks: Option<u16>,
@@ -61,7 +61,7 @@ fn build_options(arguments: Arguments) -> Result<ClusterOptions> {
     let topology = Topology {
         regions: arguments.regions.unwrap_or(defaults.regions),
         replica_count: arguments.replicas.unwrap_or(defaults.replica_count),
-        spare_count: arguments.preallocated_segments.unwrap_or(defaults.spare_count),
+        spare_count: arguments.spares.unwrap_or(defaults.spare_count),
         bank_count: arguments.banks.unwrap_or(defaults.bank_count),
     };
     let binary = std::env::current_exe().context("cannot locate the zledger binary")?;

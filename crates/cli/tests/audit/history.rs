@@ -30,7 +30,7 @@ impl Chain {
 
     pub fn certify_head(&self, head: Head) -> Arc<CertifiedHead> {
         let signatures =
-            (0..2).map(|it| self.create_signer(it).sign(head.compute_hash())).collect();
+            (0..2).map(|replica| self.create_signer(replica).sign(head.compute_hash())).collect();
         Arc::new(CertifiedHead { head, signatures })
     }
 
@@ -41,20 +41,24 @@ impl Chain {
         for (replica, member) in &mut set.members {
             member.key = (&SigningKey::from_bytes(&[200 + replica; 32])).into();
         }
-        let signatures = (0..2).map(|it| self.create_signer(it).sign(set.compute_hash())).collect();
+        let signatures =
+            (0..2).map(|replica| self.create_signer(replica).sign(set.compute_hash())).collect();
         Arc::new(EndorsedMemberSet { set, signatures })
     }
 
     pub fn build_tree(&self, tree: AuditTree) -> MemoryTree {
         MemoryTree::from_leaves(match tree {
-            AuditTree::Blocks => self.blocks.iter().map(|it| it.header.compute_hash()).collect(),
+            AuditTree::Blocks => {
+                self.blocks.iter().map(|block| block.header.compute_hash()).collect()
+            }
             AuditTree::Checkpoints => self.checkpoints.iter().map(Format::compute_hash).collect(),
         })
     }
 
     /// Returns the index of the block, and of the event in it, that records the request `id`.
     pub fn find_transfer(&self, id: TransferId) -> (usize, usize) {
-        let is_match = |event: &Event| event.get_transfer().is_some_and(|it| it.id == id);
+        let is_match =
+            |event: &Event| event.get_transfer().is_some_and(|transfer| transfer.id == id);
         let mut blocks = self.blocks.iter().enumerate();
         blocks
             .find_map(|(index, block)| Some((index, block.events.iter().position(is_match)?)))
@@ -86,7 +90,7 @@ pub fn create_genesis(first_bank: u16) -> Arc<Genesis> {
         name: name.into(),
         banks: vec![BankId(if index == 0 { first_bank } else { u16::from(index) + 1 })],
         replica_keys: (0..REPLICA_COUNT)
-            .map(|it| (&create_key(RegionId(index), it)).into())
+            .map(|replica| (&create_key(RegionId(index), replica)).into())
             .collect(),
     });
     Arc::new(Genesis::new(regions.collect()).unwrap())
@@ -101,10 +105,11 @@ pub fn create_id(round: u8, index: u16) -> TransferId {
     TransferId((u128::from(round) << 16 | u128::from(index)).to_be_bytes())
 }
 
-/// Covers every type of request and most outcomes. Round 3 fills more than one parcel.
+/// Covers every type of request and most outcomes. Round 3 fills more than one channel batch.
 fn list_requests(region: RegionId, round: u8) -> Vec<Request> {
     let (currency, peer) = ("JPY".parse().unwrap(), RegionId((region.0 + 1) % 3));
-    let (own, amount) = (|number| create_account_id(region, number), |it| Amount::new(it).unwrap());
+    let (own, amount) =
+        (|number| create_account_id(region, number), |units| Amount::new(units).unwrap());
     let create_transfer = |index, credit_account, value| Transfer {
         id: create_id(round, index),
         debit_account: own(1),
@@ -124,7 +129,7 @@ fn list_requests(region: RegionId, round: u8) -> Vec<Request> {
         let items = vec![(own(1), amount(1_000_000)), (own(2), amount(5))];
         let issuance = Request::IssueBulk(BulkIssuance { id: create_id(1, 0), currency, items });
         return (1..=3)
-            .map(|it| Request::OpenAccount(own(it), currency))
+            .map(|number| Request::OpenAccount(own(number), currency))
             .chain([issuance])
             .collect();
     }
@@ -140,7 +145,7 @@ fn list_requests(region: RegionId, round: u8) -> Vec<Request> {
         Transfer { deadline_ms: Some(1), ..create_transfer(6, create_account_id(peer, 2), 50) },
     ];
     let backlog = (20..if round == 3 { 620 } else { 0 })
-        .map(|it| create_transfer(it, create_account_id(peer, 2), 1));
+        .map(|number| create_transfer(number, create_account_id(peer, 2), 1));
     let others = [
         Request::Issue(change_supply(10, 9)),
         Request::Redeem(change_supply(11, 8)),
@@ -167,7 +172,9 @@ impl ExecutingRegion {
         let mut events = Vec::new();
         execution.results.visit_events(block, |event| events.push(event.into_owned()));
         self.chain.blocks.push(ExportedBlock { header: execution.header, events });
-        self.chain.checkpoints.extend(execution.checkpoints.iter().map(|it| Checkpoint::clone(it)));
+        self.chain
+            .checkpoints
+            .extend(execution.checkpoints.iter().map(|checkpoint| Checkpoint::clone(checkpoint)));
         if let Some(signing_point) = execution.signing_point {
             self.chain.head = Some(self.chain.certify_head(signing_point.head));
         }
@@ -183,8 +190,11 @@ impl ExecutingRegion {
         let outcomes =
             list_channel_batches(Stream::Outcomes, view.delivered_outcome_batches).iter();
         std::iter::once(Command::Control(Control::RecordHeads { head, dependencies: Vec::new() }))
-            .chain(holds.map(|it| Command::DeliverHolds(from, Format::decode(it).unwrap())))
-            .chain(outcomes.map(|it| Command::DeliverOutcomes(from, Format::decode(it).unwrap())))
+            .chain(holds.map(|bytes| Command::DeliverHolds(from, Format::decode(bytes).unwrap())))
+            .chain(
+                outcomes
+                    .map(|bytes| Command::DeliverOutcomes(from, Format::decode(bytes).unwrap())),
+            )
             .collect()
     }
 }
@@ -241,8 +251,10 @@ pub fn execute_edited_rounds(
 /// 100 to 101 yen, and in which every head and checkpoint is properly signed.
 pub fn execute_forked_rounds(genesis: Arc<Genesis>, round_count: u8) -> Vec<Chain> {
     execute_edited_rounds(genesis, round_count, |region, round, block| {
-        if let (SG, 5, Some(Request::Transfer(it))) = (region, round, block.requests.first_mut()) {
-            it.amount = Amount::new(101).unwrap();
+        if let (SG, 5, Some(Request::Transfer(transfer))) =
+            (region, round, block.requests.first_mut())
+        {
+            transfer.amount = Amount::new(101).unwrap();
         }
     })
 }

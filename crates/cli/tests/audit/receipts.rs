@@ -112,8 +112,8 @@ fn honest_signatures_prove_no_fault() {
     let SignedCommitment::Receipt(receipt) = commitment.clone() else { panic!() };
     let sign_statement = |chain: &Chain, challenge: &Challenge| {
         let [blocks, checkpoints] =
-            [AuditTree::Blocks, AuditTree::Checkpoints].map(|it| chain.build_tree(it).head());
-        let statement = Statement {
+            [AuditTree::Blocks, AuditTree::Checkpoints].map(|tree| chain.build_tree(tree).head());
+        let statement = TreeHeadClaim {
             region: chain.region,
             nonce: challenge.compute_hash(),
             blocks,

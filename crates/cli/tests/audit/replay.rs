@@ -64,7 +64,8 @@ fn rewrite_events(rewrite: fn(&mut Vec<Request>)) -> Vec<Chain> {
     };
     let mut requests = events.drain(..2).map(read_request).collect();
     rewrite(&mut requests);
-    let create_event = |it| Event::Request { request: Cow::Owned(it), outcome: Outcome::Settled };
+    let create_event =
+        |recorded| Event::Request { request: Cow::Owned(recorded), outcome: Outcome::Settled };
     events.splice(..0, requests.into_iter().map(create_event));
     chains
 }
@@ -220,8 +221,8 @@ fn second_credit_and_second_ending_are_detected() {
     for is_target in predicates {
         let mut chains = execute_rounds(4);
         let block =
-            chains[1].blocks.iter_mut().rfind(|it| it.events.iter().any(is_target)).unwrap();
-        block.events.push(block.events.iter().find(|it| is_target(it)).unwrap().clone());
+            chains[1].blocks.iter_mut().rfind(|block| block.events.iter().any(is_target)).unwrap();
+        block.events.push(block.events.iter().find(|event| is_target(event)).unwrap().clone());
         chains[1].rehash_blocks();
         export_and_replay(chains).expect_findings(&["fra"], "rule_violation", "is for hold");
     }
@@ -230,8 +231,10 @@ fn second_credit_and_second_ending_are_detected() {
 #[test]
 fn repeated_key_is_detected() {
     let run = replay_edited(|region, round, block| {
-        if let (FRA, 7, Some(Request::Transfer(it))) = (region, round, block.requests.first_mut()) {
-            it.id = create_id(2, 0);
+        if let (FRA, 7, Some(Request::Transfer(transfer))) =
+            (region, round, block.requests.first_mut())
+        {
+            transfer.id = create_id(2, 0);
         }
     });
     run.expect_findings(&["fra"], "rule_violation", &format!("id {} of bank 1", create_id(2, 0)));
@@ -240,10 +243,10 @@ fn repeated_key_is_detected() {
 #[test]
 fn credit_to_another_account_is_detected() {
     let run = replay_edited(|region, round, block| {
-        if let (FRA, 5, Some(Command::DeliverHolds(_, it))) =
+        if let (FRA, 5, Some(Command::DeliverHolds(_, holds))) =
             (region, round, block.commands.get_mut(1))
         {
-            it.transfers[0].credit_account = create_account_id(FRA, 1);
+            holds.transfers[0].credit_account = create_account_id(FRA, 1);
         }
     });
     run.expect_findings(&["fra"], "rule_violation", "the decision is on another transfer");
@@ -252,10 +255,10 @@ fn credit_to_another_account_is_detected() {
 #[test]
 fn ending_that_differs_from_the_decision_is_detected() {
     let run = replay_edited(|region, round, block| {
-        if let (SG, 5, Some(Command::DeliverOutcomes(_, it))) =
+        if let (SG, 5, Some(Command::DeliverOutcomes(_, outcomes))) =
             (region, round, block.commands.get_mut(1))
         {
-            it.refusals[0].reason = Reason::AccountClosed;
+            outcomes.refusals[0].reason = Reason::AccountClosed;
         }
     });
     run.expect_findings(&["sg"], "rule_violation", "its refund is Some(AccountClosed)");
@@ -265,10 +268,10 @@ fn ending_that_differs_from_the_decision_is_detected() {
 #[test]
 fn refund_of_a_credited_transfer_is_detected() {
     let run = replay_edited(|region, round, block| {
-        if let (FRA, 5, Some(Command::DeliverOutcomes(_, it))) =
+        if let (FRA, 5, Some(Command::DeliverOutcomes(_, outcomes))) =
             (region, round, block.commands.get_mut(1))
         {
-            it.refusals.insert(0, Refusal { offset: 0, reason: Reason::AccountClosed });
+            outcomes.refusals.insert(0, Refusal { offset: 0, reason: Reason::AccountClosed });
         }
     });
     run.expect_findings(&["fra"], "rule_violation", "but its refusal is None");
@@ -301,8 +304,10 @@ fn export_resumes_and_extends_only_the_same_chain() {
 #[test]
 fn replay_resumes_after_every_page() {
     let repeat_key = |region, round, block: &mut Block| {
-        if let (FRA, 7, Some(Request::Transfer(it))) = (region, round, block.requests.first_mut()) {
-            it.id = create_id(2, 0);
+        if let (FRA, 7, Some(Request::Transfer(transfer))) =
+            (region, round, block.requests.first_mut())
+        {
+            transfer.id = create_id(2, 0);
         }
     };
     let histories = [execute_rounds(8), execute_edited_rounds(create_genesis(1), 8, repeat_key)];
@@ -335,4 +340,34 @@ fn truncated_export_and_other_trust_root_are_errors() {
     servers.run_audit("replay export --trust-root other").expect_error("the trust root's id is");
     std::fs::write(servers.get_path("export/va.blocks"), b"short").unwrap();
     servers.run_audit(REPLAY).expect_error("va.blocks: the file has 5 bytes");
+}
+
+#[test]
+fn certified_state_root_that_the_blocks_do_not_produce_is_detected() {
+    let chain = execute_rounds(1).remove(FRA.index());
+    let (state, ids, tree) = (Hash::default(), Hash::default(), TreeHead::default());
+    let root = StateRoot {
+        region: FRA,
+        height: 1,
+        state,
+        accounts: tree,
+        ids,
+        summary: tree,
+        sections: tree,
+    };
+    let signatures = (0..2)
+        .map(|replica| chain.create_signer(replica).sign(encoding::Format::compute_hash(&root)));
+    let certified =
+        std::sync::Arc::new(CertifiedStateRoot { root, signatures: signatures.collect() });
+    let run = replay_edited(|region, round, block| match (region, round) {
+        _ if block.requests.is_empty() => {}
+        (FRA, 1) => {
+            block.commands.push(Command::Control(Control::CaptureState { is_retained: false }))
+        }
+        (FRA, 2) => {
+            block.commands.push(Command::Control(Control::RecordStateRoot(certified.clone())))
+        }
+        _ => {}
+    });
+    run.expect_findings(&["fra"], "rule_violation", "the state root of block 1 has");
 }

@@ -8,6 +8,7 @@ use base64::prelude::{BASE64_STANDARD, Engine as _};
 use serde_json::{Value, json};
 use zledger_client::api::Uuid;
 use zledger_config::{ClusterFile, write_json};
+use zledger_state::rules::derive_successor;
 use zledger_types::encoding::Format;
 use zledger_types::*;
 
@@ -89,9 +90,9 @@ fn watchers_with_different_member_sets_prove_a_fork() {
     let chain = &chains[0];
     for (name, removed) in [("other", 1), ("state", 2)] {
         let membership = Membership::new(&chain.genesis, chain.region);
-        let set = membership.derive_successor(&MemberChange::Remove(removed), 1000).unwrap();
+        let set = derive_successor(&membership, &MemberChange::Remove(removed), 1000).unwrap();
         let signatures =
-            (0..2).map(|it| chain.create_signer(it).sign(set.compute_hash())).collect();
+            (0..2).map(|replica| chain.create_signer(replica).sign(set.compute_hash())).collect();
         let endorsed = EndorsedMemberSet { set, signatures };
         let mut state: Value = zledger_config::read_json(&servers.get_path("state")).unwrap();
         state["member_sets"] = json!([BASE64_STANDARD.encode(endorsed.encode())]);
@@ -190,7 +191,8 @@ fn unreachable_region_fails_a_single_round_and_is_no_finding() {
     // The heads that the checkpoints had of the unreachable region are held against it later.
     servers.serve_chains(&execute_rounds(7)[1..2]);
     expect_findings(&servers, &["fra"], "rollback", "a certified head");
-    (0..3).for_each(|it| servers.edit_region(RegionId(it), |served| served.has_quorum = false));
+    (0..3)
+        .for_each(|index| servers.edit_region(RegionId(index), |served| served.has_quorum = false));
     run_watch(&servers, "--timeout 1").expect_error("were not checked: fra, sg, va");
 }
 

@@ -40,8 +40,8 @@ async fn send_and_audit(cluster: &TestCluster, replies: &mut String) {
         height = outcome.position.height;
         *replies += &format!("{}\n", json!(outcome));
     }
-    wait_for_audit(cluster, WATCH, |it| {
-        it["regions"]["sg"]["certified_height"].as_u64() >= Some(height)
+    wait_for_audit(cluster, WATCH, |value| {
+        value["regions"]["sg"]["certified_height"].as_u64() >= Some(height)
     })
     .await;
     std::fs::write(cluster.controller.get_directory().join("replies"), &replies).unwrap();
@@ -64,12 +64,12 @@ async fn honest_cluster_has_no_finding_under_faults() {
     controller.pause(&leader).await.unwrap();
     send_and_audit(&cluster, &mut replies).await;
     controller.resume(&leader).await.unwrap();
-    wait_for_audit(&cluster, WATCH, |it| it["regions"]["sg"]["replica_count"] == 3).await;
+    wait_for_audit(&cluster, WATCH, |value| value["regions"]["sg"]["replica_count"] == 3).await;
 
     controller.cut(None, false).await.unwrap();
     send_and_audit(&cluster, &mut replies).await;
     controller.restore_disk(&leader).await.unwrap();
-    wait_for_audit(&cluster, WATCH, |it| it["regions"]["sg"]["replica_count"] == 3).await;
+    wait_for_audit(&cluster, WATCH, |value| value["regions"]["sg"]["replica_count"] == 3).await;
 
     let (export, replay) = (
         "export --cluster cluster.json --output export",
@@ -83,7 +83,7 @@ async fn honest_cluster_has_no_finding_under_faults() {
     cluster.replace_leader("fra").await;
     cluster.settle_transfer("sg:1:1", "fra:2:1", 1).await;
     let checkpoint = report["checkpoint"].as_u64();
-    wait_for_audit(&cluster, WATCH, |it| it["checkpoint"].as_u64() > checkpoint).await;
+    wait_for_audit(&cluster, WATCH, |value| value["checkpoint"].as_u64() > checkpoint).await;
     wait_for_audit(&cluster, export, |_| true).await;
     let report = wait_for_audit(&cluster, replay, |_| true).await;
     assert_eq!(report["channels"][0]["released_count"], 4, "{report}");

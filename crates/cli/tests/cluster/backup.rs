@@ -1,5 +1,11 @@
 //! `zledger backup`: online and incremental copies, their verification, and restores.
 
+mod alarms;
+mod approval;
+mod drill;
+mod evidence;
+mod follow;
+
 use std::fs;
 use std::time::Duration;
 
@@ -78,8 +84,8 @@ async fn restored_replica_catches_up_from_an_incremental_backup() {
     wait_until("the restored replica waits for the third", async || {
         let status = cluster.get_replica_status(&replicas[0]).await;
         status
-            .and_then(|it| it.waiting_for)
-            .is_some_and(|it| it.contains("1 proven, 0 unverified, 1 behind"))
+            .and_then(|status| status.waiting_for)
+            .is_some_and(|cause| cause.contains("1 proven, 0 unverified, 1 behind"))
     })
     .await;
     cluster.restart_replicas(&replicas).await;
@@ -107,7 +113,7 @@ async fn removed_leader_offers_no_head_to_a_backup() {
 }
 
 #[tokio::test]
-async fn verification_refuses_a_damaged_shortened_or_rewritten_backup() {
+async fn verification_refuses_a_corrupted_shortened_or_rewritten_backup() {
     let cluster = TestCluster::start(&["sg"], 1).await;
     cluster.open_account("sg:1:1", 100).await;
     cluster.open_account("sg:2:1", 0).await;
@@ -196,7 +202,7 @@ async fn restored_region_is_no_part_of_a_global_majority_until_the_others_meet()
         cluster.wait_for_checkpoint(region, |checkpoint| checkpoint.number > number).await;
     };
     // A backup from a disk is verified by the region's own heads in its checkpoints.
-    cluster.wait_for_checkpoint("sg", |it| it.heads.contains_key("sg")).await;
+    cluster.wait_for_checkpoint("sg", |checkpoint| checkpoint.heads.contains_key("sg")).await;
     for region in ["sg", "fra"] {
         cluster.controller.cut(Some([region, "va"]), false).await.unwrap();
     }
@@ -218,7 +224,9 @@ async fn restored_region_is_no_part_of_a_global_majority_until_the_others_meet()
     cluster.controller.heal(Some(["sg", "fra"]), false).await.unwrap();
     wait_for_new_checkpoints("sg", "fra").await;
     // The first of them can be entries that fra proposed before the restore.
-    cluster.wait_for_checkpoint("sg", |it| it.heads["sg"].height > restored_height).await;
+    cluster
+        .wait_for_checkpoint("sg", |checkpoint| checkpoint.heads["sg"].height > restored_height)
+        .await;
     cluster.run_json("audit watch --state watch.json --once").await;
     cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
     wait_for_new_checkpoints("va", "sg").await;

@@ -88,7 +88,7 @@ async fn remote_reads_work_during_an_outage_and_their_checkpoint_never_decreases
 }
 
 #[tokio::test]
-async fn remote_reads_advance_while_two_mirror_holders_stay_down() {
+async fn remote_reads_advance_while_two_mirror_replicas_stay_down() {
     let cluster = start_funded_cluster(5).await;
     let replicas = cluster.topology.list_region_replicas("sg");
     let (mirror_replicas, survivors) = replicas.split_at(2);
@@ -107,6 +107,33 @@ async fn remote_reads_advance_while_two_mirror_holders_stay_down() {
     write_and_wait_for_checkpoint(&cluster, &["fra", "va"]).await;
     wait_until("they advance again", async || reader.read_everywhere().await == [3; 6]).await;
     cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn remote_reads_continue_in_an_outage_after_three_mirror_replicas_crash() {
+    let cluster = TestCluster::start(&["sg", "fra"], 7).await;
+    cluster.open_account("fra:1:1", 7).await;
+    let replicas = cluster.topology.list_region_replicas("sg");
+    let read_account = async |replica| {
+        let client = cluster.pin_client("bank-1", replica);
+        let body = client.send_raw_request("sg", Method::GET, "/v1/accounts/fra:1:1", "").await;
+        serde_json::from_slice::<Account>(&body.ok()?)
+            .ok()
+            .filter(|account| account.available == "7")
+    };
+    let first = wait_for_value("sg answers", async || read_account(&replicas[3]).await).await;
+    // A later checkpoint shows that the first load has ended on every mirror replica.
+    let mut checkpoint = first.checkpoint.map(|number| number + 2);
+    let is_later = |account: &Account| account.checkpoint >= checkpoint;
+    wait_for_remote_read(&cluster, "sg", "fra:1:1", is_later).await;
+
+    cluster.controller.cut(None, false).await.unwrap();
+    cluster.kill_replicas(&replicas[..3]).await;
+    for replica in &replicas[3..] {
+        let account = wait_for_value("sg answers", async || read_account(replica).await).await;
+        assert!(account.checkpoint >= checkpoint, "{account:?} after {checkpoint:?}");
+        checkpoint = account.checkpoint;
+    }
 }
 
 /// Reads through the replicas of sg without `min_checkpoint`, so that only the region itself
@@ -146,7 +173,7 @@ impl RemoteReader {
 
 /// Starts three regions, each with a funded account `REGION:1:1` and an empty `REGION:1:2`.
 async fn start_funded_cluster(replica_count: u8) -> TestCluster {
-    let cluster = TestCluster::start(&REGIONS, replica_count).await;
+    let cluster = TestCluster::start_without_detours(&REGIONS, replica_count).await;
     for region in REGIONS {
         cluster.open_account(&format!("{region}:1:1"), 1000).await;
         cluster.open_account(&format!("{region}:1:2"), 0).await;

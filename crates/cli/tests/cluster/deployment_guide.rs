@@ -1,7 +1,9 @@
-//! Follows `docs/deployment.md` on loopback, with a directory in place of each machine.
+//! Follows `docs/operators/deployment.md` on loopback, with a directory in place of each machine.
 //!
 //! The guide's `bash` blocks run as written, apart from paths and addresses. `sudo` runs its command
 //! as the test's user, and the test stands in for systemd with the unit's own `ExecStart`.
+
+mod rollover;
 
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
@@ -14,7 +16,7 @@ use tokio::process::{Child, Command};
 use crate::init_command::adapt_example;
 use crate::support::{BINARY, reserve_processes, run_command, wait_until};
 
-const GUIDE: &str = include_str!("../../../../docs/deployment.md");
+const GUIDE: &str = include_str!("../../../../docs/operators/deployment.md");
 const UNIT: &str = include_str!("../../../../deploy/zledger.service");
 const REPLICAS: [&str; 6] = ["sg-0", "sg-1", "sg-2", "fra-0", "fra-1", "fra-2"];
 const ROLES: [&str; 4] = ["operator", "bank-1", "bank-3", "treasury"];
@@ -42,7 +44,7 @@ impl Machine {
             ("BINARY", BINARY),
             ("REPLICA", subject),
             ("ROLE", subject),
-            ("ADDRESS", "127.0.0.1"),
+            ("ADDRESS", if subject.starts_with("sg") { "127.0.0.1" } else { "localhost" }),
         ]);
         let output = bash.current_dir(&self.0).output().await.unwrap();
         assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
@@ -82,8 +84,17 @@ async fn stop_service(service: &mut Child) {
     assert!(service.wait().await.unwrap().success());
 }
 
+async fn wait_until_ready(operator: &Machine) {
+    let is_ready = async || {
+        let output = run_command(&operator.0, "status --json").await;
+        String::from_utf8_lossy(&output.stdout).matches(r#""ready": true"#).count()
+            >= REPLICAS.len()
+    };
+    wait_until("every replica is ready", is_ready).await;
+}
+
 #[tokio::test]
-async fn guide_settles_a_transfer_and_renews_a_certificate_without_moving_a_key() {
+async fn guide_settles_a_transfer_and_replaces_certificates_without_moving_a_key() {
     let (_permit, directory) = (reserve_processes(6).await, tempfile::tempdir().unwrap());
     let (root, (deployment, _claim)) = (directory.path(), adapt_example(directory.path()));
     let blocks = GUIDE.split("```bash\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
@@ -131,12 +142,7 @@ async fn guide_settles_a_transfer_and_renews_a_certificate_without_moving_a_key(
         }
         operator.run_script(issue, role).await;
     }
-    let is_ready = async || {
-        let output = run_command(&operator.0, "status --json").await;
-        String::from_utf8_lossy(&output.stdout).matches(r#""ready": true"#).count()
-            >= REPLICAS.len()
-    };
-    wait_until("every replica is ready", is_ready).await;
+    wait_until_ready(operator).await;
     for (line, client) in transfer.lines().zip([operator, payer, payee, treasury, payer]) {
         client.run_script(line, "").await;
     }
@@ -155,7 +161,9 @@ async fn guide_settles_a_transfer_and_renews_a_certificate_without_moving_a_key(
     assert_ne!(fs::read(host.0.join("etc/tls.pem")).unwrap(), first_certificate);
     stop_service(&mut services[0]).await;
     services[0] = host.start_service();
-    wait_until("every replica is ready again", is_ready).await;
+    wait_until_ready(operator).await;
+
+    rollover::replace_authority(&authority, (&hosts, &mut services), &clients, request_host).await;
 
     for service in &mut services {
         stop_service(service).await;

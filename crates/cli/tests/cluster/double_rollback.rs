@@ -50,7 +50,9 @@ async fn region_waits_for_the_current_disks_and_loses_nothing() {
     let (replicas, transfers) = reboot_with_two_old_disks(&cluster).await;
     wait_until("the five wait for the other voters", async || {
         let status = cluster.get_replica_status(&replicas[4]).await;
-        status.and_then(|it| it.waiting_for).is_some_and(|it| it.contains("voters [0, 1]"))
+        status
+            .and_then(|status| status.waiting_for)
+            .is_some_and(|cause| cause.contains("voters [0, 1]"))
     })
     .await;
     let restarts = replicas[..2].iter().map(|replica| cluster.controller.restart(replica));

@@ -110,7 +110,9 @@ async fn send_through_isolated_leader(cluster: &TestCluster, request: &TransferR
         Err(Error::OutcomeUnknown(_)) => {}
         Err(Error::Unavailable(_)) if !was_committed => {}
         response => {
-            panic!("was_committed is {was_committed}, but the isolated leader answered {answer:?}")
+            panic!(
+                "was_committed is {was_committed}, but the isolated leader answered {response:?}"
+            )
         }
     }
     let new_client = cluster.pin_client("bank-1", &new_leader);
@@ -140,4 +142,32 @@ async fn assert_first_read(client: &Client, account: &str, expected_available: &
     })
     .await;
     assert_eq!(response.unwrap().available, expected_available);
+}
+
+#[tokio::test]
+async fn isolated_replica_refuses_requests_without_waiting_for_their_deadline() {
+    let cluster =
+        TestCluster::start_with_options(&["sg"], 3, |options| options.peer_proxies = true).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("sg:1:2", 0).await;
+    for role_index in [0, 2] {
+        let replica = cluster.list_leader_first("sg").await.swap_remove(role_index);
+        let client = cluster.pin_client("bank-1", &replica).with_timeout(TIMEOUT);
+        cluster.controller.isolate(&replica, Isolation::Full).await.unwrap();
+        let account = "sg:1:1".into();
+        client.get_account(&account).await.unwrap_err();
+        // Each of these would otherwise wait for at least 3 s.
+        let send_requests = async {
+            for _ in 0..20 {
+                let write = client.send_transfer(&build_transfer("sg:1:1", "sg:1:2", 1)).await;
+                assert!(matches!(write, Err(Error::Unavailable(_))), "{write:?}");
+                let read = client.get_account(&account).await;
+                assert!(matches!(read, Err(Error::Unavailable(_))), "{read:?}");
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(30), send_requests).await.unwrap();
+        assert!(!client.get_status("sg").await.unwrap().ready);
+        cluster.controller.rejoin(&replica).await.unwrap();
+        assert_first_read(&client, "sg:1:1", "100").await;
+    }
 }

@@ -230,7 +230,8 @@ async fn respelled_row_without_a_label_is_paid_only_on_request() {
     };
     // More than a page of the payer's statement precedes the row.
     cluster.open_account("sg:2:2", 0).await;
-    let earlier: String = (0..20_000).map(|it| format!("sg:1:1,sg:2:2,1,JPY,{it},\n")).collect();
+    let earlier: String =
+        (0..20_000).map(|index| format!("sg:1:1,sg:2:2,1,JPY,{index},\n")).collect();
     assert!(run_import_on_new_machine(&cluster, &earlier, &[]).status.success());
     assert!(import("007 Zo\u{eb},", &[]).status.success());
     for cells in
@@ -325,8 +326,8 @@ async fn label_that_was_used_without_a_marker_is_found() {
 #[tokio::test]
 async fn one_of_several_concurrent_files_under_a_label_is_paid() {
     let cluster = start_funded_cluster().await;
-    let files =
-        ["a", "b", "c", "d"].map(|it| create_file(format!("{HEADER}sg:1:1,sg:2:1,1,JPY,{it}")));
+    let files = ["a", "b", "c", "d"]
+        .map(|reference| create_file(format!("{HEADER}sg:1:1,sg:2:1,1,JPY,{reference}")));
     let children = files.each_ref().map(|file| {
         let arguments = ["transfer", "import", file.path().to_str().unwrap(), "--label=rent"];
         cluster.build_command(&arguments).stdout(Stdio::null()).spawn().unwrap()
@@ -363,4 +364,14 @@ async fn assert_killed_import_finishes(options: &[&str]) {
     assert_eq!(String::from_utf8_lossy(&output.stderr), format!("Rows: {ROW_COUNT} settled\n"));
     assert_eq!(cluster.get_balances("sg:2:1").await, (ROW_COUNT, 0));
     cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn dry_run_fails_for_a_row_whose_deadline_has_passed() {
+    let cluster = start_funded_cluster().await;
+    let csv = "debit_account,credit_account,amount,currency,deadline\n\
+               sg:1:1,sg:2:1,1,JPY,2999-01-01T00:00Z\nsg:1:1,sg:2:1,2,JPY,2020-01-01T00:00Z\n";
+    let output = run_import(&cluster, "transfer", csv, &["--dry-run", "--json"]);
+    assert_eq!(list_members(&output, "status"), json!(["valid", "expired"]));
+    assert_failure(&output, "line 3");
 }

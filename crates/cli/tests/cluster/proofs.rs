@@ -11,7 +11,7 @@ use crate::support::{TestCluster, build_transfer, wait_for_value, wait_until};
 const REGIONS: [&str; 3] = ["sg", "fra", "va"];
 
 async fn start_cluster() -> TestCluster {
-    let cluster = TestCluster::start(&REGIONS, 1).await;
+    let cluster = TestCluster::start_without_detours(&REGIONS, 1).await;
     cluster.open_account("sg:1:1", 1000).await;
     cluster.open_account("fra:2:1", 0).await;
     cluster
@@ -39,7 +39,9 @@ async fn wait_for_steps(
     step_count: usize,
 ) -> ProvenTransfer {
     wait_for_value(&format!("region {region} proves {step_count} steps"), async || {
-        fetch_proof(cluster, region, request, None).await.filter(|it| it.steps.len() == step_count)
+        fetch_proof(cluster, region, request, None)
+            .await
+            .filter(|transfer| transfer.steps.len() == step_count)
     })
     .await
 }
@@ -122,10 +124,14 @@ async fn only_an_outcome_that_has_not_arrived_needs_the_destination() {
     cluster.send_transfer(&earlier).await;
     wait_for_steps(&cluster, "sg", &earlier, 3).await;
 
-    // The checkpoints, and the request for the decision, go through va.
+    // The checkpoints go through va. The decision must not, because the detour is off.
     let pending = cut_link_after_credit(&cluster).await;
-    let proven = wait_for_steps(&cluster, "sg", &pending, 2).await;
-    assert_eq!(list_events(&proven), [StepKind::Hold, StepKind::Credit]);
+    let proven = wait_for_value("a checkpoint covers the credit", async || {
+        let proven = fetch_proof(&cluster, "sg", &pending, None).await?;
+        assert_eq!(list_events(&proven), [StepKind::Hold]);
+        (proven.unavailable_regions == ["fra"]).then_some(proven)
+    })
+    .await;
 
     let number = Some(proven.checkpoint);
     cluster.wait_for_checkpoint("va", |checkpoint| Some(checkpoint.number) >= number).await;
@@ -199,7 +205,10 @@ async fn each_transfer_under_an_id_that_several_regions_used_is_readable_and_pro
         ] {
             assert!(error.has_code(ProblemCode::AmbiguousId), "{error}");
             let detail = &error.get_problem().unwrap().detail;
-            assert_eq!(["sg", "va", "fra"].map(|it| detail.contains(it)), [true, true, names_fra]);
+            assert_eq!(
+                ["sg", "va", "fra"].map(|region| detail.contains(region)),
+                [true, true, names_fra]
+            );
         }
     }
     let client = cluster.get_client("bank-3");

@@ -57,7 +57,7 @@ async fn killed_region_resumes_with_four_replicas() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn region_that_lost_its_markers_resumes_with_five_replicas_and_no_operator() {
+async fn region_that_lost_its_watermarks_resumes_with_five_replicas_and_no_operator() {
     check_region_failure(true, 5).await;
 }
 
@@ -134,7 +134,7 @@ async fn restored_disk_and_three_stale_replicas_do_not_form_a_majority() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn restored_disk_without_its_marker_and_three_stale_replicas_do_not_form_a_majority() {
+async fn restored_disk_without_its_watermark_and_three_stale_replicas_do_not_form_a_majority() {
     check_restored_disk(true).await;
 }
 

@@ -41,10 +41,10 @@ struct Fixture {
 
 impl Fixture {
     async fn start(regions: &[&str], replica_count: u8) -> Self {
-        let cluster = TestCluster::start(regions, replica_count).await;
+        let cluster = TestCluster::start_without_detours(regions, replica_count).await;
         for region in regions {
             cluster
-                .open_accounts(&[1, 2].map(|it| format!("{region}:1:{it}").into()), 100_000)
+                .open_accounts(&[1, 2].map(|number| format!("{region}:1:{number}").into()), 100_000)
                 .await;
         }
         let directory = tempfile::tempdir().unwrap();
@@ -77,8 +77,9 @@ impl Fixture {
         assert_eq!(status, FINDING_STATUS, "{line}");
         let report: Value = serde_json::from_str(&output).unwrap();
         let findings = report["findings"].as_array().unwrap();
-        let is_expected =
-            |it: &Value| it["region"] == "sg" && kinds.iter().any(|kind| it["kind"] == *kind);
+        let is_expected = |value: &Value| {
+            value["region"] == "sg" && kinds.iter().any(|kind| value["kind"] == *kind)
+        };
         assert!(!findings.is_empty() && findings.iter().all(is_expected), "{line}: {findings:?}");
     }
 
@@ -101,7 +102,7 @@ impl Fixture {
     }
 
     async fn wait_until_checkpointed(&self, region: &str, height: u64) {
-        for observer in self.cluster.topology.regions.iter().filter(|it| *it != "sg") {
+        for observer in self.cluster.topology.regions.iter().filter(|region| *region != "sg") {
             let is_covered = |checkpoint: &Checkpoint| {
                 checkpoint.heads.get(region).is_some_and(|head| head.height >= height)
             };
@@ -156,8 +157,10 @@ impl Fixture {
         let status = wait_for_value(&format!("{replica} has an alarm"), async || {
             let status = client.get_status(&replica.region).await.ok()?;
             // A replica restarts into its quarantine, and is unreachable meanwhile.
-            let is_restarting =
-                status.waiting_for.as_ref().is_some_and(|it| it.contains("its recovery"));
+            let is_restarting = status
+                .waiting_for
+                .as_ref()
+                .is_some_and(|waiting_for| waiting_for.contains("its recovery"));
             (!status.alarms.is_empty() && !is_restarting).then_some(status)
         })
         .await;
@@ -178,7 +181,9 @@ impl Fixture {
     /// `held` is from [`Self::hold_transfer`], and must not move once its link is healed.
     async fn assert_region_is_stopped(&self, kinds: &[&str], held: &TransferRequest) {
         let cluster = &self.cluster;
-        for replica in HONEST_REGIONS.map(|it| cluster.topology.list_region_replicas(it)).concat() {
+        for replica in
+            HONEST_REGIONS.map(|region| cluster.topology.list_region_replicas(region)).concat()
+        {
             let status = self.wait_for_alarm(&replica, kinds).await;
             let alarm = serde_json::to_vec(&status.alarms[0]).unwrap();
             fs::write(self.directory.path().join("evidence.json"), alarm).unwrap();
@@ -344,7 +349,7 @@ async fn restore_below_a_checkpoint_is_proven() {
     fixture.wait_until_checkpointed("sg", height).await;
     fixture.assert_no_finding().await;
 
-    // The rollback becomes a fork once the restored chain has grown past the witnesses.
+    // The rollback becomes a fork once the restored chain has grown past the signed commitments.
     let kinds = ["rollback", "fork"];
     let held = fixture.hold_transfer("va:1:2", "sg:1:2").await;
     fixture.restart_region("dev restore-region --dir CLUSTER sg").await;
@@ -385,6 +390,13 @@ async fn restore_that_only_receipts_witness_is_proven() {
 async fn start_snapshotted_region() -> Fixture {
     let mut fixture = Fixture::start(&["sg"], 3).await;
     let height = fixture.send_transfers(&["sg:1:2"; 3]).await;
+    // The snapshots then have the transfers' section, which a restart would otherwise hash again.
+    let height = wait_for_value("a state root covers the transfers", async || {
+        fixture.cluster.open_account("sg:2:1", 0).await;
+        let status = fixture.cluster.get_client("operator").get_status("sg").await.ok()?;
+        (status.storage.state_root_height? >= height).then_some(status.height)
+    })
+    .await;
     wait_until("sg has snapshots", async || fixture.cluster.has_snapshots("sg", height)).await;
     fixture.assert_no_finding().await;
     fixture
@@ -406,6 +418,20 @@ async fn check_rewrite_without_rehashing(alteration: &str) {
 #[tokio::test]
 async fn edit_without_rehashing_is_detected() {
     check_rewrite_without_rehashing("edit").await;
+}
+
+/// A restart may hash the transfers' section again, and a later state root then contradicts it.
+#[tokio::test]
+async fn edit_without_rehashing_is_detected_before_a_state_root_covers_it() {
+    let mut fixture = Fixture::start(&["sg"], 3).await;
+    let height = fixture.send_transfers(&["sg:1:2"; 3]).await;
+    wait_until("sg has snapshots", async || fixture.cluster.has_snapshots("sg", height)).await;
+    fixture.assert_no_finding().await;
+    fixture.assert_success("dev tamper --dir CLUSTER sg --alteration edit").await;
+    for replica in fixture.cluster.topology.list_region_replicas("sg") {
+        fixture.wait_for_alarm(&replica, &["rewritten_block", "divergence"]).await;
+    }
+    fixture.assert_finding(WATCH_UNPINNED, &["alarm"]).await;
 }
 
 #[tokio::test]

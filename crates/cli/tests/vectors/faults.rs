@@ -12,7 +12,7 @@ use crate::evidence::{decode_field, encode_base64};
 use crate::ledger::*;
 
 /// A vector is valid if it has a `kind`. Every fault is one of `sg`.
-fn describe_evidence((name, kind, evidence): (&str, Option<&str>, Evidence)) -> Value {
+pub fn describe_evidence((name, kind, evidence): (&str, Option<&str>, Evidence)) -> Value {
     let (valid, region) = (kind.is_some(), kind.and(Some("sg")));
     json!({"name": name, "valid": valid, "region": region, "kind": kind, "evidence": encode_base64(&evidence)})
 }
@@ -32,8 +32,11 @@ pub fn list_evidence(history: &History) -> Vec<Value> {
 
 pub fn check_evidence(vector: &Value, genesis: &Genesis) -> bool {
     let verdict = decode_field::<Evidence>(vector, "evidence").verify(genesis);
-    let compare = |it: &zledger_audit::Verdict| {
-        assert_eq!(json!([it.region, it.kind]), json!([vector["region"], vector["kind"]]));
+    let compare = |verdict: &zledger_audit::Verdict| {
+        assert_eq!(
+            json!([verdict.region, verdict.kind]),
+            json!([vector["region"], vector["kind"]])
+        );
     };
     verdict.inspect(compare).is_ok()
 }
@@ -46,7 +49,7 @@ fn sign_statement(
     nonce: Hash,
     blocks: TreeHead,
 ) -> SignedTreeHead {
-    let statement = Statement { region, nonce, blocks, checkpoints: TreeHead::default() };
+    let statement = TreeHeadClaim { region, nonce, blocks, checkpoints: TreeHead::default() };
     let signature = history.create_signer(region, 0).sign(statement.compute_hash());
     SignedTreeHead { statement, signature }
 }
@@ -138,7 +141,7 @@ fn list_alarms(history: &History, honest: &MemoryTree, forked: &MemoryTree) -> C
     let forked_head = resign(&new, &|head| head.blocks = forked.head());
     let restored = resign(&old, &|head| head.time_ms = new.head.time_ms + 1);
     let unbalanced =
-        resign(&old, &|head| head.totals.values_mut().for_each(|it| it.available += 1));
+        resign(&old, &|head| head.totals.values_mut().for_each(|total| total.available += 1));
     let (channel_batch, empty) =
         (history.get_channel_batch(SG, Stream::Holds), HoldBatch::default());
     let with_empty = resign(&old, &|head| head.channels[1].holds.root = empty.compute_hash());

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use serde_json::{Value, json};
 use zledger_audit::{Evidence, add_member_sets, decode_evidence};
+use zledger_state::rules::{execute_member_action, record_member_set};
 use zledger_types::encoding::Format;
 use zledger_types::*;
 
@@ -40,10 +41,11 @@ impl<'a> Chain<'a> {
         ];
         let mut membership = Membership::new(&history.genesis, SG);
         for (height, change) in (1..).zip(changes) {
-            membership.execute_action(&AdminAction::ChangeMembers(change), height).unwrap();
+            execute_member_action(&mut membership, &AdminAction::ChangeMembers(change), height)
+                .unwrap();
             let keys: &[u8] = if height == 4 { &[0, ROTATED, 3] } else { &[0, 2] };
             let endorsed = chain.endorse_set(membership.pending.clone().unwrap(), keys);
-            membership.record_set(&Arc::new(endorsed.clone())).unwrap();
+            record_member_set(&mut membership, &Arc::new(endorsed.clone())).unwrap();
             chain.sets.push(endorsed);
         }
         chain
@@ -115,7 +117,7 @@ fn list_chains(chain: &Chain) -> Vec<Value> {
         ("same height", chain.edit_second_set(&[0, 2], |set| set.height = 1)),
         (
             "no voter",
-            chain.edit_second_set(&[0, 2], |set| set.members.retain(|_, it| !it.is_voter)),
+            chain.edit_second_set(&[0, 2], |set| set.members.retain(|_, member| !member.is_voter)),
         ),
         ("two successors", [&chain.sets[..2], &conflicting[1..]].concat()),
     ];
@@ -127,7 +129,7 @@ pub fn list_vectors(history: &History) -> Vec<Value> {
     let chain = Chain::new(history);
     let prove_fork = |second: &EndorsedMemberSet| {
         let proof =
-            Some(AlarmProof::MemberSets([&chain.sets[1], second].map(|it| it.clone().into())));
+            Some(AlarmProof::MemberSets([&chain.sets[1], second].map(|set| set.clone().into())));
         encode_base64(&Evidence::Alarm(Alarm {
             region: SG,
             kind: AlarmKind::Fork,
@@ -177,13 +179,13 @@ pub fn check_vector(vector: &Value, genesis: &Genesis) -> bool {
     let is_valid =
         |field: &str, verify: &dyn Fn(&str) -> bool| vector[field].as_str().is_none_or(verify);
     add_member_sets(genesis, &parse_field::<Vec<String>>(vector, "sets")).is_ok()
-        && is_valid("receipt", &|it| {
-            decode_evidence::<Receipt>(it).unwrap().verify(genesis).is_ok()
+        && is_valid("receipt", &|text| {
+            decode_evidence::<Receipt>(text).unwrap().verify(genesis).is_ok()
         })
-        && is_valid("head", &|it| {
-            decode_evidence::<CertifiedHead>(it).unwrap().verify(genesis).is_ok()
+        && is_valid("head", &|text| {
+            decode_evidence::<CertifiedHead>(text).unwrap().verify(genesis).is_ok()
         })
-        && is_valid("evidence", &|it| {
-            decode_evidence::<Evidence>(it).unwrap().verify(genesis).is_ok()
+        && is_valid("evidence", &|text| {
+            decode_evidence::<Evidence>(text).unwrap().verify(genesis).is_ok()
         })
 }

@@ -11,7 +11,7 @@ use zledger_types::*;
 use crate::ledger::*;
 use crate::{create_variants, parse_field};
 
-fn describe_value<T: Format>(name: &str, value: &T) -> Value {
+pub fn describe_value<T: Format>(name: &str, value: &T) -> Value {
     let (type_name, bytes) = (format!("{:?}", T::TAG), hex::encode(value.encode()));
     json!({"name": name, "valid": true, "type": type_name, "bytes": bytes, "hash": value.compute_hash()})
 }
@@ -46,7 +46,29 @@ pub fn list_values(history: &History) -> Vec<Value> {
     vectors.extend(list_malformed_values(history));
     vectors.extend(list_reference_events(&holds.transfers[0]));
     vectors.extend(list_time_reset_values(&history.regions[0].headers[0]));
+    vectors.extend(list_state_root_events(checkpoint.cut.iter().next().unwrap()));
     vectors
+}
+
+/// The last commands of version 1 are included, because they determine the variants' numbers.
+fn list_state_root_events(CertifiedHead { head, signatures }: &CertifiedHead) -> [Value; 3] {
+    let create_tree = |size: u8| TreeHead { size: size.into(), root: hash_leaf(&[size]) };
+    let root = StateRoot {
+        region: head.region,
+        height: head.height(),
+        state: head.compute_hash(),
+        accounts: create_tree(1),
+        ids: hash_leaf(b"ids"),
+        summary: create_tree(2),
+        sections: create_tree(3),
+    };
+    let certified = CertifiedStateRoot { root, signatures: signatures.clone() };
+    let controls = [
+        ("set global base", Control::SetGlobalBase(GlobalBase { number: 300, term: 2 })),
+        ("capture state", Control::CaptureState { is_retained: true }),
+        ("record state root", Control::RecordStateRoot(certified.into())),
+    ];
+    controls.map(|(name, control)| describe_value(name, &Event::Control(Cow::Owned(control))))
 }
 
 fn list_time_reset_values(header: &BlockHeader) -> [Value; 2] {
@@ -77,8 +99,39 @@ fn list_reference_events(transfer: &Transfer) -> Vec<Value> {
         describe_value(name, &Event::Request { request, outcome: Outcome::Settled })
     };
     let literal = Reference::Literal("E [pacs.009 digest=d1d1d1d1d1d1d1d1]".into());
-    let references = [("payment", Reference::Payment(payment.into())), ("literal", literal)];
-    references.map(describe_reference).into()
+    let position = Position { height: 300, index: 200 };
+    let attempt = AttemptDetails {
+        first_id: transfer.id,
+        first_position: position,
+        number: 2,
+        payment: payment.clone(),
+    };
+    let content = ReturnContent {
+        return_id: "R-1".to_owned(),
+        reason_code: Some("AC04".to_owned()),
+        text: None,
+        payment: Some(PaymentDetails { payment_type: PaymentType::Return, ..payment.clone() }),
+    };
+    let details = ReturnDetails {
+        original_id: transfer.id,
+        original_position: position,
+        number: 3,
+        returnable_amount: 70_000,
+        content,
+    };
+    let references = [
+        ("payment", Reference::Payment(payment.into())),
+        ("literal", literal),
+        ("attempt", Reference::Attempt(attempt.into())),
+        ("return", Reference::Return(details.into())),
+    ];
+    let Transfer { id, debit_account: account, amount, currency, .. } = *transfer;
+    let issuance = Request::Issue(zledger_types::SupplyChange { id, account, amount, currency });
+    let issuance = issuance.with_reference(Some("RTGS 7".into()));
+    let request = Cow::Owned(issuance.with_credential(CredentialId([1; 32])));
+    let event = Event::Request { request, outcome: Outcome::Settled };
+    let values = references.map(describe_reference).into_iter();
+    values.chain([describe_value("attributed issuance", &event)]).collect()
 }
 
 fn list_admin_events() -> Vec<Value> {
@@ -99,6 +152,8 @@ fn list_admin_events() -> Vec<Value> {
             bank: Some(BankId(300)),
             values: vec![(Limit::WriteBurst, Some(1_000_000)), (Limit::MaxAccounts, None)],
         }),
+        AdminAction::SetDetour { peer: Some(FRA), is_allowed: true },
+        AdminAction::SetSuspension { bank: BankId(300), is_suspended: true },
     ];
     let describe_action = |action: AdminAction| {
         let name = action.get_name();

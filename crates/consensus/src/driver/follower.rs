@@ -83,10 +83,15 @@ impl<L: LogSource> Consensus<L> {
     /// Returns the first index at which a leader's entries differ from committed ones.
     fn find_committed_conflict(&self, previous: Position, entries: &[Entry]) -> Option<u64> {
         let log = &self.raft.raft_log;
-        let positions = entries.iter().map(|it| Position { index: it.index, term: it.term });
-        let mut committed =
-            [previous].into_iter().chain(positions).take_while(|it| it.index <= log.committed);
-        committed.find(|it| !log.match_term(it.index, it.term)).map(|it| it.index)
+        let positions =
+            entries.iter().map(|entry| Position { index: entry.index, term: entry.term });
+        let mut committed = [previous]
+            .into_iter()
+            .chain(positions)
+            .take_while(|position| position.index <= log.committed);
+        committed
+            .find(|position| !log.match_term(position.index, position.term))
+            .map(|position| position.index)
     }
 
     fn is_current_leader(&self, sender: Sender) -> bool {

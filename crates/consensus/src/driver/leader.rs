@@ -1,4 +1,4 @@
-//! Replicates entries, admits unproven members, and advances the commit index.
+//! Replicates entries, admits recovering members, and advances the commit index.
 
 use std::cmp::Reverse;
 
@@ -8,7 +8,7 @@ use raft::{Progress, ProgressState};
 
 use super::read::ReadRounds;
 use super::translation::convert_to_id;
-use super::{Consensus, Sender};
+use super::{Consensus, MAX_CATCH_UP_BYTES_PER_TICK, Sender};
 use crate::message::{Body, Position};
 use crate::rejoin::encode_rejoin_context;
 use crate::{LogSource, MAX_MEMBER_COUNT, MemberMask, RecoveryState};
@@ -27,8 +27,8 @@ pub(super) struct Leadership {
 /// What the leader knows about one incarnation of a member, besides raft-rs's `Progress`.
 #[derive(Clone, Copy, Default)]
 pub(super) struct MemberState {
-    /// The incarnation and its trust, from its replies in this term. Trust that it reports in
-    /// another term says nothing about its acknowledgements in this one.
+    /// The incarnation and its recovery state, from its replies in this term. The state that it
+    /// reports in another term says nothing about its acknowledgements in this one.
     identity: Option<(u64, RecoveryState)>,
     has_rejoin_entry: bool,
     announced_commit_index: u64,
@@ -38,7 +38,7 @@ pub(super) struct MemberState {
 }
 
 impl<L: LogSource> Consensus<L> {
-    /// Steps down in favor of the proven voter with the longest log, which campaigns at once.
+    /// Steps down in favor of the recovered voter with the longest log, which campaigns at once.
     /// Does nothing unless this member is the leader and has sent all entries to such a voter.
     pub fn transfer_leadership(&mut self) {
         self.transfer_leadership_to(self.active_configuration.latest.voters);
@@ -61,7 +61,7 @@ impl<L: LogSource> Consensus<L> {
         }
     }
 
-    /// On the leader, returns itself and the members that are proven, reply, and hold nearly all
+    /// On the leader, returns itself and the members that are recovered, reply, and hold nearly all
     /// committed entries.
     pub fn list_current(&self) -> MemberMask {
         let min_index = self.raft.raft_log.committed.saturating_sub(MAX_CURRENT_LAG);
@@ -71,8 +71,8 @@ impl<L: LogSource> Consensus<L> {
         peers.chain(self.leadership.as_ref().map(|_| self.config.member)).collect()
     }
 
-    /// Returns the followers without which the leader still has a majority of proven voters with
-    /// the longest durable logs. An unproven follower is never listed, and during a change of the
+    /// Returns the followers without which the leader still has a majority of recovered voters with
+    /// the longest durable logs. A recovering follower is never listed, and during a change of the
     /// configuration, none is.
     pub fn list_non_quorum_followers(&self) -> Vec<u8> {
         if self.active_configuration.outgoing_voters.is_some() {
@@ -82,7 +82,7 @@ impl<L: LogSource> Consensus<L> {
         let (mut followers, learners): (Vec<_>, Vec<_>) = self
             .list_peers()
             .filter(|&peer| self.is_recovered(peer))
-            .partition(|&it| voters.contains(it));
+            .partition(|&peer| voters.contains(peer));
         followers.sort_by_key(|&peer| Reverse(self.get_progress(peer).matched));
         let log = &self.raft.raft_log;
         let is_own_disk_behind = log.persisted < log.committed;
@@ -90,10 +90,22 @@ impl<L: LogSource> Consensus<L> {
         followers.into_iter().skip(needed_count.into()).chain(learners).collect()
     }
 
-    /// Returns whether this member is the leader, and `peer` has replied as proven.
+    /// Returns whether this member is the leader, and no further entry can commit without another
+    /// acknowledgement, even once its own log is durable.
+    pub fn is_waiting_for_followers(&self) -> bool {
+        let log = &self.raft.raft_log;
+        self.leadership.is_some()
+            && log.committed < log.last_index()
+            && self.find_quorum_value(log.last_index(), |_, progress| progress.matched)
+                <= log.committed
+    }
+
+    /// Returns whether this member is the leader, and `peer` has replied as recovered.
     fn is_recovered(&self, peer: u8) -> bool {
-        let identity =
-            self.leadership.as_ref().and_then(|it| it.members[usize::from(peer)].identity);
+        let identity = self
+            .leadership
+            .as_ref()
+            .and_then(|leadership| leadership.members[usize::from(peer)].identity);
         matches!(identity, Some((_, RecoveryState::Recovered)))
     }
 
@@ -148,6 +160,10 @@ impl<L: LogSource> Consensus<L> {
         let mut message = sender.create_message(MessageType::MsgAppendResponse);
         message.index = index;
         if let Some(hint) = rejection_hint {
+            // The follower rejects the next probe too, by when the term is loaded.
+            if !self.raft.store().prepare_term(hint.index) {
+                return;
+            }
             (message.reject, message.reject_hint, message.log_term) = (true, hint.index, hint.term);
         }
         self.step_raft(message);
@@ -157,7 +173,9 @@ impl<L: LogSource> Consensus<L> {
     pub(super) fn handle_heartbeat_reply(&mut self, sender: Sender, round: u64) {
         let Some(state) = self.register_reply(sender) else { return };
         state.confirmed_round = state.confirmed_round.max(round);
-        if std::mem::take(&mut state.may_retransmit) {
+        if std::mem::take(&mut state.may_retransmit)
+            && self.raft.store().prepare_term(self.get_progress(sender.member).next_idx - 1)
+        {
             self.step_raft(sender.create_message(MessageType::MsgHeartbeatResponse));
         }
         self.get_progress_mut(sender.member).recent_active = true;
@@ -179,24 +197,24 @@ impl<L: LogSource> Consensus<L> {
         }
     }
 
-    /// Appends one rejoin entry for the unproven incarnations that have none in this term.
+    /// Appends one rejoin entry for the recovering incarnations that have none in this term.
     pub(super) fn admit_recovering_members(&mut self) {
         let members = self.active_configuration.get_members();
         let Some(leadership) = &mut self.leadership else { return };
         leadership.members[usize::from(self.config.member)].identity =
             Some(self.rejoin.get_identity());
-        let mut unverified = Vec::new();
+        let mut recovering = Vec::new();
         for member in members.iter() {
             let state = &mut leadership.members[usize::from(member)];
             if let Some((incarnation, RecoveryState::DataLost | RecoveryState::Unverified)) =
                 state.identity
                 && !std::mem::replace(&mut state.has_rejoin_entry, true)
             {
-                unverified.push((member, incarnation));
+                recovering.push((member, incarnation));
             }
         }
-        if !unverified.is_empty() {
-            self.append_entry(encode_rejoin_context(&unverified), Bytes::new());
+        if !recovering.is_empty() {
+            self.append_entry(encode_rejoin_context(&recovering), Bytes::new());
         }
     }
 
@@ -213,6 +231,29 @@ impl<L: LogSource> Consensus<L> {
             self.raft.raft_log.commit_to(index);
             self.update_active_configuration();
         }
+    }
+
+    fn has_current_majority(&self) -> bool {
+        let current = self.list_current();
+        self.active_configuration.list_groups().all(|voters| {
+            let current_count = voters.iter().filter(|&voter| current.contains(voter)).count();
+            2 * current_count > voters.count_members().into()
+        })
+    }
+
+    pub(super) fn refill_catch_up_budget(&mut self) {
+        let commit_index = self.raft.raft_log.committed;
+        let lagging = self.list_peers().filter(|&peer| {
+            let progress = self.get_progress(peer);
+            progress.state == ProgressState::Replicate && progress.next_idx <= commit_index
+        });
+        let lagging_count = lagging.count() as u64;
+        let byte_count = if lagging_count > 0 && !self.has_current_majority() {
+            MAX_CATCH_UP_BYTES_PER_TICK
+        } else {
+            self.catch_up_bytes_per_tick
+        };
+        self.raft.mut_store().refill_catch_up_budget(byte_count, commit_index, lagging_count);
     }
 
     /// Sends each follower what its window and the catch-up budget allow. The first follower to

@@ -125,7 +125,8 @@ impl<L: LogSource> Consensus<L> {
         QuorumRule::new(voters.count_members(), tolerated_rollbacks)
     }
 
-    /// Returns how many more proven members would make a quorum of those that have a trust.
+    /// Returns how many more recovered members would make a quorum of those that have a recovery
+    /// state.
     pub(super) fn count_missing(
         &self,
         get_recovery_state: impl Fn(u8) -> Option<RecoveryState>,

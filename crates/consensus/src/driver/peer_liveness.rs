@@ -1,11 +1,20 @@
-//! Tracks which members are reachable, so that an unproven member can say what it waits for.
+//! Tracks which members are reachable, so that a recovering member can say what it waits for, and
+//! an isolated one can refuse its clients.
 
 use super::{Consensus, Sender};
 use crate::message::Body;
 use crate::{DiskOrigin, LogSource, RecoveryState, RejoinWait};
 
-/// Indexed by member.
-pub(super) struct PeerLiveness(Box<[Option<Contact>; 256]>);
+/// A majority is unreachable after this many heartbeat intervals without its messages.
+const ISOLATION_HEARTBEAT_COUNT: u64 = 4;
+
+pub(super) struct PeerLiveness {
+    /// Indexed by member.
+    contacts: Box<[Option<Contact>; 256]>,
+    /// The last tick at which this member followed a leader.
+    follower_state_tick: u64,
+    pub is_isolated: bool,
+}
 
 #[derive(Clone, Copy)]
 struct Contact {
@@ -18,26 +27,42 @@ struct Contact {
 
 impl Default for PeerLiveness {
     fn default() -> Self {
-        Self(Box::new([None; 256]))
+        Self { contacts: Box::new([None; 256]), follower_state_tick: 0, is_isolated: false }
     }
 }
 
 impl PeerLiveness {
     pub fn record_message(&mut self, sender: Sender, tick: u64) {
-        let contact = &mut self.0[usize::from(sender.member)];
-        let previous = contact.filter(|it| it.sender.incarnation == sender.incarnation);
-        let first_tick = previous.map_or(tick, |it| it.first_tick);
+        let contact = &mut self.contacts[usize::from(sender.member)];
+        let previous = contact.filter(|contact| contact.sender.incarnation == sender.incarnation);
+        let first_tick = previous.map_or(tick, |contact| contact.first_tick);
         *contact = Some(Contact { sender, first_tick, last_tick: tick });
     }
 
     pub fn get_incarnation(&self, member: u8) -> u64 {
-        self.0[usize::from(member)].map_or(0, |contact| contact.sender.incarnation)
+        self.contacts[usize::from(member)].map_or(0, |contact| contact.sender.incarnation)
     }
 }
 
 impl<L: LogSource> Consensus<L> {
-    pub(super) fn announce_presence(&mut self) {
-        let is_due = self.tick_count.is_multiple_of(self.config.election_ticks.into());
+    pub(super) fn tick_peer_liveness(&mut self) {
+        self.announce_peer_liveness();
+        if self.leadership.is_none() && self.get_leader().is_some() {
+            self.peer_liveness.follower_state_tick = self.tick_count;
+        }
+        // Followers do not hear each other, so they need this time to receive announcements.
+        let timeout_ticks = ISOLATION_HEARTBEAT_COUNT * u64::from(self.config.heartbeat_ticks);
+        let get_recovery_state = |member| {
+            (member == self.config.member || self.is_heard_within(member, timeout_ticks))
+                .then_some(RecoveryState::Recovered)
+        };
+        self.peer_liveness.is_isolated = self.tick_count - self.peer_liveness.follower_state_tick
+            > timeout_ticks
+            && self.count_missing(get_recovery_state) > 0;
+    }
+
+    fn announce_peer_liveness(&mut self) {
+        let is_due = self.tick_count.is_multiple_of(self.config.heartbeat_ticks.into());
         if is_due && self.config.rejoin.is_some() && self.get_leader().is_none() {
             for peer in self.list_peers() {
                 self.send(peer, Body::Announcement);
@@ -47,7 +72,9 @@ impl<L: LogSource> Consensus<L> {
 
     /// If no member has left term 0, a reformatted disk cannot have forgotten a vote or an entry.
     pub(super) fn handle_announcement(&mut self, member: u8, term: u64) {
-        if term == 0 && self.config.rejoin.is_some_and(|it| it.disk == DiskOrigin::Reformatted) {
+        if term == 0
+            && self.config.rejoin.is_some_and(|rejoin| rejoin.disk == DiskOrigin::Reformatted)
+        {
             self.unannounced_members = self.unannounced_members.without(member);
             if self.unannounced_members.count_members() == 0 {
                 self.rejoin.mark_recovered();
@@ -56,7 +83,7 @@ impl<L: LogSource> Consensus<L> {
     }
 
     pub(super) fn is_heard_within(&self, peer: u8, max_age_ticks: u64) -> bool {
-        let latest = self.peer_liveness.0[usize::from(peer)];
+        let latest = self.peer_liveness.contacts[usize::from(peer)];
         latest.is_some_and(|contact| self.tick_count - contact.last_tick <= max_age_ticks)
     }
 
@@ -65,18 +92,19 @@ impl<L: LogSource> Consensus<L> {
         if member == self.config.member {
             return self.tick_count;
         }
-        self.peer_liveness.0[usize::from(member)].map_or(0, |it| self.tick_count - it.first_tick)
+        self.peer_liveness.contacts[usize::from(member)]
+            .map_or(0, |contact| self.tick_count - contact.first_tick)
     }
 
-    /// Returns the trust of `member` if it is this member, or was heard from recently.
+    /// Returns the recovery state of `member` if it is this member, or was heard from recently.
     pub(super) fn get_reachable_recovery_state(&self, member: u8) -> Option<RecoveryState> {
         if member == self.config.member {
             return Some(self.rejoin.get_recovery_state());
         }
         let is_heard = self.is_heard_within(member, 3 * u64::from(self.config.election_ticks));
-        self.peer_liveness.0[usize::from(member)]
+        self.peer_liveness.contacts[usize::from(member)]
             .filter(|_| is_heard)
-            .map(|it| it.sender.recovery_state)
+            .map(|contact| contact.sender.recovery_state)
     }
 
     pub(super) fn get_rejoin_wait(&self) -> Option<RejoinWait> {
@@ -96,8 +124,13 @@ impl<L: LogSource> Consensus<L> {
     fn get_leaderless_wait(&self) -> RejoinWait {
         let get_recovery_state = |member| self.get_reachable_recovery_state(member);
         let get_recovered_recovery_state = |member| {
-            get_recovery_state(member)
-                .map(|it| if it == RecoveryState::Recovered { it } else { RecoveryState::DataLost })
+            get_recovery_state(member).map(|recovery_state| {
+                if recovery_state == RecoveryState::Recovered {
+                    recovery_state
+                } else {
+                    RecoveryState::DataLost
+                }
+            })
         };
         let unreachable = self.list_unreachable_voters();
         let reachable =

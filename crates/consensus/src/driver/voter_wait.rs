@@ -1,4 +1,4 @@
-//! The wait for all voters that precedes an election without a proven quorum.
+//! The wait for all voters that precedes an election without a recovered quorum.
 //!
 //! [`QuorumRule`](crate::QuorumRule) survives `tolerated_rollbacks` undetected rollbacks. More can
 //! lose entries that a voter outside the quorum still holds. So an unverified incarnation counts
@@ -52,7 +52,7 @@ impl<L: LogSource> Consensus<L> {
             };
             self.count_missing(get_recovery_state) == 0
         };
-        let wait_ticks = self.config.rejoin.map_or(0, |it| it.voter_wait_ticks.into());
+        let wait_ticks = self.config.rejoin.map_or(0, |rejoin| rejoin.voter_wait_ticks.into());
         let mut dissenters = self.active_configuration.get_voters().iter().filter(|&voter| {
             self.find_grant(grants, voter).is_none()
                 && self.get_reachable_recovery_state(voter) != Some(RecoveryState::DataLost)
@@ -72,11 +72,12 @@ impl<L: LogSource> Consensus<L> {
     /// Makes the unverified incarnations of `grants`, and this one, count in the current term.
     pub(super) fn record_electorate(&mut self, grants: &[Sender]) {
         let own = (self.config.member, self.rejoin.get_incarnation());
-        let incarnations = grants.iter().map(|it| (it.member, it.incarnation)).chain([own]);
+        let incarnations =
+            grants.iter().map(|grant| (grant.member, grant.incarnation)).chain([own]);
         self.electorate = Electorate { term: self.raft.term, incarnations: incarnations.collect() };
     }
 
-    /// Returns the trust with which an incarnation of `member` counts in the current term.
+    /// Returns the recovery state with which an incarnation of `member` counts in the current term.
     pub(super) fn get_counted_recovery_state(
         &self,
         member: u8,
@@ -101,8 +102,8 @@ impl<L: LogSource> Consensus<L> {
         voters.filter(|&voter| self.get_reachable_recovery_state(voter).is_none()).collect()
     }
 
-    /// On a new leader, appends [`Resumption::Unconfirmed`] if it had no proven quorum. The entry
-    /// precedes the term's rejoin entries, so every member that they prove holds it.
+    /// On a new leader, appends [`Resumption::Unconfirmed`] if it had no recovered quorum. The
+    /// entry precedes the term's rejoin entries, so every member that they prove holds it.
     pub(super) fn mark_recovering_election(&mut self) {
         if self.electorate.term == self.raft.term {
             self.append_entry(Resumption::Unconfirmed.encode_context(), Bytes::new());

@@ -28,6 +28,7 @@ pub struct Options {
     pub max_message_bytes: u64,
     pub max_inflight_messages: usize,
     pub cache_bytes: u64,
+    pub detects_silence: bool,
 }
 
 impl Options {
@@ -41,6 +42,7 @@ impl Options {
             max_message_bytes: 4096,
             max_inflight_messages: 16,
             cache_bytes: 16_384,
+            detects_silence: true,
         }
     }
 
@@ -56,6 +58,8 @@ pub struct Faults {
     pub duplication: f64,
     /// A delayed message takes up to several election timeouts.
     pub delay: f64,
+    /// Added to the delay of every message.
+    pub latency_steps: u64,
     pub slow_sync: f64,
     /// That an unsynced batch reaches the disk, whole or in part, when its process crashes.
     pub unsynced_survival: f64,
@@ -127,7 +131,7 @@ impl Cluster {
         }
     }
 
-    /// Creates a group in which all members are proven and have applied one proposal.
+    /// Creates a group in which all members are recovered and have applied one proposal.
     pub fn start(options: Options) -> Self {
         let mut cluster = Self::format(options);
         cluster.start_members(&cluster.list_members());
@@ -178,7 +182,8 @@ impl Cluster {
 
     /// Returns the leader with the highest term.
     pub fn find_leader(&self) -> Option<u8> {
-        let leaders = self.list_running().into_iter().filter(|&it| self.get_status(it).is_leader);
+        let leaders =
+            self.list_running().into_iter().filter(|&member| self.get_status(member).is_leader);
         leaders.max_by_key(|&leader| self.get_status(leader).term)
     }
 
@@ -198,7 +203,8 @@ impl Cluster {
         }
     }
 
-    /// Ends processes. Markers survive. Unsynced writes are lost, apart from a possibly torn prefix.
+    /// Ends processes. Watermarks survive. Unsynced writes are lost, apart from a possibly torn
+    /// prefix.
     pub fn crash_members(&mut self, members: &[u8]) {
         for &member in members {
             let process = self.get_member(member).process.take();
@@ -287,7 +293,8 @@ impl Cluster {
             }
             self.run_step();
         }
-        let statuses: Vec<_> = self.list_running().iter().map(|&it| self.get_status(it)).collect();
+        let statuses: Vec<_> =
+            self.list_running().iter().map(|&member| self.get_status(member)).collect();
         panic!("timeout with {:?}: {statuses:#?}", self.options);
     }
 
@@ -306,8 +313,8 @@ impl Cluster {
         attempt.expect("a proposal committed").0
     }
 
-    /// Asserts safety so far, and that every running member becomes proven, applies a new proposal
-    /// and gets its reads granted.
+    /// Asserts safety so far, and that every running member becomes recovered, applies a new
+    /// proposal and gets its reads granted.
     #[track_caller]
     pub fn assert_convergence(&mut self) {
         let index = self.commit_proposal();
@@ -357,8 +364,12 @@ impl Cluster {
         let checked_index = hard_state.commit_index.min(self.checker.committed.len() as u64);
         let applied_index = self.random.random_range(0..=checked_index);
         let recovered = Recovered { hard_state, last_index, applied_index };
+        let mut consensus = Consensus::new(config, recovered, disk.clone()).unwrap();
+        if self.options.detects_silence {
+            consensus.enable_silence_detection();
+        }
         Process {
-            consensus: Consensus::new(config, recovered, disk.clone()).unwrap(),
+            consensus,
             applied_index,
             pending_reads: VecDeque::new(),
             incarnation,
@@ -394,7 +405,8 @@ impl Cluster {
             self.checker.check_leader(status.term, process.incarnation);
         }
         while let Some(grant) = output.read
-            && let Some((_, index)) = process.pending_reads.pop_front_if(|it| it.0 <= grant.read_id)
+            && let Some((_, index)) =
+                process.pending_reads.pop_front_if(|read| read.0 <= grant.read_id)
         {
             assert!(status.is_recovered, "an unproven member got a read grant");
             self.checker.check_read(grant.index, index);
@@ -421,7 +433,7 @@ impl Cluster {
         let copy_count = usize::from(!self.random.random_bool(self.faults.loss))
             + usize::from(self.random.random_bool(self.faults.duplication));
         for packet in std::iter::repeat_n(packet, copy_count) {
-            let mut delay = 1;
+            let mut delay = 1 + self.faults.latency_steps;
             if self.random.random_bool(self.faults.delay) {
                 let limit = 8 * u64::from(self.options.election_ticks) * STEPS_PER_TICK;
                 delay += self.random.random_range(0..limit) >> self.random.random_range(0..6);

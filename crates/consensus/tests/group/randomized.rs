@@ -12,27 +12,27 @@ use crate::disk::Disk;
 
 const STEP_COUNT: u64 = 3_000;
 
-/// What a disk has lost since its member was last proven.
+/// What a disk has lost since its member was last recovered.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Corruption {
     Intact,
     Wiped,
     RolledBack,
-    /// Rolled back, and the marker that would reveal it is lost.
+    /// Rolled back, and the watermark that would reveal it is lost.
     Undetectable,
 }
 
-/// Injects faults within the fault model: at most half of the disks are damaged at a time, and at
+/// Injects faults within the fault model: at most half of the disks are corrupted at a time, and at
 /// most `tolerated_rollbacks` of them undetectably.
 struct Simulation {
     cluster: Cluster,
     corruption: Vec<Corruption>,
-    /// Whether each member was proven, and has since lost neither its marker nor its disk.
+    /// Whether each member was recovered, and has since lost neither its watermark nor its disk.
     has_proof: Vec<bool>,
     backups: Vec<Disk>,
     has_disk_faults: bool,
-    /// Whether leaders turn voters into learners and back. Only one disk is then damaged at a time,
-    /// because there may be as few as two voters.
+    /// Whether leaders turn voters into learners and back. Only one disk is then corrupted at a
+    /// time, because there may be as few as two voters.
     changes_voters: bool,
     repair_count: u64,
 }
@@ -50,12 +50,14 @@ impl Simulation {
             max_message_bytes: *[0, 400, 4096].choose(&mut random).unwrap(),
             max_inflight_messages: *[1, 4, 64].choose(&mut random).unwrap(),
             cache_bytes: *[0, 1000, 1 << 20].choose(&mut random).unwrap(),
+            detects_silence: seed.is_multiple_of(2),
         });
         let mut draw = |limit: f64| random.random_range(-limit / 2.0..limit).max(0.0);
         cluster.faults = Faults {
             loss: draw(0.2),
             duplication: draw(0.2),
             delay: draw(0.3),
+            latency_steps: 0,
             slow_sync: draw(0.9),
             unsynced_survival: draw(0.9),
         };
@@ -109,7 +111,7 @@ impl Simulation {
         let (member, leader) = (self.draw_member(), self.draw_member());
         if self.cluster.is_running(leader) {
             let current = self.cluster.get_configuration(leader).voters;
-            let is_voter = |it: &u8| current.contains(*it) != (*it == member);
+            let is_voter = |candidate: &u8| current.contains(*candidate) != (*candidate == member);
             let (voters, learners): (Vec<_>, Vec<_>) =
                 self.cluster.list_members().into_iter().partition(is_voter);
             if voters.len() >= 2 {
@@ -197,9 +199,9 @@ impl Simulation {
         }
     }
 
-    /// Adopts `damage` if it is within the fault model, and returns whether it is.
+    /// Adopts `corruption` if it is within the fault model, and returns whether it is.
     fn try_set_corruption(&mut self, corruption: Vec<Corruption>) -> bool {
-        let count = |kind| corruption.iter().filter(|&&it| it == kind).count();
+        let count = |kind| corruption.iter().filter(|&&corruption| corruption == kind).count();
         let tolerated_rollbacks = self.cluster.options.tolerated_rollbacks.unwrap_or(1);
         let max_count =
             (corruption.len() / 2).min(if self.changes_voters { 1 } else { usize::MAX });
@@ -239,7 +241,11 @@ impl Simulation {
         cluster.start_members(&cluster.list_members());
         let recovery_ticks = 15 * u64::from(cluster.options.election_ticks);
         let get_commit_index = |cluster: &Cluster| {
-            cluster.list_members().into_iter().map(|it| cluster.get_status(it).commit_index).max()
+            cluster
+                .list_members()
+                .into_iter()
+                .map(|member| cluster.get_status(member).commit_index)
+                .max()
         };
         let commit_index = get_commit_index(cluster);
         let mut last_leader = cluster.find_leader();
@@ -250,7 +256,9 @@ impl Simulation {
         // A leader that commits its own removal steps down, which starts one more election.
         if cluster.find_leader().is_none()
             && get_commit_index(cluster) > commit_index
-            && last_leader.is_some_and(|it| !cluster.get_configuration(it).voters.contains(it))
+            && last_leader.is_some_and(|last_leader| {
+                !cluster.get_configuration(last_leader).voters.contains(last_leader)
+            })
         {
             cluster.run_ticks(recovery_ticks);
         }
@@ -268,8 +276,9 @@ impl Simulation {
         let has_corruption =
             self.corruption.iter().any(|corruption| *corruption != Corruption::Intact);
         if self.changes_voters && has_corruption && cluster.find_leader().is_none() {
-            for (member, _) in
-                (0..).zip(&self.corruption).filter(|(_, it)| **it == Corruption::Intact)
+            for (member, _) in (0..)
+                .zip(&self.corruption)
+                .filter(|(_, corruption)| **corruption == Corruption::Intact)
             {
                 cluster.get_process(member).consensus.attest_disk();
             }

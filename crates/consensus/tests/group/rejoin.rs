@@ -37,7 +37,8 @@ fn restored_disk_cannot_elect_a_leader_that_lacks_committed_entries() {
         let reachable = Tally { recovered_count: 3, unverified_count, data_lost_count };
         let expected = RejoinWait::Members { reachable, missing_count: 1 };
         assert_eq!(cluster.get_status(restored).rejoin_wait, Some(expected));
-        let stopped = cluster.list_members().into_iter().find(|&it| !cluster.is_running(it));
+        let stopped =
+            cluster.list_members().into_iter().find(|&member| !cluster.is_running(member));
         cluster.start_members(stopped.as_slice());
         cluster.assert_convergence();
     }
@@ -141,7 +142,7 @@ fn replacement_disk_counts_after_a_power_cut_only_if_it_had_rejoined() {
 }
 
 #[test]
-fn leader_admits_rebooted_followers_in_its_term_only_with_a_proven_quorum() {
+fn leader_admits_rebooted_followers_in_its_term_only_with_a_recovered_quorum() {
     for (rebooted_count, running_count, keeps_term) in [(3, 3, true), (6, 4, false)] {
         let mut cluster = Cluster::start(Options::new(7));
         let (leader, followers) = cluster.get_roles();
@@ -184,7 +185,7 @@ fn votes_for_an_earlier_incarnation_do_not_elect_a_restored_member() {
     cluster.partition(&[leader]);
     cluster.start_members(&[leader]);
     cluster.run_ticks(60);
-    for packet in cluster.capture.take().unwrap().into_iter().filter(|it| it.to == leader) {
+    for packet in cluster.capture.take().unwrap().into_iter().filter(|packet| packet.to == leader) {
         cluster.deliver_packet(packet);
         cluster.run_step();
         assert!(!cluster.get_status(leader).is_leader);

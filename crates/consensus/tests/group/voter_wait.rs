@@ -45,7 +45,8 @@ fn all_voters_resume_without_the_wait_and_five_resume_after_it() {
         cluster.run_ticks(wait_ticks - 1);
         let expected = RejoinWait::Voters(members[running_count..].iter().copied().collect());
         assert_eq!(cluster.get_status(0).rejoin_wait, is_delayed.then_some(expected));
-        let tick_count = cluster.wait_until(|it| it.find_leader().is_some()) / STEPS_PER_TICK;
+        let tick_count =
+            cluster.wait_until(|cluster| cluster.find_leader().is_some()) / STEPS_PER_TICK;
         assert!(tick_count <= 4 * u64::from(cluster.options.election_ticks), "{tick_count}");
         cluster.assert_convergence();
         assert_eq!(list_resumptions(&cluster), [Resumption::Unconfirmed; 2]);
@@ -53,7 +54,7 @@ fn all_voters_resume_without_the_wait_and_five_resume_after_it() {
 }
 
 #[test]
-fn proven_quorum_neither_waits_nor_marks_its_election() {
+fn recovered_quorum_neither_waits_nor_marks_its_election() {
     let mut cluster = Cluster::start(Options::new(7));
     cluster.crash_members(&[0, 1, 2, 3]);
     cluster.cut_power(&[4, 5, 6]);
@@ -84,7 +85,8 @@ fn paused_leader_does_not_commit_with_two_disks_that_forgot_its_successor() {
     let mut cluster = Cluster::start(Options::new(7));
     let (leader, followers) = cluster.get_roles();
     let (stale, restored, current) = (&followers[..2], &followers[2..4], &followers[4..]);
-    let backups = Vec::from_iter(restored.iter().map(|&it| (it, cluster.get_disk(it).clone())));
+    let backups =
+        Vec::from_iter(restored.iter().map(|&member| (member, cluster.get_disk(member).clone())));
     let paused_process = cluster.get_member(leader).process.take();
     cluster.partition(stale);
     cluster.commit_proposal();
@@ -111,7 +113,8 @@ fn member_that_starts_after_the_wait_keeps_its_committed_entries_and_reports_the
         let commit_index = cluster.get_disk(0).hard_state.commit_index;
         let entries = cluster.get_disk(0).entries.clone();
         cluster.start_members(&[0]);
-        cluster.wait_until(|it| it.get_process(0).consensus.get_conflict_index().is_some());
+        cluster
+            .wait_until(|cluster| cluster.get_process(0).consensus.get_conflict_index().is_some());
         let index = cluster.get_process(0).consensus.get_conflict_index().unwrap();
         assert!(index <= commit_index, "seed {seed}: {index} > {commit_index}");
         cluster.run_ticks(100);

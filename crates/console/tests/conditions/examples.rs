@@ -92,6 +92,11 @@ pub fn list_examples() -> Vec<Example> {
         &[("/sg/*/links/va/buffered_count", json!(500_001))],
     );
     add(
+        &["ZledgerBacklogCount"],
+        "500002 transfers for va",
+        &[("/sg/*/links/va/cancelled_count", json!(500_002))],
+    );
+    add(
         &["ZledgerBacklogValue"],
         "sg holds 1000000000.01 EUR for va",
         &[("/sg/*/links/va/buffered_amounts", json!({"EUR": "1000000000.01", "JPY": "5"}))],
@@ -119,6 +124,8 @@ pub fn list_examples() -> Vec<Example> {
     ];
     add(&["ZledgerStorageDamage"], "1 of va found damaged files: log-3", &corruption);
     add(&["ZledgerStorageDamage"], "damaged files", &corruption[..2]);
+    let problems = [("/va/1/storage/archive_problems", json!(["/mnt/a: blocks-7 is missing"]))];
+    add(&["ZledgerArchiveProblem"], "cannot use its archive: /mnt/a: blocks-7", &problems);
     add(
         &["ZledgerCertificateExpiring"],
         "replica certificate expires at 1970-01-20",
@@ -134,6 +141,7 @@ pub fn list_examples() -> Vec<Example> {
         "va accepts credentials and replicas",
         &[("/va/*/is_listing_enforced", json!(false))],
     );
+    add(&["ZledgerShortfall"], "va has 2 shortfall(s)", &[("/va/*/shortfall_count", json!(2))]);
 
     let with_clock = |field, value| {
         let clock = json!({

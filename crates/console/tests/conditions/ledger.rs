@@ -21,7 +21,7 @@ fn build_status(region: &str, replica: u8, peer: &str) -> Value {
         "role": if replica == 0 { "leader" } else { "follower" },
         "quorum_size": 2, "head_age_ms": 20, "ready": true, "has_background_work": false,
         "members": [0, 1, 2], "protocol_version": 2, "max_protocol_version": 2, "is_listing_enforced": true,
-        "checkpoint": 3, "checkpoint_age_ms": 900, "readable_checkpoint": 3, "alarms": [],
+        "checkpoint": 3, "checkpoint_age_ms": 900, "readable_checkpoint": 3, "alarms": [], "shortfall_count": 0,
         "certificate_expiries": {"replica": "1971-01-01T00:00:00Z"},
         "storage": {
             "available_bytes": 1_u64 << 40, "is_low_on_space": false, "scrub_pass_count": 1,
@@ -29,7 +29,8 @@ fn build_status(region: &str, replica: u8, peer: &str) -> Value {
         },
         "links": {peer: {
             "mode": "connected", "is_receiving": (replica == 0).then_some(true),
-            "buffered_count": 0, "max_buffered_count": 1_000_000, "sent_count": 0,
+            "buffered_count": 0, "cancelled_count": 0,
+            "max_buffered_count": 1_000_000, "sent_count": 0,
             "resolved_count": 0, "refunded_count": 0, "received_count": 0, "autonomous_entries": 0,
         }},
     })

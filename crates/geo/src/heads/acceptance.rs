@@ -1,6 +1,6 @@
 //! Learns from the peers' statuses whether they accept this gateway's heads.
 //!
-//! A peer's proven height alone shows nothing, because it may be of a head that this region has
+//! A peer's verified height alone shows nothing, because it may be of a head that this region has
 //! lost. But it advances only by a head that extends all that the peer has proven.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +13,7 @@ use crate::message::HeadCursor;
 pub(crate) struct HeadAcceptance {
     /// The height of this gateway's first head.
     first_height: Option<u64>,
-    /// The proven height in each peer's first status.
+    /// The verified height in each peer's first status.
     initial_heights: BTreeMap<RegionId, u64>,
     accepting_peers: BTreeSet<RegionId>,
 }
@@ -54,7 +54,7 @@ mod tests {
             let verified_sizes = [verified_height, 0, 0];
             acceptance
                 .handle_cursor(peer, &HeadCursor { epoch: 0, verified_sizes, unverified_heights });
-            assert_eq!(acceptance.is_accepted_by(peer), expected, "{proven_height}");
+            assert_eq!(acceptance.is_accepted_by(peer), expected, "{verified_height}");
         }
     }
 }

@@ -3,8 +3,10 @@
 use std::io;
 use std::sync::Arc;
 
+use zledger_types::view::RegionView;
 use zledger_types::{
-    CertifiedHead, ChannelSummary, Control, Cut, Genesis, Now, RegionId, RegionView, Stream,
+    Adoption, CertifiedHead, ChannelSummary, Control, Cut, Genesis, Now, ProtocolVersion, RegionId,
+    Stream, is_approval_majority,
 };
 
 use super::alarms::Alarms;
@@ -20,7 +22,7 @@ use crate::output::Outputs;
 const ACTIVE_RECORD_INTERVAL_MS: u64 = 250;
 /// The same while they do not.
 const IDLE_RECORD_INTERVAL_MS: u64 = 1000;
-/// The interval between comparisons of unproven heads with this region's checkpoints.
+/// The interval between comparisons of unverified heads with this region's checkpoints.
 const FORK_CHECK_INTERVAL_MS: u64 = 1000;
 /// A region that was rolled back finds an honest peer's totals wrong too. It waits this long for
 /// the peer's alarm before it raises its own.
@@ -36,6 +38,8 @@ pub(crate) struct HeadReceiver {
     origins: Vec<Origin>,
     /// The highest recorded head of each other region.
     recorded: Cut,
+    /// The part of `recorded` that the latest view has.
+    committed: Cut,
     next_fork_check_ms: u64,
     pub alarms: Alarms,
 }
@@ -45,11 +49,13 @@ struct Origin {
     chain: Chain,
     /// With `recorded`, covers the dependencies of the chain's latest head.
     dependencies: Cut,
-    /// The highest recorded head that was proven.
+    /// The highest recorded head that was verified.
     recorded_head: Option<Arc<CertifiedHead>>,
     next_record_ms: u64,
     session: SessionState,
     next_known_head_ms: u64,
+    /// The highest epoch of the region whose adoption was proposed, or 0.
+    adopted_epoch: u32,
     /// A head that consumed more money than this region supplied, and when its alarm is due.
     overstated: Option<(Arc<CertifiedHead>, Option<u64>)>,
 }
@@ -58,7 +64,7 @@ struct Origin {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum SessionState {
     Opened,
-    /// The peer has shown the chain's latest head, which may still pass an unproven one.
+    /// The peer has shown the chain's latest head, which may still pass an unverified one.
     HeadReceived,
     Verified,
     /// The peer is a removed replica. Its session is never verified.
@@ -67,33 +73,34 @@ enum SessionState {
 
 impl HeadReceiver {
     pub fn new(genesis: &Arc<Genesis>, region: RegionId, view: &RegionView, epoch: Epoch) -> Self {
-        let known = view.collect_known_heads();
-        let heads = view.foreign_heads.0.iter().zip(&known.0);
-        let origins = view.peers.iter().zip(heads).map(|(peer, (recorded, highest))| {
-            let mut chain = Chain::default();
-            if let Some(recorded_head) = &peer.recorded_head {
-                chain.push_verified(recorded_head);
-            }
-            recorded.iter().chain(highest).for_each(|it| chain.insert_relayed(it));
-            Origin {
-                epoch,
-                chain,
-                dependencies: Cut::new(view.peers.len()),
-                recorded_head: peer.recorded_head.clone(),
-                next_record_ms: 0,
-                session: SessionState::Opened,
-                next_known_head_ms: 0,
-                overstated: None,
-            }
-        });
+        let origins = genesis.region_ids().map(|origin| Origin::new(view, origin, epoch));
         Self {
             region,
             certificates: CertificateCache::new(genesis.clone()),
             origins: origins.collect(),
             recorded: view.foreign_heads.clone(),
+            committed: view.foreign_heads.clone(),
             next_fork_check_ms: 0,
             alarms: Alarms::new(genesis.clone(), region, view),
         }
+    }
+
+    pub fn handle_view(&mut self, view: &RegionView) {
+        self.committed.0.clone_from(&view.foreign_heads.0);
+    }
+
+    /// Forgets the heads and the alarm of `region` if `view` has approved a new epoch of it, and
+    /// returns whether it did.
+    pub fn start_approved_epoch(&mut self, view: &RegionView, region: RegionId) -> bool {
+        let origin = &mut self.origins[region.index()];
+        let is_new = origin.chain.epoch != view.administration.readmissions.get_epoch(region);
+        if is_new {
+            *origin = Origin::new(view, region, origin.epoch.wrapping_add(1));
+            // The state machine ignores the region's records that are still being proposed.
+            self.recorded = view.foreign_heads.clone();
+            self.alarms.resolve_alarm(region);
+        }
+        is_new
     }
 
     pub fn open_session(&mut self, region: RegionId, is_retired: bool) {
@@ -103,7 +110,7 @@ impl HeadReceiver {
         self.alarms.schedule_broadcast();
     }
 
-    /// Returns whether the session with `region` may carry parcels and routed messages.
+    /// Returns whether the session with `region` may carry channel batches and routed messages.
     pub fn is_session_verified(&self, region: RegionId) -> bool {
         self.origins[region.index()].session == SessionState::Verified
             && !self.alarms.is_stopped(region)
@@ -114,7 +121,9 @@ impl HeadReceiver {
         let latest = chain.get_latest();
         HeadCursor {
             epoch: *epoch,
-            verified_sizes: latest.map_or([0; 3], |it| get_tree_sizes(&it.head, self.region)),
+            verified_sizes: latest.map_or([chain.get_verified_height(), 0, 0], |certified| {
+                get_tree_sizes(&certified.head, self.region)
+            }),
             unverified_heights: chain.list_unverified_heights(),
         }
     }
@@ -142,7 +151,7 @@ impl HeadReceiver {
         self.certificates.insert_verified(certified);
     }
 
-    /// Returns the head if it extends the proven chain of `from`.
+    /// Returns the head if it extends the verified chain of `from`.
     pub fn handle_update(
         &mut self,
         view: &RegionView,
@@ -156,7 +165,7 @@ impl HeadReceiver {
         if origin.session == SessionState::Opened && epoch != origin.epoch {
             return None;
         }
-        if certified.head.region != from {
+        if certified.head.region != from || certified.head.get_epoch() != origin.chain.epoch {
             return None;
         }
         if !self.admit_head(&certified) {
@@ -179,7 +188,7 @@ impl HeadReceiver {
     }
 
     /// Raises an alarm if the update's head has retired keys, and its proofs show a fork from the
-    /// proven chain. Such a head never joins that chain.
+    /// verified chain. Such a head never joins that chain.
     fn check_retired_extension(&mut self, update: HeadUpdate) {
         let HeadUpdate { epoch, head: certified, base_height, proofs, .. } = update;
         if !self.certificates.has_retired_certificate(&certified) {
@@ -194,7 +203,7 @@ impl HeadReceiver {
         }
     }
 
-    /// Returns whether the update's head, which is above the proven chain, was appended to it.
+    /// Returns whether the update's head, which is above the verified chain, was appended to it.
     fn extend_chain(&mut self, view: &RegionView, update: HeadUpdate) -> bool {
         let HeadUpdate { head: certified, base_height, proofs, dependencies, .. } = update;
         let index = certified.head.region.index();
@@ -235,18 +244,22 @@ impl HeadReceiver {
         is_admitted
     }
 
-    /// Returns the anchor if it covers `transfer_count` transfers of the region's `stream`, after
-    /// recording a new one if necessary.
+    /// Returns the recorded head if it covers `transfer_count` transfers of the region's `stream`,
+    /// after recording a new one if necessary.
     pub fn acquire_recorded_head(
         &mut self,
         now: Now,
         (region, stream): (RegionId, Stream),
-        transfer_count: u64,
+        (channel_batch_count, transfer_count): (u64, u64),
         outputs: &mut Outputs,
     ) -> Option<Arc<CertifiedHead>> {
         let own_index = self.region.index();
         let is_covering = |certified: &&Arc<CertifiedHead>| {
-            certified.head.channels[own_index].get_count(stream) >= transfer_count
+            // A source that is restored to a head whose tree lacks a channel batch could cancel its
+            // holds.
+            let side = &certified.head.channels[own_index];
+            side.get_count(stream) >= transfer_count
+                && side.get_tree(stream).size >= channel_batch_count
         };
         let origin = &self.origins[region.index()];
         if let Some(recorded_head) = origin.recorded_head.as_ref().filter(is_covering) {
@@ -277,9 +290,41 @@ impl HeadReceiver {
         Ok(())
     }
 
+    /// Proposes, once, each later epoch that the recorded heads of a majority have approved.
+    pub fn poll_adoptions(&mut self, view: &RegionView, outputs: &mut Outputs) {
+        if view.administration.protocol_version < ProtocolVersion::V2 {
+            return;
+        }
+        let region_count = self.origins.len();
+        for (region, origin) in (0..).map(RegionId).zip(&mut self.origins) {
+            let approvals = || {
+                let heads =
+                    self.recorded.iter().filter(move |certified| certified.head.region != region);
+                heads.filter_map(move |head| Some((*head.head.find_epoch_start(region)?, head)))
+            };
+            let known_epoch = origin.chain.epoch.max(origin.adopted_epoch);
+            for (start, _) in approvals().filter(|approval| approval.0.epoch > known_epoch) {
+                let heads = Vec::from_iter(
+                    approvals()
+                        .filter(|approval| approval.0 == start)
+                        .map(|approval| approval.1.clone()),
+                );
+                if region != self.region && is_approval_majority(heads.len(), region_count) {
+                    origin.adopted_epoch = start.epoch;
+                    outputs.propose_control(Control::AdoptReadmission(
+                        Adoption { start, heads }.into(),
+                    ));
+                    break;
+                }
+            }
+        }
+    }
+
     /// Raises the alarms that are due, and proposes the heads whose record interval has passed.
     pub fn poll_records(&mut self, now: Now, outputs: &mut Outputs) {
-        for (certified, due_ms) in self.origins.iter_mut().filter_map(|it| it.overstated.as_mut()) {
+        for (certified, due_ms) in
+            self.origins.iter_mut().filter_map(|origin| origin.overstated.as_mut())
+        {
             let due_ms = *due_ms.get_or_insert(now.monotonic_ms() + OVERSTATEMENT_DELAY_MS);
             if now.monotonic_ms() >= due_ms && !self.alarms.is_stopped(certified.head.region) {
                 self.alarms.raise_invalid_head(certified.clone());
@@ -297,8 +342,12 @@ impl HeadReceiver {
     fn record_head(&mut self, now: Now, head: Arc<CertifiedHead>, outputs: &mut Outputs) {
         let index = head.head.region.index();
         let dependencies = self.origins[index].dependencies.iter();
-        let dependencies: Vec<_> =
-            dependencies.filter(|it| self.is_above_recorded(it)).cloned().collect();
+        // A proposed record has no effect if the approval of a readmission overtakes it.
+        let is_needed = |certified: &&Arc<CertifiedHead>| {
+            certified.head.region != head.head.region
+                && certified.head.height() > self.committed.get_height(certified.head.region)
+        };
+        let dependencies: Vec<_> = dependencies.filter(is_needed).cloned().collect();
         dependencies
             .iter()
             .chain([&head])
@@ -307,10 +356,6 @@ impl HeadReceiver {
         origin.recorded_head = Some(head.clone());
         origin.next_record_ms = now.monotonic_ms() + ACTIVE_RECORD_INTERVAL_MS;
         outputs.propose_control(Control::RecordHeads { head, dependencies });
-    }
-
-    fn is_above_recorded(&self, certified: &CertifiedHead) -> bool {
-        certified.head.height() > self.recorded.get_height(certified.head.region)
     }
 
     /// Returns whether the head is certified and valid. One that contradicts a known head raises
@@ -322,6 +367,10 @@ impl HeadReceiver {
             return false;
         }
         let region = certified.head.region;
+        if certified.head.get_epoch() > self.origins[region.index()].chain.epoch {
+            tracing::warn!(%region, "dropped a head of an epoch that is not approved");
+            return false;
+        }
         if !certified.head.is_valid(self.origins.len()) {
             self.alarms.raise_invalid_head(certified.clone());
             return false;
@@ -378,12 +427,12 @@ impl HeadReceiver {
                 let peer = &view.peers[index];
                 (peer.sent_count, peer.decided_count, &view.channels[index].flows)
             } else {
-                let other = cut.get_head(region).map_or(&empty, |it| &it.channels[index]);
+                let other = cut.get_head(region).map_or(&empty, |head| &head.channels[index]);
                 (other.sent_count, other.decided_count, &other.flows)
             };
             let has_counts =
                 side.decided_count <= sent_count && side.resolved_count <= decided_count;
-            let has_amounts = are_flows_supplied(&side.flows, flows);
+            let has_amounts = are_flows_supplied(side, flows);
             // Of two other regions, either may be the one with the wrong totals.
             if has_counts && !has_amounts && region == self.region {
                 self.origins[index].overstated.get_or_insert_with(|| (certified.clone(), None));
@@ -394,7 +443,28 @@ impl HeadReceiver {
 }
 
 impl Origin {
-    /// Makes the sender start again from the proven chain, unless `failed_epoch` has already ended.
+    fn new(view: &RegionView, region: RegionId, epoch: Epoch) -> Self {
+        let (mut chain, recorded_head) =
+            (Chain::new(view, region), view.peers[region.index()].recorded_head.clone());
+        recorded_head.iter().for_each(|recorded_head| chain.push_verified(recorded_head));
+        for cut in [&view.foreign_heads, &view.collect_known_heads()] {
+            cut.0[region.index()].iter().for_each(|certified| chain.insert_relayed(certified));
+        }
+        Self {
+            epoch,
+            chain,
+            dependencies: Cut::new(view.peers.len()),
+            recorded_head,
+            next_record_ms: 0,
+            session: SessionState::Opened,
+            next_known_head_ms: 0,
+            adopted_epoch: 0,
+            overstated: None,
+        }
+    }
+
+    /// Makes the sender start again from the verified chain, unless `failed_epoch` has already
+    /// ended.
     fn restart_sender(&mut self, failed_epoch: Epoch) {
         if failed_epoch == self.epoch {
             self.epoch = failed_epoch.wrapping_add(1);

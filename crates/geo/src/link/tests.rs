@@ -1,3 +1,5 @@
+use std::collections::VecDeque;
+
 use super::*;
 
 const STEP_MS: u64 = 10;
@@ -42,7 +44,7 @@ impl Trace {
         trace
     }
 
-    /// Makes the link autonomous by latency, since these traces record no anchor.
+    /// Makes the link autonomous by latency, since these traces record no recorded head.
     fn degrade_link(&mut self) {
         self.run_until_mode(LinkMode::Autonomous, |_| Some(700));
     }

@@ -1,14 +1,15 @@
-//! Receives one stream from one peer, and proposes its parcels in order.
+//! Receives one stream from one peer, and proposes its channel batches in order.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use zledger_merkle::{hash_leaf, narrow_range_proof, verify_range};
+use zledger_merkle::{narrow_range_proof, verify_range};
+use zledger_types::view::{PeerView, RegionView};
 use zledger_types::{
     Alarm, AlarmKind, AlarmProof, CertifiedHead, ChannelBatch, ChannelBatchProof, Command, Hash,
-    MAX_CHANNEL_BATCH_SIZE, Now, PeerView, RegionId, RegionView, Stream, TreeHead,
+    MAX_CHANNEL_BATCH_SIZE, Now, RegionId, Stream, TreeHead, hash_stream_item,
 };
 
 use super::credit::Credit;
@@ -21,9 +22,10 @@ use crate::{GatewayOutput, GatewayStore};
 
 /// Bounds the transfers that are proposed and not yet applied.
 const MAX_PROPOSED_TRANSFERS: u64 = 128 * MAX_CHANNEL_BATCH_SIZE as u64;
-/// Bounds the same in parcels, which hold few transfers if they were sealed in real time.
+/// Bounds the same in channel batches, which hold few transfers if they were closed in real time.
 const MAX_PROPOSED_CHANNEL_BATCHES: u64 = 4096;
-/// The largest range that is accepted. The last parcel of a range may exceed the profile's size.
+/// The largest range that is accepted. The last channel batch of a range may exceed the profile's
+/// size.
 const MAX_RANGE_BYTES: u64 = 1 << 20;
 /// About 2 minutes of heads under load, for ranges that a slow link delays behind their heads.
 const MAX_HEAD_COUNT: usize = 8192;
@@ -34,7 +36,7 @@ pub(crate) struct StreamReceiver {
     peer: RegionId,
     stream: Stream,
     epoch: Epoch,
-    /// Proven heads, by the size of the stream's tree.
+    /// Verified heads, by the size of the stream's tree.
     heads: BTreeMap<u64, Arc<CertifiedHead>>,
     /// Unverified ranges without gaps, up to `received_count`. Each has its head if that was known
     /// on arrival.
@@ -42,16 +44,16 @@ pub(crate) struct StreamReceiver {
     queued_bytes: u64,
     credit: Credit,
     received_count: u64,
-    /// The range that contains parcel `proposed_count`.
+    /// The range that contains channel batch `proposed_count`.
     verified: Option<VerifiedRange>,
     proposed_count: u64,
-    /// The sequence number with which parcel `proposed_count` must start.
+    /// The sequence number with which channel batch `proposed_count` must start.
     next_sequence: u64,
-    /// Of the proposed parcels.
+    /// Of the proposed channel batches.
     totals: StreamTotals,
 }
 
-/// Parcels that a proven head commits to.
+/// Channel batches that a verified head commits to.
 struct VerifiedRange {
     head: Arc<CertifiedHead>,
     first_index: u64,
@@ -68,7 +70,7 @@ impl StreamReceiver {
     ) -> Self {
         let totals = StreamTotals::new(peer, stream, &view.channels[peer.index()]);
         let view = &view.peers[peer.index()];
-        let (parcel_count, next_sequence) = get_applied_counts(view, stream);
+        let (channel_batch_count, next_sequence) = get_applied_counts(view, stream);
         let mut receiver = Self {
             region,
             peer,
@@ -78,9 +80,9 @@ impl StreamReceiver {
             queue: VecDeque::new(),
             queued_bytes: 0,
             credit: Credit::default(),
-            received_count: parcel_count,
+            received_count: channel_batch_count,
             verified: None,
-            proposed_count: parcel_count,
+            proposed_count: channel_batch_count,
             next_sequence,
             totals,
         };
@@ -111,7 +113,8 @@ impl StreamReceiver {
         }
     }
 
-    /// Returns the number of parcels in the newest proven head, and of those that were proposed.
+    /// Returns the number of channel batches in the newest verified head, and of those that were
+    /// proposed.
     pub fn get_progress(&self) -> (u64, u64) {
         (self.heads.last_key_value().map_or(0, |(size, _)| *size), self.proposed_count)
     }
@@ -143,17 +146,19 @@ impl StreamReceiver {
         }
     }
 
-    /// Proposes parcels up to sequence number `max_sequence`, while few enough are waiting to be
-    /// applied. It checks every condition of the state machine, which therefore ignores none.
+    /// Proposes channel batches up to sequence number `max_sequence`, while few enough are waiting
+    /// to be applied. It checks every condition of the state machine, which therefore ignores none.
     pub fn poll_deliveries(
         &mut self,
         now: Now,
-        view: &PeerView,
+        view: &RegionView,
         max_sequence: u64,
         store: &impl GatewayStore,
         heads: &mut HeadReceiver,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
+        let masks = &view.channels[self.peer.index()].cancellations.masks;
+        let view = &view.peers[self.peer.index()];
         let is_starved = self.queue.is_empty() && self.get_progress().0 > self.received_count;
         self.credit.advance(now, is_starved);
         let (applied_channel_batches, applied_transfers) = get_applied_counts(view, self.stream);
@@ -173,17 +178,19 @@ impl StreamReceiver {
             if end_sequence > max_sequence {
                 break;
             }
-            let Some(recorded_head) = heads.acquire_recorded_head(now, key, end_sequence, outputs)
-            else {
+            let counts = (self.proposed_count + 1, end_sequence);
+            let Some(recorded_head) = heads.acquire_recorded_head(now, key, counts, outputs) else {
                 break;
             };
             match self.totals.add_channel_batch(&channel_batch, store) {
                 // Only a deposed leader finds a hold that it has not resolved discarded.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => break,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                 result => result?,
             }
             let summary = &recorded_head.head.channels[self.region.index()];
-            if !self.totals.matches_summary(summary, end_sequence) {
+            let ignores_mask = matches!(&channel_batch, ChannelBatch::Outcomes(outcomes) if masks.list_refused_offsets(outcomes).is_none());
+            if ignores_mask || !self.totals.matches_summary(summary, end_sequence) {
                 heads.alarms.raise_invalid_head(recorded_head);
                 break;
             }
@@ -200,7 +207,7 @@ impl StreamReceiver {
         Ok(())
     }
 
-    /// Returns parcel `proposed_count`, after verifying the next range if necessary.
+    /// Returns channel batch `proposed_count`, after verifying the next range if necessary.
     fn decode_next_channel_batch(&mut self) -> Option<Result<ChannelBatch, Alarm>> {
         let index = self.proposed_count;
         self.verified
@@ -240,8 +247,8 @@ impl StreamReceiver {
         Some(VerifiedRange { head, first_index, channel_batches: channel_batches?, proof })
     }
 
-    /// Returns the evidence against parcel `proposed_count`. It includes the previous parcel if
-    /// `range` does, which proves a gap or an overlap between the two.
+    /// Returns the evidence against channel batch `proposed_count`. It includes the previous
+    /// channel batch if `range` does, which proves a gap or an overlap between the two.
     fn create_alarm(&self, range: &VerifiedRange) -> Alarm {
         let VerifiedRange { head, first_index, channel_batches, proof } = range;
         let indexes =
@@ -269,10 +276,11 @@ impl StreamReceiver {
 }
 
 fn hash_channel_batches(channel_batches: &[Bytes]) -> Vec<Hash> {
-    channel_batches.iter().map(|channel_batch| hash_leaf(channel_batch)).collect()
+    channel_batches.iter().map(|channel_batch| hash_stream_item(channel_batch)).collect()
 }
 
-/// Returns the number of the stream's parcels that were applied, and of the transfers in them.
+/// Returns the number of the stream's channel batches that were applied, and of the transfers in
+/// them.
 fn get_applied_counts(view: &PeerView, stream: Stream) -> (u64, u64) {
     match stream {
         Stream::Holds => (view.delivered_hold_batches, view.decided_count),

@@ -48,7 +48,8 @@ fn send_altered_head(cluster: &mut Cluster, alter_head: impl FnOnce(&mut Head)) 
     region.gateway.handle_head(cut);
 }
 
-/// Runs until the faulty region has a block after its last seal, which `send_altered_head` claims.
+/// Runs until the faulty region has a block after its last signing point, which `send_altered_head`
+/// claims.
 fn start_with_block_after_signing_point() -> (Cluster, u64) {
     let mut cluster = Cluster::start();
     cluster.run_until(2000, |cluster| {
@@ -76,17 +77,17 @@ fn deliver_two_forks(cluster: &mut Cluster, first_ms: u64, second_ms: u64) {
     rewrite_history(cluster, |cluster| {
         cluster.network.isolate_region(1);
         submit_transfers(cluster, 0, 3);
-        cluster.run_until(1000, |it| it.regions[0].view.peers[FAULTY].decided_count == 3);
+        cluster.run_until(1000, |cluster| cluster.regions[0].view.peers[FAULTY].decided_count == 3);
         cluster.run_for(first_ms);
         cluster.network.isolate_region(0);
     });
     submit_transfers(cluster, 1, 2);
-    cluster.run_until(8000, |it| it.regions[1].view.peers[FAULTY].decided_count == 2);
+    cluster.run_until(8000, |cluster| cluster.regions[1].view.peers[FAULTY].decided_count == 2);
     cluster.run_for(second_ms);
     assert!((0..3).all(|region| get_alarm_kind(cluster, region).is_none()));
 }
 
-/// Edits the faulty region's two hold parcels for region 0, when only the first was delivered.
+/// Edits the faulty region's two hold batches for region 0, when only the first was delivered.
 fn edit_channel_batches(edit: ChannelBatchEdit) -> Cluster {
     let mut cluster = Cluster::start();
     submit_transfers(&mut cluster, 0, 2);
@@ -191,11 +192,12 @@ fn checkpoints_exclude_a_region_whose_forks_were_both_consumed() {
     let kind = get_alarm_kind(&cluster, 0).unwrap();
     check_alarm(&mut cluster, 0, kind);
     let checkpoint = cluster.regions[1].view.global.latest_checkpoint.clone().unwrap();
-    let balances = checkpoint.cut.reconcile().unwrap();
-    assert_eq!(balances.excluded_regions, [RegionId(FAULTY as u8)]);
+    let reconciliation = checkpoint.cut.reconcile().unwrap();
+    assert_eq!(reconciliation.excluded_regions, [RegionId(FAULTY as u8)]);
     let heads = checkpoint.cut.iter().take(2);
-    let available: u64 = heads.flat_map(|it| it.head.totals.values()).map(|it| it.available).sum();
-    let totals = balances.totals.values().next().unwrap();
+    let available: u64 =
+        heads.flat_map(|head| head.head.totals.values()).map(|totals| totals.available).sum();
+    let totals = reconciliation.totals.values().next().unwrap();
     assert_eq!((totals.issued, totals.available), (available.into(), available.into()));
 }
 
@@ -224,10 +226,13 @@ fn checkpoints_resume_after_each_fork_committed_some() {
         cluster.run_for(5000);
         cluster.allow_divergent_checkpoints();
         let durations_ms = [0, 1500, 4000, 8000, 30_000];
-        let [first_ms, second_ms] = [seed, seed / 5].map(|it| durations_ms[it as usize % 5]);
+        let [first_ms, second_ms] =
+            [seed, seed / 5].map(|choice| durations_ms[choice as usize % 5]);
         deliver_two_forks(&mut cluster, first_ms, second_ms);
         cluster.network.heal_links();
-        cluster.run_until(5000, |it| (0..3).all(|region| get_alarm_kind(it, region).is_some()));
+        cluster.run_until(5000, |cluster| {
+            (0..3).all(|region| get_alarm_kind(cluster, region).is_some())
+        });
         for _ in 0..seed % 4 {
             cluster.run_for(700);
             cluster.change_leader(seed as usize / 4 % 2);
@@ -277,7 +282,7 @@ fn rewritten_stream_raises_a_fork_alarm() {
 }
 
 #[test]
-fn parcel_that_the_state_machine_would_ignore_raises_an_alarm() {
+fn channel_batch_that_the_state_machine_would_ignore_raises_an_alarm() {
     let edits: [ChannelBatchEdit; 3] = [
         |channel_batches| {
             channel_batches[1].transfers[1].credit_account =
@@ -316,7 +321,7 @@ fn holds_whose_amounts_differ_from_the_head_are_refused() {
             channel_batches[1]
                 .transfers
                 .iter_mut()
-                .for_each(|it| it.amount = Amount::new(1).unwrap())
+                .for_each(|transfer| transfer.amount = Amount::new(1).unwrap())
         },
         |channel_batches| channel_batches[1].transfers[1].currency = "EUR".parse().unwrap(),
     ];

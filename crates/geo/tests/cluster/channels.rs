@@ -161,10 +161,28 @@ fn paused_receiver_bounds_its_proposals_and_the_sender() {
         cluster.regions[1].pending.commands.iter().map(Command::get_weight).sum();
     assert!((32_768..33_024).contains(&proposed_count), "{proposed_count}");
     let sent_mebibytes = cluster.network.sent_byte_count >> 20;
-    // The proposed holds have 5 MiB, and earn at most as much credit.
-    assert!((7..14).contains(&sent_mebibytes), "{sent_mebibytes}");
+    // The first window has 4 MiB. The proposed holds have 5 MiB, and earn at most as much credit.
+    assert!((9..16).contains(&sent_mebibytes), "{sent_mebibytes}");
     cluster.regions[1].is_drain_paused = false;
     cluster.drain_and_check(2000);
+}
+
+#[test]
+fn drain_rate_limits_the_holds_that_all_links_send_together() {
+    let mut cluster = Cluster::start();
+    cluster.regions[0].gateway.set_drain_rate(20_000);
+    for destination in [1, 2] {
+        (0..50_000).for_each(|_| cluster.submit_transfer(0, destination));
+    }
+    cluster.run_for(3000);
+    assert!(cluster.regions[0].gateway.get_drain_demand().is_send_limited);
+    let decided_counts = [1, 2].map(|region| cluster.regions[region].view.peers[0].decided_count);
+    assert!(
+        decided_counts.iter().all(|decided_count| (25_000..45_000).contains(decided_count)),
+        "{decided_counts:?}"
+    );
+    cluster.drain_and_check(4000);
+    assert!(!cluster.regions[0].gateway.get_drain_demand().is_send_limited);
 }
 
 #[test]
@@ -190,7 +208,7 @@ fn backlog_starts_without_a_burst_and_accelerates_to_the_receivers_rate() {
 }
 
 #[test]
-fn damaged_messages_cause_no_panic_and_move_no_money() {
+fn corrupted_messages_cause_no_panic_and_move_no_money() {
     let mut cluster = Cluster::start();
     cluster.network.cut_links(|low, high| (low, high) == (0, 2));
     cluster.run_for(4000);
@@ -234,7 +252,7 @@ fn alternating_statuses_cause_paced_retransmissions() {
             region.gateway.handle_message(now, RegionId(1), payload.clone());
             let outputs = region.poll_output(now).into_iter();
             // Heads are the only large messages of an idle region.
-            outputs.filter(|it| matches!(it, GatewayOutput::Send(.., it) if it.len() > 200)).count()
+            outputs.filter(|output| matches!(output, GatewayOutput::Send(.., output) if output.len() > 200)).count()
         };
         messages.iter().cycle().take(100 * messages.len()).map(count_replies).sum::<usize>()
     };

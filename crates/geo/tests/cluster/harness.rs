@@ -139,6 +139,8 @@ impl Cluster {
                     GatewayOutput::Routed { from, payload } => {
                         self.routed.push((from.index(), index, payload));
                     }
+                    // This network has no detours. The simulator's has.
+                    GatewayOutput::SetDetour(..) | GatewayOutput::DiscardDeliveries(_) => {}
                     GatewayOutput::Propose(_) => unreachable!("the region takes its proposals"),
                 }
             }

@@ -30,6 +30,40 @@ fn payload_is_relayed_around_a_cut_link() {
 }
 
 #[test]
+fn confidential_payload_is_never_shown_to_a_relay() {
+    check_confidential_payload(start_with_cut_link());
+}
+
+#[test]
+fn confidential_payload_is_not_routed_where_the_detour_is_off() {
+    let mut cluster = start_with_cut_link();
+    cluster.regions[0].config.disabled_detours.insert(RegionId(2));
+    cluster.change_leader(0);
+    cluster.run_for(2500);
+    check_confidential_payload(cluster);
+}
+
+fn check_confidential_payload(mut cluster: Cluster) {
+    cluster.network.capture = Some(Vec::new());
+    let secret = Bytes::from_static(b"an event of a transfer");
+    for (region, payload) in [(1, PAYLOAD), (2, secret.clone())] {
+        cluster.regions[0].gateway.send_confidential(
+            RegionId(region),
+            PriorityClass::Control,
+            payload,
+        );
+    }
+    cluster.run_for(300);
+    assert_eq!(cluster.routed, [(0, 1, PAYLOAD)]);
+    let messages = cluster.network.capture.take().unwrap();
+    assert!(
+        !messages
+            .iter()
+            .any(|(.., bytes)| bytes.windows(secret.len()).any(|window| window == secret))
+    );
+}
+
+#[test]
 fn payload_above_the_limit_is_dropped() {
     let mut cluster = start_with_cut_link();
     for length in [MAX_ROUTED_BYTES + 1, MAX_ROUTED_BYTES] {

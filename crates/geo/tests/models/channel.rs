@@ -1,7 +1,8 @@
 //! One direction of a channel: holds to the destination, and outcomes back to the source.
 //!
-//! A parcel has one transfer. The destination may credit or refuse each delivery, so a second
-//! decision could differ from the first. Link modes only delay sending, which every schedule covers.
+//! A channel batch has one transfer. The destination may credit or refuse each delivery, so a
+//! second decision could differ from the first. Link modes only delay sending, which every schedule
+//! covers.
 
 use std::collections::VecDeque;
 
@@ -140,15 +141,16 @@ impl Channel {
                 if stream == HOLDS && self.variant == Variant::UncommittedOutcome {
                     let outbox = &mut streams[OUTCOMES].outbox;
                     outbox.extend(
-                        channel_batch.filter(|it| usize::from(it.sequence) == outbox.len()),
+                        channel_batch.filter(|batch| usize::from(batch.sequence) == outbox.len()),
                     );
                 }
             }
             Action::ReceiveStatus(stream) => {
                 let Stream { status, sender, receiver, .. } = &mut streams[stream];
                 let cursor = status.take().unwrap_or(*receiver);
-                let position = sender.filter(|(it, _)| it.epoch == cursor.epoch);
-                let next_index = position.map_or(0, |(it, _)| it.next_index).max(cursor.next_index);
+                let position = sender.filter(|(cursor_sent, _)| cursor_sent.epoch == cursor.epoch);
+                let next_index =
+                    position.map_or(0, |(sent, _)| sent.next_index).max(cursor.next_index);
                 *sender = Some((Cursor { next_index, ..cursor }, cursor.next_index));
             }
             Action::Commit(stream) => {
@@ -186,7 +188,7 @@ impl Channel {
         Some(())
     }
 
-    /// Returns the parcel that was proposed, if any.
+    /// Returns the channel batch that was proposed, if any.
     fn receive_range(
         &self,
         stream: &mut Stream,
@@ -199,8 +201,10 @@ impl Channel {
             receiver.epoch.1 += 1;
         }
         let channel_batch = channel_batch.filter(|_| position.next_index == receiver.next_index);
-        let channel_batch = channel_batch
-            .map(|it| ChannelBatch { is_credited: decision.unwrap_or(it.is_credited), ..it });
+        let channel_batch = channel_batch.map(|batch| ChannelBatch {
+            is_credited: decision.unwrap_or(batch.is_credited),
+            ..batch
+        });
         receiver.next_index += u8::from(channel_batch.is_some());
         stream.proposed.extend(channel_batch);
         Some(channel_batch)
@@ -279,7 +283,7 @@ impl Model for Channel {
             Property::always(EXACTLY_ONCE, |_, state: &State| {
                 let [decisions, endings] = state.streams.each_ref().map(|stream| &stream.applied);
                 let is_ordered = |channel_batches: &[ChannelBatch]| {
-                    channel_batches.iter().zip(0..).all(|(it, n)| it.sequence == n)
+                    channel_batches.iter().zip(0..).all(|(batch, n)| batch.sequence == n)
                 };
                 is_ordered(decisions)
                     && is_ordered(endings)
@@ -293,7 +297,9 @@ impl Model for Channel {
             Property::sometimes("a release and a refund after a restart", |_, state: &State| {
                 let Stream { applied, receiver, .. } = &state.streams[OUTCOMES];
                 receiver.epoch.1 > 0
-                    && applied.windows(2).any(|it| it[0].is_credited != it[1].is_credited)
+                    && applied
+                        .windows(2)
+                        .any(|window| window[0].is_credited != window[1].is_credited)
             }),
         ]
     }

@@ -1,13 +1,14 @@
 //! The text of cursors.
 //!
 //! A cursor has no secret and grants no access: the credential and the path select the data. Its
-//! checksum makes a damaged cursor, or one of another ledger, region or bank, an explicit error
+//! checksum makes a corrupted cursor, or one of another ledger, region or bank, an explicit error
 //! instead of a silent gap.
 
 use std::fmt::Write;
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use zledger_types::{AccountEntry, BankId, Genesis, RegionId, StatementCursor, encoding::Format};
+use zledger_types::service::{AccountEntry, ListQuery, StatementCursor};
+use zledger_types::{BankId, Genesis, Position, RegionId, encoding::Format};
 
 use crate::error::{Error, Result};
 
@@ -95,4 +96,30 @@ pub(crate) fn decode_statement_cursor(genesis: &Genesis, text: &str) -> Result<S
         let detail = "expected the next_cursor of a statement of this ledger";
         Error::for_invalid_field("cursor", text, detail)
     })
+}
+
+/// The cursors of one listing: a position, and a checksum of it and of the listing's filters.
+pub(crate) struct ListCursors<'a> {
+    pub genesis: &'a Genesis,
+    pub region: RegionId,
+    pub query: &'a ListQuery,
+}
+
+impl ListCursors<'_> {
+    pub fn encode(&self, Position { height, index }: Position) -> String {
+        let data = serde_json::to_vec(&(self.region, self.query, height, index));
+        let checksum = compute_checksum(self.genesis, &data.expect("a query is serializable"));
+        format!("{height:x}-{index:x}-{:08x}", u32::from_be_bytes(checksum))
+    }
+
+    pub fn decode(&self, text: &str) -> Result<Position> {
+        let mut numbers = text.split('-').map_while(|part| u64::from_str_radix(part, 16).ok());
+        let pair = numbers.next().zip(numbers.next());
+        let position = pair.map(|(height, index)| Position { height, index: index as u32 });
+        position.filter(|&position| self.encode(position) == text).ok_or_else(|| {
+            let detail =
+                "expected the next_cursor of a listing of this region with the same filters";
+            Error::for_invalid_field("cursor", text, detail)
+        })
+    }
 }

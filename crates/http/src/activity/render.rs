@@ -1,8 +1,8 @@
 //! Converts entries to the documents of feeds and statements.
 
 use zledger_api as api;
-use zledger_iso20022::convert_payment;
-use zledger_types::{
+use zledger_iso20022::{convert_payment, convert_return};
+use zledger_types::service::{
     AccountEntry, Direction, EntryKind, StatementCursor, StatementEntry, StatementPage,
     StatementSection,
 };
@@ -30,12 +30,9 @@ impl Renderer {
             counterparty: entry.counterparty.map(|id| self.render_account_id(id)),
             amount: render_amount(&entry),
             currency: entry.money.map(|(_, currency)| currency.code().into()),
-            iso20022: entry
-                .reference
-                .as_ref()
-                .and_then(|it| it.get_payment(entry.id))
-                .map(convert_payment),
-            reference: entry.reference.map(|reference| reference.get_text().into()),
+            iso20022: convert_payment(entry.id, entry.reference.as_deref()),
+            return_of: convert_return(entry.reference.as_deref()),
+            reference: entry.reference.and_then(|reference| reference.get_text().map(Into::into)),
             reason: entry.reason.map(convert_reason),
         })
     }
@@ -81,12 +78,9 @@ impl Renderer {
             counterparty: entry.counterparty.map(|id| self.render_account_id(id)),
             amount: currency.format_amount(amount).into(),
             balance: currency.format_amount(balance).into(),
-            iso20022: entry
-                .reference
-                .as_ref()
-                .and_then(|it| it.get_payment(entry.id))
-                .map(convert_payment),
-            reference: entry.reference.map(|reference| reference.get_text().into()),
+            iso20022: convert_payment(entry.id, entry.reference.as_deref()),
+            return_of: convert_return(entry.reference.as_deref()),
+            reference: entry.reference.and_then(|reference| reference.get_text().map(Into::into)),
             reason: entry.reason.map(convert_reason),
         }
     }
@@ -100,12 +94,9 @@ impl Renderer {
             id: entry.id.into(),
             counterparty: self.render_account_id(payee),
             amount,
-            iso20022: entry
-                .reference
-                .as_ref()
-                .and_then(|it| it.get_payment(entry.id))
-                .map(convert_payment),
-            reference: entry.reference.map(|reference| reference.get_text().into()),
+            iso20022: convert_payment(entry.id, entry.reference.as_deref()),
+            return_of: convert_return(entry.reference.as_deref()),
+            reference: entry.reference.and_then(|reference| reference.get_text().map(Into::into)),
         }
     }
 }
@@ -115,7 +106,7 @@ fn render_amount(entry: &AccountEntry) -> Option<api::Amount> {
 }
 
 /// Returns `None` before the end of the statement.
-fn render_totals(cursor: &StatementCursor) -> Option<api::StatementTotals> {
+pub(crate) fn render_totals(cursor: &StatementCursor) -> Option<api::StatementTotals> {
     (cursor.section == StatementSection::End).then(|| api::StatementTotals {
         credits: render_tally(cursor.currency, cursor.credits),
         debits: render_tally(cursor.currency, cursor.debits),

@@ -2,9 +2,11 @@
 
 mod documents;
 mod limits;
+mod lookups;
 mod replies;
 mod retries;
 mod roles;
+mod runtimes;
 mod slow_link;
 mod support;
 mod validation;

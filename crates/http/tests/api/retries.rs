@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use zledger_client::{Error, api::ProblemCode};
-use zledger_types::{BankId, ServiceError};
+use zledger_types::BankId;
+use zledger_types::service::ServiceError;
 
 use crate::support::{Cluster, build_transfer};
 
@@ -114,4 +115,24 @@ async fn client_waits_for_retry_after() {
     client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap();
     assert!(start_time.elapsed() >= Duration::from_secs(1));
     assert_eq!(cluster.lock_state("sg").submissions, [0, 0]);
+}
+
+#[tokio::test]
+async fn client_leaves_a_silent_leader_only_once_another_replica_leads() {
+    let cluster = Cluster::start();
+    let mut config = cluster.create_client_config("bank-1");
+    // No ping times out in this test.
+    (config.liveness_timeout, config.timeout) = (Duration::from_secs(600), Duration::from_secs(30));
+    let client = zledger_client::Client::new(&config).unwrap();
+    let send = async || client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap();
+    send().await;
+    let _pause = cluster.pause_replica("sg", 0);
+    let elect_leader = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        let mut state = cluster.lock_state("sg");
+        assert_eq!(state.submissions, [0]);
+        state.leader = Some(2);
+    };
+    tokio::join!(send(), elect_leader);
+    assert_eq!(cluster.lock_state("sg").submissions, [0, 2]);
 }

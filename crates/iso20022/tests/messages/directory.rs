@@ -1,5 +1,6 @@
 //! The rules of the directory on which routing depends.
 
+use zledger_state::rules::change_directory;
 use zledger_types::DirectoryChange::{
     AddBank, AddIdentifier, RemoveIdentifier, SetSettlementAccount,
 };
@@ -20,7 +21,7 @@ fn an_invalid_change_leaves_the_directory_unchanged() {
         RemoveIdentifier(BankId(2), "AAAASGSG".parse().unwrap()),
         SetSettlementAccount(genesis.parse_account_id("fra:1:1").unwrap(), euro),
     ] {
-        assert!(directory.apply(&genesis, &change).is_err(), "{change:?}");
+        assert!(change_directory(&mut directory, &genesis, &change).is_err(), "{change:?}");
         assert_eq!(directory, original);
     }
 }

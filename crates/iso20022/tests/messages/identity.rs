@@ -24,7 +24,7 @@ fn a_placeholder_is_no_id() {
             replace_uetr(&format_transaction(), &format!("<TxId>{placeholder}</TxId>"));
         let message = format_message(&[transaction.clone(), transaction]);
         let payments =
-            [message.replace("M-1", "M-2"), message].map(|it| parse_payments(it).unwrap());
+            [message.replace("M-1", "M-2"), message].map(|text| parse_payments(text).unwrap());
         let ids = payments.into_iter().flatten().map(|payment| payment.instruction.unwrap().id);
         assert_eq!(HashSet::<_>::from_iter(ids).len(), 4, "{placeholder}");
     }
@@ -35,7 +35,8 @@ fn a_repeated_id_in_one_message_is_a_duplicate() {
     for first in [format_transaction(), replace_uetr(&format_transaction(), "<TxId>T-1</TxId>")] {
         let message = format_message(&[first.clone(), first.replace("I-1", "I-2"), first]);
         let payments = parse_payments(message).unwrap().into_iter();
-        let codes = payments.map(|it| it.instruction.err().map(|reason| reason.code.as_str()));
+        let codes =
+            payments.map(|payment| payment.instruction.err().map(|reason| reason.code.as_str()));
         assert_eq!(Vec::from_iter(codes), [None, Some("AM05"), Some("AM05")]);
     }
 }
@@ -50,7 +51,7 @@ fn instruction_id_tells_payments_without_any_other_id_apart() {
 }
 
 #[test]
-fn a_possible_duplicate_is_paid_only_under_its_own_id() {
+fn a_possible_duplicate_is_paid_only_under_its_uetr() {
     let (ledger, with_uetr) = (Ledger::new(), edit_message(&[]));
     let [without_id, with_placeholder, with_transaction_id] =
         ["", "<TxId>NOTPROVIDED</TxId>", "<TxId>T-1</TxId>"]
@@ -60,7 +61,7 @@ fn a_possible_duplicate_is_paid_only_under_its_own_id() {
     {
         let messages = [&with_uetr, &with_transaction_id, &without_id, &with_placeholder];
         let routes = messages.map(|message| ledger.route_message(&add_header(message, flag)));
-        assert_eq!(routes, [DEFAULT_ROUTE, DEFAULT_ROUTE, "AM05", "AM05"], "{flag}");
+        assert_eq!(routes, [DEFAULT_ROUTE, "AM05", "AM05", "AM05"], "{flag}");
         let in_group = without_id.replace("</GrpHdr>", &format!("{flag}</GrpHdr>"));
         assert_eq!(ledger.route_message(&in_group), "AM05");
         let original = ledger.create_transfer(&parse_instruction(&without_id).unwrap());
@@ -72,5 +73,31 @@ fn a_possible_duplicate_is_paid_only_under_its_own_id() {
     for code in ["COPY", "CODU"] {
         let copy = add_header(&with_uetr, &format!("<CpyDplct>{code}</CpyDplct>"));
         assert_eq!(ledger.route_message(&copy), "AG03");
+    }
+}
+
+#[test]
+fn a_settled_attempt_answers_for_earlier_ones_that_were_lost() {
+    use zledger_types::service::{Status, TransferRecord};
+    use zledger_types::{Position, Reason};
+
+    let (ledger, message) = (Ledger::new(), edit_message(&[]));
+    let create_records = |instruction: &_, status| {
+        let (transfer, position) =
+            (ledger.create_transfer(instruction), Position { height: 1, index: 0 });
+        std::collections::HashMap::from([(
+            transfer.id,
+            TransferRecord { transfer, status, position, time_ms: 0 },
+        )])
+    };
+    let mut second = parse_instruction(&message).unwrap();
+    let records = create_records(&second, Status::Rejected(Reason::InsufficientFunds));
+    second.select_attempt(2, &records).unwrap();
+    assert_ne!(second.get_transfer_id(), second.id);
+    let records = create_records(&second, Status::Settled);
+    for number in 1..=3 {
+        let mut resend = parse_instruction(&message).unwrap();
+        resend.select_attempt(number, &records).unwrap();
+        assert_eq!(resend.get_transfer_id(), second.get_transfer_id());
     }
 }

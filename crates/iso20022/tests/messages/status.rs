@@ -5,7 +5,8 @@ use uuid::Uuid;
 use zledger_iso20022::{
     Body, PaymentStatus, ReportContext, ReportSummary, StatusQuery, StatusReport, parse_message,
 };
-use zledger_types::{BankId, Position, Reason, RegionId, Status, Transfer, TransferRecord};
+use zledger_types::service::{Status, TransferRecord};
+use zledger_types::{BankId, Position, Reason, RegionId, Transfer};
 
 use crate::support::{
     Ledger, UETR, edit_message, format_account, format_message, format_status, format_transaction,
@@ -25,10 +26,15 @@ fn parse_query(content: &str) -> StatusQuery {
 
 fn respond_to_query(content: &str, settled: &[Transfer]) -> String {
     let query = parse_query(content);
-    let matches = settled.iter().filter(|it| query.list_transfer_ids().any(|id| id == it.id));
+    let matches =
+        settled.iter().filter(|transfer| query.list_transfer_ids().any(|id| id == transfer.id));
     let position = Position { height: 1, index: 0 };
-    let create_record =
-        |it: &Transfer| TransferRecord { transfer: it.clone(), status: Status::Settled, position };
+    let create_record = |recorded: &Transfer| TransferRecord {
+        time_ms: 0,
+        transfer: recorded.clone(),
+        status: Status::Settled,
+        position,
+    };
     let records: Vec<_> = matches.map(create_record).collect();
     let records = Vec::from_iter(&records);
     format_status(&query.create_report(&records, BankId(1), &Ledger::new().genesis).status)
@@ -126,6 +132,7 @@ fn a_report_keeps_text_and_has_a_group_status() {
     let reason = parse_instruction(edit_message(&[("12.50", &"x ".repeat(200))])).unwrap_err();
     let transactions = [PaymentStatus::Settled, PaymentStatus::Rejected(reason.clone())];
     let report = StatusReport {
+        settlement_times: Default::default(),
         original: parse_message(edit_message(&[]).as_bytes()).unwrap().header,
         transactions: Ok(transactions.map(create_report).into()),
         receipts: Vec::new(),
@@ -186,14 +193,22 @@ fn a_report_is_proven_only_by_one_receipt_for_each_of_its_payments() {
     let transfer = ledger.create_transfer(&parse_instruction(edit_message(&[])).unwrap());
     let check_report = |message: &str, count| {
         let position = Position { height: 1, index: 0 };
-        let record =
-            TransferRecord { transfer: transfer.clone(), status: Status::Settled, position };
+        let record = TransferRecord {
+            time_ms: 0,
+            transfer: transfer.clone(),
+            status: Status::Settled,
+            position,
+        };
         let query = || parse_query(&format!("<OrgnlUETR>{UETR}</OrgnlUETR>"));
         let reports =
             (0..count).map(|_| query().create_report(&[&record], BankId(1), &ledger.genesis));
         let original = parse_message(edit_message(&[]).as_bytes()).unwrap().header;
-        let report =
-            StatusReport { original, transactions: Ok(reports.collect()), receipts: Vec::new() };
+        let report = StatusReport {
+            settlement_times: Default::default(),
+            original,
+            transactions: Ok(reports.collect()),
+            receipts: Vec::new(),
+        };
         let (id, time, region) = (Uuid::nil(), Timestamp::UNIX_EPOCH, RegionId(0));
         let bytes = report.encode(ReportContext { id, time, genesis: &ledger.genesis, region });
         ReportSummary::parse(&bytes)

@@ -70,7 +70,9 @@ fn a_payment_recorded_under_its_placeholder_is_not_paid_again() {
     let list_ids = |message: &str| {
         let mut payments = parse_payments(message).unwrap();
         adopt_placeholder_record(&mut payments, &original);
-        let ids = payments.into_iter().map(|it| it.instruction.map(|it| it.id));
+        let ids = payments
+            .into_iter()
+            .map(|payment| payment.instruction.map(|instruction| instruction.id));
         Vec::from_iter(ids.map(|id| id.map_err(|reason| reason.code.as_str())))
     };
     let fallback_id = parse_instruction(format_message(&[without_id])).unwrap().id;

@@ -1,12 +1,13 @@
 //! Finds the transfers of a release, whose event has only their sequence numbers.
 //!
-//! The outbox discards resolved parcels, so the transfers come from the blocks that held them.
-//! Holds are resolved in order, so one segment's holds serve many releases.
+//! The outbox discards resolved channel batches, so the transfers come from the blocks that held
+//! them. Holds are resolved in order, so one segment's holds serve many releases.
 
 use std::io;
 use std::ops::Range;
 
-use zledger_types::{BankId, EntryKind, MAX_REGION_COUNT, Transfer};
+use zledger_types::service::EntryKind;
+use zledger_types::{BankId, MAX_REGION_COUNT, Transfer};
 
 use super::ActivityReader;
 use super::entries::{Release, Subject, visit_entries};

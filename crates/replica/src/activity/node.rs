@@ -43,6 +43,54 @@ impl Format for Page {
     const TAG: Tag = Tag::PostingPage;
 }
 
+/// A [`Page`] without balance changes. Each run has its gap, then its children shifted left by one
+/// bit, and then its `extra_count` if that bit is set.
+#[derive(Serialize, Deserialize)]
+struct KeyPage(Vec<u64>);
+
+impl Format for KeyPage {
+    const TAG: Tag = Tag::KeyPage;
+}
+
+/// The use of a tree, which determines the names and the format of its files.
+#[derive(Clone, Copy)]
+pub(super) enum TreeKind {
+    Balances,
+    /// The accounts of its postings are search keys, and every change is 0.
+    Search,
+}
+
+impl TreeKind {
+    /// Returns the start of the name of each file, which the level's number follows.
+    pub fn get_name_prefix(self) -> String {
+        match self {
+            Self::Balances => format!("{NAME_PREFIX}-level-"),
+            Self::Search => format!("{NAME_PREFIX}-search-"),
+        }
+    }
+
+    fn encode_page(self, page: &Page) -> Vec<u8> {
+        let Self::Search = self else { return page.encode() };
+        let mut numbers = Vec::with_capacity(2 * page.0.len());
+        for run in &page.0 {
+            numbers.extend([run.gap, run.children << 1 | u64::from(run.extra_count > 0)]);
+            numbers.extend(Some(u64::from(run.extra_count)).filter(|&count| count > 0));
+        }
+        KeyPage(numbers).encode()
+    }
+
+    fn decode_page(self, bytes: &[u8]) -> io::Result<Page> {
+        let Self::Search = self else { return Ok(Page::decode(bytes)?) };
+        let mut numbers = KeyPage::decode(bytes)?.0.into_iter();
+        let read_run = || {
+            let (gap, packed) = (numbers.next()?, numbers.next()?);
+            let extra_count = if packed & 1 == 1 { numbers.next()? as u32 } else { 0 };
+            Some(Run { gap, extra_count, children: packed >> 1, change: 0 })
+        };
+        Ok(Page(std::iter::from_fn(read_run).collect()))
+    }
+}
+
 impl Run {
     fn pack_children(children: u32) -> u64 {
         match children.is_power_of_two() {
@@ -77,6 +125,7 @@ impl Page {
 /// The first `node_count` nodes of one level. Clones share the files.
 #[derive(Clone)]
 pub(super) struct Level {
+    pub kind: TreeKind,
     pages: RecordFile,
     /// The last account of each page.
     last_accounts: ArrayFile<8>,
@@ -87,11 +136,17 @@ pub(super) struct Level {
 
 impl Level {
     /// Opens the files and truncates them to `node_count` nodes, or creates them if that is 0.
-    pub fn open(disk: &Arc<dyn Disk>, level: usize, node_count: u64) -> io::Result<Self> {
-        let name = format!("{NAME_PREFIX}-level-{level}");
+    pub fn open(
+        disk: &Arc<dyn Disk>,
+        kind: TreeKind,
+        level: usize,
+        node_count: u64,
+    ) -> io::Result<Self> {
+        let name = format!("{}{level}", kind.get_name_prefix());
         let node_ends = ArrayFile::open(disk.clone(), &format!("{name}.nodes"), node_count)?;
         let page_count = read_first_page_index(&node_ends, node_count)?;
         Ok(Self {
+            kind,
             pages: RecordFile::open(disk.clone(), &name, page_count)?,
             last_accounts: ArrayFile::open(disk.clone(), &format!("{name}.keys"), page_count)?,
             node_ends,
@@ -100,8 +155,8 @@ impl Level {
     }
 
     /// Removes the files of `first_level` and above.
-    pub fn remove_from(disk: &dyn Disk, first_level: usize) -> io::Result<()> {
-        let prefix = format!("{NAME_PREFIX}-level-");
+    pub fn remove_from(disk: &dyn Disk, kind: TreeKind, first_level: usize) -> io::Result<()> {
+        let prefix = kind.get_name_prefix();
         let parse_level = |name: &str| name.strip_prefix(&prefix)?.split('.').next()?.parse().ok();
         let names = disk.list()?.into_iter();
         names
@@ -131,27 +186,32 @@ impl Level {
         Ok(self.pages.read(index)?.len() as u64)
     }
 
-    pub fn find_posting(
-        &self,
-        consensus_actor: u64,
-        account: AccountId,
-    ) -> io::Result<Option<Posting>> {
-        let (pages, bits) = (self.read_page_range(consensus_actor)?, account.to_bits());
-        let index = super::reader::find_first(pages.clone(), |index| {
-            Ok(u64::from_le_bytes(self.last_accounts.read(index)?) >= bits)
-        })?;
-        if index == pages.end {
-            return Ok(None);
+    pub fn find_posting(&self, node: u64, account: AccountId) -> io::Result<Option<Posting>> {
+        Ok(self.find_postings(node, &[account])?.pop())
+    }
+
+    /// Returns the postings that `node` has of the sorted `accounts`, and reads no page twice.
+    pub fn find_postings(&self, node: u64, accounts: &[AccountId]) -> io::Result<Vec<Posting>> {
+        let (mut pages, mut postings) = (self.read_page_range(node)?, Vec::new());
+        let mut pending = accounts.iter().map(|account| account.to_bits()).peekable();
+        while let Some(&bits) = pending.peek() {
+            pages.start = super::reader::find_first(pages.clone(), |index| {
+                Ok(u64::from_le_bytes(self.last_accounts.read(index)?) >= bits)
+            })?;
+            let Some(index) = pages.next() else { break };
+            for (first, last, run) in self.read_page(index)?.into_runs() {
+                while let Some(bits) = pending.next_if(|&bits| bits <= last) {
+                    postings.extend((bits >= first).then(|| run.to_posting(bits)));
+                }
+            }
         }
-        let mut runs = self.read_page(index)?.into_runs();
-        let found = runs.find(|&(first, last, _)| (first..=last).contains(&bits));
-        Ok(found.map(|(.., run)| run.to_posting(bits)))
+        Ok(postings)
     }
 
     /// Iterates over the postings of `node`, with one page in memory.
-    pub fn read_postings(&self, consensus_actor: u64) -> io::Result<Postings> {
+    pub fn read_postings(&self, node: u64) -> io::Result<Postings> {
         let level = self.clone();
-        Ok(Box::new(self.read_page_range(consensus_actor)?.flat_map(move |index| {
+        Ok(Box::new(self.read_page_range(node)?.flat_map(move |index| {
             let (page, error) = match level.read_page(index) {
                 Ok(page) => (page, None),
                 Err(error) => (Page::default(), Some(Err(error))),
@@ -160,22 +220,20 @@ impl Level {
         })))
     }
 
-    fn read_page_range(&self, consensus_actor: u64) -> io::Result<Range<u64>> {
-        let read_start = |consensus_actor| read_first_page_index(&self.node_ends, consensus_actor);
-        Ok(read_start(consensus_actor)?..read_start(consensus_actor + 1)?)
+    fn read_page_range(&self, node: u64) -> io::Result<Range<u64>> {
+        let read_start = |node| read_first_page_index(&self.node_ends, node);
+        Ok(read_start(node)?..read_start(node + 1)?)
     }
 
     fn read_page(&self, index: u64) -> io::Result<Page> {
-        Ok(Page::decode(&self.pages.read(index)?)?)
+        self.kind.decode_page(&self.pages.read(index)?)
     }
 }
 
 pub(super) type Postings = Box<dyn Iterator<Item = io::Result<Posting>> + Send>;
 
-fn read_first_page_index(node_ends: &ArrayFile<8>, consensus_actor: u64) -> io::Result<u64> {
-    consensus_actor
-        .checked_sub(1)
-        .map_or(Ok(0), |consensus_actor| node_ends.read(consensus_actor).map(u64::from_le_bytes))
+fn read_first_page_index(node_ends: &ArrayFile<8>, node: u64) -> io::Result<u64> {
+    node.checked_sub(1).map_or(Ok(0), |node| node_ends.read(node).map(u64::from_le_bytes))
 }
 
 /// Appends the next node of a level. If it is dropped unfinished, the level must be reopened.
@@ -197,7 +255,9 @@ impl NodeWriter {
 
     /// Adds postings in the order of their accounts. Those of one account are combined.
     pub fn add_posting(&mut self, posting: Posting) -> io::Result<()> {
-        if let Some(pending) = self.pending.as_mut().filter(|it| it.account == posting.account) {
+        if let Some(pending) =
+            self.pending.as_mut().filter(|pending| pending.account == posting.account)
+        {
             pending.children |= posting.children;
             pending.change = pending.change.wrapping_add(posting.change);
             return Ok(());
@@ -236,7 +296,7 @@ impl NodeWriter {
     }
 
     fn write_page(&mut self) -> io::Result<()> {
-        let bytes = self.page.encode();
+        let bytes = self.level.kind.encode_page(&self.page);
         self.page.0.clear();
         self.byte_count += bytes.len() as u64;
         self.level.pages.append(&bytes)?;

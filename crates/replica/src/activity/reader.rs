@@ -18,7 +18,7 @@ pub(crate) const MAX_FOREGROUND_ITEM_COUNT: usize = 1000;
 
 /// A short-lived view of the activity up to one height.
 pub(crate) struct ActivityReader<'a> {
-    history: &'a History,
+    pub(super) history: &'a History,
     pub(super) version: Arc<Version>,
     /// At least the height of the last boundary. The blocks after that form the *open segment*,
     /// which weighs less than a complete one.
@@ -142,7 +142,11 @@ impl<'a> ActivityReader<'a> {
     }
 
     /// Extends the tree by a last leaf, which has the recent segments and the open one.
-    fn find_next_leaf(&self, account: AccountId, first_leaf: u64) -> io::Result<(u64, u32)> {
+    pub(super) fn find_next_leaf(
+        &self,
+        account: AccountId,
+        first_leaf: u64,
+    ) -> io::Result<(u64, u32)> {
         let Version { tree, recent_segments, .. } = &*self.version;
         Ok(tree.find_next_leaf(account, first_leaf)?.unwrap_or_else(|| {
             let children = (recent_segments.iter().enumerate())

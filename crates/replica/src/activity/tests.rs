@@ -1,11 +1,16 @@
 //! The index against a naive model, on a generated chain that fills three levels of the tree.
 
+mod search;
+
 use std::sync::Arc;
 
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use zledger_state::{BlockResults, CommandResult, Ledger};
 use zledger_storage::{Disk, Index, IndexOptions, Log, LogOptions, MemoryDisk};
+use zledger_types::service::{
+    AccountEntry, Direction, EntryKind, StatementEntry, StatementQuery, StatementSection,
+};
 use zledger_types::*;
 
 use super::{ActivityIndex, ActivityMaintainer, ActivityReader};
@@ -27,6 +32,7 @@ struct Model {
     event_count: u32,
     /// The Unix time of the first block of each epoch after the first.
     epoch_starts_ms: Vec<u64>,
+    link_mode: LinkMode,
 }
 
 fn run_on_threads(thread_count: usize) -> impl super::section_scan::RunWorkers {
@@ -56,7 +62,9 @@ impl Model {
         let index = Index::open(disk.clone(), "ids", IndexOptions::default()).unwrap();
         let replica_keys = vec![(&SigningKey::from_bytes(&[1; 32])).into()];
         let region = Region { name: "a".to_owned(), banks: BANKS.into(), replica_keys };
-        let view = Ledger::new(Arc::new(Genesis::new(vec![region]).unwrap()), HOME).get_view();
+        let mut view = Ledger::new(Arc::new(Genesis::new(vec![region]).unwrap()), HOME).get_view();
+        view.peers.resize_with(3, Default::default);
+        view.channels.resize_with(3, Default::default);
         Self {
             rng: SmallRng::seed_from_u64(1),
             history: History::new(log, files, index, &[0; 16], usize::MAX, view),
@@ -67,6 +75,7 @@ impl Model {
             results: BlockResults::default(),
             event_count: 0,
             epoch_starts_ms: Vec::new(),
+            link_mode: LinkMode::Connected,
         }
     }
 
@@ -151,7 +160,7 @@ impl Model {
         self.add_request(Request::IssueBulk(issuance), Outcome::Settled);
     }
 
-    /// Refuses the first transfer of the parcel, and credits the second.
+    /// Refuses the first transfer of the channel batch, and credits the second.
     fn add_hold_delivery(&mut self) {
         let transfers =
             vec![self.draw_transfer(RegionId(1), HOME), self.draw_transfer(RegionId(1), HOME)];
@@ -161,7 +170,10 @@ impl Model {
             Some(time_ms.min(get_unix_ms(self.block.time_ms)));
         self.event_count += 1;
         self.add_command(
-            Command::DeliverHolds(RegionId(1), HoldBatch { first_sequence: 0, time_ms, transfers }),
+            Command::DeliverHolds(
+                RegionId(1),
+                HoldBatch { first_sequence: 0, time_ms, transfers, mask: None },
+            ),
             CommandResult::Decided(vec![Refusal { offset: 0, reason: Reason::AccountClosed }]),
         );
     }
@@ -224,6 +236,7 @@ impl Model {
         let block =
             ExecutedBlock::new(block, BlockRecord::new(header, results, &Default::default()), None);
         let mut view = self.history.get_view();
+        Arc::make_mut(&mut view).peers[1].link.mode = self.link_mode;
         let epoch = LedgerTime::unpack(time_ms).epoch;
         if epoch > view.administration.time_epoch {
             Arc::make_mut(&mut Arc::make_mut(&mut view).administration).time_epoch = epoch;
@@ -247,7 +260,8 @@ impl Model {
         let later_starts_ms = self.epoch_starts_ms[time.epoch.into()..].iter();
         let time_ms =
             later_starts_ms.fold(time.unix_ms, |time_ms, start_ms| time_ms.min(*start_ms));
-        let original_time_ms = entry.original_time_ms.map(|it| it.min(time_ms));
+        let original_time_ms =
+            entry.original_time_ms.map(|original_time_ms| original_time_ms.min(time_ms));
         AccountEntry { time_ms, original_time_ms, ..entry.clone() }
     }
 
@@ -256,7 +270,8 @@ impl Model {
     }
 
     fn check_feed(&mut self, bank: BankId) {
-        let expected: Vec<_> = self.entries.iter().filter(|it| it.account.bank() == bank).collect();
+        let expected: Vec<_> =
+            self.entries.iter().filter(|entry| entry.account.bank() == bank).collect();
         let (start, limit) =
             (self.rng.random_range(0..=expected.len()), self.rng.random_range(1..500));
         let (reader, count) = (self.create_reader(), expected.len() as u64);
@@ -312,7 +327,9 @@ impl Model {
         for entry in own_entries.filter(|entry| entry.time_ms < query.to_ms.unwrap_or(u64::MAX)) {
             match entry.kind {
                 EntryKind::Hold => open_holds.push(entry.clone()),
-                EntryKind::Release | EntryKind::Refund => open_holds.retain(|it| it.id != entry.id),
+                EntryKind::Release | EntryKind::Refund => {
+                    open_holds.retain(|open_hold| open_hold.id != entry.id)
+                }
                 _ => {}
             }
             balance = match (entry.kind.get_direction(), entry.money.unwrap().0.get()) {
@@ -379,11 +396,13 @@ fn verification_finds_corruption_in_every_file() {
     model.run_maintainer(&mut ActivityMaintainer::default(), usize::MAX);
     let index = &model.history.files.activity;
     index.sync().unwrap();
-    let verify =
-        || (0..index.get_max_item_count()).try_for_each(|it| index.verify_items(it).map(drop));
+    let verify = || {
+        (0..index.get_max_item_count())
+            .try_for_each(|item_index| index.verify_items(item_index).map(drop))
+    };
     let mut names = model.disk.list().unwrap();
     names.retain(|name| name.starts_with(super::NAME_PREFIX));
-    assert_eq!(names.len(), 10);
+    assert_eq!(names.len(), 23);
     for name in names {
         let (file, mut byte) = (model.disk.open(&name).unwrap(), [0]);
         let offset = file.get_length().unwrap() - 1;

@@ -8,7 +8,7 @@ use std::io;
 
 use zledger_types::AccountId;
 
-use super::consensus_actor::Level;
+use super::node::{Level, NodeWriter, Posting};
 
 /// The number of children of a node: one for each bit of a posting's `children`.
 pub(super) const FANOUT: u64 = u32::BITS as u64;
@@ -44,17 +44,34 @@ impl Tree {
 
     /// Returns the balance of `account` after the first `leaf_count` leaves.
     pub fn sum_changes(&self, account: AccountId, leaf_count: u64) -> io::Result<u64> {
-        let (mut balance, mut covered_count) = (0_u64, 0);
+        self.list_covering_nodes(leaf_count).into_iter().try_fold(
+            0_u64,
+            |balance, (level, node)| {
+                let change = level.find_posting(node, account)?.map_or(0, |posting| posting.change);
+                Ok(balance.wrapping_add_signed(change))
+            },
+        )
+    }
+
+    /// Returns the fewest nodes that cover exactly the first `leaf_count` leaves.
+    pub fn list_covering_nodes(&self, leaf_count: u64) -> Vec<(&Level, u64)> {
+        let (mut cover, mut covered_count) = (Vec::new(), 0);
         for (level, nodes) in self.levels.iter().enumerate().rev() {
             let width = get_width(level);
-            for consensus_actor in covered_count / width..nodes.node_count.min(leaf_count / width) {
-                let change =
-                    nodes.find_posting(consensus_actor, account)?.map_or(0, |it| it.change);
-                (balance, covered_count) =
-                    (balance.wrapping_add_signed(change), (consensus_actor + 1) * width);
+            for node in covered_count / width..nodes.node_count.min(leaf_count / width) {
+                cover.push((nodes, node));
+                covered_count = (node + 1) * width;
             }
         }
-        Ok(balance)
+        cover
+    }
+
+    /// Writes the next leaf, and returns its size. The caller then raises the level's `node_count`.
+    pub fn append_leaf(&self, mut postings: Vec<Posting>) -> io::Result<u64> {
+        postings.sort_by_key(|posting| posting.account);
+        let mut writer = NodeWriter::new(self.levels[0].clone());
+        postings.into_iter().try_for_each(|posting| writer.add_posting(posting))?;
+        writer.finish().map(|()| writer.byte_count)
     }
 
     /// Returns the first leaf from `first_leaf` on that has `account`, and its `children`.
@@ -65,13 +82,11 @@ impl Tree {
     ) -> io::Result<Option<(u64, u32)>> {
         for (level, nodes) in self.levels.iter().enumerate().rev() {
             let width = get_width(level);
-            for consensus_actor in first_leaf / width..nodes.node_count {
-                if let Some(found) =
-                    self.search_node(level, consensus_actor, account, first_leaf)?
-                {
+            for node in first_leaf / width..nodes.node_count {
+                if let Some(found) = self.search_node(level, node, account, first_leaf)? {
                     return Ok(Some(found));
                 }
-                first_leaf = (consensus_actor + 1) * width;
+                first_leaf = (node + 1) * width;
             }
         }
         Ok(None)
@@ -80,18 +95,18 @@ impl Tree {
     fn search_node(
         &self,
         level: usize,
-        consensus_actor: u64,
+        node: u64,
         account: AccountId,
         first_leaf: u64,
     ) -> io::Result<Option<(u64, u32)>> {
-        let Some(posting) = self.levels[level].find_posting(consensus_actor, account)? else {
+        let Some(posting) = self.levels[level].find_posting(node, account)? else {
             return Ok(None);
         };
         let Some(child_level) = level.checked_sub(1) else {
-            return Ok(Some((consensus_actor, posting.children)));
+            return Ok(Some((node, posting.children)));
         };
         list_children(posting.children)
-            .map(|index| consensus_actor * FANOUT + index)
+            .map(|index| node * FANOUT + index)
             .filter(|&child| child >= first_leaf / get_width(child_level))
             .find_map(|child| self.search_node(child_level, child, account, first_leaf).transpose())
             .transpose()

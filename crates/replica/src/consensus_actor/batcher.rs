@@ -5,21 +5,23 @@
 //! If the rest is heavy, the small submissions get a block of their own. Their receipts then need
 //! only that block, and the rest executes while the next round commits.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 
 use zledger_types::{Block, Command, Control, Now, Position, RegionId, Request};
 
 use super::admission::RecentKeys;
-use super::intake::{Intake, MAX_SMALL_WEIGHT};
+use super::intake::{Intake, MAX_SMALL_WEIGHT, list_local_deadlines};
 use super::pacer::Pacer;
 use super::repeat_filter::RepeatFilter;
 use super::signing_point_timer::{PendingContent, SigningPointTimer};
-use super::{AssignedPositions, Submission, SubmitError};
+use super::{AssignedPositions, Delivery, Submission, SubmitError};
 
 /// A round takes no further small submission, large submission or control command, respectively,
 /// once that queue has contributed this much.
 const ROUND_WEIGHTS: [usize; 3] = [4096, 2048, 4096];
-/// One replay slice executes while the next commits. A third would wait, and local requests behind it.
+/// One delivery batch executes while the next commits. A third would wait, and local requests
+/// behind it.
 const MAX_UNEXECUTED_DELIVERY_BATCH_COUNT: usize = 2;
 /// More queued delivery weight than this is a backlog, and not live traffic.
 const BACKLOG_WEIGHT: usize = 1024;
@@ -64,8 +66,18 @@ impl<T> Queue<T> {
 struct Unexecuted {
     height: u64,
     has_delivery_batch: bool,
-    /// The arrival of each of its small submissions.
+    /// The arrival of each of its small submissions that a follower forwarded. The service measures
+    /// the others, with their wait for its threads.
     arrival_times_us: Vec<u64>,
+}
+
+/// One or two blocks, which are replicated and synced together.
+pub(super) struct Round {
+    pub blocks: Vec<Block>,
+    /// They follow the commands of the last block.
+    pub deliveries: Vec<Delivery>,
+    /// To the submissions that the round took.
+    pub responses: Vec<Answer>,
 }
 
 /// The state of one uninterrupted leadership.
@@ -79,16 +91,19 @@ pub(super) struct Batcher {
     are_submissions_paused: bool,
     /// The next round's time. Without one, a round has only control commands.
     time_ms: Option<u64>,
+    /// A submission with such a deadline is refused. A delivery waits, and so do the later ones
+    /// from its source.
+    undecidable_deadlines_ms: Range<u64>,
     controls: Queue<Command>,
-    deliveries: Queue<Command>,
+    deliveries: Queue<Delivery>,
     unexecuted: VecDeque<Unexecuted>,
-    pacer: Pacer,
+    pub pacer: Pacer,
     signing_point_timer: SigningPointTimer,
 }
 
 impl Batcher {
     /// `last_height` is the end of the log, none of which this leadership has proposed.
-    pub fn new(region: RegionId, last_height: u64, intake: Intake, now: Now) -> Self {
+    pub fn new(region: RegionId, last_height: u64, intake: Intake, pacer: Pacer) -> Self {
         Self {
             region,
             keys: RecentKeys::new(last_height),
@@ -97,10 +112,11 @@ impl Batcher {
             intake,
             are_submissions_paused: false,
             time_ms: Some(0),
+            undecidable_deadlines_ms: 0..0,
             controls: Queue::new(),
             deliveries: Queue::new(),
             unexecuted: VecDeque::new(),
-            pacer: Pacer::new(now.monotonic_us),
+            pacer,
             signing_point_timer: SigningPointTimer::new(),
         }
     }
@@ -124,8 +140,25 @@ impl Batcher {
     }
 
     /// Sets the time of the next round. `None` keeps submissions and deliveries queued.
-    pub fn set_time(&mut self, time_ms: Option<u64>) {
-        self.time_ms = time_ms;
+    pub fn set_time(&mut self, time_ms: Option<u64>, undecidable_deadlines_ms: Range<u64>) {
+        (self.time_ms, self.undecidable_deadlines_ms) = (time_ms, undecidable_deadlines_ms);
+        if !self.undecidable_deadlines_ms.is_empty() {
+            self.defer_undecidable_deliveries();
+        }
+    }
+
+    /// Moves the deliveries that must wait behind all others. Each source's keep their order.
+    fn defer_undecidable_deliveries(&mut self) {
+        let mut waiting_sources = BTreeSet::new();
+        let items = std::mem::take(&mut self.deliveries.items).into_iter();
+        let (mut waiting, ready): (VecDeque<_>, _) = items.partition(|(delivery, _)| {
+            if delivery.has_deadline_in(&self.undecidable_deadlines_ms) {
+                waiting_sources.insert(delivery.source);
+            }
+            waiting_sources.contains(&delivery.source)
+        });
+        self.deliveries.items = ready;
+        self.deliveries.items.append(&mut waiting);
     }
 
     pub fn has_time(&self) -> bool {
@@ -133,35 +166,44 @@ impl Batcher {
     }
 
     /// The gateway and the mirror bound how many commands they have outstanding.
-    pub fn push_command(&mut self, command: Command) {
+    pub fn push_control(&mut self, control: Control) {
+        let command = Command::Control(control);
         let weight = command.get_weight();
-        match command {
-            Command::Control(_) => self.controls.push(command, weight),
-            _ => self.deliveries.push(command, weight),
-        }
+        self.controls.push(command, weight);
+    }
+
+    pub fn push_delivery(&mut self, delivery: Delivery) {
+        let weight = delivery.weight;
+        self.deliveries.push(delivery, weight);
+    }
+
+    pub fn discard_deliveries(&mut self, source: RegionId) {
+        let items = std::mem::replace(&mut self.deliveries, Queue::new()).items.into_iter();
+        items
+            .filter(|queued| queued.0.source != Some(source))
+            .for_each(|item| self.push_delivery(item.0));
     }
 
     /// Advances the pacer's clock, and accounts for the blocks up to `executed_height`.
-    pub fn advance(&mut self, now: Now, executed_height: u64) {
-        self.intake.advance(executed_height);
-        while let Some(block) =
-            self.unexecuted.pop_front_if(|block| block.height <= executed_height)
-        {
+    pub fn advance_time(&mut self, now: Now, executed_height: u64) {
+        self.intake.record_execution(executed_height);
+        self.record_execution(executed_height, now.monotonic_us);
+        self.pacer.advance_time(now.monotonic_us, self.deliveries.weight > BACKLOG_WEIGHT);
+    }
+
+    /// Gives the pacer the latencies of the blocks up to `height`, which were executed by `time_us`.
+    pub fn record_execution(&mut self, height: u64, time_us: u64) {
+        while let Some(block) = self.unexecuted.pop_front_if(|block| block.height <= height) {
             for arrived_at_us in block.arrival_times_us {
-                self.pacer.record_latency(now.monotonic_us - arrived_at_us);
+                self.pacer.record_latency(time_us - arrived_at_us);
             }
         }
-        self.pacer.advance(now.monotonic_us, self.deliveries.weight > BACKLOG_WEIGHT);
     }
 
-    /// Returns the holds and outcomes per second that the pacer allows.
-    pub fn get_pacer_rate(&self) -> u64 {
-        self.pacer.get_rate()
-    }
-
-    /// Records the gateway's count of the deliveries that became due, which sets the pacer's floor.
-    pub fn record_arrivals(&mut self, count: u64) {
-        self.pacer.record_arrivals(count);
+    /// Returns whether the execution of a block can make a round due.
+    pub fn is_waiting_for_executor(&self) -> bool {
+        !self.can_propose_delivery_batch()
+            || self.unexecuted.iter().any(|block| block.has_delivery_batch)
     }
 
     /// Returns the time from which there is a reason to propose a block.
@@ -172,16 +214,15 @@ impl Batcher {
         }
         if !self.controls.items.is_empty() {
             0
-        } else if !self.deliveries.items.is_empty() && self.can_propose_delivery_batch() {
+        } else if self.has_decidable_delivery() && self.can_propose_delivery_batch() {
             self.pacer.get_ready_time_us().min(due_time_us)
         } else {
             due_time_us
         }
     }
 
-    /// Forms a round of one or two blocks from `height` on, and the answers to the submissions
-    /// that it took.
-    pub fn build_round(&mut self, height: u64, now: Now) -> (Vec<Block>, Vec<Answer>) {
+    /// Forms a round whose first block has `height`.
+    pub fn build_round(&mut self, height: u64, now: Now) -> Round {
         let [small_weight, large_weight, control_weight] = ROUND_WEIGHTS;
         let (small, large) = if !self.can_take_submissions() {
             Default::default()
@@ -190,9 +231,10 @@ impl Batcher {
         };
         let has_alarm = (self.controls.items.iter())
             .any(|(command, _)| matches!(command, Command::Control(Control::RaiseAlarm(_))));
-        let mut commands = self.controls.take(control_weight);
-        let delivery_weight = self.take_deliveries(&mut commands);
-        let has_delivery_batch = delivery_weight > MAX_SMALL_WEIGHT;
+        let commands = self.controls.take(control_weight);
+        let deliveries = self.take_deliveries();
+        let has_delivery_batch =
+            deliveries.iter().map(|delivery| delivery.weight).sum::<usize>() > MAX_SMALL_WEIGHT;
         let is_split = !small.is_empty() && (has_delivery_batch || !large.is_empty());
         let last = usize::from(is_split);
         let last_height = height + last as u64;
@@ -201,7 +243,8 @@ impl Batcher {
             self.keys.raise_floor(last_height);
         }
 
-        let arrival_times_us = small.iter().map(|part| part.arrived_at_us).collect();
+        let forwarded = small.iter().filter(|part| part.is_forwarded());
+        let arrival_times_us = forwarded.map(|part| part.arrived_at_us).collect();
         self.unexecuted.push_back(Unexecuted {
             height,
             has_delivery_batch: false,
@@ -226,22 +269,29 @@ impl Batcher {
             let height = height + index as u64;
             for part in parts {
                 let Some((header, admitted)) = self.intake.admit_part(part, now) else { continue };
-                let result =
-                    admitted.and_then(|it| self.assign_positions(it, height, &mut blocks[index]));
+                let result = admitted.and_then(|admitted| {
+                    self.assign_positions(admitted, height, &mut blocks[index])
+                });
                 responses.extend(self.intake.record_result(header, height, result));
             }
         }
         self.keys.evict();
         blocks[last].commands = commands;
-        blocks[last].is_signing_point = self.record_round(&blocks, delivery_weight, now);
-        (blocks, responses)
+        blocks[last].is_signing_point = self.record_round(&blocks, &deliveries, now);
+        Round { blocks, deliveries, responses }
     }
 
-    /// Returns whether to seal the last of `blocks`.
-    fn record_round(&mut self, blocks: &[Block], delivery_weight: usize, now: Now) -> bool {
+    /// Returns whether the last of `blocks` is a signing point.
+    fn record_round(&mut self, blocks: &[Block], deliveries: &[Delivery], now: Now) -> bool {
         let requests = blocks.iter().flat_map(|block| &block.requests);
-        let weight = requests.map(Request::get_weight).sum::<usize>() + delivery_weight;
-        let content = blocks.iter().map(|block| self.classify_block(block)).max();
+        let weight = requests
+            .map(Request::get_weight)
+            .chain(deliveries.iter().map(|delivery| delivery.weight))
+            .sum();
+        let delivered = deliveries.iter().map(|delivery| {
+            if delivery.has_holds { PendingContent::ChannelBatches } else { PendingContent::Events }
+        });
+        let content = blocks.iter().map(|block| self.classify_block(block)).chain(delivered).max();
         self.signing_point_timer.record_block(
             now.monotonic_us,
             content.unwrap_or(PendingContent::Nothing),
@@ -256,8 +306,13 @@ impl Batcher {
         block: &mut Block,
     ) -> Result<AssignedPositions, SubmitError> {
         let is_member_command = submission.is_member_command();
-        let Submission { covered_height, requests } = submission;
-        if covered_height < self.keys.floor_height()
+        let Submission { covered_height, requests, .. } = submission;
+        // The sender's service retries, until this leader has a time or the request times out.
+        let is_undecidable = !self.undecidable_deadlines_ms.is_empty()
+            && list_local_deadlines(&requests, self.region)
+                .any(|deadline_ms| self.undecidable_deadlines_ms.contains(&deadline_ms));
+        if is_undecidable
+            || covered_height < self.keys.floor_height()
             || (is_member_command && covered_height < self.member_command_height)
         {
             return Err(SubmitError::StaleLookup);
@@ -271,7 +326,7 @@ impl Batcher {
             let position = key.map_or(next, |key| self.keys.admit(key, covered_height, next));
             if position == next {
                 // A replica that has not executed a revocation may still accept the credential.
-                if matches!(&request, Request::Administer(it) if it.action.is_revocation()) {
+                if matches!(&request, Request::Administer(command) if command.action.is_revocation()) {
                     self.keys.raise_floor(height);
                 }
                 block.requests.push(request);
@@ -281,16 +336,21 @@ impl Batcher {
         Ok(AssignedPositions { height, positions: positions.collect() })
     }
 
-    /// Returns the weight taken. A delivery may depend on any earlier control command.
-    fn take_deliveries(&mut self, commands: &mut Vec<Command>) -> usize {
-        let queued_weight = self.deliveries.weight;
-        if self.controls.items.is_empty() && self.can_propose_delivery_batch() {
-            while let Some(command) = self.deliveries.pop_if(|weight| self.pacer.try_spend(weight))
-            {
-                commands.push(command);
-            }
+    /// A delivery may depend on any earlier control command.
+    fn take_deliveries(&mut self) -> Vec<Delivery> {
+        if !self.controls.items.is_empty() || !self.can_propose_delivery_batch() {
+            return Vec::new();
         }
-        queued_weight - self.deliveries.weight
+        std::iter::from_fn(|| {
+            let is_decidable = self.has_decidable_delivery();
+            self.deliveries.pop_if(|weight| is_decidable && self.pacer.try_spend(weight))
+        })
+        .collect()
+    }
+
+    fn has_decidable_delivery(&self) -> bool {
+        let next = self.deliveries.items.front();
+        next.is_some_and(|(delivery, _)| !delivery.has_deadline_in(&self.undecidable_deadlines_ms))
     }
 
     fn can_take_submissions(&self) -> bool {
@@ -311,12 +371,11 @@ impl Batcher {
             _ => PendingContent::Events,
         });
         let commands = block.commands.iter().map(|command| match command {
-            // A link that starts to send needs a seal, which closes its open parcel.
-            Command::DeliverHolds(..) | Command::Control(Control::SetLinkState(..)) => {
-                PendingContent::ChannelBatches
-            }
-            Command::DeliverOutcomes(..) => PendingContent::Events,
-            Command::Control(_) => PendingContent::Nothing,
+            // A link that starts to send needs a signing point, which closes its open channel
+            // batch.
+            Command::Control(Control::SetLinkState(..)) => PendingContent::ChannelBatches,
+            Command::Control(Control::CaptureState { .. }) => PendingContent::Capture,
+            _ => PendingContent::Nothing,
         });
         requests.chain(commands).max().unwrap_or(PendingContent::Nothing)
     }

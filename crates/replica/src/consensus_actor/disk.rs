@@ -1,10 +1,10 @@
-//! The node's reactions to the condition of its disk.
+//! The consensus actor's reactions to the condition of its disk.
 
 use std::io;
 use std::sync::atomic::Ordering;
 
 use zledger_consensus::{DiskOrigin, Status};
-use zledger_types::{Command, Control, DiskAttestation, QuarantineKind};
+use zledger_types::{DiskAttestation, QuarantineKind};
 
 use super::leadership_transfer::SlowDiskDetector;
 use super::{ConsensusActor, ConsensusActorMessage};
@@ -14,7 +14,8 @@ use crate::health::create_quarantine_error;
 
 /// An attestation is sent to the leader again if it is not executed within this time.
 const ATTESTATION_RETRY_US: u64 = 3_000_000;
-/// A new leader hands over if it needs longer than this to execute the blocks that it inherited.
+/// A new leader transfers the leadership if it needs longer than this to execute the blocks that it
+/// inherited.
 const MAX_LEADER_LOG_REPLAY_US: u64 = 2_000_000;
 
 #[derive(Default)]
@@ -46,7 +47,7 @@ impl ConsensusActor {
             self.consensus.transfer_leadership();
         }
         let now_us = ports.now().monotonic_us;
-        if self.disk.detector.observe(&status, now_us) {
+        if self.disk.detector.is_transfer_due(&status, now_us) {
             self.consensus.transfer_leadership();
             if !self.consensus.get_status().is_leader {
                 tracing::warn!(status.term, "handed over the leadership because the disk is slow");
@@ -78,8 +79,9 @@ impl ConsensusActor {
             return Ok(Some(attestation));
         }
         let signer = keys.find_in_set(membership.get_current());
-        let signed =
-            signer.map(|it| DiskAttestation::new(attestation.statement, &it)).filter(is_valid);
+        let signed = signer
+            .map(|signer| DiskAttestation::new(attestation.statement, &signer))
+            .filter(is_valid);
         if signed.is_some() {
             health
                 .update_identity(|identity| identity.unrecorded_attestation.clone_from(&signed))?;
@@ -88,7 +90,8 @@ impl ConsensusActor {
     }
 
     /// A leader proposes nothing until it has executed its log, which takes long while it rebuilds
-    /// derived data. It hands over only once, because every replica may be in that position.
+    /// derived data. It transfers the leadership only once, because every replica may be in that
+    /// position.
     fn transfer_leadership_during_log_replay(&mut self, status: &Status, now_us: u64) {
         let disk = &mut self.disk;
         if self.context.history.get_height() + 1 >= status.term_start_index {
@@ -105,11 +108,5 @@ impl ConsensusActor {
     pub(super) fn attest_disk(&mut self) {
         self.consensus.attest_disk();
         self.disk.next_attestation_us = 0;
-    }
-
-    pub(super) fn propose_attestation(&mut self, attestation: Box<DiskAttestation>) {
-        if let Some((_, batcher)) = &mut self.leader_state {
-            batcher.push_command(Command::Control(Control::RecordAttestation(attestation)));
-        }
     }
 }

@@ -1,8 +1,8 @@
 //! When a replica sends its consensus messages to each peer.
 //!
 //! A commit needs only a majority, so the leader sends at once to just enough followers, and
-//! batches the stream to the *spare* ones. Each of those then wakes and syncs about 100 times a
-//! second instead of 1,000. If a commit is late, the leader sends to all of them, and the fastest
+//! batches the stream to the *non-quorum* ones. Each of those then wakes and syncs about 100 times
+//! a second instead of 1,000. If a commit is late, the leader sends to all of them, and the fastest
 //! become the new majority. Only the timing of messages changes, which consensus never relies on.
 //! See `journal/spare-followers.md`.
 //!
@@ -32,7 +32,7 @@ struct Peer<M> {
     deadline_us: u64,
     /// Whether a read waits for a message in `held`.
     delays_read: bool,
-    is_spare: bool,
+    is_non_quorum: bool,
     has_clients_until_us: u64,
 }
 
@@ -42,7 +42,7 @@ impl<M> Peer<M> {
             held: Vec::new(),
             deadline_us: 0,
             delays_read: false,
-            is_spare: false,
+            is_non_quorum: false,
             has_clients_until_us: 0,
         }
     }
@@ -83,9 +83,9 @@ impl<M: Clone> Fanout<M> {
         }
     }
 
-    /// Follows the commit index. `list_spare` returns the followers that the latest commit needed
-    /// least.
-    pub fn observe(
+    /// Follows the commit index. `list_non_quorum` returns the followers that the latest commit
+    /// needed least.
+    pub fn record_status(
         &mut self,
         now_us: u64,
         status: &Status,
@@ -97,9 +97,9 @@ impl<M: Clone> Fanout<M> {
                 self.mean_wait_us += WAIT_GAIN * (wait_us - self.mean_wait_us);
             }
             if std::mem::take(&mut self.is_broadcasting) {
-                let spare = list_non_quorum();
+                let non_quorum = list_non_quorum();
                 for (replica, peer) in (0..=u8::MAX).zip(&mut self.peers) {
-                    peer.is_spare = spare.contains(&replica);
+                    peer.is_non_quorum = non_quorum.contains(&replica);
                 }
             }
         }
@@ -121,7 +121,7 @@ impl<M: Clone> Fanout<M> {
         let delay_us = match urgency {
             _ if now_us < peer.has_clients_until_us => 0,
             Urgency::Commit if self.is_leader => MAX_DELAY_US,
-            Urgency::Quorum | Urgency::Read if self.is_leader && peer.is_spare => MAX_DELAY_US,
+            Urgency::Quorum | Urgency::Read if self.is_leader && peer.is_non_quorum => MAX_DELAY_US,
             Urgency::Read => {
                 peer.delays_read = true;
                 MAX_READ_DELAY_US
@@ -135,7 +135,7 @@ impl<M: Clone> Fanout<M> {
     }
 
     /// Calls `send` with each message that is due, in the order in which they were pushed.
-    pub fn release(&mut self, now_us: u64, mut send: impl FnMut(u8, M)) {
+    pub fn release_messages(&mut self, now_us: u64, mut send: impl FnMut(u8, M)) {
         for (replica, peer) in (0..=u8::MAX).zip(&mut self.peers) {
             if (self.is_leader && self.is_broadcasting)
                 || (peer.delays_read && !self.is_message_expected)
@@ -147,7 +147,7 @@ impl<M: Clone> Fanout<M> {
         }
     }
 
-    /// Returns when [`Self::observe`] and [`Self::release`] must run next.
+    /// Returns when [`Self::record_status`] and [`Self::release_messages`] must run next.
     pub fn get_wake_time_us(&self) -> Option<u64> {
         let holding = self.peers.iter().filter(|peer| !peer.held.is_empty());
         let deadline_us = holding.map(|peer| peer.deadline_us).min()?;
@@ -170,21 +170,21 @@ mod tests {
         Status { is_leader: true, commit_index, last_index, ..Status::default() }
     }
 
-    /// Returns the fanout of leader 0 of three, whose spare follower is 2.
+    /// Returns the fanout of leader 0 of three, whose non-quorum follower is 2.
     fn create_fanout() -> Fanout<&'static str> {
         let mut fanout = Fanout::new(3);
-        fanout.observe(0, &create_status(1, 1), || vec![2]);
+        fanout.record_status(0, &create_status(1, 1), || vec![2]);
         fanout
     }
 
     fn take_sent(fanout: &mut Fanout<&'static str>, now_us: u64) -> Vec<(u8, &'static str)> {
         let mut sent = Vec::new();
-        fanout.release(now_us, |replica, message| sent.push((replica, message)));
+        fanout.release_messages(now_us, |replica, message| sent.push((replica, message)));
         sent
     }
 
     #[test]
-    fn spare_follower_gets_its_messages_in_order_at_the_deadline() {
+    fn non_quorum_follower_gets_its_messages_in_order_at_the_deadline() {
         let mut fanout = create_fanout();
         fanout.push(1, Urgency::Quorum, "append", 0);
         fanout.push(2, Urgency::Quorum, "append", 0);
@@ -195,15 +195,15 @@ mod tests {
     }
 
     #[test]
-    fn late_commit_reaches_every_follower_and_selects_a_new_spare() {
+    fn late_commit_reaches_every_follower_and_selects_a_new_non_quorum_follower() {
         let mut fanout = create_fanout();
-        fanout.observe(0, &create_status(1, 2), Vec::new);
+        fanout.record_status(0, &create_status(1, 2), Vec::new);
         fanout.push(2, Urgency::Quorum, "first", 0);
         let late_us = fanout.get_wake_time_us().unwrap();
         assert_eq!(late_us, LATE_LIMITS_US.0);
-        fanout.observe(late_us, &create_status(1, 2), Vec::new);
+        fanout.record_status(late_us, &create_status(1, 2), Vec::new);
         assert_eq!(take_sent(&mut fanout, late_us), [(2, "first")]);
-        fanout.observe(2000, &create_status(2, 3), || vec![1]);
+        fanout.record_status(2000, &create_status(2, 3), || vec![1]);
         (1..=2).for_each(|replica| fanout.push(replica, Urgency::Quorum, "second", 2000));
         assert_eq!(take_sent(&mut fanout, 2000), [(2, "second")]);
     }
@@ -213,15 +213,15 @@ mod tests {
         let mut fanout = create_fanout();
         fanout.push(1, Urgency::Read, "idle", 0);
         assert_eq!(take_sent(&mut fanout, 0), [(1, "idle")]);
-        fanout.observe(0, &create_status(1, 2), Vec::new);
+        fanout.record_status(0, &create_status(1, 2), Vec::new);
         fanout.push(1, Urgency::Read, "first", 0);
         assert_eq!(take_sent(&mut fanout, 0), []);
-        fanout.observe(500, &create_status(2, 3), Vec::new);
+        fanout.record_status(500, &create_status(2, 3), Vec::new);
         fanout.push(1, Urgency::Quorum, "append", 500);
         assert_eq!(take_sent(&mut fanout, 500), [(1, "first"), (1, "append")]);
         (1..=2).for_each(|replica| fanout.push(replica, Urgency::Read, "second", 600));
         assert_eq!(take_sent(&mut fanout, 600), []);
-        fanout.observe(900, &create_status(3, 3), Vec::new);
+        fanout.record_status(900, &create_status(3, 3), Vec::new);
         assert_eq!(take_sent(&mut fanout, 900), [(1, "second")]);
     }
 
@@ -233,13 +233,13 @@ mod tests {
             durable_index,
             ..create_status(1, last_index)
         };
-        fanout.observe(0, &create_follower_status(1, 1), Vec::new);
+        fanout.record_status(0, &create_follower_status(1, 1), Vec::new);
         fanout.push(2, Urgency::Read, "idle", 0);
         assert_eq!(take_sent(&mut fanout, 0), [(2, "idle")]);
-        fanout.observe(0, &create_follower_status(1, 3), Vec::new);
+        fanout.record_status(0, &create_follower_status(1, 3), Vec::new);
         fanout.push(2, Urgency::Read, "first", 0);
         assert_eq!(take_sent(&mut fanout, 0), []);
-        fanout.observe(500, &create_follower_status(2, 3), Vec::new);
+        fanout.record_status(500, &create_follower_status(2, 3), Vec::new);
         fanout.push(2, Urgency::Always, "accepted", 500);
         assert_eq!(take_sent(&mut fanout, 500), [(2, "first"), (2, "accepted")]);
         fanout.push(2, Urgency::Read, "second", 600);

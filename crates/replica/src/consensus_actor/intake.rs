@@ -4,7 +4,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use zledger_types::{BankId, Limit, LimitRefusal, MAX_BATCH_SIZE, Now, Position, Request};
+use zledger_types::service::LimitRefusal;
+use zledger_types::{BankId, Limit, MAX_BATCH_SIZE, Now, Position, RegionId, Request};
 
 use super::batcher::{Answer, Origin};
 use super::openings::Openings;
@@ -18,11 +19,37 @@ pub(super) const MAX_SMALL_WEIGHT: usize = 64;
 /// The capacity of each submission queue, of which one bank gets at most half.
 const MAX_QUEUE_WEIGHT: usize = 32 * MAX_BATCH_SIZE;
 
+/// Returns whether `requests` weigh at most [`MAX_SMALL_WEIGHT`].
+pub(crate) fn is_small(requests: &[Request]) -> bool {
+    let weights = requests.iter().map(Request::get_weight);
+    weights.take(MAX_SMALL_WEIGHT + 1).sum::<usize>() <= MAX_SMALL_WEIGHT
+}
+
+/// Returns the deadlines that the block of `requests` decides: those of transfers within `region`.
+pub(crate) fn list_local_deadlines(
+    requests: &[Request],
+    region: RegionId,
+) -> impl Iterator<Item = u64> {
+    requests.iter().filter_map(move |request| match request {
+        Request::Transfer(transfer) if transfer.credit_account.region() == region => {
+            transfer.deadline_ms
+        }
+        _ => None,
+    })
+}
+
 /// A submission, or consecutive requests of one.
 pub(super) struct Part {
     header: PartHeader,
     submission: Submission,
     pub arrived_at_us: u64,
+}
+
+impl Part {
+    /// Returns false if this replica's own service submitted the part as a whole.
+    pub fn is_forwarded(&self) -> bool {
+        self.submission.queued_at_us.is_none()
+    }
 }
 
 /// What relates a [`Part`] to its submission.
@@ -63,8 +90,8 @@ impl Intake {
         }
     }
 
-    pub fn advance(&mut self, executed_height: u64) {
-        self.openings.advance(executed_height);
+    pub fn record_execution(&mut self, executed_height: u64) {
+        self.openings.record_execution(executed_height);
     }
 
     pub fn push_submission(
@@ -79,7 +106,8 @@ impl Intake {
             return Err(SubmitError::StaleLookup);
         }
         let header = PartHeader { origin, openings, is_first: true, is_last: true };
-        let whole = Part { header, submission, arrived_at_us: now.monotonic_us };
+        let arrived_at_us = submission.queued_at_us.unwrap_or(now.monotonic_us);
+        let whole = Part { header, submission, arrived_at_us };
         self.push_whole(bank, whole, now.monotonic_us * 1000)?;
         self.openings.record_arrival(openings);
         Ok(())
@@ -112,12 +140,12 @@ impl Intake {
     }
 
     fn schedule_parts(&mut self, whole: Part, part_size: usize, get_time_ns: impl Fn(u64) -> u64) {
-        let Submission { covered_height, requests } = whole.submission;
+        let Submission { covered_height, requests, .. } = whole.submission;
         let (mut remaining, mut index) = (requests.into_iter(), 0);
         while remaining.len() > 0 {
             let requests = remaining.by_ref().take(part_size).collect();
             let (is_first, is_last) = (index == 0, remaining.len() == 0);
-            let submission = Submission { covered_height, requests };
+            let submission = Submission::new(covered_height, requests);
             let header = PartHeader { is_first, is_last, ..whole.header };
             let part = Part { header, submission, ..whole };
             self.scheduled.insert((get_time_ns(index), self.scheduled_count), part);

@@ -1,16 +1,16 @@
-//! Decides when a leader's disk is slow enough to hand over the leadership.
+//! Decides when a leader's disk is slow enough to transfer the leadership.
 //!
 //! A quorum of followers commits without the leader's disk. The leader therefore compares, for one
 //! entry at a time, how long its own write took with how long the commit took. If all disks are
-//! slow, the commit is as slow, and nobody hands over.
+//! slow, the commit is as slow, and nobody transfers the leadership.
 
 use zledger_consensus::Status;
 
 /// A write is slow if it takes this many times as long as its commit, plus `MIN_EXCESS_US`.
 const LATENCY_FACTOR: u64 = 4;
 const MIN_EXCESS_US: u64 = 50_000;
-/// A handover follows a series of slow writes of this length, whether that is many writes or a stalled
-/// one. A leadership therefore lasts at least this long.
+/// A leadership transfer follows a series of slow writes of this length, whether that is many
+/// writes or a stalled one. A leadership therefore lasts at least this long.
 const SLOW_PERIOD_US: u64 = 2_000_000;
 /// This many fast writes in a row end the series. A slow disk is sometimes fast by chance.
 const RECOVERY_WRITE_COUNT: u32 = 2;
@@ -31,8 +31,8 @@ pub(super) struct SlowDiskDetector {
 }
 
 impl SlowDiskDetector {
-    /// Takes the current status, and returns whether the leader should hand over.
-    pub fn observe(&mut self, status: &Status, now_us: u64) -> bool {
+    /// Takes the current status, and returns whether the leader should transfer the leadership.
+    pub fn is_transfer_due(&mut self, status: &Status, now_us: u64) -> bool {
         if !status.is_leader {
             *self = Self::default();
             return false;
@@ -67,8 +67,9 @@ impl SlowDiskDetector {
 mod tests {
     use super::*;
 
-    /// Appends an entry every 10 ms for a minute, and returns the time of the first handover. The
-    /// functions map the time of an append to the time at which it is durable and committed.
+    /// Appends an entry every 10 ms for a minute, and returns the time of the first leadership
+    /// transfer. The functions map the time of an append to the time at which it is durable and
+    /// committed.
     fn find_transfer_ms(
         durable_at: impl Fn(u64) -> u64,
         committed_at: impl Fn(u64) -> u64,
@@ -83,7 +84,7 @@ mod tests {
             while committed_at(status.commit_index * 10) <= now_ms {
                 status.commit_index += 1;
             }
-            detector.observe(&status, now_ms * 1000)
+            detector.is_transfer_due(&status, now_ms * 1000)
         })
     }
 

@@ -1,5 +1,5 @@
-//! The node's part in changing the region's members: it gathers the endorsement of the pending set,
-//! and proposes it in the entry that also changes the consensus group.
+//! The consensus actor's part in changing the region's members: it gathers the endorsement of the
+//! pending set, and proposes it in the entry that also changes the consensus group.
 //!
 //! One entry does both, so the voters of consensus are always those of the latest recorded set. And
 //! the old voters stay in charge until a majority of them has signed, so a change needs no replica
@@ -21,12 +21,14 @@ use zledger_types::{
 use super::{ConsensusActor, ConsensusActorMessage, Submission, TICK_US};
 use crate::Ports;
 
-/// How long a leader tries to hand over to a successor that has yet to be sent all entries.
+/// How long a leader tries to transfer the leadership to a successor that has yet to be sent all
+/// entries.
 const TRANSFER_TIMEOUT_US: u64 = 1_000_000;
 
-/// An operator's request to the node.
+/// An operator's request to the consensus actor.
 pub enum MembershipInput {
-    /// Asks for the members that are proven and keep up. Only a leader that accepts writes answers.
+    /// Asks for the members that are recovered and keep up. Only a leader that accepts writes
+    /// answers.
     ListCurrent(oneshot::Sender<MemberMask>),
     /// Hands the leadership over to one of these replicas.
     TransferLeadership(MemberMask),
@@ -53,10 +55,10 @@ impl MembershipState {
 impl Submission {
     /// Returns whether it was checked against the members that keep up with the sender as leader.
     pub(super) fn is_member_command(&self) -> bool {
-        matches!(&self.requests[..], [Request::Administer(request)] if matches!(
-            request.action,
-            AdminAction::ChangeMembers(_) | AdminAction::TransferLeadership(_)
-        ))
+        matches!(
+            Request::find_sole_action(&self.requests),
+            Some(AdminAction::ChangeMembers(_) | AdminAction::TransferLeadership(_))
+        )
     }
 }
 
@@ -142,14 +144,15 @@ impl ConsensusActor {
         // Replicas may have failed since the command's check. The entry takes effect at once, and
         // would then stop a region that the old voters can still run.
         let current = self.consensus.list_current();
-        if pending.list_voters().filter(|&it| current.contains(it)).count() < pending.get_majority()
+        if pending.list_voters().filter(|&voter| current.contains(voter)).count()
+            < pending.get_majority()
         {
             return;
         }
         let signatures = signatures.values().copied().collect();
         let endorsed = Arc::new(EndorsedMemberSet { set: pending.clone(), signatures });
         let commands = vec![Command::Control(Control::RecordMemberSet(endorsed))];
-        // The seal replaces the heads that the gateway withheld while the set was pending.
+        // The signing point replaces the heads that the gateway withheld while the set was pending.
         let time_ms = self.choose_block_time(now).unwrap_or(0);
         let block = Block { time_ms, is_signing_point: true, requests: Vec::new(), commands };
         let learners = pending.members.iter().filter(|(_, member)| !member.is_voter);

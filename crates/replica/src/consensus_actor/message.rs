@@ -1,17 +1,19 @@
-//! The node's inputs, and the messages between the nodes of one region.
+//! The consensus actor's inputs, and the messages between the nodes of one region.
 
 use serde::{Deserialize, Serialize};
+use zledger_types::service::LimitRefusal;
 use zledger_types::{
-    Command, DiskAttestation, LimitRefusal, Position, ProtocolVersion, ReplicaSignature, Request,
+    Command, Control, DiskAttestation, Position, ProtocolVersion, ReplicaSignature, Request,
 };
 
-use super::MembershipInput;
 use super::clock::ClockMessage;
 use super::pending::SubmitReply;
+use super::prefetch::PrefetchMessage;
+use super::{Delivery, MembershipInput};
 use crate::executor::Query;
 use crate::message::find_entry_version;
 
-/// An input of [`Node`](super::Node).
+/// An input of [`ConsensusActor`](super::ConsensusActor).
 pub enum ConsensusInput {
     /// A message from the replica with the index.
     Message(u8, ConsensusActorMessage),
@@ -21,8 +23,15 @@ pub enum ConsensusInput {
     PeerVersion(u8, Option<ProtocolVersion>),
     /// The write batches up to this number are durable.
     Persisted(u64),
+    /// Entries that consensus waits for were read from the disk.
+    LogLoaded,
     /// The executor has advanced.
-    Executed,
+    Executed {
+        /// The last executed block.
+        height: u64,
+        /// The monotonic time at which its clients were answered.
+        time_us: u64,
+    },
     /// Orders a submission. The reply follows its execution on this replica.
     Submit {
         /// The requests.
@@ -40,11 +49,31 @@ pub enum ConsensusInput {
         deadline_us: u64,
     },
     /// Orders a command, unless the leadership has ended.
-    Propose(Leadership, Command),
+    Propose(Leadership, Control),
+    /// Orders a channel batch at the pacer's rate, unless the leadership has ended.
+    Deliver(Leadership, Delivery),
+    /// Drops the queued channel batches from the region, unless the leadership has ended.
+    DiscardDeliveries(Leadership, zledger_types::RegionId),
+    /// Orders a command that depends on no leadership, if this replica leads.
+    ProposeControl(Control),
     /// An operator attested the disk.
     AttestDisk,
     /// An operator asks about the members, or for another leader.
     Membership(MembershipInput),
+}
+
+impl ConsensusInput {
+    /// Returns the input that orders `command`. [`Delivery::new`] describes `min_prefetch_count`.
+    pub fn create_proposal(
+        leadership: Leadership,
+        command: Command,
+        min_prefetch_count: usize,
+    ) -> Self {
+        match command {
+            Command::Control(control) => Self::Propose(leadership, control),
+            _ => Self::Deliver(leadership, Delivery::new(&command, min_prefetch_count)),
+        }
+    }
 }
 
 /// One uninterrupted period in which this replica accepts proposals.
@@ -62,6 +91,15 @@ pub struct Leadership {
 pub struct Submission {
     pub(crate) covered_height: u64,
     pub(crate) requests: Vec<Request>,
+    /// The monotonic time at which this replica's service queued it. `None` once it is forwarded.
+    #[serde(skip)]
+    pub(crate) queued_at_us: Option<u64>,
+}
+
+impl Submission {
+    pub(crate) fn new(covered_height: u64, requests: Vec<Request>) -> Self {
+        Self { covered_height, requests, queued_at_us: None }
+    }
 }
 
 /// The positions that the leader assigned to a submission.
@@ -80,7 +118,7 @@ pub enum SubmitError {
     NoLeader,
     /// The bank's share of the leader's queue is full.
     Overloaded,
-    /// The leader cannot check all keys above `covered_height`.
+    /// The leader cannot check all keys above `covered_height`, or cannot decide a deadline yet.
     StaleLookup,
     /// The leader changed, or did not commit by the deadline, or ordered only the first requests.
     Unknown,
@@ -110,9 +148,18 @@ pub enum ConsensusActorMessage {
     Endorsement(u32, Box<ReplicaSignature>),
     /// A sample of a replica's clock.
     Clock(ClockMessage),
+    /// Channel batches that travel ahead of their block.
+    Prefetch(PrefetchMessage),
+    /// The p99 latency without a replay, in microseconds, for the pacer of the next leader.
+    NormalLatency(u64),
 }
 
 impl ConsensusActorMessage {
+    /// Returns whether this is an append that refers to prefetched channel batches.
+    pub fn is_compact_append(&self) -> bool {
+        matches!(self, Self::Prefetch(PrefetchMessage::Append(..)))
+    }
+
     pub(crate) fn get_version(&self) -> ProtocolVersion {
         match self {
             Self::Consensus(message) => find_entry_version(message.get_entries()),
@@ -121,7 +168,7 @@ impl ConsensusActorMessage {
             }
             Self::Answer(_, Err(SubmitError::Limited(_))) => ProtocolVersion::V2,
             Self::Answer(..) | Self::Attestation(_) | Self::Endorsement(..) => ProtocolVersion::V1,
-            Self::Clock(_) => ProtocolVersion::V2,
+            Self::Clock(_) | Self::Prefetch(_) | Self::NormalLatency(_) => ProtocolVersion::V2,
         }
     }
 }

@@ -5,6 +5,8 @@ mod admission;
 mod batcher;
 mod block_time;
 pub(crate) mod clock;
+mod deferral;
+mod delivery;
 mod disk;
 mod dispatch;
 mod fanout;
@@ -16,6 +18,7 @@ mod openings;
 mod pacer;
 mod peak_schedule;
 mod pending;
+mod prefetch;
 mod proposal;
 mod reads;
 mod repeat_filter;
@@ -28,47 +31,57 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_consensus::{Consensus, Status, Watermark};
-use zledger_storage::LogReader;
-use zledger_types::Now;
 use zledger_types::encoding::{Format, Tag};
+use zledger_types::{Control, Now};
 
 use self::batcher::{Answer, Batcher};
 use self::block_time::ClockState;
+pub use self::deferral::Deferral;
+pub use self::delivery::Delivery;
 use self::disk::DiskState;
 use self::fanout::Fanout;
 use self::intake::Intake;
+pub(crate) use self::intake::{is_small, list_local_deadlines};
 pub use self::membership::MembershipInput;
 use self::membership::MembershipState;
 pub use self::message::{
     AssignedPositions, ConsensusActorMessage, ConsensusInput, Leadership, Submission, SubmitError,
 };
+use self::pacer::Pacer;
 use self::pending::PendingSubmissions;
+use self::prefetch::{Distributor, PrefetchCache};
 use self::reads::Reads;
 pub(crate) use self::resumption::HeadVerdict;
 use self::resumption::UnconfirmedResumption;
 use crate::context::Context;
+use crate::log_loader::LogLoader;
 use crate::settings::TICK_US;
 use crate::{Actor, GatewayInput, MirrorInput, PeerMessage, Ports};
 
 /// Expiry scans everything that is pending, so it runs only this often.
 pub(crate) const EXPIRY_INTERVAL_US: u64 = 50_000;
 
-/// The stored form of the rejoin marker.
+/// The stored form of the rejoin watermark.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredWatermark(pub Watermark);
 
 impl Format for StoredWatermark {
-    const TAG: Tag = Tag::Watermark;
+    const TAG: Tag = Tag::Marker;
 }
 
 /// The ordering actor.
 pub struct ConsensusActor {
     context: Arc<Context>,
-    consensus: Consensus<LogReader>,
+    consensus: Consensus<LogLoader>,
+    log_loader: LogLoader,
     /// The term and leader that `submissions` belong to.
     epoch: (u64, Option<u8>),
     leader_state: Option<(Leadership, Batcher)>,
+    /// The last [`ConsensusActorMessage::NormalLatency`].
+    normal_p99_us: Option<u64>,
     fanout: Fanout<zledger_consensus::Message>,
+    distributor: Distributor,
+    prefetch_cache: PrefetchCache,
     submissions: PendingSubmissions,
     reads: Reads,
     /// The last block that was passed to the executor.
@@ -87,14 +100,23 @@ pub struct ConsensusActor {
 }
 
 impl ConsensusActor {
-    pub(crate) fn new(context: Arc<Context>, consensus: Consensus<LogReader>, seed: u64) -> Self {
+    pub(crate) fn new(
+        context: Arc<Context>,
+        consensus: Consensus<LogLoader>,
+        log_loader: LogLoader,
+        seed: u64,
+    ) -> Self {
         Self {
             dispatched_height: context.history.get_height(),
             fanout: Fanout::new(context.replica_count()),
             context,
             consensus,
+            log_loader,
             epoch: (0, None),
             leader_state: None,
+            normal_p99_us: None,
+            distributor: Distributor::new(0),
+            prefetch_cache: PrefetchCache::default(),
             submissions: PendingSubmissions::new(seed >> 1),
             reads: Reads::default(),
             proposed_bytes: 0,
@@ -117,8 +139,12 @@ impl ConsensusActor {
             ConsensusActorMessage::Clock(message) => {
                 self.handle_clock_message(from, message, ports)
             }
+            ConsensusActorMessage::NormalLatency(p99_us) => self.normal_p99_us = Some(p99_us),
             ConsensusActorMessage::Attestation(attestation) => {
-                self.propose_attestation(attestation)
+                self.propose_control(Control::RecordAttestation(attestation))
+            }
+            ConsensusActorMessage::Prefetch(message) => {
+                self.handle_prefetch_message(from, message, ports)
             }
             ConsensusActorMessage::Endorsement(number, signature) => {
                 self.handle_endorsement(number, *signature)
@@ -126,7 +152,9 @@ impl ConsensusActor {
             ConsensusActorMessage::Answer(submission_id, response) => {
                 self.submissions.handle_response(submission_id, response)
             }
-            ConsensusActorMessage::Forward { term, submission_id, submission } => {
+            ConsensusActorMessage::Forward { term, submission_id, mut submission } => {
+                // A driver need not encode messages, and another replica's clock means nothing here.
+                submission.queued_at_us.take_if(|_| from != self.context.replica());
                 self.fanout.record_submission(from, ports.now().monotonic_us);
                 let result = match &mut self.leader_state {
                     Some((leadership, batcher)) if leadership.term == term => {
@@ -159,6 +187,12 @@ impl ConsensusActor {
         }
     }
 
+    fn propose_control(&mut self, control: Control) {
+        if let Some((_, batcher)) = &mut self.leader_state {
+            batcher.push_control(control);
+        }
+    }
+
     fn tick(&mut self, now: Now) {
         if now.monotonic_us >= self.next_tick_us {
             // Missed ticks are skipped: a stalled process has not seen its queued messages yet.
@@ -177,13 +211,14 @@ impl ConsensusActor {
         let status = self.consensus.get_status();
         let previous = self.leader_state.as_ref().map(|(leadership, _)| *leadership);
         let is_same_epoch = self.epoch == (status.term, status.leader);
-        *self.context.consensus_status.lock() = status;
+        self.context.consensus_actor.update(|published| published.consensus = status);
         if is_same_epoch && previous.is_some() == status.is_leader {
             return status;
         }
         tracing::info!(status.term, status.leader, "the leadership changed");
         self.epoch = (status.term, status.leader);
         self.submissions.fail_sent();
+        self.distributor = Distributor::new(status.term);
         self.clock.leadership_start_us = ports.now().monotonic_us;
         let leadership = Leadership { term: status.term, start_height: status.last_index };
         let leadership = status.is_leader.then_some(leadership);
@@ -202,7 +237,12 @@ impl ConsensusActor {
             .iter()
             .map(|region| settings.link_bandwidths_mbit.get(&region.name).copied().unwrap_or(0));
         let intake = Intake::new(limiter.clone(), last_height, bandwidths_mbit.collect());
-        Batcher::new(self.context.region(), last_height, intake, now)
+        Batcher::new(
+            self.context.region(),
+            last_height,
+            intake,
+            Pacer::new(now.monotonic_us, self.normal_p99_us),
+        )
     }
 
     fn flush_consensus(&mut self, ports: &impl Ports) -> io::Result<()> {
@@ -214,15 +254,21 @@ impl ConsensusActor {
             ports.send(batch);
         }
         let (now_us, consensus) = (ports.now().monotonic_us, &self.consensus);
-        self.fanout
-            .observe(now_us, &consensus.get_status(), || consensus.list_non_quorum_followers());
+        self.fanout.record_status(now_us, &consensus.get_status(), || {
+            consensus.list_non_quorum_followers()
+        });
         for (to, message) in output.messages {
             self.fanout.push(to, message.get_urgency(), message, now_us);
         }
-        self.fanout.release(now_us, |to, message| {
-            ports
-                .send((to, PeerMessage::ConsensusActor(ConsensusActorMessage::Consensus(message))));
+        let mut is_writing_to_leader = false;
+        self.fanout.release_messages(now_us, |to, message| {
+            is_writing_to_leader |= self.epoch.1 == Some(to);
+            ports.send((
+                to,
+                PeerMessage::ConsensusActor(self.distributor.compact_message(to, message)),
+            ));
         });
+        self.acknowledge_channel_batches(is_writing_to_leader, now_us, ports);
         if let Some(grant) = output.read {
             self.reads.handle_grant(grant);
         }
@@ -235,7 +281,7 @@ impl Actor for ConsensusActor {
 
     fn handle(&mut self, input: ConsensusInput, ports: &impl Ports) -> io::Result<()> {
         match input {
-            ConsensusInput::Message(from, _) if self.context.is_suspended => {
+            ConsensusInput::Message(from, _) if self.context.is_ignoring_peers() => {
                 self.context.heard_replicas.lock().insert(from);
             }
             ConsensusInput::PeerVersion(replica, version) => {
@@ -248,22 +294,38 @@ impl Actor for ConsensusActor {
             ConsensusInput::Message(from, message) => self.handle_message(from, message, ports),
             ConsensusInput::Disconnected(replica) => {
                 self.consensus.handle_disconnect(replica);
+                self.distributor.forget_follower(replica);
                 if self.epoch.1 == Some(replica) {
                     self.submissions.fail_sent();
                 }
             }
             ConsensusInput::Persisted(number) => self.consensus.handle_persisted(number),
-            ConsensusInput::Executed => {}
+            ConsensusInput::LogLoaded => {}
+            ConsensusInput::Executed { height, time_us } => {
+                if let Some((_, batcher)) = &mut self.leader_state {
+                    batcher.record_execution(height, time_us);
+                }
+            }
             ConsensusInput::Submit { submission, deadline_us, reply } => {
                 self.submissions.insert(submission, deadline_us, reply);
             }
             ConsensusInput::Read { query, deadline_us } => {
                 self.consensus.request_read(self.reads.insert(query, deadline_us));
             }
-            ConsensusInput::Propose(leadership, command) => match &mut self.leader_state {
-                Some((current, batcher)) if *current == leadership => batcher.push_command(command),
-                _ => {}
-            },
+            ConsensusInput::ProposeControl(control) => self.propose_control(control),
+            ConsensusInput::Propose(leadership, _)
+            | ConsensusInput::Deliver(leadership, _)
+            | ConsensusInput::DiscardDeliveries(leadership, _)
+                if self.leader_state.as_ref().is_none_or(|(current, _)| *current != leadership) => {
+            }
+            ConsensusInput::Propose(_, control) => self.propose_control(control),
+            ConsensusInput::Deliver(_, delivery) => self.distributor.push_delivery(delivery),
+            ConsensusInput::DiscardDeliveries(_, source) => {
+                self.distributor.discard_deliveries(source);
+                if let Some((_, batcher)) = &mut self.leader_state {
+                    batcher.discard_deliveries(source);
+                }
+            }
         }
         Ok(())
     }
@@ -283,14 +345,22 @@ impl Actor for ConsensusActor {
             if !self.poll_resumption(ports.now().monotonic_us) {
                 self.forward_submissions(status, ports);
             }
+            self.distribute_channel_batches(now.monotonic_us, ports);
             let due_time_us = self.propose_blocks(ports.now(), ports).unwrap_or(u64::MAX);
+            self.share_normal_latency(ports);
             self.flush_consensus(ports)?;
+            self.log_loader.start_loads(&self.context.reads, ports);
             // Flushing can commit entries, change the role or grant reads.
             if self.consensus.get_status() == status
                 && !self.reads.is_ready(self.get_answerable_height())
             {
-                let release_time_us = self.fanout.get_wake_time_us().unwrap_or(u64::MAX);
-                return Ok(Some(self.next_tick_us.min(due_time_us).min(release_time_us)));
+                let wake_times_us = [
+                    self.fanout.get_wake_time_us(),
+                    self.distributor.get_wake_time_us(),
+                    self.prefetch_cache.get_wake_time_us(),
+                ];
+                let time_us = self.next_tick_us.min(due_time_us);
+                return Ok(Some(wake_times_us.into_iter().flatten().fold(time_us, u64::min)));
             }
         }
     }

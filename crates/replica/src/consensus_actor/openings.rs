@@ -37,7 +37,7 @@ impl Openings {
         Self { start_height, executed_height: 0, banks: BTreeMap::new() }
     }
 
-    pub fn advance(&mut self, executed_height: u64) {
+    pub fn record_execution(&mut self, executed_height: u64) {
         self.executed_height = executed_height;
     }
 

@@ -16,7 +16,9 @@ impl RepeatFilter {
     /// submission that was overtaken counts as lost.
     pub fn record_origin(&mut self, (replica, id): Origin) -> bool {
         let mut processes = self.0.iter_mut().rev();
-        match processes.find(|it| it.0 == replica && it.1.abs_diff(id) < MAX_ID_DISTANCE) {
+        match processes
+            .find(|process| process.0 == replica && process.1.abs_diff(id) < MAX_ID_DISTANCE)
+        {
             Some((_, highest_id)) if id <= *highest_id => false,
             Some((_, highest_id)) => {
                 *highest_id = id;

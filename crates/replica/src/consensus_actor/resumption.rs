@@ -1,11 +1,9 @@
-//! Holds client writes after an election without a proven quorum, until the other regions have
+//! Holds client writes after an election without a recovered quorum, until the other regions have
 //! compared this region's head with those that they know.
 //!
 //! If more disks were rolled back than the quorum rule tolerates, only another region may remember
 //! the lost blocks, and a new write could spend their money again. The period is delimited by two
 //! log entries, so that it outlasts a change of leader, and a later restart does not repeat it.
-
-use std::sync::atomic::Ordering;
 
 use zledger_consensus::{Entry, Resumption};
 
@@ -51,7 +49,7 @@ impl ConsensusActor {
     /// Ends the period if it is due, and returns whether submissions must wait.
     pub(super) fn poll_resumption(&mut self, now_us: u64) -> bool {
         let leadership = self.leader_state.as_ref().map(|(leadership, _)| *leadership);
-        let verdict = match *self.context.head_verdict.lock() {
+        let verdict = match self.context.gateway.get().head_verdict {
             Some((reported, verdict)) if Some(reported) == leadership => verdict,
             _ => HeadVerdict::Pending,
         };
@@ -64,7 +62,8 @@ impl ConsensusActor {
             let waited_us = now_us - *resumption.executed_at_us.get_or_insert(now_us);
             let timeout_us = self.context.settings.recovery_wait_ms * 1000;
             // An earlier leader's confirmation may be among the entries up to `start_height`.
-            let is_leader = leadership.is_some_and(|it| it.start_height <= self.dispatched_height);
+            let is_leader = leadership
+                .is_some_and(|leadership| leadership.start_height <= self.dispatched_height);
             let is_due = verdict != HeadVerdict::Pending || waited_us >= timeout_us;
             if is_leader && is_due && !is_alarm_pending {
                 tracing::info!(?verdict, waited_us, "the wait for the other regions has ended");
@@ -75,7 +74,7 @@ impl ConsensusActor {
             }
         }
         let is_waiting = self.resumption.is_some() || is_alarm_pending;
-        self.context.is_waiting_for_regions.store(is_waiting, Ordering::Relaxed);
+        self.context.consensus_actor.update(|status| status.is_waiting_for_regions = is_waiting);
         if let Some((_, batcher)) = &mut self.leader_state {
             batcher.set_submissions_paused(is_waiting);
         }

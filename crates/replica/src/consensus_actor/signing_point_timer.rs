@@ -1,49 +1,60 @@
-//! When the leader seals a block.
+//! When the leader makes a block a signing point.
 
-/// A seal follows this much weight at once. One unit changes at most two accounts, so with the
-/// last block the changes stay below the 100,000 or so that a mirror takes without a scan.
-const MAX_UNSEALED_WEIGHT: usize = 30_000;
+/// A signing point follows this much weight at once. One unit changes at most two accounts, so with
+/// the last block the changes stay below the 100,000 or so that a mirror takes without a scan.
+const MAX_PENDING_WEIGHT: usize = 30_000;
+/// A cross-region transfer waits for two signing points, and each signing point costs every leader
+/// its signatures and packets. This interval keeps finality p99 near 320 ms. See
+/// `journal/leader-cost.md`.
+const CHANNEL_BATCH_SIGNING_POINT_INTERVAL_US: u64 = 25_000;
 
-/// What the blocks since the last seal contain, in increasing order of urgency.
+/// What the blocks since the last signing point contain, in increasing order of urgency.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum PendingContent {
-    /// No money moved. Seals continue, so that checkpoints show that the region is alive.
+    /// No money moved. Signing points continue, so that checkpoints show that the region is alive.
     Nothing,
     /// Events that a checkpoint should cover soon.
     Events,
-    /// Holds or outcomes, which cannot be sent before they are sealed.
+    /// Holds or outcomes, which cannot be sent before a signing point.
     ChannelBatches,
+    /// A capture of the state, whose own block must be a signing point.
+    Capture,
 }
 
 #[derive(Debug)]
 pub(super) struct SigningPointTimer {
-    sealed_at_us: Option<u64>,
-    unsealed: PendingContent,
-    unsealed_weight: usize,
+    signing_point_at_us: Option<u64>,
+    pending_content: PendingContent,
+    pending_weight: usize,
 }
 
 impl SigningPointTimer {
     pub fn new() -> Self {
-        Self { sealed_at_us: None, unsealed: PendingContent::Nothing, unsealed_weight: 0 }
+        Self {
+            signing_point_at_us: None,
+            pending_content: PendingContent::Nothing,
+            pending_weight: 0,
+        }
     }
 
     pub fn get_due_time_us(&self) -> u64 {
-        let interval_us = match self.unsealed {
+        let interval_us = match self.pending_content {
             PendingContent::Nothing => 1_000_000,
             PendingContent::Events => 250_000,
-            PendingContent::ChannelBatches => 15_000,
+            PendingContent::ChannelBatches => CHANNEL_BATCH_SIGNING_POINT_INTERVAL_US,
+            PendingContent::Capture => 0,
         };
-        self.sealed_at_us.map_or(0, |sealed_at_us| sealed_at_us + interval_us)
+        self.signing_point_at_us.map_or(0, |signing_point_at_us| signing_point_at_us + interval_us)
     }
 
-    /// Records a new block whose requests and deliveries have `weight`, and returns whether to seal it.
+    /// Records a new block whose requests and deliveries have `weight`, and returns whether it is a
+    /// signing point.
     pub fn record_block(&mut self, now_us: u64, content: PendingContent, weight: usize) -> bool {
-        self.unsealed = self.unsealed.max(content);
-        self.unsealed_weight += weight;
-        let is_due =
-            now_us >= self.get_due_time_us() || self.unsealed_weight >= MAX_UNSEALED_WEIGHT;
+        self.pending_content = self.pending_content.max(content);
+        self.pending_weight += weight;
+        let is_due = now_us >= self.get_due_time_us() || self.pending_weight >= MAX_PENDING_WEIGHT;
         if is_due {
-            *self = Self { sealed_at_us: Some(now_us), ..Self::new() };
+            *self = Self { signing_point_at_us: Some(now_us), ..Self::new() };
         }
         is_due
     }
@@ -54,10 +65,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn weight_seals_before_the_interval_ends() {
+    fn weight_causes_a_signing_point_before_the_interval_ends() {
         let mut timer = SigningPointTimer::new();
-        let sealed =
+        let signing_points =
             (0..10).filter(|&now_us| timer.record_block(now_us, PendingContent::Events, 8192));
-        assert_eq!(sealed.collect::<Vec<_>>(), [0, 4, 8]);
+        assert_eq!(signing_points.collect::<Vec<_>>(), [0, 4, 8]);
     }
 }

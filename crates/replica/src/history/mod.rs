@@ -4,12 +4,18 @@
 //! so a payload is stored once.
 
 mod block;
+mod block_files;
 mod event_path;
 mod files;
+mod key_hasher;
 mod outcomes;
+mod preparer;
 mod reader;
 mod resolutions;
 mod scan;
+mod section;
+mod section_copy;
+mod snapshot_layout;
 
 use std::collections::VecDeque;
 use std::io;
@@ -17,19 +23,25 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use siphasher::sip::SipHasher13;
 use zledger_consensus::{Entry, LogSource};
 use zledger_storage::{Index, LogReader};
 use zledger_types::encoding::Format;
-use zledger_types::{Checkpoint, Event, Hash, Position, RegionView, RequestKey};
+use zledger_types::view::RegionView;
+use zledger_types::{
+    CertifiedStateRoot, Checkpoint, Event, Hash, Position, ProtocolVersion, RegionId, RequestKey,
+};
 
 pub use self::block::decode_block;
 pub(crate) use self::block::{BlockRecord, ExecutedBlock, create_rewritten_block_error};
 pub(crate) use self::files::{
-    DERIVED_PREFIX, Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, SnapshotLayout,
+    DERIVED_PREFIX, FileLengths, Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, is_outbox_name,
 };
+pub(crate) use self::key_hasher::KeyHasher;
+use self::preparer::Preparer;
 pub(crate) use self::reader::{HistoryReader, LoadedBlock, Side};
-use self::resolutions::Resolution;
+use self::resolutions::{Resolution, ResolutionKind};
+pub(crate) use self::section::{RunningTotals, Section, SectionBuilder, find_capture};
+pub(crate) use self::snapshot_layout::SnapshotLayout;
 
 const EVENT_INDEX_BITS: u32 = 17;
 
@@ -57,13 +69,15 @@ pub(crate) struct History {
     pub files: Files,
     /// Maps the keyed hash of a side and a request key to the position of its first event.
     pub index: Index,
-    index_hasher: SipHasher13,
+    pub preparer: Preparer,
+    index_hasher: KeyHasher,
     cache: Mutex<BlockCache>,
     max_cache_weight: usize,
     /// Stored after the block is in `files`, `index` and `cache`, and under the lock of `view` if
     /// the block changes that. A view is therefore never older than a height loaded before it.
     height: AtomicU64,
     view: Mutex<Arc<RegionView>>,
+    state_root: Mutex<Option<Arc<CertifiedStateRoot>>>,
 }
 
 impl History {
@@ -72,7 +86,7 @@ impl History {
         log: LogReader,
         files: Files,
         index: Index,
-        index_secret: &[u8; 16],
+        index_hasher: impl Into<KeyHasher>,
         max_cache_weight: usize,
         view: RegionView,
     ) -> Self {
@@ -80,11 +94,13 @@ impl History {
             log,
             files,
             index,
-            index_hasher: SipHasher13::new_with_key(index_secret),
+            index_hasher: index_hasher.into(),
+            preparer: Preparer::default(),
             cache: Mutex::default(),
             max_cache_weight,
             height: view.height.into(),
             view: Mutex::new(Arc::new(view)),
+            state_root: Mutex::default(),
         }
     }
 
@@ -93,9 +109,22 @@ impl History {
         self.height.load(Ordering::Acquire)
     }
 
-    /// Returns the cross-region state after the last block that had a hold, a command or a seal.
+    /// Returns the cross-region state after the last block that had a hold, a command or a signing
+    /// point.
     pub fn get_view(&self) -> Arc<RegionView> {
         self.view.lock().clone()
+    }
+
+    /// Returns the highest state root that an executed block has recorded.
+    pub fn get_state_root(&self) -> Option<Arc<CertifiedStateRoot>> {
+        self.state_root.lock().clone()
+    }
+
+    pub fn raise_state_root(&self, certified: &Arc<CertifiedStateRoot>) {
+        let mut latest = self.state_root.lock();
+        if latest.as_ref().is_none_or(|latest| latest.root.height < certified.root.height) {
+            *latest = Some(certified.clone());
+        }
     }
 
     /// Returns the height of the last executed block, and the view as of exactly that height.
@@ -122,6 +151,10 @@ impl History {
     ) -> io::Result<()> {
         for checkpoint in checkpoints {
             self.files.checkpoints.append(&checkpoint.encode(), checkpoint.compute_hash())?;
+        }
+        let version = new_view.as_ref().map(|view| view.administration.protocol_version);
+        if version.is_some_and(|version| version > ProtocolVersion::V1) {
+            self.files.blocks.start_compact_layout()?;
         }
         self.files.blocks.append(&block.record.encode(), header_hash)?;
         self.index_events(&block)?;
@@ -171,35 +204,46 @@ impl History {
     }
 
     fn hash_key(&self, side: Side, key: RequestKey) -> u64 {
-        let mut bytes = [side as u8; 19];
-        bytes[..16].copy_from_slice(&key.id.0);
-        bytes[16..18].copy_from_slice(&key.bank.0.to_le_bytes());
-        self.index_hasher.hash(&bytes)
+        self.index_hasher.hash_key(side, key)
     }
 
     fn index_events(&self, block: &ExecutedBlock) -> io::Result<()> {
         let event_count = block.record.header.events.size as usize;
-        let (mut pairs, mut resolutions) = (Vec::with_capacity(event_count), Vec::new());
-        block.visit_events(|index, event| {
-            let position = Position { height: block.height(), index };
-            match event {
-                Event::Release { destination, first_sequence, count } => {
-                    let resolution = Resolution { position, is_refund: false };
-                    resolutions.push((destination, first_sequence + u64::from(count), resolution));
-                }
-                Event::Refund { sequence, transfer, .. } => {
-                    let resolution = Resolution { position, is_refund: true };
-                    resolutions.push((transfer.credit_account.region(), sequence + 1, resolution));
-                }
-                event => pairs.extend(
-                    Side::get_key(&event)
-                        .map(|(side, key)| (self.hash_key(side, key), pack_position(position))),
-                ),
-            }
+        let (mut pairs, height) = (Vec::with_capacity(event_count), block.height());
+        let resolutions = visit_indexed_events(block, |index, side, key| {
+            pairs.push((self.hash_key(side, key), pack_position(Position { height, index })));
         });
         self.index.insert(block.height(), &pairs);
         resolutions.into_iter().try_for_each(|(destination, end_sequence, resolution)| {
             self.files.peers[destination.index()].resolutions.append(end_sequence, resolution)
         })
     }
+}
+
+/// Calls `visit_key` with the index, the side and the key of each event of `block` that has a key.
+/// Returns the resolutions, each with its destination and the sequence number after its holds.
+fn visit_indexed_events(
+    block: &ExecutedBlock,
+    mut visit_key: impl FnMut(u32, Side, RequestKey),
+) -> Vec<(RegionId, u64, Resolution)> {
+    let mut resolutions = Vec::new();
+    block.visit_events(|index, event| {
+        let position = Position { height: block.height(), index };
+        match event {
+            Event::Release { destination, first_sequence, count } => {
+                let resolution = Resolution { position, kind: ResolutionKind::Release };
+                resolutions.push((destination, first_sequence + u64::from(count), resolution));
+            }
+            Event::Skip { destination, first_sequence, count } => {
+                let resolution = Resolution { position, kind: ResolutionKind::Skip };
+                resolutions.push((destination, first_sequence + u64::from(count), resolution));
+            }
+            Event::Refund { sequence, transfer, .. } => {
+                let resolution = Resolution { position, kind: ResolutionKind::Refund };
+                resolutions.push((transfer.credit_account.region(), sequence + 1, resolution));
+            }
+            event => _ = Side::get_key(&event).map(|(side, key)| visit_key(index, side, key)),
+        }
+    });
+    resolutions
 }

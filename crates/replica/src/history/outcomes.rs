@@ -1,14 +1,13 @@
 //! Proofs of another region's decisions, from the copy of its outcome stream that this region keeps.
 //!
-//! The path of a parcel needs every leaf of the tree that the destination's head commits to. If
-//! the destination was ahead of the copy at a checkpoint, for example when the link failed, the
+//! The path of a channel batch needs every leaf of the tree that the destination's head commits to.
+//! If the destination was ahead of the copy at a checkpoint, for example when the link failed, the
 //! proof uses the last checkpoint at which it was not. The same root commits to both.
 
 use std::io;
 use std::ops::Range;
 
 use zledger_merkle::{compute_tree_head, prove_inclusion};
-use zledger_state::CommandResult;
 use zledger_types::encoding::Format;
 use zledger_types::{
     Checkpoint, Command, EarlierCheckpoint, OutcomeBatch, OutcomeProof, RegionId, Transfer,
@@ -17,16 +16,12 @@ use zledger_types::{
 use super::{ExecutedBlock, History};
 
 impl History {
-    /// Appends the outcome parcels that `block` applied. The state machine applies each parcel of
-    /// a stream once and in order, so the copy has the same leaves as the original.
+    /// Appends the outcome batches that `block` applied. The state machine applies each channel
+    /// batch of a stream once and in order, so the copy has the same leaves as the original.
     pub(super) fn append_received_outcomes(&self, block: &ExecutedBlock) -> io::Result<()> {
-        for pair in block.block.commands.iter().zip(&block.record.results.commands) {
-            if let (Command::DeliverOutcomes(peer, channel_batch), CommandResult::Resolved(_)) =
-                pair
-            {
-                let copy = &self.files.peers[peer.index()].received_outcomes;
-                copy.append(&channel_batch.encode(), channel_batch.compute_hash())?;
-            }
+        for (peer, channel_batch) in list_received_outcomes(block) {
+            let copy = &self.files.peers[peer.index()].received_outcomes;
+            copy.append(&channel_batch.encode(), channel_batch.compute_hash())?;
         }
         Ok(())
     }
@@ -46,7 +41,7 @@ impl History {
             checkpoint
                 .cut
                 .get_channel(destination, source)
-                .map(|it| it.outcomes)
+                .map(|channel| channel.outcomes)
                 .unwrap_or_default()
         };
         let length = copy.records.len();
@@ -81,9 +76,21 @@ impl History {
     }
 }
 
+/// Iterates over the outcome batches that `block` applied, each with the region that sent it.
+pub(super) fn list_received_outcomes(
+    block: &ExecutedBlock,
+) -> impl Iterator<Item = (RegionId, &OutcomeBatch)> {
+    block.block.commands.iter().zip(&block.record.results.commands).filter_map(|pair| match pair {
+        (Command::DeliverOutcomes(peer, channel_batch), result) if result.is_resolution() => {
+            Some((*peer, channel_batch))
+        }
+        _ => None,
+    })
+}
+
 /// Returns the first index for which `predicate` is false, or the end of the range. It must be true
 /// for a prefix of the range.
-fn find_partition_point(
+pub(super) fn find_partition_point(
     Range { mut start, mut end }: Range<u64>,
     predicate: impl Fn(u64) -> io::Result<bool>,
 ) -> io::Result<u64> {

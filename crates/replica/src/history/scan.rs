@@ -4,7 +4,7 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use zledger_consensus::LogSource;
+use zledger_consensus::{Entry, LogSource};
 
 use super::{ExecutedBlock, History};
 
@@ -39,7 +39,7 @@ impl History {
     /// Returns from 1 to `max_count` blocks, starting at `first_height`.
     fn read_batch(&self, first_height: u64, max_count: u64) -> io::Result<Vec<Arc<ExecutedBlock>>> {
         let cache = self.cache.lock();
-        let first_cached_height = cache.blocks.front().map_or(u64::MAX, |it| it.0.height());
+        let first_cached_height = cache.blocks.front().map_or(u64::MAX, |block| block.0.height());
         if let Some(offset) = first_height.checked_sub(first_cached_height) {
             let cached = cache.blocks.range(offset as usize..).take(max_count as usize);
             return Ok(cached.map(|(block, _)| block.clone()).collect());
@@ -48,9 +48,16 @@ impl History {
         // A block that is not cached is durable.
         let end_height = first_cached_height.min(first_height + max_count);
         let entries = self.log.read_entries(first_height, end_height, MAX_BATCH_BYTES)?;
-        let indexes = first_height - 1..first_height - 1 + entries.len() as u64;
-        let records = self.files.blocks.records.read_range(indexes)?;
+        Ok(self.read_all_results(&entries)?.into_iter().map(Arc::new).collect())
+    }
+
+    /// Like [`Self::read_results`], for consecutive `entries`.
+    pub(super) fn read_all_results(&self, entries: &[Entry]) -> io::Result<Vec<ExecutedBlock>> {
+        let (Some(first), Some(last)) = (entries.first(), entries.last()) else {
+            return Ok(Vec::new());
+        };
+        let records = self.files.blocks.records.read_range(first.index - 1..last.index)?;
         let pairs = entries.iter().zip(&records);
-        pairs.map(|(entry, record)| ExecutedBlock::decode(entry, record).map(Arc::new)).collect()
+        pairs.map(|(entry, record)| ExecutedBlock::decode(entry, record)).collect()
     }
 }

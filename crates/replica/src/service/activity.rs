@@ -1,10 +1,13 @@
 //! Feeds and statements. They need a majority of the region, and no other region.
 
+mod listings;
+
 use std::io;
 
-use zledger_types::{
-    BankId, FeedPage, LedgerTime, ServiceError, StatementCursor, StatementPage, StatementQuery,
+use zledger_types::service::{
+    FeedPage, ServiceError, StatementCursor, StatementPage, StatementQuery,
 };
+use zledger_types::{BankId, LedgerTime};
 
 use super::Service;
 use crate::Ports;
@@ -86,13 +89,21 @@ impl<P: Ports> Service<P> {
         is_sufficient: impl Fn(&Boundary) -> bool,
         work: impl FnOnce(&ActivityReader<'_>) -> io::Result<T>,
     ) -> Result<T, ServiceError> {
-        let deadline_us = self.get_deadline_us();
-        let has_expired = || self.ports.now().monotonic_us >= deadline_us;
-        let result = self.ports.run_blocking(|| {
+        self.read_index(|has_expired| {
             let reader =
                 ActivityReader::catch_up(&self.context.history, is_sufficient, has_expired)?;
             reader.as_ref().map(work).transpose()
-        });
+        })
+    }
+
+    /// Runs `work`, which returns `None` if the request expires while it advances an index.
+    pub(super) fn read_index<T>(
+        &self,
+        work: impl FnOnce(&dyn Fn() -> bool) -> io::Result<Option<T>>,
+    ) -> Result<T, ServiceError> {
+        let deadline_us = self.get_deadline_us();
+        let has_expired = || self.ports.now().monotonic_us >= deadline_us;
+        let result = self.ports.run_blocking(|| work(&has_expired));
         result.map_err(|error| self.create_storage_error(error))?.ok_or_else(|| {
             ServiceError::Unavailable("the replica is still indexing its history".to_owned())
         })

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use zledger_types::{Administration, RegionSettings, ServiceError};
+use zledger_types::Administration;
+use zledger_types::service::{RegionSettings, ServiceError};
 
 use super::Service;
 use crate::Ports;
@@ -15,7 +16,7 @@ impl<P: Ports> Service<P> {
         self.context.history.get_view().administration.clone()
     }
 
-    /// Makes the replica hand over the leadership from now on, whenever it has it.
+    /// Makes the replica transfer the leadership from now on, whenever it has it.
     pub fn begin_shutdown(&self) {
         self.context.health.is_stopping.store(true, Ordering::Relaxed);
     }
@@ -36,6 +37,7 @@ impl<P: Ports> Service<P> {
         let view = self.context.history.get_view();
         let (administration, link) =
             (view.administration.clone(), self.context.get_link_settings(&view));
-        Ok(RegionSettings { administration, link, time_ms: self.get_unix_ms() })
+        let disabled_detours = self.context.settings.disabled_detours.clone();
+        Ok(RegionSettings { administration, link, disabled_detours, time_ms: self.get_unix_ms() })
     }
 }

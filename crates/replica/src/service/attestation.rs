@@ -28,7 +28,7 @@ impl<P: Ports> Service<P> {
             "the signature is invalid for each of the replica's keys".to_owned()
         } else if let Some(reason) = &*context.suspension_reason.lock() {
             format!("the replica is waiting for {reason}")
-        } else if context.consensus_status.lock().is_recovered {
+        } else if context.consensus_actor.get().consensus.is_recovered {
             "the replica's disk is already proven".to_owned()
         } else {
             tracing::warn!(statement.reason, "an operator attested the disk");

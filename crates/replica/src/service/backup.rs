@@ -2,13 +2,13 @@
 
 use std::ops::RangeInclusive;
 
-use futures_channel::oneshot;
 use zledger_consensus::LogSource;
 use zledger_types::encoding::Format;
-use zledger_types::{AuditTree, BankId, Cut, ServiceError};
+use zledger_types::service::ServiceError;
+use zledger_types::{AuditTree, BankId, Cut};
 
 use super::Service;
-use crate::{CallInput, LogPage, Ports};
+use crate::{LogPage, Ports};
 
 /// About a millisecond of work.
 const MAX_PAGE_BYTES: u64 = 1 << 20;
@@ -21,23 +21,17 @@ impl<P: Ports> Service<P> {
         let (first, last) = heights.into_inner();
         self.wait_for_revocations().await?;
         self.wait_for_size(AuditTree::Blocks, last).await?;
-        let durable_height = self.context.consensus_status.lock().durable_index;
+        let durable_height = self.context.consensus_actor.get().consensus.durable_index;
         let end = (last.min(durable_height) + 1).min(first + MAX_PAGE_ENTRY_COUNT);
         if end <= first {
             return Err(ServiceError::Unavailable(format!(
                 "block {first} is not yet on this disk"
             )));
         }
-        let ((sender, receiver), log) = (oneshot::channel(), self.context.history.log.clone());
-        let read = move || {
-            let entries = log.read_entries(first, end, MAX_PAGE_BYTES);
-            _ = sender.send(entries.map(|entries| LogPage(entries).encode()));
-        };
-        self.ports.send(CallInput::Run(BankId::TREASURY, Box::new(read)));
-        let page = receiver.await.map_err(|_| {
-            ServiceError::Overloaded("too many reads of the log are waiting".to_owned())
-        })?;
-        page.map_err(|error| self.create_storage_error(error))
+        self.run_history_job(BankId::TREASURY, move |history| {
+            Ok(LogPage(history.log.read_entries(first, end, MAX_PAGE_BYTES)?).encode())
+        })
+        .await
     }
 
     /// Reads, linearizably, the highest head of each other region in this region's chain.

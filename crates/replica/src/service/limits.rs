@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use zledger_types::{BankId, LimitRefusal, MemoryStatus, Request, ServiceError};
+use zledger_types::service::{LimitRefusal, MemoryStatus, ServiceError};
+use zledger_types::{BankId, Request};
 
 use super::Service;
 use crate::Ports;

@@ -1,20 +1,19 @@
 //! Reads of accounts and transfers.
 
 use std::io;
+use std::sync::Arc;
 
 use futures_channel::oneshot;
 use zledger_state::Ledger;
-use zledger_types::{
-    Account, AccountId, BankId, Position, Receipt, RemoteAccount, RequestKey, ServiceError,
-    TransferId, TransferRecord,
-};
+use zledger_types::service::{RemoteAccount, ServiceError, TransferRecord};
+use zledger_types::{Account, AccountId, BankId, Position, Receipt, RequestKey, TransferId};
 
 use super::Service;
 use crate::calls::{Address, Call, CallResult};
 use crate::history::HistoryReader;
 use crate::{ExecutorInput, Ports};
 
-/// How long one mirror holder may take before the next is asked.
+/// How long one mirror replica may take before the next is asked.
 const MIRROR_REPLICA_TIMEOUT_US: u64 = 500_000;
 /// A lookup of more accounts than this waits until the executor has no block to execute.
 const MAX_SMALL_LOOKUP_SIZE: usize = 64;
@@ -60,17 +59,16 @@ impl<P: Ports> Service<P> {
                 min_checkpoint.max(1)
             )));
         }
-        // This replica comes first if it is a holder, and the others spread their reads.
         let mut mirror_replicas = context.mirror.list_mirror_replicas();
-        let own_index = mirror_replicas.iter().position(|&holder| holder == context.replica());
-        let first_index =
-            own_index.unwrap_or(usize::from(context.replica()) % mirror_replicas.len().max(1));
-        mirror_replicas.rotate_left(first_index);
+        // A call to a mirror replica that has crashed would wait for its timeout.
+        mirror_replicas.sort_by_cached_key(|&mirror_replica| {
+            !context.peer_versions.is_connected(mirror_replica)
+        });
         for replica in mirror_replicas.into_iter().map(Some) {
-            let (holder, call) =
+            let (mirror_replica, call) =
                 (Address { region: context.region(), replica }, Call::ReadMirror(id, checkpoint));
             if let Ok(CallResult::Account(account)) =
-                self.call(holder, call, MIRROR_REPLICA_TIMEOUT_US).await
+                self.send_call(mirror_replica, call, MIRROR_REPLICA_TIMEOUT_US).await
             {
                 return Ok(account);
             }
@@ -88,9 +86,23 @@ impl<P: Ports> Service<P> {
         ids: Vec<TransferId>,
     ) -> Result<Vec<Vec<TransferRecord>>, ServiceError> {
         self.wait_until_current().await?;
-        let keys: Vec<_> = ids.into_iter().map(|id| RequestKey { bank, id }).collect();
-        self.read_blocks(bank, keys.len(), &mut Vec::new(), |reader| find_transfers(&keys, reader))
-            .await
+        let keys: Arc<[_]> = ids.into_iter().map(|id| RequestKey { bank, id }).collect();
+        self.read_blocks(bank, keys.len(), &mut Vec::new(), move |reader| {
+            find_transfers(&keys, reader)
+        })
+        .await
+    }
+
+    /// Reads the time at which each of the holds of `bank` at `positions` was released.
+    pub async fn read_release_times(
+        &self,
+        bank: BankId,
+        positions: Vec<Position>,
+    ) -> Result<Vec<Option<u64>>, ServiceError> {
+        self.read_blocks(bank, positions.len(), &mut Vec::new(), move |reader| {
+            positions.iter().map(|&position| reader.find_release_time(position)).collect()
+        })
+        .await
     }
 
     /// Creates the receipt of a position that [`Self::read_transfers`] returned for `bank`.
@@ -112,7 +124,7 @@ impl<P: Ports> Service<P> {
         positions.dedup();
         let Some(last) = positions.last() else { return Ok(Vec::new()) };
         let signer = self.get_signer(last.height)?;
-        self.read_blocks(bank, positions.len(), &mut Vec::new(), |reader| {
+        self.read_blocks(bank, positions.len(), &mut Vec::new(), move |reader| {
             let mut receipts = Vec::new();
             for group in positions.chunk_by(|left, right| left.height == right.height) {
                 let runs = group.chunk_by(|left, right| left.index + 1 == right.index);
@@ -131,10 +143,8 @@ fn find_transfers(
     reader: &mut HistoryReader<'_>,
 ) -> io::Result<Vec<Vec<TransferRecord>>> {
     let mut records = vec![Vec::new(); keys.len()];
-    for (key_index, position, event) in reader.find_transfer_events(keys)? {
-        let transfer = event.get_transfer().expect("only transfers are found").clone();
-        let status = reader.get_status(&event)?;
-        records[key_index].push(TransferRecord { transfer, status, position });
+    for (key_index, position, time_ms, event) in reader.find_transfer_events(keys)? {
+        records[key_index].push(reader.describe_transfer(position, time_ms, &event)?);
     }
     Ok(records)
 }

@@ -3,18 +3,17 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
-use zledger_types::{
-    ChannelSummary, ClockStatus, Currency, Head, LinkStatus, Now, RegionId, RegionView,
-    ReplicaStatus, Stream, TimeSource, get_unix_ms,
-};
+use zledger_types::service::{ClockStatus, LinkStatus, ReplicaStatus, StorageStatus, TimeSource};
+use zledger_types::view::RegionView;
+use zledger_types::{ChannelSummary, Currency, Head, Now, RegionId, Stream, get_unix_ms};
 
 use super::Service;
 use crate::Ports;
 
 /// A replica that has more committed blocks than this to execute is not ready.
 const MAX_READY_LAG: u64 = 1000;
-/// A leader seals at least once a second. Heartbeats need no disk, so a replica keeps its leader
-/// while its disk hangs, or while a majority's do.
+/// A leader adds a signing point at least once a second. Heartbeats need no disk, so a replica
+/// keeps its leader while its disk hangs, or while a majority's do.
 const MAX_READY_EXECUTION_AGE_MS: u64 = 10_000;
 
 impl<P: Ports> Service<P> {
@@ -26,12 +25,13 @@ impl<P: Ports> Service<P> {
     /// Returns the replica's own state, without consulting any other replica.
     pub fn get_status(&self) -> ReplicaStatus {
         let context = &self.context;
-        let (consensus, view) = (*context.consensus_status.lock(), context.history.get_view());
+        let (consensus, view) =
+            (context.consensus_actor.get().consensus, context.history.get_view());
         let now = self.ports.now();
-        let head = context.executed_head.lock().clone();
+        let head = context.gateway.get().executed_head;
         let clock = self.get_clock_status(&view, now);
         let get_age_ms = |time_ms| clock.unix_ms.saturating_sub(get_unix_ms(time_ms));
-        // A ledger time that is paused or in the future says nothing about a seal's age.
+        // A ledger time that is paused or in the future says nothing about a signing point's age.
         let execution_age_ms = self.measure_execution_age_ms();
         let get_head_age_ms = |head: &Head| match clock.source {
             TimeSource::None if clock.skew_ms.is_some() => execution_age_ms,
@@ -39,7 +39,6 @@ impl<P: Ports> Service<P> {
         };
         let alarms = view.peers.iter().filter_map(|peer| peer.alarm.clone());
         let flags = [
-            &context.is_snapshot_postponed,
             &context.is_writing_snapshot,
             &context.is_maintaining_index,
             &context.is_updating_mirror,
@@ -52,19 +51,27 @@ impl<P: Ports> Service<P> {
             height: context.history.get_height(),
             members: view.membership.get_current().members.keys().copied().collect(),
             quorum_size: view.membership.get_current().get_majority() as u8,
-            head_age_ms: head.as_ref().map(get_head_age_ms),
+            head_age_ms: head.as_deref().map(get_head_age_ms),
             checkpoint_age_ms: (view.global.latest_checkpoint.as_ref())
                 .map(|checkpoint| get_age_ms(checkpoint.time_ms)),
             waiting_for: self.get_wait_reason(),
-            has_background_work: flags.iter().any(|flag| flag.load(Ordering::Relaxed)),
+            has_background_work: context.executor.get().is_snapshot_postponed
+                || flags.iter().any(|flag| flag.load(Ordering::Relaxed)),
             pacer_rate: (context.get_leader() == Some(context.replica()))
-                .then(|| context.pacer_rate.load(Ordering::Relaxed)),
+                .then(|| context.consensus_actor.get().pacer_rate),
             checkpoint: view.global.get_checkpoint_number(),
             readable_checkpoint: view.readable_checkpoint,
             protocol_version: view.administration.protocol_version,
-            storage: context.health.get_status(now.monotonic_ms()),
+            storage: StorageStatus {
+                index_read_count: context.history.index.get_read_count(),
+                state_root_height: context.history.get_state_root().map(|root| root.root.height),
+                first_local_height: context.history.log.get_first_index(),
+                archived_height: context.archive.archived_height.load(Ordering::Relaxed),
+                archive_problems: context.archive.list_problems(),
+                ..context.health.get_status(now.monotonic_ms())
+            },
             limits: context.limiter.get_status(now),
-            links: self.list_links(&view, head.as_ref(), clock.unix_ms),
+            links: self.list_links(&view, head.as_deref(), clock.unix_ms),
             clock,
             alarms: alarms.collect(),
         }
@@ -75,15 +82,15 @@ impl<P: Ports> Service<P> {
         let get_lead_ms = |time_ms| get_unix_ms(time_ms).saturating_sub(clock.unix_ms);
         let checkpoint = view.global.latest_checkpoint.as_ref();
         ClockStatus {
-            ledger_lead_ms: get_lead_ms(self.context.executed_time_ms.load(Ordering::Relaxed)),
-            checkpoint_lead_ms: checkpoint.map_or(0, |it| get_lead_ms(it.time_ms)),
+            ledger_lead_ms: get_lead_ms(self.context.executor.get().executed_time_ms),
+            checkpoint_lead_ms: checkpoint.map_or(0, |checkpoint| get_lead_ms(checkpoint.time_ms)),
             ..clock
         }
     }
 
     fn list_links(&self, view: &RegionView, head: Option<&Head>, now_ms: u64) -> Vec<LinkStatus> {
         let context = &self.context;
-        let round_trips_ms = context.round_trips_ms.lock().clone();
+        let gateway = context.gateway.get();
         let link_settings = context.get_link_settings(view);
         let get_age_ms = |time_ms| now_ms.saturating_sub(time_ms);
         let peers = context.genesis.region_ids().zip(&view.peers);
@@ -91,9 +98,11 @@ impl<P: Ports> Service<P> {
         let links = peers.map(|(region, peer)| LinkStatus {
             region,
             state: peer.link,
-            rtt_ms: round_trips_ms.get(region.index()).copied().flatten(),
+            rtt_ms: gateway.round_trips_ms.get(region.index()).copied().flatten(),
+            detour: gateway.detours.get(&region).copied(),
             sent_count: peer.sent_count,
             resolved_count: peer.resolved_count,
+            cancelled_count: view.channels[region.index()].cancellations.count_cancelled(),
             refunded_count: peer.refunded_count,
             received_count: peer.decided_count,
             buffered_parcel_count: self.count_buffered_channel_batches(view, region),
@@ -120,7 +129,7 @@ impl<P: Ports> Service<P> {
         if self.context.is_suspended {
             return self.context.suspension_reason.lock().clone();
         }
-        let consensus = *self.context.consensus_status.lock();
+        let consensus = self.context.consensus_actor.get().consensus;
         let lag = consensus.commit_index.saturating_sub(self.context.history.get_height());
         let membership_wait = self.get_membership_wait().map(str::to_owned);
         match (consensus.rejoin_wait, consensus.leader) {
@@ -128,9 +137,10 @@ impl<P: Ports> Service<P> {
             (_, None) if !self.is_member() => membership_wait,
             (Some(wait), _) => Some(format!("its rejoin ({wait})")),
             (None, None) => Some("a leader, which needs a majority of the region".to_owned()),
+            _ if consensus.is_isolated => Some("messages from a majority of the region".to_owned()),
             _ if lag > MAX_READY_LAG => Some(format!("the execution of {lag} blocks")),
             _ if membership_wait.is_some() => membership_wait,
-            _ if self.context.is_waiting_for_regions.load(Ordering::Relaxed) => {
+            _ if self.context.consensus_actor.get().is_waiting_for_regions => {
                 Some("the other regions to confirm that its region has lost no history".to_owned())
             }
             _ if !self.context.is_execution_confirmed() => {
@@ -142,9 +152,9 @@ impl<P: Ports> Service<P> {
         }
     }
 
-    /// Returns the time since the last seal was executed.
+    /// Returns the time since the last signing point was executed.
     fn measure_execution_age_ms(&self) -> u64 {
-        let signing_point_at_ms = self.context.signing_point_at_ms.load(Ordering::Relaxed);
+        let signing_point_at_ms = self.context.executor.get().signing_point_at_ms;
         self.ports.now().monotonic_ms().saturating_sub(signing_point_at_ms)
     }
 }
@@ -152,6 +162,8 @@ impl<P: Ports> Service<P> {
 fn sum_buffered_amounts(channel: &ChannelSummary) -> BTreeMap<Currency, u128> {
     let flows = channel.flows.iter();
     flows
-        .map(|(&currency, it)| (currency, it.sent.amount - it.released.amount - it.refunded.amount))
+        .map(|(&currency, flows)| {
+            (currency, flows.sent.amount - flows.released.amount - flows.refunded.amount)
+        })
         .collect()
 }

@@ -4,17 +4,21 @@
 //! to its `covered_height`, and the leader refuses the submission if there is one above that. The
 //! same holds for alarms and member changes, so every check is repeated with each lookup.
 
+use std::cell::LazyCell;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use futures_channel::oneshot;
+use zledger_types::service::{
+    Acknowledgement, LimitRefusal, ReceiptMode, RequestResult, ServiceError,
+};
 use zledger_types::{
-    Acknowledgement, AdminAction, BankId, CredentialId, LATEST_HEIGHT, LimitRefusal, Position,
-    ReceiptMode, RegionId, Request, RequestResult, ServiceError, Signer,
+    AdminAction, BankId, CredentialId, LATEST_HEIGHT, Position, RegionId, Request, Signer,
 };
 
 use super::Service;
-use crate::consensus_actor::{Submission, SubmitError};
+use crate::consensus_actor::{Submission, SubmitError, is_small, list_local_deadlines};
 use crate::history::{ExecutedBlock, HistoryReader, LoadedBlock, Side};
 use crate::{ConsensusInput, Ports};
 
@@ -29,6 +33,8 @@ impl<P: Ports> Service<P> {
     ) -> Result<Acknowledgement, ServiceError> {
         let (mut may_be_recorded, mut loaded_blocks) = (false, Vec::new());
         let bank = requests.first().map_or(BankId::TREASURY, Request::get_sender);
+        let requests = Arc::new(requests);
+        let start_us = self.ports.now().monotonic_us;
         let result = async {
             self.get_signer(LATEST_HEIGHT)?;
             let (positions, has_resends) = self
@@ -40,15 +46,23 @@ impl<P: Ports> Service<P> {
                     &mut may_be_recorded,
                 )
                 .await?;
-            let signer =
-                self.get_signer(positions.iter().map(|it| it.height).max().unwrap_or(0))?;
+            let signer = self
+                .get_signer(positions.iter().map(|position| position.height).max().unwrap_or(0))?;
             self.start_leadership_transfer(&requests);
-            self.read_blocks(bank, requests.len(), &mut loaded_blocks, |reader| {
+            let requests = requests.clone();
+            self.read_blocks(bank, requests.len(), &mut loaded_blocks, move |reader| {
                 acknowledge_requests(&requests, (&positions, has_resends), mode, &signer, reader)
             })
             .await
         }
         .await;
+        if result.is_ok()
+            && is_small(&requests)
+            && self.context.consensus_actor.get().consensus.is_leader
+        {
+            let latency_us = self.ports.now().monotonic_us - start_us;
+            self.context.write_latencies_us.lock().push(latency_us);
+        }
         result.map_err(|error| match error {
             ServiceError::Unavailable(cause)
             | ServiceError::Overloaded(cause)
@@ -70,28 +84,31 @@ impl<P: Ports> Service<P> {
         &self,
         credential: CredentialId,
         bank: BankId,
-        requests: &[Request],
+        requests: &Arc<Vec<Request>>,
         loaded_blocks: &mut Vec<LoadedBlock>,
         may_be_recorded: &mut bool,
     ) -> Result<(Vec<Position>, bool), ServiceError> {
         let deadline_us = self.get_deadline_us();
         // Its sender is not listed yet. Execution rejects it if that credential is revoked.
         let is_self_issuance =
-            matches!(requests, [Request::Administer(it)] if it.is_self_issuance());
+            Request::find_sole_command(requests).is_some_and(|request| request.is_self_issuance());
         let mut limit_refusal = None;
         loop {
-            let lookup = self.read_blocks(bank, requests.len(), loaded_blocks, |reader| {
+            let requests = requests.clone();
+            let lookup = self.read_blocks(bank, requests.len(), loaded_blocks, move |reader| {
                 (is_self_issuance || !reader.is_revoked(credential))
-                    .then(|| look_up(requests, reader))
+                    .then(|| look_up(&requests, reader))
                     .transpose()
             });
-            let Some((known, submission)) = lookup.await? else {
+            let Some((known, mut submission)) = lookup.await? else {
                 return Err(ServiceError::Revoked(format!("credential {credential} is revoked")));
             };
             self.check_versions(&submission.requests).await?;
             self.check_member_command(&submission.requests).await?;
             self.check_own_history(&submission.requests)?;
+            self.check_approval(&submission.requests)?;
             self.check_disk_limit(&submission.requests)?;
+            self.check_deadlines(&submission.requests)?;
             self.check_channels(bank, &submission.requests)?;
             if let Some(refusal) = limit_refusal.take()
                 && !submission.requests.is_empty()
@@ -106,6 +123,7 @@ impl<P: Ports> Service<P> {
                     self.read_state(deadline_us, |_| Ok(Vec::new())).await?
                 } else {
                     let (reply, receiver) = oneshot::channel();
+                    submission.queued_at_us = Some(self.ports.now().monotonic_us);
                     self.ports.send(ConsensusInput::Submit { submission, deadline_us, reply });
                     let result = receiver.await.unwrap_or(Err(SubmitError::Unknown));
                     *may_be_recorded |= matches!(result, Ok(_) | Err(SubmitError::Unknown));
@@ -114,7 +132,8 @@ impl<P: Ports> Service<P> {
             match result {
                 Ok(assigned) => {
                     let mut assigned = assigned.into_iter();
-                    let positions = known.iter().filter_map(|it| it.or_else(|| assigned.next()));
+                    let positions =
+                        known.iter().filter_map(|position| position.or_else(|| assigned.next()));
                     return Ok((positions.collect(), known.iter().any(Option::is_some)));
                 }
                 Err(SubmitError::Overloaded) => {
@@ -143,8 +162,8 @@ impl<P: Ports> Service<P> {
     /// accept that risk, but not ahead of the alarm.
     fn check_own_history(&self, requests: &[Request]) -> Result<(), ServiceError> {
         let is_command = |request| matches!(request, &Request::Administer(_));
-        let is_resumption = matches!(requests, [Request::Administer(request)]
-            if request.action == AdminAction::ResumeLocalWrites);
+        let is_resumption =
+            Request::find_sole_action(requests) == Some(&AdminAction::ResumeLocalWrites);
         match self.context.get_history_alarm_kind() {
             None if is_resumption => Err(ServiceError::Unsupported(
                 "the region has no alarm about its own history, and so accepts writes".to_owned(),
@@ -173,13 +192,29 @@ impl<P: Ports> Service<P> {
         Ok(())
     }
 
+    /// Refuses new local transfers whose deadline may have passed while ledger time stood still.
+    /// This only names the cause. The leader, whose samples decide the block's time, checks again.
+    fn check_deadlines(&self, requests: &[Request]) -> Result<(), ServiceError> {
+        let undecidable_ms =
+            LazyCell::new(|| self.context.find_undecidable_deadlines(self.ports.now()));
+        let mut deadlines_ms = list_local_deadlines(requests, self.context.region());
+        if deadlines_ms.any(|deadline_ms| undecidable_ms.contains(&deadline_ms)) {
+            return Err(ServiceError::Unavailable(
+                "ledger time is paused or behind, so the region cannot tell whether the deadline \
+                 of a transfer has passed"
+                    .to_owned(),
+            ));
+        }
+        Ok(())
+    }
+
     /// Refuses new transfers to a region whose channel is stopped, so that the hold could never
     /// end, and those beyond the bank's share of its outbox. Local transfers are unaffected.
     fn check_channels(&self, bank: BankId, requests: &[Request]) -> Result<(), ServiceError> {
         let (context, view) = (&self.context, self.context.history.get_view());
         let get_name = |region: RegionId| context.genesis.get_region_name(region);
         for region in context.genesis.region_ids().filter(|&region| region != context.region()) {
-            let is_for_region = |request: &&Request| matches!(request, Request::Transfer(it) if it.credit_account.region() == region);
+            let is_for_region = |request: &&Request| matches!(request, Request::Transfer(transfer) if transfer.credit_account.region() == region);
             let new_count = requests.iter().filter(is_for_region).count() as u64;
             if new_count == 0 {
                 continue;
@@ -274,5 +309,5 @@ fn look_up(
     })?;
     let unknown = requests.iter().zip(&known).filter(|(_, position)| position.is_none());
     let requests = unknown.map(|(request, _)| request.clone()).collect();
-    Ok((known, Submission { covered_height: reader.height(), requests }))
+    Ok((known, Submission::new(reader.height(), requests)))
 }

@@ -23,7 +23,7 @@ pub fn read_file(disk: &MemoryDisk, name: &str) -> Vec<u8> {
     bytes
 }
 
-/// Damages the file at `percent` of its length without trailing zeros.
+/// Corrupts the file at `percent` of its length without trailing zeros.
 pub fn corrupt_file(disk: &MemoryDisk, name: &str, corruption: Corruption, percent: usize) {
     let (file, bytes) = (disk.open(name).unwrap(), read_file(disk, name));
     let Some(last_offset) = bytes.iter().rposition(|&byte| byte != 0) else { return };

@@ -2,7 +2,7 @@
 
 use zledger_replica::Recovery;
 use zledger_storage::Fault;
-use zledger_types::{ServiceError, Status};
+use zledger_types::service::{ServiceError, Status};
 
 use crate::region::{Machine, Region, build_transfer, get_account};
 
@@ -31,7 +31,7 @@ fn full_disks_refuse_cross_region_transfers_first_and_lose_nothing() {
 
     let is_waiting = |machine: &Machine| machine.recovery == Some(Recovery::WaitForSpace);
     region.wait_until("a majority stops", |region| {
-        region.machines.iter().filter(|it| is_waiting(it)).count() > 1
+        region.machines.iter().filter(|machine| is_waiting(machine)).count() > 1
     });
     for index in region.list_indexes() {
         if let Err(error) = region.try_start(index) {

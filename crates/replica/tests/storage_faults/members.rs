@@ -3,10 +3,8 @@
 use std::pin::pin;
 use std::task::{Context, Waker};
 
-use zledger_types::{
-    AdminAction, AdminRequest, CredentialId, MemberChange, ReceiptMode, Request, ServiceError,
-    Status, TransferId,
-};
+use zledger_types::service::{ReceiptMode, ServiceError, Status};
+use zledger_types::{AdminAction, AdminRequest, CredentialId, MemberChange, Request, TransferId};
 
 use crate::region::Region;
 
@@ -51,7 +49,8 @@ fn removal_that_waited_on_an_isolated_leader_does_not_stop_the_region() {
             // The entry left the leader before the isolation, while all replicas were running.
             break;
         }
-        let others = region.list_indexes().filter(|it| ![leader, removed, successor].contains(it));
+        let others =
+            region.list_indexes().filter(|index| ![leader, removed, successor].contains(index));
         others.take(3).for_each(|index| region.kill(index));
         region.machines[leader].is_isolated = false;
         let error = region.run_to_completion(command).err();

@@ -8,14 +8,14 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use zledger_replica::{
-    Actor, ConsensusInput, DiskOrigin, Effect, Ports, Recovery, Replica, ReplicaConfig, Service,
-    Settings, format_directory,
+    ActorKind, CallInput, ConsensusInput, DiskOrigin, Effect, Ports, Recovery, Replica,
+    ReplicaConfig, Service, Settings, format_directory,
 };
 use zledger_storage::{Disk, LogOptions, MemoryDisk};
+use zledger_types::service::{ReceiptMode, ReplicaStatus, RequestResult, ServiceError, Status};
 use zledger_types::{
-    AccountId, Amount, AuditTree, BankId, CredentialId, Genesis, Now, Position, ReceiptMode,
-    RegionId, ReplicaStatus, Request, RequestResult, ServiceError, Signer, SigningKey, Status,
-    SupplyChange, Transfer, TransferId,
+    AccountId, Amount, AuditTree, BankId, CredentialId, Genesis, Now, Position, RegionId, Request,
+    Signer, SigningKey, SupplyChange, Transfer, TransferId,
 };
 
 const STEP_US: u64 = 5000;
@@ -70,11 +70,17 @@ pub struct Machine {
     pub is_executor_stalled: bool,
     /// Whether its messages to and from the other replicas are dropped.
     pub is_isolated: bool,
+    /// The reads that could have blocked the consensus actor's thread.
+    pub node_read_count: u64,
+    /// The jobs that a server would have run on a reader thread.
+    pub read_job_count: u64,
 }
 
 pub struct Region {
     pub machines: Vec<Machine>,
     pub settings: Settings,
+    /// Whether a replica that asks to be opened again stays stopped instead.
+    pub stops_at_failure: bool,
     genesis: Arc<Genesis>,
     now_us: Rc<Cell<u64>>,
     start_count: u64,
@@ -125,6 +131,8 @@ impl Region {
             sync_interval_ms: 1,
             is_executor_stalled: false,
             is_isolated: false,
+            node_read_count: 0,
+            read_job_count: 0,
         };
         let mut settings = Settings {
             snapshot_interval: 300,
@@ -135,8 +143,15 @@ impl Region {
         };
         settings.index.memtable_entries = 64;
         let machines = (0..replica_count).map(create_machine).collect();
-        let mut region =
-            Self { machines, settings, genesis, now_us, start_count: 0, positions: vec![] };
+        let mut region = Self {
+            machines,
+            settings,
+            stops_at_failure: false,
+            genesis,
+            now_us,
+            start_count: 0,
+            positions: vec![],
+        };
         for index in region.list_indexes() {
             region.format(index, DiskOrigin::Existing);
         }
@@ -195,7 +210,7 @@ impl Region {
         self.list_indexes().for_each(|index| self.kill(index));
     }
 
-    /// Drops the unsynced writes and the marker.
+    /// Drops the unsynced writes and the watermark.
     pub fn cut_power(&mut self, index: usize, seed: u64) {
         self.kill(index);
         self.machines[index].disk.crash(seed);
@@ -265,7 +280,7 @@ impl Region {
         let reply = self.run_to_completion(write)?;
         let unpack = |result| match result {
             RequestResult::Recorded { status, position, .. } => (status, position),
-            RequestResult::Conflict => panic!("a request conflicts with the recorded one"),
+            other => panic!("a request is not recorded: {other:?}"),
         };
         Ok(reply.results.into_iter().map(unpack).collect())
     }
@@ -295,7 +310,7 @@ impl Region {
     /// Waits until every replica has scrubbed all of its data without a finding.
     #[track_caller]
     pub fn wait_until_repaired(&mut self) {
-        // The first pass may have begun before the damage.
+        // The first pass may have begun before the corruption.
         for _ in 0..2 {
             let get_progress = |region: &Self, index| {
                 let service = region.get_service(index);
@@ -316,19 +331,10 @@ impl Region {
     #[track_caller]
     pub fn check_history(&mut self) {
         self.wait_until_repaired();
-        let count = self.positions.len();
-        let requests =
-            Vec::from_iter((0..count).map(|number| build_transfer(number, get_account(0, 2))));
-        let expected =
-            Vec::from_iter(self.positions.iter().map(|&position| (Status::Settled, position)));
         let (height, mut chains) = (self.get_status(0).height, Vec::new());
         for index in self.list_indexes() {
-            assert_eq!(self.submit(index, requests.clone()).unwrap(), expected, "replica {index}");
+            self.check_responses(index);
             let service = self.get_service(index);
-            let read = service.read_accounts(vec![get_account(0, 1), get_account(0, 2)]);
-            let accounts = self.run_to_completion(read).unwrap().into_iter().flatten();
-            let balances = Vec::from_iter(accounts.map(|account| account.available));
-            assert_eq!(balances, [OPENING_BALANCE - count as u64, count as u64], "replica {index}");
             let read = service.read_page(AuditTree::Blocks, height..=height);
             chains.push(self.run_to_completion(read).unwrap());
         }
@@ -336,6 +342,22 @@ impl Region {
             chains.iter().all(|chain| *chain == chains[0]),
             "the headers at height {height} differ"
         );
+    }
+
+    /// Checks that one replica has each transfer at its acknowledged position, and the balances.
+    #[track_caller]
+    pub fn check_responses(&mut self, index: usize) {
+        let count = self.positions.len();
+        let requests =
+            Vec::from_iter((0..count).map(|number| build_transfer(number, get_account(0, 2))));
+        let expected =
+            Vec::from_iter(self.positions.iter().map(|&position| (Status::Settled, position)));
+        assert_eq!(self.submit(index, requests).unwrap(), expected, "replica {index}");
+        let service = self.get_service(index);
+        let read = service.read_accounts(vec![get_account(0, 1), get_account(0, 2)]);
+        let accounts = self.run_to_completion(read).unwrap().into_iter().flatten();
+        let balances = Vec::from_iter(accounts.map(|account| account.available));
+        assert_eq!(balances, [OPENING_BALANCE - count as u64, count as u64], "replica {index}");
     }
 
     fn run_step(&mut self) {
@@ -346,7 +368,7 @@ impl Region {
                 self.machines[index].replica.as_ref().unwrap().health.record_failure(&error);
             self.kill(index);
             self.machines[index].recovery = Some(recovery);
-            if recovery == Recovery::Reopen {
+            if recovery == Recovery::Reopen && !self.stops_at_failure {
                 self.start(index);
             }
         }
@@ -359,39 +381,47 @@ impl Region {
             is_reachable.then(|| machine.ports.clone())
         }));
         let Machine {
-            replica: Some(replica), ports, sync_interval_ms, is_executor_stalled, ..
+            replica: Some(replica),
+            ports,
+            sync_interval_ms,
+            is_executor_stalled,
+            disk,
+            node_read_count,
+            read_job_count,
+            ..
         } = &mut self.machines[index]
         else {
             return Ok(());
         };
         for effect in ports.effects.take() {
+            let is_for_consensus_actor = matches!(effect, Effect::ConsensusActor(_));
+            let initial_count = disk.get_blocking_read_count();
+            *read_job_count += u64::from(matches!(effect, Effect::Call(CallInput::Run(_))));
             match effect {
-                Effect::ConsensusActor(input) => replica.consensus_actor.handle(input, ports)?,
-                Effect::Log(input) => replica.log.handle(input, ports)?,
                 Effect::Executor(input) if *is_executor_stalled => ports.send(input),
-                Effect::Executor(input) => replica.executor.handle(input, ports)?,
-                Effect::Gateway(input) => replica.gateway.handle(input, ports)?,
-                Effect::Mirror(input) => replica.mirror.handle(input, ports)?,
-                Effect::Call(input) => replica.calls.handle(input, ports)?,
-                Effect::Snapshot(input) => replica.maintenance.handle(input, ports)?,
                 Effect::Peer((to, message)) => {
                     if let Some(peer) = &reachable[usize::from(to)] {
                         peer.send(message.into_input(index as u8));
                     }
                 }
                 Effect::Wan(_) => {}
+                input => replica.handle_input(input, ports)?,
+            }
+            if is_for_consensus_actor {
+                *node_read_count += disk.get_blocking_read_count() - initial_count;
             }
         }
-        replica.consensus_actor.poll(ports)?;
-        if ports.now().monotonic_ms().is_multiple_of(*sync_interval_ms) {
-            replica.log.poll(ports)?;
+        let is_sync_due = ports.now().monotonic_ms().is_multiple_of(*sync_interval_ms);
+        for actor in
+            ActorKind::ALL.into_iter().filter(|&actor| actor != ActorKind::Log || is_sync_due)
+        {
+            let initial_count = disk.get_blocking_read_count();
+            replica.poll_actor(actor, ports)?;
+            if actor == ActorKind::ConsensusActor {
+                *node_read_count += disk.get_blocking_read_count() - initial_count;
+            }
         }
-        replica.preallocation.poll(ports)?;
-        replica.executor.poll(ports)?;
-        replica.gateway.poll(ports)?;
-        replica.mirror.poll(ports)?;
-        replica.calls.poll(ports)?;
-        replica.maintenance.poll(ports).map(drop)
+        Ok(())
     }
 }
 

@@ -23,7 +23,7 @@ fn power_cut_on_all_seven_replicas_loses_no_acknowledged_transfer() {
 }
 
 /// Leaves replica 1 with the only log that has the last transfers, and stops it. Replica 2 missed
-/// them, and `damage` makes replica 0 forget them.
+/// them, and `corruption` makes replica 0 forget them.
 fn check_forgetful_replica_stays_behind(corruption: impl FnOnce(&mut Region, MemoryDisk)) {
     let mut region = Region::create(3, 100);
     region.kill(2);
@@ -53,7 +53,7 @@ fn detected_rollback_survives_a_reboot() {
 }
 
 #[test]
-fn truncated_log_is_behind_even_without_a_marker() {
+fn truncated_log_is_behind_even_without_a_watermark() {
     check_forgetful_replica_stays_behind(|region, _| {
         region.cut_power(0, 0);
         let disk = &region.machines[0].disk;
@@ -94,7 +94,7 @@ fn member_that_is_formatted_as_new_by_mistake_is_behind() {
 }
 
 #[test]
-fn new_cluster_starts_despite_the_markers_of_an_earlier_one() {
+fn new_cluster_starts_despite_the_watermarks_of_an_earlier_one() {
     for replica_count in [1, 2, 3, 7] {
         let mut region = Region::create(replica_count, 0);
         region.kill_all();

@@ -1,8 +1,8 @@
-//! A replica repairs damaged files, from its own log or from its peers.
+//! A replica repairs corrupted files, from its own log or from its peers.
 
 use zledger_replica::DiskOrigin;
 use zledger_storage::Disk;
-use zledger_types::{ServiceError, Status};
+use zledger_types::service::{ServiceError, Status};
 
 use crate::corruption::{Corruption, corrupt_file, list_segments, remove_files};
 use crate::region::{Region, assert_waiting, build_transfer, get_account};
@@ -29,7 +29,7 @@ fn corrupt_every_file(corruption: Corruption, is_running: bool) {
         if !disk.list().unwrap().contains(&name) {
             continue;
         }
-        println!("{damage:?} in {name}");
+        println!("{corruption:?} in {name}");
         corrupt_file(&disk, &name, corruption, 40);
         if !is_running {
             region.cut_power(0, 0);
@@ -65,7 +65,7 @@ fn removal_of_any_file_is_repaired() {
 }
 
 #[test]
-fn different_damage_in_every_log_loses_nothing() {
+fn different_corruption_in_every_log_loses_nothing() {
     let mut region = Region::create(3, 600);
     for index in region.list_indexes() {
         region.cut_power(index, 0);
@@ -110,7 +110,7 @@ fn replica_keeps_its_intact_entries_and_stays_out_while_no_peer_has_the_missing_
 }
 
 #[test]
-fn leader_that_finds_damage_while_a_follower_catches_up_is_replaced() {
+fn leader_that_finds_corruption_while_a_follower_catches_up_is_replaced() {
     let mut region = Region::create(5, 300);
     region.settings.scrub_bytes_per_second = 0;
     region.start_all();
@@ -152,7 +152,7 @@ fn replica_that_restarts_often_finishes_a_scrub_pass() {
 }
 
 #[test]
-fn read_that_finds_damage_fails_and_starts_the_repair() {
+fn read_that_finds_corruption_fails_and_starts_the_repair() {
     let mut region = Region::create(3, 300);
     region.settings.scrub_bytes_per_second = 0;
     region.start_all();
@@ -180,7 +180,7 @@ fn flipped_bit_in_the_last_sector_of_every_log_needs_no_operator() {
 
 /// The other replica cannot elect a leader alone, so no leader can tell this one to give up.
 #[test]
-fn pair_recovers_from_damage_to_entries_that_only_one_replica_has() {
+fn pair_recovers_from_corruption_to_entries_that_only_one_replica_has() {
     use zledger_consensus::Entry;
     use zledger_storage::{Disk, Log};
 

@@ -1,8 +1,9 @@
-//! A region that resumes without a proven quorum, while the other region is unreachable.
+//! A region that resumes without a recovered quorum, while the other region is unreachable.
 
 use zledger_consensus::LogSource;
 use zledger_storage::{Log, MemoryDisk};
-use zledger_types::{QuarantineKind, ServiceError};
+use zledger_types::QuarantineKind;
+use zledger_types::service::ServiceError;
 
 use crate::corruption::{Corruption, corrupt_file, list_segments};
 use crate::region::{LOG_OPTIONS, Region, build_transfer, get_account};
@@ -26,7 +27,7 @@ fn writes_wait_for_an_unreachable_region_once_and_across_a_failover() {
     region.run_for(4000);
     let error = region.submit(follower, vec![build_transfer(4, get_account(0, 2))]).unwrap_err();
     assert!(
-        matches!(&error, ServiceError::Unavailable(it) if it.contains(REGIONS_WAIT)),
+        matches!(&error, ServiceError::Unavailable(cause) if cause.contains(REGIONS_WAIT)),
         "{error}"
     );
     // The request waited for 3 s.
@@ -83,12 +84,12 @@ fn late_replica_keeps_its_conflicting_log_and_is_not_told_to_erase_it() {
 #[test]
 fn late_replica_repairs_its_log_only_from_the_same_history() {
     let mut region = lose_history();
-    // The new history grows past the damaged entries.
+    // The new history grows past the corrupted entries.
     region.run_for(120_000);
     let disk = region.machines[0].disk.clone();
     corrupt_file(&disk, &list_segments(&disk)[1], Corruption::FlippedBits, 50);
     region.start(0);
-    // First with a leader, and then with a proven majority that has none.
+    // First with a leader, and then with a recovered majority that has none.
     for is_isolated in [false, true] {
         (2..7).for_each(|index| region.machines[index].is_isolated = is_isolated);
         region.run_for(2000);

@@ -1,4 +1,4 @@
-//! Restarts from a base and a delta snapshot, and damage to either.
+//! Restarts from a base and a delta snapshot, and corruption to either.
 
 use zledger_storage::Disk;
 use zledger_types::Request;
@@ -57,7 +57,11 @@ fn corrupted_base_is_replaced() {
             region.cut_power(0, 0);
             region.start(0);
             region.check_history();
-            assert_eq!(region.get_status(0).storage.damage_count, 1, "{damage:?}, {is_running}");
+            assert_eq!(
+                region.get_status(0).storage.damage_count,
+                1,
+                "{corruption:?}, {is_running}"
+            );
         }
     }
 }

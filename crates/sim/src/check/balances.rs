@@ -10,10 +10,12 @@ use zledger_types::{
 };
 
 /// One region's accounts. A method that returns a [`Reason`] has changed nothing.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Balances {
     /// The height of the block that is being executed, or else of the last one.
     pub height: u64,
+    /// Set while a rebuild repeats an event.
+    pub ignores_freezes: bool,
     /// Each account's values, with the height from which they hold.
     versions: BTreeMap<AccountId, Vec<(u64, Account)>>,
     frozen_by_operator: BTreeSet<AccountId>,
@@ -159,9 +161,9 @@ impl Balances {
         let account = self.get_account(id, self.height).ok_or(Reason::AccountNotFound)?;
         match account.status {
             AccountStatus::Closed => Err(Reason::AccountClosed),
-            AccountStatus::Frozen => Err(Reason::AccountFrozen),
-            AccountStatus::Open if account.currency != currency => Err(Reason::CurrencyMismatch),
-            AccountStatus::Open => Ok(()),
+            AccountStatus::Frozen if !self.ignores_freezes => Err(Reason::AccountFrozen),
+            _ if account.currency != currency => Err(Reason::CurrencyMismatch),
+            _ => Ok(()),
         }
     }
 

@@ -1,20 +1,21 @@
 //! Each region's committed chain, its execution by the model, and the replicas' heads.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zledger_consensus::Entry;
 use zledger_merkle::{Frontier, MemoryTree};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AccountChanges, Block, BlockHeader, Command, Currency, Event, GlobalEntry, Hash, Head, Outcome,
-    Position, ProtocolVersion, RegionId, Request, RequestKey, Totals, TreeHead, get_unix_ms,
+    AccountChanges, Block, BlockHeader, Command, Control, Currency, Event, GlobalEntry, Hash, Head,
+    Outcome, Position, ProtocolVersion, Reason, RegionId, Request, RequestKey, Totals, TreeHead,
+    get_unix_ms,
 };
 
 use super::balances::Balances;
 use super::{Checker, Verdict, fail, require};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Chain {
     pub entries: Vec<Entry>,
     pub headers: Vec<BlockHeader>,
@@ -25,22 +26,29 @@ pub(super) struct Chain {
     /// The global entries after the last checkpoint.
     pub global_entries: Vec<GlobalEntry>,
     pub checkpoint_tree: Frontier,
-    /// `global_entries` and `checkpoint_tree` as of the last seal.
+    /// `global_entries` and `checkpoint_tree` as of the last signing point.
     pub signed_global_log: (Vec<GlobalEntry>, Frontier),
     /// The last block that had a request or a delivery.
     pub active_height: u64,
     /// The highest version that a command has activated.
     pub activated_version: ProtocolVersion,
+    pub was_restored: bool,
+    /// By region.
+    pub approved_epochs: [u32; zledger_types::MAX_REGION_COUNT],
+    /// The regions of whose approved epoch no head is recorded yet.
+    pub closed_regions: BTreeSet<RegionId>,
 }
 
 /// A request that has a key.
+#[derive(Clone)]
 pub(super) struct Record {
     pub request: Request,
     pub outcome: Outcome,
     pub position: Position,
 }
 
-/// The model's state after a sealed block.
+/// The model's state after a signing point.
+#[derive(Clone)]
 pub(super) struct SigningPoint {
     blocks: TreeHead,
     checkpoints: TreeHead,
@@ -95,7 +103,7 @@ impl Checker {
         let (region, height) = (head.region, head.height());
         let Some(signing_point) = self.chains[region.index()].signing_points.get_mut(&height)
         else {
-            fail!(Accounting, "region {region} has a head at the unsealed height {height}");
+            fail!(Accounting, "region {region} has a head at the non-signing height {height}");
         };
         if let Some(first) = &signing_point.head {
             require!(first == head, Accounting, "replicas computed {first:?} and {head:?}");
@@ -111,7 +119,7 @@ impl Checker {
         self.check_channel_summaries(head)
     }
 
-    /// Checks the accounts that a replica of `region` reports as changed at a seal.
+    /// Checks the accounts that a replica of `region` reports as changed at a signing point.
     pub fn check_changes(&self, region: RegionId, changes: &AccountChanges) -> Verdict {
         let mut actual = changes.clone();
         actual.accounts.sort_unstable_by_key(|account| account.id);
@@ -132,22 +140,46 @@ impl Checker {
         }
         let mut events =
             Events { region, time_ms: get_unix_ms(time_ms), height, leaves: Vec::new() };
+        chain.balances.ignores_freezes = self.rebuild.is_some();
         for request in &block.requests {
             self.execute_request(request, &mut events)?;
         }
+        self.chains[region.index()].balances.ignores_freezes = false;
         for command in &block.commands {
             match command {
+                Command::DeliverHolds(peer, _) | Command::DeliverOutcomes(peer, _)
+                    if self.chains[region.index()].closed_regions.contains(peer) => {}
                 Command::DeliverHolds(peer, holds) => {
                     self.deliver_holds(*peer, holds, &mut events)?
                 }
                 Command::DeliverOutcomes(peer, outcomes) => {
                     self.deliver_outcomes(*peer, outcomes, &mut events)?;
                 }
+                Command::ExpireHolds(holds) => {
+                    for hold in holds {
+                        self.cancel_hold(hold, Reason::DeadlineExpired, &mut events)?;
+                    }
+                }
+                Command::Control(Control::RecordHeads { head, .. })
+                    if head.head.get_epoch()
+                        != self.chains[region.index()].approved_epochs
+                            [head.head.region.index()] => {}
+                Command::Control(control @ Control::AdoptReadmission(adoption)) => {
+                    if self.adopt_epoch(region, &adoption.start)? {
+                        events.push(&Event::Control(Cow::Borrowed(control)));
+                    }
+                }
                 Command::Control(control) => {
+                    self.apply_link_control(region, control);
                     self.apply_control(region, control)?;
                     events.push(&Event::Control(Cow::Borrowed(control)));
                 }
             }
+        }
+        let version = self.get_version(region);
+        for channel in self.channels[region.index()].iter_mut().filter(|_| block.is_signing_point) {
+            channel.unsent.add_signing_point(version);
+            channel.signed_unsent = channel.unsent.clone();
         }
         self.chains[region.index()].append_header(BlockHeader {
             region,
@@ -162,28 +194,34 @@ impl Checker {
 
     fn execute_request(&mut self, request: &Request, events: &mut Events) -> Verdict {
         let (region, position) = (events.region, events.get_next_position());
-        let chain = &mut self.chains[region.index()];
-        let balances = &mut chain.balances;
+        let version = self.get_version(region);
+        let balances = &mut self.chains[region.index()].balances;
         let mut outcome = Outcome::Settled;
-        let result = match request {
+        let result = match request.get_operation() {
             Request::Transfer(transfer) if transfer.credit_account.region() != region => {
                 let destination = transfer.credit_account.region();
                 let channel = &mut self.channels[region.index()][destination.index()];
                 balances.hold(transfer).map(|()| {
-                    outcome = Outcome::Held { sequence: channel.push(transfer, position) };
+                    let sequence = channel.push(transfer, position);
+                    channel.unsent.add_hold(sequence, events.time_ms, version);
+                    outcome = Outcome::Held { sequence };
                 })
             }
-            Request::Transfer(transfer) => {
-                let version = chain.activated_version.max(self.genesis.protocol_version());
-                balances.settle(transfer, events.time_ms, version)
-            }
+            Request::Transfer(transfer) => balances.settle(transfer, events.time_ms, version),
+            Request::Cancel(hold) => match self.cancel_hold(hold, Reason::Cancelled, events)? {
+                true => return Ok(()),
+                false => Err(Reason::TooLate),
+            },
             Request::OpenAccount(id, currency) => balances.open_account(*id, *currency),
             Request::ChangeAccount(change) => balances.change_account(change),
             Request::Issue(item) => balances.issue(item.currency, &[(item.account, item.amount)]),
             Request::Redeem(change) => balances.redeem(change),
             Request::IssueBulk(bulk) => balances.issue(bulk.currency, &bulk.items),
+            Request::Attributed(_) => unreachable!("an operation has no attribution"),
             // No command moves money, and only those about members can be invalid.
-            Request::Administer(it) => self.execute_action(region, position.height, &it.action),
+            Request::Administer(command) => {
+                self.execute_action(region, position.height, &command.action)
+            }
         };
         let outcome = result.map_or_else(Outcome::Rejected, |()| outcome);
         events.push(&Event::Request { request: Cow::Borrowed(request), outcome });
@@ -193,11 +231,24 @@ impl Checker {
         if let Some(Record { position: first, .. }) = chain.records.insert(key, record) {
             fail!(Acknowledgement, "{key:?} is at both {first:?} and {position:?}");
         }
-        self.check_attempted(region, key)
+        match request {
+            Request::Issue(_) | Request::Redeem(_) if self.rebuild.is_some() => Ok(()),
+            _ => self.check_attempted(region, key),
+        }
     }
 }
 
 impl Chain {
+    /// Closes the channels with `region` if `epoch` is new, and returns whether it is.
+    pub(super) fn record_epoch(&mut self, region: RegionId, epoch: u32) -> bool {
+        let is_new = epoch > self.approved_epochs[region.index()];
+        if is_new {
+            self.approved_epochs[region.index()] = epoch;
+            self.closed_regions.insert(region);
+        }
+        is_new
+    }
+
     fn append_header(&mut self, header: BlockHeader) {
         self.headers.push(header);
         self.header_tree.push(header.compute_hash());

@@ -39,7 +39,7 @@ fn delivery_needs_the_cursor_a_covering_head_and_no_alarm() {
     let (mut a, mut b) = (TestRegion::new(A, &[500]), TestRegion::new(B, &[0]));
     for amount in [1, 10, 100] {
         send(&mut a, 0, amount);
-        a.signing_point();
+        a.add_signing_point();
     }
     let deliveries = a.list_deliveries(B, Stream::Holds);
     assert!(is_ignored(&mut b, &deliveries[0]), "no head covers it");
@@ -54,12 +54,12 @@ fn delivery_needs_the_cursor_a_covering_head_and_no_alarm() {
 }
 
 #[test]
-fn outage_stores_full_parcels_however_often_it_seals() {
+fn outage_stores_full_channel_batches_at_any_rate_of_signing_points() {
     let mut a = TestRegion::new(A, &[1000]);
     let set_link = |a: &mut TestRegion, mode, target_count| {
         let state = LinkState { mode, target_count, ..LinkState::default() };
         a.apply(Command::Control(Control::SetLinkState(B, state)));
-        a.signing_point();
+        a.add_signing_point();
     };
     let list_sizes = |a: &TestRegion| {
         let deliveries = a.list_deliveries(B, Stream::Holds);
@@ -68,7 +68,7 @@ fn outage_stores_full_parcels_however_often_it_seals() {
     set_link(&mut a, LinkMode::Autonomous, 0);
     for _ in 0..600 {
         send(&mut a, 0, 1);
-        a.signing_point();
+        a.add_signing_point();
     }
     assert_eq!(list_sizes(&a), [256, 256]);
     set_link(&mut a, LinkMode::Autonomous, 512);
@@ -78,6 +78,12 @@ fn outage_stores_full_parcels_however_often_it_seals() {
     send(&mut a, 0, 1);
     set_link(&mut a, LinkMode::Reconciling, 601);
     assert_eq!(list_sizes(&a), [256, 256, 88, 1]);
+    set_link(&mut a, LinkMode::Autonomous, 601);
+    for time_ms in [5000, 5999, 6000, 8500] {
+        a.time_ms = time_ms;
+        send(&mut a, 0, 1);
+    }
+    assert_eq!(list_sizes(&a)[4..], [2, 1], "no channel batch spans two seconds");
 }
 
 #[test]
@@ -120,13 +126,14 @@ fn releases_are_the_runs_between_refunds() {
 #[test]
 fn credit_that_is_not_yet_released_is_counted_once() {
     let (mut a, mut b) = (TestRegion::new(A, &[500]), TestRegion::new(B, &[0]));
-    let before_hold = a.signing_point();
+    let before_hold = a.add_signing_point();
     send(&mut a, 0, 100);
     b.receive(&mut a, Stream::Holds);
-    let totals =
-        Cut(vec![Some(a.signing_point()), Some(b.signing_point())]).reconcile().unwrap().totals
-            [&get_euro()];
+    let totals = Cut(vec![Some(a.add_signing_point()), Some(b.add_signing_point())])
+        .reconcile()
+        .unwrap()
+        .totals[&get_euro()];
     assert_eq!((totals.available, totals.held, totals.in_flight), (500, 100, 0));
-    let inconsistent = Cut(vec![Some(before_hold), Some(b.signing_point())]);
+    let inconsistent = Cut(vec![Some(before_hold), Some(b.add_signing_point())]);
     assert_eq!(inconsistent.reconcile(), Err(CutError::Inconsistent { from: A, to: B }));
 }

@@ -17,6 +17,9 @@ use crate::format::{
 const CHUNK_SIZE: usize = 64 << 10;
 /// If no sync drains the buffer before it reaches this size, the appender writes it.
 const MAX_BUFFERED_BYTES: u64 = 32 << 20;
+/// The unit of read-ahead. Larger reads delay the log's syncs, and smaller ones cost more requests.
+/// See `journal/drain-cost.md`.
+const READ_AHEAD_BYTES: u64 = 256 << 10;
 
 /// Offsets exclude the file header.
 #[derive(Debug)]
@@ -56,6 +59,7 @@ impl BlockFile {
         } else {
             open_truncated(disk, name, magic, item_size, length)?
         };
+        file.disable_read_ahead();
         Ok(Self {
             file,
             buffer: Mutex::new(Buffer { active_offset: length, ..Buffer::default() }),
@@ -95,7 +99,12 @@ impl BlockFile {
         let buffered_block = self.buffer.lock().get_range(&range).map(<[u8]>::to_vec);
         match buffered_block {
             Some(block) => self.file.verify_block(file_offset, block, position),
-            None => self.file.read_block(file_offset, (range.end - range.start) as usize, position),
+            None => {
+                let size = (range.end - range.start) as usize;
+                let block = self.file.read_block(file_offset, size, position)?;
+                self.read_ahead(range);
+                Ok(block)
+            }
         }
     }
 
@@ -109,6 +118,7 @@ impl BlockFile {
             return ranges.map(|range| self.read_block(range).map(Bytes::from)).collect();
         }
         let bytes = Bytes::from(self.file.read_bytes(HEADER_SIZE + start, (end - start) as usize)?);
+        self.read_ahead(start..end);
         let verify_block = |range: Range<u64>| {
             let block = &bytes[(range.start - start) as usize..(range.end - start) as usize];
             let data = strip_checksum([0, range.start], block).ok_or_else(|| {
@@ -117,6 +127,17 @@ impl BlockFile {
             Ok(bytes.slice_ref(data))
         };
         ranges.map(verify_block).collect()
+    }
+
+    /// Prefetches the unit after the one that a read of `range` has entered. A sequential reader
+    /// then never waits, and random reads load at most twice their size on average. The rule has
+    /// no state, so it serves any number of readers, such as a backlog's sender and its executor.
+    fn read_ahead(&self, range: Range<u64>) {
+        let [first, last] = [range.start, range.end].map(|offset| offset / READ_AHEAD_BYTES);
+        if first < last {
+            let start = HEADER_SIZE + (last + 1) * READ_AHEAD_BYTES;
+            self.file.prefetch(start..start + READ_AHEAD_BYTES);
+        }
     }
 
     pub fn sync(&self) -> io::Result<()> {

@@ -12,7 +12,7 @@ use super::block_file::BlockFile;
 use crate::Disk;
 use crate::format::Magic;
 
-const MAGIC: Magic = *b"ZLRECORD";
+pub(super) const MAGIC: Magic = *b"ZLRECORD";
 
 /// An append-only sequence of records, with 16 bytes of overhead each. It occupies the files
 /// `NAME` and `NAME.offsets`.
@@ -100,7 +100,8 @@ impl RecordFile {
         if index <= first_index {
             return Ok(0);
         }
-        let [start, end] = [first_index, index].map(|it| read_start_offset(&self.end_offsets, it));
+        let [start, end] = [first_index, index]
+            .map(|record_index| read_start_offset(&self.end_offsets, record_index));
         let (start, end) = (start?, end?);
         self.first_index.fetch_max(index, Ordering::SeqCst);
         self.records.discard_before(end).map(|()| end - start)

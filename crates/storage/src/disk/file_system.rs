@@ -1,12 +1,18 @@
 //! A [`Disk`] backed by a directory of the operating system.
 
+use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::{fmt, fs, io};
 
+use parking_lot::Mutex;
+use rustix::fs::Advice;
+
 use super::direct::DirectWriter;
+use super::nonblocking::{check_may_wait, is_nonblocking};
+use super::reclaimer::{Reclaimer, open_locked};
 use super::{Disk, File, validate_name};
 
 /// A directory that this process holds an exclusive lock on.
@@ -15,7 +21,10 @@ pub struct FileSystemDisk {
     path: PathBuf,
     /// Holds the lock.
     directory: fs::File,
+    /// The names of all files, while the listing is cached.
+    cached_names: Mutex<Option<BTreeSet<String>>>,
     failure_handler: FailureHandler,
+    reclaimer: Reclaimer,
 }
 
 /// Is called with each error that shows that the device or the file system no longer stores data.
@@ -59,9 +68,13 @@ impl FileSystemDisk {
         let path = path.into();
         let directory = fs::File::open(&path).map_err(add_context("open", &path))?;
         match directory.try_lock() {
-            Ok(()) => {
-                Ok(Self { path, directory, failure_handler: FailureHandler(Arc::new(|_| ())) })
-            }
+            Ok(()) => Ok(Self {
+                reclaimer: Reclaimer::new(path.clone()),
+                path,
+                directory,
+                cached_names: Mutex::default(),
+                failure_handler: FailureHandler(Arc::new(|_| ())),
+            }),
             Err(fs::TryLockError::Error(error)) => Err(add_context("lock", &path)(error)),
             Err(fs::TryLockError::WouldBlock) => {
                 let message = format!("directory {} is locked by another process", path.display());
@@ -85,12 +98,30 @@ impl FileSystemDisk {
         Ok(self.path.join(name))
     }
 
+    /// Passes on the `result` of a change of the directory. After a failure its effect is unknown.
+    fn record_change<T>(
+        &self,
+        (removed_name, added_name): (Option<&str>, Option<&str>),
+        result: io::Result<T>,
+    ) -> io::Result<T> {
+        let mut cached_names = self.cached_names.lock();
+        match (&mut *cached_names, &result) {
+            (Some(names), Ok(_)) => {
+                removed_name.inspect(|name| _ = names.remove(*name));
+                names.extend(added_name.map(str::to_owned));
+            }
+            (_, Err(error)) if error.kind() == io::ErrorKind::NotFound => {}
+            _ => *cached_names = None,
+        }
+        result
+    }
+
     fn open_with(&self, name: &str, options: &mut fs::OpenOptions) -> io::Result<Arc<dyn File>> {
         let path = self.resolve_name(name)?;
         let file = self.failure_handler.check_result(
             "open",
             &path,
-            options.read(true).write(true).open(&path),
+            open_locked(&path, options.read(true).write(true)),
         )?;
         Ok(Arc::new(FileSystemFile {
             path,
@@ -113,15 +144,23 @@ impl Disk for FileSystemDisk {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         match self.remove(name) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => self.open_with(name, fs::OpenOptions::new().create_new(true)),
+            _ => {
+                let result = self.open_with(name, fs::OpenOptions::new().create_new(true));
+                self.record_change((None, Some(name)), result)
+            }
         }
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        check_may_wait()?;
         self.open_with(name, &mut fs::OpenOptions::new())
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
+        check_may_wait()?;
+        if let Some(names) = &*self.cached_names.lock() {
+            return Ok(names.iter().cloned().collect());
+        }
         let mut names = Vec::new();
         for entry in fs::read_dir(&self.path).map_err(add_context("list", &self.path))? {
             let entry = entry.map_err(add_context("list", &self.path))?;
@@ -133,15 +172,24 @@ impl Disk for FileSystemDisk {
         Ok(names)
     }
 
+    fn set_listing_cached(&self, is_cached: bool) {
+        let names = is_cached.then(|| self.list().ok()).flatten();
+        *self.cached_names.lock() = names.map(BTreeSet::from_iter);
+    }
+
     fn rename(&self, old_name: &str, new_name: &str) -> io::Result<()> {
         let old_path = self.resolve_name(old_name)?;
-        let result = fs::rename(&old_path, self.resolve_name(new_name)?);
+        let new_path = self.resolve_name(new_name)?;
+        let result = self.reclaimer.unlink_file(&new_path, || fs::rename(&old_path, &new_path));
+        let result = self.record_change((Some(old_name), Some(new_name)), result);
         self.failure_handler.check_result("rename", &old_path, result)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
         let path = self.resolve_name(name)?;
-        self.failure_handler.check_result("remove", &path, fs::remove_file(&path))
+        let result = self.reclaimer.unlink_file(&path, || fs::remove_file(&path));
+        let result = self.record_change((Some(name), None), result);
+        self.failure_handler.check_result("remove", &path, result)
     }
 
     fn sync_directory(&self) -> io::Result<()> {
@@ -149,10 +197,14 @@ impl Disk for FileSystemDisk {
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {
-        let statistics = rustix::fs::fstatvfs(&self.directory)
-            .map_err(|errno| add_context("stat", &self.path)(errno.into()))?;
-        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+        measure_available_bytes(&self.directory).map_err(add_context("stat", &self.path))
     }
+}
+
+/// Returns the free space of the file system that holds `file`.
+pub(super) fn measure_available_bytes(file: &fs::File) -> io::Result<u64> {
+    let statistics = rustix::fs::fstatvfs(file)?;
+    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
 }
 
 #[derive(Debug)]
@@ -170,10 +222,21 @@ impl FileSystemFile {
         let open = || self.direct.get_or_init(|| DirectWriter::open(&self.file)).as_ref();
         self.bypasses_cache.load(Ordering::Relaxed).then(open)?
     }
+
+    /// Returns whether the page cache had all of the range. Any failure, such as a file system
+    /// without `RWF_NOWAIT`, is left to the blocking read that follows.
+    fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        let (size, flags) = (buffer.len(), rustix::io::ReadWriteFlags::NOWAIT);
+        rustix::io::preadv2(&self.file, &mut [io::IoSliceMut::new(buffer)], offset, flags)
+            == Ok(size)
+    }
 }
 
 impl File for FileSystemFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if is_nonblocking() {
+            return if self.read_cached(offset, buffer) { Ok(()) } else { check_may_wait() };
+        }
         // A sector that the device cannot read is repaired like one with a wrong checksum.
         let classify = |error| match rustix::io::Errno::from_io_error(&error) {
             Some(rustix::io::Errno::IO) => io::Error::new(io::ErrorKind::InvalidData, error),
@@ -195,7 +258,17 @@ impl File for FileSystemFile {
 
     fn bypass_cache(&self) {
         self.bypasses_cache.store(true, Ordering::Relaxed);
-        _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random);
+        self.disable_read_ahead();
+    }
+
+    fn disable_read_ahead(&self) {
+        _ = rustix::fs::fadvise(&self.file, 0, None, Advice::Random);
+    }
+
+    fn prefetch(&self, range: std::ops::Range<u64>) {
+        if let Some(size) = std::num::NonZero::new(range.end.saturating_sub(range.start)) {
+            _ = rustix::fs::fadvise(&self.file, range.start, Some(size), Advice::WillNeed);
+        }
     }
 
     fn sync(&self) -> io::Result<()> {

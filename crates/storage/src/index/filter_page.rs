@@ -57,10 +57,16 @@ impl FilterPage {
         }
     }
 
-    pub fn may_contain(&self, probe: &Probe) -> bool {
+    fn may_contain(&self, probe: &Probe) -> bool {
         let (words, _) = self.0[probe.block_offset..][..BLOCK_SIZE].as_chunks();
         let words = words.iter().map(|word| u64::from_le_bytes(*word));
         words.zip(probe.masks).fold(0, |missing, (word, mask)| missing | (mask & !word)) == 0
+    }
+
+    /// Returns the data page at which a search in `partition` starts, unless the filter excludes
+    /// the key of `probe`.
+    pub fn find_data_page(&self, partition: u64, probe: &Probe) -> Option<u64> {
+        self.may_contain(probe).then(|| self.get_first_data_page(partition))
     }
 
     /// Returns the first data page that can hold a key of `partition`.

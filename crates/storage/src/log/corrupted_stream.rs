@@ -26,7 +26,7 @@ pub(super) struct CorruptedStream {
     payload_lengths: Vec<Option<usize>>,
     /// Durable stream offsets at which a record starts. Empty if no sector is valid.
     pub boundaries: BTreeSet<u64>,
-    /// The index in the seal, if the segment has a sealed name and a readable seal.
+    /// The index in the footer, if the segment has a sealed name and a readable footer.
     pub sealed_layout: Option<Layout>,
     has_valid_length: bool,
     pub has_corruption: bool,

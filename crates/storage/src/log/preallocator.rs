@@ -88,7 +88,7 @@ impl Preallocator {
             {
                 self.create_segment(&mut preallocated_segments)?;
             }
-            let last = preallocated_segments.segments.back_mut().expect("a spare was created");
+            let last = preallocated_segments.segments.back_mut().expect("a segment was created");
             let end = (last.filled_offset + 1).next_multiple_of(STEP_BYTES).min(last.size);
             last.segment.write_zeros(last.filled_offset..end)?;
             last.filled_offset = end;
@@ -131,8 +131,11 @@ impl Preallocator {
             / 100;
         let used_bytes = self.shared.used_bytes.load(Ordering::Relaxed).min(completion_bytes);
         let due_bytes = next_size * used_bytes / completion_bytes + reserve_bytes;
-        let filled_bytes: u64 =
-            preallocated_segments.segments.iter().map(|spare| spare.filled_offset).sum();
+        let filled_bytes: u64 = preallocated_segments
+            .segments
+            .iter()
+            .map(|preallocated| preallocated.filled_offset)
+            .sum();
         (filled_bytes + 1).next_multiple_of(STEP_BYTES.min(next_size)) <= due_bytes
     }
 

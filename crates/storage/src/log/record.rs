@@ -10,7 +10,7 @@ const ENTRY_TAG: u8 = 1;
 const COMMIT_TAG: u8 = 2;
 const FOOTER_TAG: u8 = 3;
 const PREFIX_SIZE: usize = 5;
-/// A seal ends with its own size, so that it can be found from the end of the file.
+/// A footer ends with its own size, so that it can be found from the end of the file.
 pub(super) const FOOTER_TRAILER_SIZE: usize = 4;
 
 pub(super) enum Record {
@@ -18,7 +18,7 @@ pub(super) enum Record {
     /// Ends a batch.
     Commit(HardState),
     /// Ends a segment. It follows a commit record and repeats its hard state.
-    SigningPoint(HardState, Layout),
+    Footer(HardState, Layout),
 }
 
 /// Why [`decode_record`] returned no record.
@@ -90,7 +90,7 @@ fn decode_body(tag: u8, body: &Bytes) -> Option<Record> {
         FOOTER_TAG => {
             let (hard_state, layout) =
                 decode_value(body.split_last_chunk::<FOOTER_TRAILER_SIZE>()?.0)?;
-            Some(Record::SigningPoint(unpack_hard_state(hard_state), layout))
+            Some(Record::Footer(unpack_hard_state(hard_state), layout))
         }
         _ => None,
     }

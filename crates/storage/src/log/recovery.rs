@@ -10,7 +10,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zledger_consensus::HardState;
 
-use super::LogOptions;
 use super::layout::{Catalog, Layout, Span};
 use super::reader::{DurableState, Tail};
 use super::record::{DecodeError, Record, decode_record};
@@ -18,6 +17,7 @@ use super::sector::{
     PAYLOAD_SIZE, align_to_sector, decode_sector, get_file_length, get_file_offset,
 };
 use super::segment::{Segment, SegmentName};
+use super::{LogOptions, LogStart};
 use crate::Disk;
 use crate::disk::SECTOR_SIZE;
 use crate::error::create_corruption_error;
@@ -31,10 +31,12 @@ pub(super) fn recover_log(
 ) -> io::Result<(DurableState, HardState)> {
     // After a process crash, the directory that is listed here may not be durable yet.
     disk.sync_directory()?;
-    let names = list_contiguous_segments(disk)?;
+    let start = LogStart::recover(disk)?;
+    remove_segments_before(disk, start.sequence)?;
+    let names = list_contiguous_segments(disk, start.sequence)?;
     let mut catalog = Catalog::default();
     // The result of the previous segment, if that was scanned.
-    let mut previous = Some((HardState::default(), Layout::default()));
+    let mut previous = Some((start.get_hard_state(), Layout::new(start.previous_index)));
     for (position, &name) in names.iter().enumerate() {
         if let Some(first_index) = name.first_index {
             catalog.add_segment(first_index, name.sequence);
@@ -47,11 +49,11 @@ pub(super) fn recover_log(
         };
         let scan = SectorScan::run(Segment::open(disk, name)?)?;
         let replay = Replay::run(&scan, hard_state, layout.last_index)?;
-        if !replay.is_signing_point {
+        if !replay.is_sealed {
             let preallocated_names = &names[position + 1..];
             let hard_state = replay.hard_state;
             return Ok((
-                resume_segment(disk, options, scan, replay, preallocated_names, catalog)?,
+                resume_segment(disk, options, scan, replay, preallocated_names, catalog, start)?,
                 hard_state,
             ));
         }
@@ -60,16 +62,24 @@ pub(super) fn recover_log(
         catalog.add_segment(replay.layout.get_first_index(), name.sequence);
         previous = Some((replay.hard_state, replay.layout));
     }
-    Err(create_missing_segment_error(names.len() as u64))
+    Err(create_missing_segment_error(start.sequence + names.len() as u64))
 }
 
-fn list_contiguous_segments(disk: &dyn Disk) -> io::Result<Vec<SegmentName>> {
+/// Also finishes a removal that a crash interrupted.
+pub(super) fn remove_segments_before(disk: &dyn Disk, sequence: u64) -> io::Result<()> {
+    let names = SegmentName::list_all(disk)?.into_iter();
+    names
+        .take_while(|name| name.sequence < sequence)
+        .try_for_each(|name| disk.remove(&name.to_string()))
+}
+
+fn list_contiguous_segments(disk: &dyn Disk, first_sequence: u64) -> io::Result<Vec<SegmentName>> {
     let names = SegmentName::list_all(disk)?;
     if names.is_empty() {
         let message = "the data directory has no log segment: it is not formatted";
         return Err(io::Error::new(io::ErrorKind::NotFound, message));
     }
-    match names.iter().zip(0..).find(|(name, sequence)| name.sequence != *sequence) {
+    match names.iter().zip(first_sequence..).find(|(name, sequence)| name.sequence != *sequence) {
         None => Ok(names),
         Some((name, sequence)) if name.sequence > sequence => {
             Err(create_missing_segment_error(sequence))
@@ -91,6 +101,7 @@ fn resume_segment(
     replay: Replay,
     preallocated_names: &[SegmentName],
     catalog: Catalog,
+    start: LogStart,
 ) -> io::Result<DurableState> {
     for &name in preallocated_names {
         if SectorScan::run(Segment::open(disk, name)?)?.written_length > get_file_length(0) {
@@ -109,7 +120,13 @@ fn resume_segment(
     let stream_offset = align_to_sector(replay.end_offset);
     let bytes = &scan.stream[stream_offset as usize..replay.end_offset as usize];
     let tail = Tail { stream_offset, bytes: Bytes::copy_from_slice(bytes) };
-    Ok(DurableState { catalog, segment: Arc::new(scan.segment), layout: replay.layout, tail })
+    Ok(DurableState {
+        start: Arc::new(start),
+        catalog,
+        segment: Arc::new(scan.segment),
+        layout: replay.layout,
+        tail,
+    })
 }
 
 /// What all sectors of a segment say.
@@ -163,18 +180,18 @@ impl SectorScan {
 struct Replay {
     hard_state: HardState,
     layout: Layout,
-    /// The stream offset after the last complete batch or the seal.
+    /// The stream offset after the last complete batch or the footer.
     end_offset: u64,
-    is_signing_point: bool,
+    is_sealed: bool,
 }
 
 impl Replay {
     fn run(scan: &SectorScan, hard_state: HardState, last_index: u64) -> io::Result<Self> {
         let layout = Layout::new(last_index);
-        let mut replay = Self { hard_state, layout, end_offset: 0, is_signing_point: false };
+        let mut replay = Self { hard_state, layout, end_offset: 0, is_sealed: false };
         let (mut remainder, mut spans) = (scan.stream.clone(), Vec::new());
         let get_offset = |remainder: &Bytes| (scan.stream.len() - remainder.len()) as u64;
-        while !replay.is_signing_point {
+        while !replay.is_sealed {
             let start = get_offset(&remainder);
             match decode_record(&mut remainder) {
                 Ok(Record::Entry(entry)) => {
@@ -186,7 +203,7 @@ impl Replay {
                     replay.hard_state = hard_state;
                     spans.drain(..).for_each(|span| replay.layout.add_entry(span));
                 }
-                Ok(Record::SigningPoint(..)) => replay.is_signing_point = true,
+                Ok(Record::Footer(..)) => replay.is_sealed = true,
                 Err(DecodeError::Incomplete) => break,
                 Err(DecodeError::Malformed) => {
                     return Err(scan.segment.create_corruption_error(start, "malformed record"));

@@ -1,14 +1,14 @@
-//! Rewrites a damaged log from its intact entries and from entries that the caller supplies.
+//! Rewrites a corrupted log from its intact entries and from entries that the caller supplies.
 //!
-//! The segments from the first damaged one on are renamed to `damaged-log-*`, and new segments
-//! take their sequence numbers. The damaged ones are removed only when the new ones are complete,
+//! The segments from the first corrupted one on are renamed to `corrupted-log-*`, and new segments
+//! take their sequence numbers. The corrupted ones are removed only when the new ones are complete,
 //! so an entry that may be the last copy is always readable. An empty file names the phase:
 //!
 //! | File | A restart |
 //! |---|---|
-//! | `repair-renaming` | Renames the damaged segments back |
+//! | `repair-renaming` | Renames the corrupted segments back |
 //! | `repair-copying-SEQUENCE` | First removes the new segments, from that sequence number on |
-//! | Neither | Removes any damaged segment |
+//! | Neither | Removes any corrupted segment |
 
 use std::io;
 use std::ops::Range;
@@ -52,24 +52,25 @@ pub enum RepairStep {
 }
 
 impl LogRepair {
-    /// Starts to rewrite the log from its first damaged or unsealed segment.
+    /// Starts to rewrite the log from its first corrupted or unsealed segment.
     pub fn begin(mut salvage: Salvage, options: LogOptions) -> io::Result<Self> {
-        let (disk, sequence) = (salvage.disk.clone(), salvage.intact_count);
+        let (disk, intact_count) = (salvage.disk.clone(), salvage.intact_count);
+        let sequence = salvage.start.sequence + intact_count as u64;
         disk.create(RENAMING_NAME)?;
         disk.sync_directory()?;
-        for (_, name) in &mut salvage.segments[sequence..] {
-            let new_name = format!("{DAMAGED_PREFIX}{name}");
+        for (_, name) in &mut salvage.segments[intact_count..] {
+            let new_name = format!("{CORRUPTED_PREFIX}{name}");
             disk.rename(name, &new_name)?;
             *name = new_name;
         }
         let phase_name = format!("{COPYING_PREFIX}{sequence}");
         change_phase(&*disk, RENAMING_NAME, Some(&phase_name))?;
-        Segment::create(&*disk, sequence as u64, SECTOR_SIZE as u64)?;
+        Segment::create(&*disk, sequence, SECTOR_SIZE as u64)?;
         let (writer, _) = Log::open_segments(disk, options)?;
         Ok(Self { next_index: salvage.first_copied_index, salvage, writer, phase_name })
     }
 
-    /// Returns the intact entries of the damaged log.
+    /// Returns the intact entries of the corrupted log.
     pub fn get_salvage(&self) -> &Salvage {
         &self.salvage
     }
@@ -99,7 +100,7 @@ impl LogRepair {
         self.append_entries(entries)
     }
 
-    /// Replaces the damaged log with the entries so far. Before [`RepairStep::Complete`], this
+    /// Replaces the corrupted log with the entries so far. Before [`RepairStep::Complete`], this
     /// discards the intact entries after the missing one.
     pub fn finish(&mut self) -> io::Result<()> {
         self.append_entries(&[])?;

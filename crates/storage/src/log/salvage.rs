@@ -1,4 +1,4 @@
-//! Finds every entry that is still intact in a damaged log.
+//! Finds every entry that is still intact in a corrupted log.
 //!
 //! Bytes that cannot be read or corrected are a *gap* in a segment's stream. Parsing resumes at the
 //! next offset that is known to start a record: the durable offset of a later sector, a span of the
@@ -8,7 +8,7 @@
 //! A gap may have replaced entries before it. Those are kept only if they were committed, or have
 //! the term of the first entry after the gap, so that one leader's log contains both.
 //!
-//! Valid checksums do not make a segment intact. Its name and its seal must also describe its
+//! Valid checksums do not make a segment intact. Its name and its footer must also describe its
 //! records, or else reads would fail again after every recovery.
 
 use std::io;
@@ -18,9 +18,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zledger_consensus::{Entry, HardState};
 
-use super::damaged_stream::CorruptedStream;
+use super::LogStart;
+use super::corrupted_stream::CorruptedStream;
 use super::layout::{Layout, MAX_SPAN_SIZE, Span};
 use super::record::{Record, decode_record, get_record_size};
+use super::recovery::remove_segments_before;
 use super::segment::{Segment, SegmentName};
 use crate::Disk;
 use crate::format::StoredFile;
@@ -29,6 +31,7 @@ use crate::format::StoredFile;
 #[derive(Debug)]
 pub struct Salvage {
     pub(super) disk: Arc<dyn Disk>,
+    pub(super) start: LogStart,
     /// The sequence number and the current file name of each segment.
     pub(super) segments: Vec<(u64, String)>,
     /// The number of leading segments that are sealed and intact.
@@ -65,7 +68,7 @@ enum StreamPosition {
 /// How a segment's stream ends.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum StreamEnd {
-    SigningPoint,
+    Footer,
     /// Nothing was written after it.
     Unwritten,
     Gap,
@@ -75,34 +78,36 @@ impl Salvage {
     /// Reads every sector of the log in `disk`, after undoing any unfinished repair.
     pub fn scan(disk: Arc<dyn Disk>) -> io::Result<Self> {
         super::repair::undo_unfinished_repair(&*disk)?;
+        let start = LogStart::recover(&*disk)?;
+        remove_segments_before(&*disk, start.sequence)?;
         let names = SegmentName::list_all(&*disk)?;
         let mut salvage = Self {
             disk,
             segments: Vec::new(),
             intact_count: 0,
-            first_copied_index: 1,
+            first_copied_index: start.previous_index + 1,
             runs: Vec::new(),
-            hard_state: HardState::default(),
+            hard_state: start.get_hard_state(),
             position: StreamPosition::Complete,
             is_corrupted: false,
+            start,
         };
-        let (mut end, mut next_sequence) = (StreamEnd::SigningPoint, 0);
+        let (mut end, mut next_sequence) = (StreamEnd::Footer, salvage.start.sequence);
         for name in names {
             let stream = CorruptedStream::read(&*salvage.disk, name)?;
             let is_successor = name.sequence == next_sequence;
-            let is_spare = end == StreamEnd::Unwritten && stream.boundaries.is_empty();
+            let is_preallocated = end == StreamEnd::Unwritten && stream.boundaries.is_empty();
             next_sequence = name.sequence + 1;
             salvage.segments.push((name.sequence, name.to_string()));
             salvage.is_corrupted |= stream.has_corruption || !is_successor;
-            if is_spare {
+            if is_preallocated {
                 continue;
             }
-            if end != StreamEnd::SigningPoint || !is_successor {
+            if end != StreamEnd::Footer || !is_successor {
                 salvage.record_gap();
             }
             end = salvage.parse_stream(&stream, name);
-            if !salvage.is_corrupted && end == StreamEnd::SigningPoint && name.first_index.is_some()
-            {
+            if !salvage.is_corrupted && end == StreamEnd::Footer && name.first_index.is_some() {
                 salvage.intact_count = salvage.segments.len();
                 salvage.first_copied_index = salvage.get_last_index() + 1;
             }
@@ -130,9 +135,9 @@ impl Salvage {
         self.hard_state
     }
 
-    /// Returns the index of the last intact entry, or 0.
+    /// Returns the index of the last intact entry, or else of the last archived one.
     pub fn get_last_index(&self) -> u64 {
-        self.runs.last().map_or(0, |run| run.indexes.end - 1)
+        self.runs.last().map_or(self.start.previous_index, |run| run.indexes.end - 1)
     }
 
     /// Returns the index and the term of the first intact entry at or after `index`.
@@ -170,7 +175,7 @@ impl Salvage {
     }
 
     fn parse_stream(&mut self, stream: &CorruptedStream, name: SegmentName) -> StreamEnd {
-        let is_signing_point = name.first_index.is_some();
+        let is_sealed = name.first_index.is_some();
         let durable_offset = stream.boundaries.last().copied().unwrap_or(0);
         let (mut start, mut layout) = (0, Layout::new(self.get_last_index()));
         loop {
@@ -185,12 +190,12 @@ impl Salvage {
                         self.add_entry(&entry, start..start + size);
                     }
                     Ok(Record::Commit(hard_state)) => self.set_hard_state(hard_state),
-                    Ok(Record::SigningPoint(hard_state, _)) => {
+                    Ok(Record::Footer(hard_state, _)) => {
                         self.set_hard_state(hard_state);
-                        self.is_corrupted |= is_signing_point
+                        self.is_corrupted |= is_sealed
                             && (name.first_index != Some(layout.get_first_index())
                                 || stream.sealed_layout != Some(layout));
-                        return StreamEnd::SigningPoint;
+                        return StreamEnd::Footer;
                     }
                     Ok(Record::Entry(_)) | Err(_) => {
                         record_end = Some(start + size);
@@ -200,11 +205,10 @@ impl Salvage {
                 start += size;
             }
             // A torn batch is not resumed, because its gaps were never written.
-            let record_end =
-                record_end.filter(|&offset| is_signing_point || offset <= durable_offset);
+            let record_end = record_end.filter(|&offset| is_sealed || offset <= durable_offset);
             match record_end.or_else(|| stream.boundaries.range(end + 1..).next().copied()) {
                 Some(boundary) => start = boundary,
-                None if is_unwritten_after && !is_signing_point => return StreamEnd::Unwritten,
+                None if is_unwritten_after && !is_sealed => return StreamEnd::Unwritten,
                 None => return StreamEnd::Gap,
             }
             self.record_gap();
@@ -217,7 +221,7 @@ impl Salvage {
             StreamPosition::AfterGap(_) => u64::MAX - 1,
             _ => self.get_last_index() + 1,
         };
-        (1..=max_index).contains(&index)
+        (self.start.previous_index + 1..=max_index).contains(&index)
     }
 
     fn record_gap(&mut self) {

@@ -19,7 +19,7 @@ use crate::format::{Magic, StoredFile, get_array};
 const MAGIC: Magic = *b"ZLLOGSEG";
 const TEMPORARY_NAME: &str = "log.tmp";
 
-/// `log-SEQUENCE`, renamed to `log-SEQUENCE-FIRST_INDEX` after its seal is durable. The directory
+/// `log-SEQUENCE`, renamed to `log-SEQUENCE-FIRST_INDEX` after its footer is durable. The directory
 /// is thereby the catalog of the log, and recovery need not open the sealed segments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct SegmentName {
@@ -103,6 +103,11 @@ impl Segment {
         self.file.write_at(file_range.start, &vec![0; size as usize])
     }
 
+    pub fn prefetch_stream(&self, range: Range<u64>) {
+        let start = get_file_offset(get_sector_index(range.start));
+        self.file.prefetch(start..get_file_length(range.end));
+    }
+
     /// Reads and verifies `range` of the stream with one system call.
     pub fn read_stream(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
         if range.is_empty() {
@@ -126,7 +131,7 @@ impl Segment {
         Ok(stream)
     }
 
-    /// Reads the seal of a sealed segment, whose stream ends in the last sector of the file.
+    /// Reads the footer of a sealed segment, whose stream ends in the last sector of the file.
     pub fn read_footer(&self) -> io::Result<(HardState, Layout)> {
         let sector_index = (self.file.get_length()? / SECTOR_SIZE as u64).saturating_sub(2);
         let sector_start = sector_index * PAYLOAD_SIZE as u64;
@@ -141,7 +146,7 @@ impl Segment {
         };
         let size = u32::from_le_bytes(get_array(&read_suffix(FOOTER_TRAILER_SIZE as u64)?, 0));
         match decode_record(&mut Bytes::from(read_suffix(size.into())?)) {
-            Ok(Record::SigningPoint(hard_state, layout)) => Ok((hard_state, layout)),
+            Ok(Record::Footer(hard_state, layout)) => Ok((hard_state, layout)),
             _ => Err(create_invalid_error()),
         }
     }

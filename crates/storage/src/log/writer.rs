@@ -154,8 +154,8 @@ impl Batch {
         state.tail = tail;
     }
 
-    /// Writes the batch together with the seal. The write reaches or passes the end of the file,
-    /// so the seal ends in the file's last sector.
+    /// Writes the batch together with the footer. The write reaches or passes the end of the file,
+    /// so the footer ends in the file's last sector.
     fn seal_segment(&mut self) -> io::Result<()> {
         let next_segment = Arc::new(self.reader.get_preallocator().take_segment()?);
         let mut layout = self.reader.get_state().read().layout.clone();

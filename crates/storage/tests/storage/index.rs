@@ -9,15 +9,22 @@ use zledger_storage::{Disk, Index, IndexOptions, MemoryDisk};
 
 use crate::support::*;
 
-const OPTIONS: IndexOptions = IndexOptions {
+/// All filters fit in the cache, so there is no summary.
+pub const OPTIONS: IndexOptions = IndexOptions {
     memtable_entries: 200,
     merge_fanout: 3,
-    filter_cache_bytes: 3 * 4096,
+    filter_cache_bytes: 1 << 30,
     step_entries: 500,
+    summary_shard_count: 4,
+    max_single_layer_factor: 1000,
 };
+pub const ONE_LAYER_OPTIONS: IndexOptions =
+    IndexOptions { filter_cache_bytes: 4 * 4096, step_entries: 200, ..OPTIONS };
+pub const TWO_LAYER_OPTIONS: IndexOptions =
+    IndexOptions { max_single_layer_factor: 0, ..ONE_LAYER_OPTIONS };
 
 /// Returns mostly uniform pairs, with repeated and extreme keys and values of every width.
-fn generate_pairs(height: u64) -> Vec<(u64, u64)> {
+pub fn generate_pairs(height: u64) -> Vec<(u64, u64)> {
     let mut rng = SmallRng::seed_from_u64(height);
     let max_count = if rng.random_bool(0.05) { 500 } else { 60 };
     let count = rng.random_range(0..max_count);
@@ -33,7 +40,7 @@ fn generate_pairs(height: u64) -> Vec<(u64, u64)> {
 }
 
 /// Checks that `index` has exactly the pairs up to `height`, and none of the next height.
-fn check_contents(index: &Index, height: u64) -> io::Result<()> {
+pub fn check_contents(index: &Index, height: u64) -> io::Result<()> {
     let mut expected: BTreeMap<u64, Vec<u64>> = BTreeMap::new();
     expected.extend(generate_pairs(height + 1).iter().map(|pair| (pair.0, Vec::new())));
     for (key, value) in (1..=height).flat_map(generate_pairs) {
@@ -50,13 +57,13 @@ fn check_contents(index: &Index, height: u64) -> io::Result<()> {
     Ok(())
 }
 
-fn flush_index(index: &Index, height: u64) {
+pub fn flush_index(index: &Index, height: u64) {
     index.request_flush(height);
     while index.get_maintainer().run_step().unwrap() {}
     assert_eq!(index.get_durable_height(), height);
 }
 
-fn create_filled_index(height: u64) -> MemoryDisk {
+pub fn create_filled_index(height: u64) -> MemoryDisk {
     let disk = MemoryDisk::new();
     let index = Index::open(share_disk(&disk), "ids", OPTIONS).unwrap();
     (1..=height).for_each(|height| index.insert(height, &generate_pairs(height)));
@@ -64,9 +71,10 @@ fn create_filled_index(height: u64) -> MemoryDisk {
     disk
 }
 
-/// Recovers, replays from an earlier height, and inserts until the disk fails.
+/// Recovers, drains from an earlier height, and inserts until the disk fails.
 fn run_until_failure(disk: &MemoryDisk, durable: &mut u64, rng: &mut SmallRng) -> io::Result<()> {
-    let index = Index::open(share_disk(disk), "ids", OPTIONS)?;
+    let options = IndexOptions { filter_cache_bytes: 3 * 4096, ..OPTIONS };
+    let index = Index::open(share_disk(disk), "ids", options)?;
     assert!(index.get_durable_height() >= *durable);
     *durable = index.get_durable_height();
     check_contents(&index, *durable)?;
@@ -121,7 +129,7 @@ fn identical_keys_span_many_pages() {
 }
 
 #[test]
-fn damaged_page_gives_an_error_and_no_false_negative() {
+fn corrupted_page_gives_an_error_and_no_false_negative() {
     let original = create_filled_index(120);
     let reopen_and_check = |disk: &MemoryDisk| {
         Index::open(share_disk(disk), "ids", OPTIONS).and_then(|index| check_contents(&index, 120))
@@ -181,8 +189,13 @@ fn invalid_options_are_rejected() {
 
 #[test]
 fn lookup_sees_each_insert_once_during_flushes_and_merges() {
+    check_concurrent_lookups(OPTIONS);
+    check_concurrent_lookups(TWO_LAYER_OPTIONS);
+}
+
+fn check_concurrent_lookups(options: IndexOptions) {
     let get_key = |height: u64| height.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    let index = Index::open(share_disk(&MemoryDisk::new()), "ids", OPTIONS).unwrap();
+    let index = Index::open(share_disk(&MemoryDisk::new()), "ids", options).unwrap();
     index.insert(1, &[(get_key(1), 1)]);
     let inserted_height = AtomicU64::new(1);
     thread::scope(|scope| {

@@ -3,6 +3,7 @@
 mod derived;
 mod disk;
 mod index;
+mod index_summary;
 mod log;
 mod repair;
 mod snapshot;

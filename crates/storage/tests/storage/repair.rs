@@ -81,8 +81,9 @@ impl WrittenLog {
                 RepairStep::Complete => return repair.finish().map(|()| has_lost_tail),
                 RepairStep::Missing { indexes, next_term } => {
                     let (start, end) = (indexes.start as usize - 1, indexes.end as usize - 1);
-                    let has_next =
-                        |state: &&Vec<Entry>| state.get(end).is_some_and(|it| it.term == next_term);
+                    let has_next = |state: &&Vec<Entry>| {
+                        state.get(end).is_some_and(|entry| entry.term == next_term)
+                    };
                     let state = self.states.iter().find(has_next).unwrap();
                     repair.append_missing(&state[start..end.min(start + 3)])?;
                 }
@@ -136,7 +137,53 @@ fn repair_restores_the_log_or_reports_a_lost_tail_despite_crashes() {
 }
 
 #[test]
-fn torn_tail_is_not_damage() {
+fn archived_segments_are_removed_despite_crashes_and_corruption() {
+    let mut discard_count = 0;
+    for seed in 0..1000 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let log = WrittenLog::generate(rng);
+        let (disk, expected) = (&log.disk, log.states.last().unwrap());
+        let (_, archive) = Log::open(share_disk(&disk.deep_copy()), OPTIONS).unwrap();
+        let open_log = || {
+            let (_, reader) = Log::open(share_disk(disk), OPTIONS)?;
+            reader.set_archive(std::sync::Arc::new(archive.clone()));
+            io::Result::Ok(reader)
+        };
+        let discard_all = || {
+            let reader = open_log()?;
+            while let Some(index) = reader
+                .find_next_start(0)
+                .filter(|&next_start| next_start <= log.hard_state.commit_index)
+            {
+                reader.discard_before(index, 0)?;
+            }
+            io::Result::Ok(reader.get_first_index())
+        };
+        schedule_failure(disk, rng, 40);
+        _ = discard_all().inspect_err(assert_injected);
+        crash_randomly(disk, rng);
+        let first_index = discard_all().unwrap();
+        discard_count += usize::from(first_index > 1);
+
+        log.corrupt_randomly(rng);
+        let has_lost_tail = log.repair(disk).unwrap();
+        disk.crash(seed);
+        let reader = open_log().unwrap();
+        assert_eq!(reader.get_first_index(), first_index, "seed {seed}");
+        let entries =
+            reader.read_entries(first_index, reader.get_last_index() + 1, u64::MAX).unwrap();
+        let (archived, local) = expected.split_at(first_index as usize - 1);
+        assert!(has_lost_tail || entries == local, "seed {seed}");
+        for entry in archived {
+            assert_eq!(reader.get_term(entry.index).unwrap(), entry.term, "seed {seed}");
+            assert_eq!(reader.read_entries(entry.index, entry.index + 1, 0).unwrap()[0], *entry);
+        }
+    }
+    assert!(discard_count > 300, "{discard_count}");
+}
+
+#[test]
+fn torn_tail_is_not_corruption() {
     for seed in 0..500 {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let WrittenLog { disk, hard_state, .. } = WrittenLog::generate(rng);

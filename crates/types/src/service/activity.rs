@@ -1,5 +1,8 @@
 //! What happened to accounts, as feeds and statements report it.
 
+mod listing;
+
+pub use listing::{AuditKind, AuditRecord, ListItem, ListPage, ListQuery, ListSubject};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Format, Tag};
@@ -16,7 +19,7 @@ pub struct AccountEntry {
     pub position: Position,
     /// The Unix time of the event's block.
     pub time_ms: u64,
-    /// For a credit from another region, the time of its hold parcel.
+    /// For a credit from another region, the time of its hold batch.
     pub original_time_ms: Option<u64>,
     /// The id of the request.
     pub id: TransferId,

@@ -23,8 +23,10 @@ pub struct BankReport {
 pub struct OutgoingCursors {
     /// The number of holds.
     pub sent_count: u64,
-    /// The number of those that were released or refunded.
+    /// The number of those whose outcome has arrived.
     pub resolved_count: u64,
+    /// The number of holds that were refunded, after a refusal or a cancellation.
+    pub refunded_count: u64,
 }
 
 impl BankReport {
@@ -35,7 +37,12 @@ impl BankReport {
             let channel = head.and_then(|head| head.channels.get(index));
             let (sent_count, resolved_count) =
                 channel.map_or((0, 0), |channel| (channel.sent_count, channel.resolved_count));
-            cursors.sent_count <= sent_count && cursors.resolved_count <= resolved_count
+            let flows = channel.into_iter().flat_map(|channel| channel.flows.values());
+            let refunded_count =
+                flows.fold(0, |sum, flows| flows.refunded.count.saturating_add(sum));
+            cursors.sent_count <= sent_count
+                && cursors.resolved_count <= resolved_count
+                && cursors.refunded_count <= refunded_count
         })
     }
 }
@@ -62,10 +69,7 @@ pub struct BankFlows {
 impl BankFlows {
     /// Returns the sum of the refunds.
     pub fn sum_refunds(&self) -> Tally {
-        self.refunds.iter().fold(Tally::default(), |sum, (_, tally)| Tally {
-            count: sum.count + tally.count,
-            amount: sum.amount + tally.amount,
-        })
+        self.refunds.iter().map(|&(_, tally)| tally).sum()
     }
 
     /// Returns the transfers that are still held.
@@ -80,6 +84,6 @@ impl BankFlows {
 pub struct OldestHold {
     /// The transfer.
     pub transfer: Transfer,
-    /// The time of its parcel, which is at most one seal interval before its own block.
+    /// The time of its channel batch, which is at most one signing interval before its own block.
     pub time_ms: u64,
 }

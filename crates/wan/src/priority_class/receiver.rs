@@ -1,4 +1,4 @@
-//! The receiving half of a lane.
+//! The receiving half of a priority class.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +13,8 @@ use super::{
 };
 use crate::error::SessionError;
 
-/// Covers two lanes and the duplicates of one, with slack for QUIC's batched credit updates.
+/// Covers two priority classes and the duplicates of one, with slack for QUIC's batched credit
+/// updates.
 const STREAM_LIMIT: u32 = 4 * MAX_UNACKNOWLEDGED_SEGMENTS as u32;
 /// The bookkeeping charged for each buffered segment, which bounds their number.
 const SEGMENT_OVERHEAD_BYTES: usize = 64;
@@ -42,7 +43,7 @@ pub(crate) async fn receive_segments(
     }
 }
 
-/// Turns a lane's segments, in any order and with duplicates, back into its messages.
+/// Turns a priority class's segments, in any order and with duplicates, back into its messages.
 pub(crate) struct Reassembler {
     priority_class: PriorityClass,
     next_sequence: u64,
@@ -69,7 +70,7 @@ impl Reassembler {
         if self.segment_bytes > 2 * self.priority_class.get_queue_limit() {
             let Self { priority_class, segment_bytes, next_sequence, .. } = self;
             return Err(SessionError::Protocol(format!(
-                "{segment_bytes} bytes of lane {lane:?} wait for segment {next_sequence}"
+                "{segment_bytes} bytes of lane {priority_class:?} wait for segment {next_sequence}"
             )));
         }
         self.segments.insert(sequence, bytes);

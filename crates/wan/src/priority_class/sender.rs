@@ -1,4 +1,4 @@
-//! The sending half of a lane.
+//! The sending half of a priority class.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -15,29 +15,31 @@ use super::{
 };
 use crate::error::SessionError;
 
-/// Segments up to this size are sent twice while their lane is lightly loaded.
+/// Segments up to this size are sent twice while their priority class is lightly loaded.
 const MAX_DUPLICATED_BYTES: usize = 4096;
 /// Puts the second copy into other packets than the first.
 const DUPLICATE_DELAY: Duration = Duration::from_millis(5);
-/// A lane is lightly loaded while it holds less than 5 ms of the configured rate. At a round trip
-/// of 250 ms, its duplicates then take at most 2% of the link.
+/// A priority class is lightly loaded while it holds less than 5 ms of the configured rate. At a
+/// round trip of 250 ms, its duplicates then take at most 2% of the link.
 const LIGHT_LOAD_BYTES_PER_MBIT: usize = 625;
-/// Nothing is sent twice while [`Lane::Bulk`] holds this much, since the link may then be full.
+/// Nothing is sent twice while [`PriorityClass::Bulk`] holds this much, since the link may then be
+/// full.
 const MAX_BULK_BYTES_FOR_DUPLICATES: usize = 1 << 20;
 
-/// For each lane of a session, the bytes pushed and not yet acknowledged, with length prefixes.
+/// For each priority class of a session, the bytes pushed and not yet acknowledged, with length
+/// prefixes.
 pub(crate) type QueuedBytes = [AtomicUsize; PriorityClass::ALL.len()];
 
-/// The queue into which any thread puts a lane's messages.
+/// The queue into which any thread puts a priority class's messages.
 #[derive(Debug)]
-pub(crate) struct Outbox {
+pub(crate) struct SendQueue {
     priority_class: PriorityClass,
     /// Bounded through `queued_bytes`.
     messages: mpsc::UnboundedSender<Bytes>,
     queued_bytes: Arc<QueuedBytes>,
 }
 
-impl Outbox {
+impl SendQueue {
     pub fn new(
         priority_class: PriorityClass,
         connection: Connection,
@@ -45,7 +47,8 @@ impl Outbox {
         bandwidth_mbit: u32,
     ) -> (Self, PrioritySender) {
         let (sender, messages) = mpsc::unbounded_channel();
-        let outbox = Self { priority_class, messages: sender, queued_bytes: queued_bytes.clone() };
+        let send_queue =
+            Self { priority_class, messages: sender, queued_bytes: queued_bytes.clone() };
         let light_load_bytes = match priority_class {
             PriorityClass::Control | PriorityClass::Bulk => {
                 bandwidth_mbit as usize * LIGHT_LOAD_BYTES_PER_MBIT
@@ -54,7 +57,7 @@ impl Outbox {
         };
         let segmenter =
             Segmenter { priority_class, messages, buffer: BytesMut::new(), next_sequence: 0 };
-        (outbox, PrioritySender { connection, segmenter, queued_bytes, light_load_bytes })
+        (send_queue, PrioritySender { connection, segmenter, queued_bytes, light_load_bytes })
     }
 
     pub fn push(&mut self, payload: Bytes) -> Result<(), SessionError> {
@@ -104,7 +107,7 @@ impl Segmenter {
     }
 }
 
-/// The task that moves a lane's messages from its [`Outbox`] to the connection.
+/// The task that moves a priority class's messages from its [`SendQueue`] to the connection.
 pub(crate) struct PrioritySender {
     connection: Connection,
     segmenter: Segmenter,
@@ -181,8 +184,9 @@ async fn write_segment(
     Ok(stream)
 }
 
-/// Orders streams by lane, then oldest first, so that a retransmission overtakes queued segments.
-/// When the sequence number wraps, segments are briefly transmitted out of order, which is safe.
+/// Orders streams by priority class, then oldest first, so that a retransmission overtakes queued
+/// segments. When the sequence number wraps, segments are briefly transmitted out of order, which
+/// is safe.
 fn compute_priority(segment: &Segment) -> i32 {
     const SEQUENCE_BITS: u32 = 29;
     let sequence = (segment.sequence % (1 << SEQUENCE_BITS)) as i32;

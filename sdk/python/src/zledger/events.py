@@ -9,40 +9,52 @@ from uuid import UUID
 from ._currencies import CURRENCIES
 from ._encoding import Reader
 from .errors import InvalidReceiptError
-from .models import Iso20022Payment, Status
+from .models import Iso20022Payment, ReturnLink, Status
 
 MAX_MINOR_UNITS = 10**18
 ACCOUNT_NUMBER_LIMIT = 10**14
 REGION_LIMIT = 8
 EPOCH = datetime.fromtimestamp(0, UTC)
-REASONS = (
-    "insufficient_funds",
-    "account_not_found",
-    "account_closed",
-    "account_frozen",
-    "currency_mismatch",
-    "deadline_expired",
-    "account_not_empty",
-    "supply_cap_exceeded",
-)
-MESSAGE_TYPES = ("pacs.008", "pacs.009")
+# The other reasons occur in no client's receipt.
+REASONS = {
+    0: "insufficient_funds",
+    1: "account_not_found",
+    2: "account_closed",
+    3: "account_frozen",
+    4: "currency_mismatch",
+    5: "deadline_expired",
+    6: "account_not_empty",
+    7: "supply_cap_exceeded",
+    8: "invalid_command",
+    9: "credential_revoked",
+    12: "bank_not_found",
+    14: "home_region_mismatch",
+    15: "cancelled",
+    17: "bank_suspended",
+    18: "exceeds_original",
+}
+MESSAGE_TYPES = ("pacs.008", "pacs.009", "pacs.004")
 
 Fields = dict[str, object]
+RequestReaders = Mapping[int, Callable[[], tuple[str, Fields]]]
 
 
 @dataclass(frozen=True)
 class Event:
-    """A request with its result, or another region's transfer with this region's decision."""
+    """A request with its result, a decision on another region's transfer, or a cancellation."""
 
     operation: str
-    """`transfer`, `open`, `freeze`, `unfreeze`, `close`, `issuance`, `redemption` or
-    `bulk_issuance`."""
+    """`transfer`, `open`, `freeze`, `unfreeze`, `close`, `issuance`, `redemption`,
+    `bulk_issuance`, `cancellation`, `suspend_bank`, `resume_bank` or `change_directory`."""
     fields: Mapping[str, object]
     """The request's fields, with the names and types of its model."""
     status: Status
     reason: str | None
     payment: Iso20022Payment | None = None
     """The ids of an ISO 20022 payment, from protocol version 2."""
+    return_of: ReturnLink | None = None
+    credential: str | None = None
+    """The id of the sender's credential, if the request records it."""
 
 
 class EventDecoder:
@@ -53,33 +65,76 @@ class EventDecoder:
         self._reader = reader
         self._region_names = region_names
         self._payment: Iso20022Payment | None = None
+        self._return_link: ReturnLink | None = None
+        self._credential: str | None = None
 
     def read_event(self) -> Event:
-        """Read a `Request` or a `Decision`. No reply has a receipt for any other event."""
-        self._payment = None
-        event = self._reader.read_variant((self._read_request_event, self._read_decision))()
-        return replace(event, payment=self._payment) if self._payment else event
+        """Read a `Request`, `Decision` or `Cancellation`. No reply has a receipt for another."""
+        self._payment = self._return_link = self._credential = None
+        readers = {0: self._read_request_event, 1: self._read_decision, 5: self._read_cancellation}
+        event = self._reader.read_variant(readers)()
+        if self._payment or self._return_link:
+            return replace(event, payment=self._payment, return_of=self._return_link)
+        return event
 
     def _read_request_event(self) -> Event:
-        readers: Sequence[Callable[[], tuple[str, Fields]]] = (
-            lambda: ("transfer", self._read_transfer()),
-            lambda: ("open", {"id": self._read_account(), "currency": self._read_currency()[0]}),
-            self._read_status_change,
-            lambda: ("issuance", self._read_supply_change()),
-            lambda: ("redemption", self._read_supply_change()),
-            lambda: ("bulk_issuance", self._read_bulk_issuance()),
-        )
+        readers: RequestReaders = {
+            0: lambda: ("transfer", self._read_transfer()),
+            1: lambda: ("open", {"id": self._read_account(), "currency": self._read_currency()[0]}),
+            **self._list_operation_readers(None),
+            6: self._read_command,
+            8: self._read_attributed_request,
+        }
         operation, fields = self._reader.read_variant(readers)()
         status = self._reader.read_variant((Status.SETTLED, Status.HELD, Status.REJECTED))
         if status is Status.HELD:
             self._reader.read_integer()
         reason = self._read_reason() if status is Status.REJECTED else None
-        return Event(operation, fields, status, reason)
+        return Event(operation, fields, status, reason, credential=self._credential)
+
+    def _read_command(self) -> tuple[str, Fields]:
+        """Read an administration command of a type that the client sends."""
+        command_id, self._credential = self._read_id(), self._reader.read_bytes(32).hex()
+        readers: RequestReaders = {5: self._read_directory_changes, 14: self._read_suspension}
+        operation, fields = self._reader.read_variant(readers)()
+        return operation, {"id": command_id, **fields}
+
+    def _read_directory_changes(self) -> tuple[str, Fields]:
+        def read_change() -> Fields:
+            name = self._reader.read_variant({3: "set_settlement_account"})
+            return {name: {"account": self._read_account(), "currency": self._read_currency()[0]}}
+
+        return "change_directory", {"changes": self._reader.read_list(read_change)}
+
+    def _read_suspension(self) -> tuple[str, Fields]:
+        self._reader.raise_version(2)
+        fields: Fields = {"bank": self._reader.read_integer(16)}
+        return "suspend_bank" if self._reader.read_boolean() else "resume_bank", fields
+
+    def _read_attributed_request(self) -> tuple[str, Fields]:
+        self._reader.raise_version(2)
+        self._credential = self._reader.read_bytes(32).hex()
+        reference = self._reader.read_optional(self._reader.read_text)
+        return self._reader.read_variant(self._list_operation_readers(reference))()
+
+    def _list_operation_readers(self, reference: str | None) -> RequestReaders:
+        fields: Fields = {"reference": reference}
+        return {
+            2: self._read_status_change,
+            3: lambda: ("issuance", self._read_supply_change() | fields),
+            4: lambda: ("redemption", self._read_supply_change() | fields),
+            5: lambda: ("bulk_issuance", self._read_bulk_issuance() | fields),
+        }
 
     def _read_decision(self) -> Event:
         self._reader.read_integer()
         fields, refusal = self._read_transfer(), self._reader.read_optional(self._read_reason)
         return Event("transfer", fields, Status.REFUNDED if refusal else Status.SETTLED, refusal)
+
+    def _read_cancellation(self) -> Event:
+        self._reader.raise_version(2)
+        self._reader.read_integer()
+        return Event("cancellation", self._read_transfer(), Status.REFUNDED, self._read_reason())
 
     def _read_transfer(self) -> Fields:
         return {
@@ -93,12 +148,40 @@ class EventDecoder:
 
     def _read_reference(self) -> str | None:
         """Return the text of a reference, which for a payment is its `EndToEndId`."""
+        read_text = self._reader.read_text
+        variants: Sequence[tuple[int, Callable[[], str | None]]] = (
+            (1, lambda: None),
+            (1, read_text),
+            (2, self._read_payment),
+            (2, read_text),
+            (2, lambda: self._read_payment(attempt=self._read_link()[1])),
+            (2, self._read_return),
+        )
+        version, read_variant = self._reader.read_variant(variants)
+        self._reader.raise_version(version)
+        return read_variant()
+
+    def _read_link(self) -> tuple[UUID, int]:
+        """Return the id of the original or first attempt, and the number of this transfer."""
+        transfer_id = self._read_id()
+        _height, _index = self._reader.read_integer(), self._reader.read_integer(32)
+        return transfer_id, self._reader.read_byte()
+
+    def _read_return(self) -> str | None:
         reader = self._reader
-        kind = reader.read_variant((None, "text", "payment", "literal"))
-        if kind in ("payment", "literal"):
-            reader.raise_version(2)
-        if kind != "payment":
-            return reader.read_text() if kind else None
+        (original_id, number), _returnable_amount = self._read_link(), reader.read_integer()
+        self._return_link = ReturnLink(
+            original_id=original_id,
+            number=number,
+            return_id=reader.read_text(),
+            reason_code=reader.read_optional(reader.read_text),
+        )
+        text = reader.read_optional(reader.read_text)
+        reader.read_optional(self._read_payment)
+        return text
+
+    def _read_payment(self, attempt: int | None = None) -> str:
+        reader = self._reader
         message_type, end_to_end_id = reader.read_variant(MESSAGE_TYPES), reader.read_text()
         self._payment = Iso20022Payment(
             message_type=message_type,
@@ -107,6 +190,7 @@ class EventDecoder:
             transaction_id=reader.read_optional(reader.read_text),
             uetr=reader.read_optional(self._read_id),
             rejection_code=self._read_rejection_code(),
+            attempt=attempt,
         )
         return end_to_end_id
 
@@ -156,7 +240,10 @@ class EventDecoder:
         return UUID(bytes=self._reader.read_bytes(16))
 
     def _read_reason(self) -> str:
-        return self._reader.read_variant(REASONS)
+        reason = self._reader.read_variant(REASONS)
+        if reason in ("cancelled", "bank_suspended", "exceeds_original"):
+            self._reader.raise_version(2)
+        return reason
 
 
 def read_time(reader: Reader) -> datetime:

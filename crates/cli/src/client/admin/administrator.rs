@@ -85,12 +85,20 @@ impl Administrator {
         &self,
         build_action: impl AsyncFn(&str) -> Result<AdminAction, Error>,
     ) -> Result<()> {
-        let id = resolve_request_id(self.id);
-        let send = async |region: &str| {
+        self.apply_command(async |region, id| {
             let request = AdminRequest { id, action: build_action(region).await? };
             self.session.client.send_admin_command(region, &request).await
-        };
-        let regions = &self.call_regions(send).await;
+        })
+        .await
+    }
+
+    /// Like [`Self::apply_action`], where `send` sends the command with its id to one region.
+    pub async fn apply_command(
+        &self,
+        send: impl AsyncFn(&str, Uuid) -> Result<Outcome<Uuid>, Error>,
+    ) -> Result<()> {
+        let id = resolve_request_id(self.id);
+        let regions = &self.call_regions(async |region| send(region, id).await).await;
         let rows = regions.iter().map(|(&region, result)| [region.into(), format_result(result)]);
         let text = format!("command {id}\n{}", format_table(["REGION", "RESULT"], rows));
         print_document(self.json, &CommandReport { id, regions }, &text)?;

@@ -1,8 +1,11 @@
 //! `zledger admin bank`: the bank directory, of which each region has a copy.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
-use zledger_client::api::{AccountId, AdminAction, Bank, Currency, DirectoryChange};
+use zledger_client::Error;
+use zledger_client::api::{
+    AccountId, AccountStatus, AdminAction, AdminRequest, Bank, Currency, DirectoryChange,
+};
 
 use super::administrator::{Administrator, RegionResult, require_responses};
 use crate::client::output::{format_table, print_document};
@@ -30,10 +33,23 @@ pub enum Command {
         /// Remove the default account for this currency
         #[arg(long = "remove-settlement-account", value_name = "CURRENCY")]
         removed_currencies: Vec<Currency>,
+        /// Do not require the settlement accounts to exist, or their region to answer
+        #[arg(long)]
+        skip_account_check: bool,
+    },
+    /// Stop a bank from opening accounts, and from sending or receiving new transfers
+    Suspend {
+        /// The bank's number
+        bank: u16,
+    },
+    /// End a bank's suspension
+    Resume {
+        /// The bank's number
+        bank: u16,
     },
 }
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub struct Entries {
     /// The bank's number
     bank: u16,
@@ -50,7 +66,7 @@ impl Command {
     /// Returns whether the command needs the treasury's credential.
     pub fn affects_routing(&self) -> bool {
         match self {
-            Self::List => false,
+            Self::List | Self::Suspend { .. } | Self::Resume { .. } => false,
             Self::Add { entries: Entries { identifiers, settlement_accounts, .. }, .. } => {
                 !identifiers.is_empty() || !settlement_accounts.is_empty()
             }
@@ -60,16 +76,31 @@ impl Command {
 }
 
 pub async fn run(administrator: &Administrator, command: Command) -> Result<()> {
-    let (mut changes, entries): (Vec<_>, _) = match command {
+    let is_addition = matches!(command, Command::Add { .. });
+    let (changes, entries): (Vec<_>, _) = match command {
         Command::List => return list_banks(administrator).await,
+        Command::Suspend { bank } => {
+            return administrator.apply_action(AdminAction::SuspendBank { bank }).await;
+        }
+        Command::Resume { bank } => {
+            return administrator.apply_action(AdminAction::ResumeBank { bank }).await;
+        }
         Command::Add { entries, home } => {
             check_home_region(administrator, entries.bank, &home).await?;
+            for (currency, account) in &entries.settlement_accounts {
+                eprintln!(
+                    "note: the bank must open {account} in {currency} before it can be paid there"
+                );
+            }
             (
                 vec![DirectoryChange::AddBank { bank: entries.bank, home_region: home.into() }],
                 entries,
             )
         }
-        Command::Set { entries, removed_identifiers, removed_currencies } => {
+        Command::Set { entries, removed_identifiers, removed_currencies, skip_account_check } => {
+            if !skip_account_check {
+                check_settlement_accounts(administrator, &entries).await?;
+            }
             let bank = entries.bank;
             let identifiers = (removed_identifiers.into_iter())
                 .map(|identifier| DirectoryChange::RemoveIdentifier { bank, identifier });
@@ -78,20 +109,43 @@ pub async fn run(administrator: &Administrator, command: Command) -> Result<()> 
             (identifiers.chain(accounts).collect(), entries)
         }
     };
-    changes.extend(entries.list_changes()?);
-    ensure!(!changes.is_empty(), "nothing to change; pass --bic or --settlement-account");
-    administrator.apply_action(AdminAction::ChangeDirectory { changes }).await
+    let [checked, unchecked] = [false, true].map(|skips_check| entries.list_changes(skips_check));
+    let [checked, unchecked] =
+        [checked?, unchecked?].map(|added| [changes.clone(), added].concat());
+    ensure!(!checked.is_empty(), "nothing to change; pass --bic or --settlement-account");
+    if is_addition {
+        return administrator.apply_action(AdminAction::ChangeDirectory { changes: checked }).await;
+    }
+    // The home region has confirmed the accounts, which another region may not see yet.
+    let send = async |region: &str, id| {
+        let send_changes = async |changes| {
+            let request = AdminRequest { id, action: AdminAction::ChangeDirectory { changes } };
+            administrator.session.client.send_admin_command(region, &request).await
+        };
+        match send_changes(unchecked.clone()).await {
+            // Release 0.1 has neither the check nor the field.
+            Err(Error::Refused(problem)) if problem.detail.contains("skip_account_check") => {
+                send_changes(checked.clone()).await
+            }
+            result => result,
+        }
+    };
+    administrator.apply_command(send).await
 }
 
 impl Entries {
-    fn list_changes(self) -> Result<Vec<DirectoryChange>> {
-        let Self { bank, identifiers, settlement_accounts } = self;
+    fn list_changes(&self, skip_account_check: bool) -> Result<Vec<DirectoryChange>> {
+        let Self { bank, identifiers, settlement_accounts } = self.clone();
         let add_identifier = |identifier| DirectoryChange::AddIdentifier { bank, identifier };
         let mut changes: Vec<_> = identifiers.into_iter().map(add_identifier).collect();
         for (currency, account) in settlement_accounts {
             let is_own = account.split(':').nth(1) == Some(&bank.to_string());
             ensure!(is_own, "{account:?} is not an account of bank {bank}");
-            changes.push(DirectoryChange::SetSettlementAccount { account, currency });
+            changes.push(DirectoryChange::SetSettlementAccount {
+                account,
+                currency,
+                skip_account_check,
+            });
         }
         Ok(changes)
     }
@@ -102,13 +156,32 @@ fn parse_settlement_account(text: &str) -> Result<(Currency, AccountId), &'stati
     Ok((currency.into(), account.into()))
 }
 
+async fn check_settlement_accounts(administrator: &Administrator, entries: &Entries) -> Result<()> {
+    for (currency, id) in &entries.settlement_accounts {
+        let account = administrator.session.client.get_account(id).await.with_context(|| {
+            format!(
+                "cannot confirm that {id} exists, so nothing was changed; see --skip-account-check"
+            )
+        })?;
+        ensure!(
+            account.currency == *currency,
+            "{id} is in {}, not {currency}; nothing was changed",
+            account.currency
+        );
+        ensure!(account.status != AccountStatus::Closed, "{id} is closed; nothing was changed");
+    }
+    Ok(())
+}
+
 /// Keeps the regions from disagreeing about a bank that only some of them have added so far.
 async fn check_home_region(administrator: &Administrator, bank: u16, home: &str) -> Result<()> {
     let session = &administrator.session;
     let reads = session.cluster.regions.keys().map(|region| session.client.get_directory(region));
     let results = futures_util::future::join_all(reads).await;
     let entries = results.iter().flatten().flat_map(|directory| &directory.banks);
-    if let Some(entry) = entries.clone().find(|it| it.bank == bank && it.home_region != home) {
+    if let Some(entry) =
+        entries.clone().find(|entry| entry.bank == bank && entry.home_region != home)
+    {
         bail!("bank {bank} already has the home region {}, not {home}", entry.home_region);
     }
     // The command that first added the bank has made this check in every region.
@@ -138,12 +211,15 @@ async fn list_banks(administrator: &Administrator) -> Result<()> {
     }
     entries.sort_by_key(|(bank, _)| bank.bank);
     let rows = entries.iter().map(|(bank, regions)| format_row(bank, regions));
-    let text = format_table(["BANK", "HOME", "RECORDED IN", "BICS", "SETTLEMENT ACCOUNTS"], rows);
+    let text = format_table(
+        ["BANK", "HOME", "RECORDED IN", "BICS", "SETTLEMENT ACCOUNTS", "STATUS"],
+        rows,
+    );
     print_document(administrator.json, &results, &text)?;
     require_responses(&results)
 }
 
-fn format_row(bank: &Bank, regions: &[&str]) -> [String; 5] {
+fn format_row(bank: &Bank, regions: &[&str]) -> [String; 6] {
     let accounts = bank.settlement_accounts.iter().map(|(currency, id)| format!("{currency}={id}"));
     [
         bank.bank.to_string(),
@@ -151,5 +227,6 @@ fn format_row(bank: &Bank, regions: &[&str]) -> [String; 5] {
         regions.join(","),
         bank.identifiers.join(","),
         accounts.collect::<Vec<_>>().join(","),
+        if bank.is_suspended { "suspended" } else { "active" }.to_owned(),
     ]
 }

@@ -61,7 +61,7 @@ pub async fn run(administrator: &Administrator, command: Command) -> Result<()> 
     let (Target { bank }, values) = match command {
         Command::Set { target, values } => (target, values.list_values()),
         Command::Reset(target) => {
-            (target, Limit::ADJUSTABLE.map(|it| (it.get_name(), None)).into())
+            (target, Limit::ADJUSTABLE.map(|limit| (limit.get_name(), None)).into())
         }
         Command::Usage => return show_usage(administrator).await,
     };
@@ -92,7 +92,9 @@ async fn show_usage(administrator: &Administrator) -> Result<()> {
         banks.sort_by_key(|(number, _)| number.len());
         for (bank, usage) in banks {
             let format_usage = |name| {
-                usage.get(name).map_or("-".into(), |it| format!("{}/{}", it.used, it.capacity))
+                usage
+                    .get(name)
+                    .map_or("-".into(), |usage| format!("{}/{}", usage.used, usage.capacity))
             };
             let [writes, rejections, accounts, disk, memory] = NAMES.map(format_usage);
             rows.push([

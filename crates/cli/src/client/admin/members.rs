@@ -10,6 +10,7 @@ use clap::Subcommand;
 use serde::Serialize;
 use zledger_client::api::{AdminAction, AdminRequest, Member, MemberSets, OutcomeStatus, Uuid};
 use zledger_client::{Client, ClientConfig};
+use zledger_state::rules::derive_successor;
 use zledger_types::MAX_REPLICA_COUNT;
 
 use super::Administrator;
@@ -181,10 +182,10 @@ impl<'a> Region<'a> {
             .with_context(|| format!("cannot add replica {index}"))
     }
 
-    /// Waits until the learner is proven and executes blocks as they are committed. As a voter, its
-    /// signature of each head may be needed.
+    /// Waits until the learner is recovered and executes blocks as they are committed. As a voter,
+    /// its signature of each head may be needed.
     async fn wait_for_learner(&self, index: u8, replica_client: &Client) -> Result<()> {
-        let (mut height, mut progressed_at) = (0, Instant::now());
+        let (mut height, mut installation, mut progressed_at) = (0, None, Instant::now());
         loop {
             let target_height = self.client.get_status(self.name).await?.height;
             let target_time = Instant::now();
@@ -193,7 +194,10 @@ impl<'a> Region<'a> {
                 if status.height >= target_height {
                     return Ok(());
                 }
-                if std::mem::replace(&mut height, status.height) != status.height {
+                // The height stays 0 while the learner installs a snapshot.
+                let part = status.waiting_for.filter(|reason| reason.contains("installation"));
+                if (status.height, &part) != (height, &installation) {
+                    (height, installation) = (status.height, part);
                     progressed_at = Instant::now();
                 }
                 ensure!(
@@ -204,7 +208,10 @@ impl<'a> Region<'a> {
                 );
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
-            eprintln!("learner {index} is at height {height} of {target_height}");
+            match &installation {
+                Some(reason) => eprintln!("learner {index} is waiting for {reason}"),
+                None => eprintln!("learner {index} is at height {height} of {target_height}"),
+            }
         }
     }
 
@@ -242,11 +249,16 @@ impl<'a> Region<'a> {
         let start_time = Instant::now();
         loop {
             match self.get_leader().await? {
-                Some(leader) if successor.map_or(previous != Some(leader), |it| it == leader) => {
+                Some(leader)
+                    if successor.map_or(previous != Some(leader), |chosen| chosen == leader) =>
+                {
                     return Ok(());
                 }
                 leader if start_time.elapsed() >= LEADERSHIP_TRANSFER_TIMEOUT => {
-                    bail!("after {HANDOVER_TIMEOUT:?}, the leader of {} is {leader:?}", self.name)
+                    bail!(
+                        "after {LEADERSHIP_TRANSFER_TIMEOUT:?}, the leader of {} is {leader:?}",
+                        self.name
+                    )
                 }
                 _ => tokio::time::sleep(POLL_INTERVAL).await,
             }
@@ -289,7 +301,7 @@ impl<'a> Region<'a> {
         let region = genesis.find_region(self.name).context("the trust root lacks the region")?;
         let history = genesis.get_member_history().as_ref().clone();
         let membership = Membership { region, history, pending: None };
-        Ok(membership.derive_successor(&change, LATEST_HEIGHT).map(drop)?)
+        Ok(derive_successor(&membership, &change, LATEST_HEIGHT).map(drop)?)
     }
 
     /// Asks a replica that has just reached the leader.

@@ -71,6 +71,7 @@ async fn oscillation_changes_the_mode_of_its_link_and_set_link_delays_finality()
 async fn cuts_backlogs_and_drains_apply_to_the_selected_links() {
     let steps = r#"
         { action = "set_load", region = "va", transfers_per_second = 0 },
+        { action = "set_link", between = ["sg", "va"], detour = false },
         { action = "cut", between = ["sg", "fra"], one_way = true },
         { action = "cut", between = ["sg", "va"] },
         { action = "backlog", transfers = 4000, regions = ["sg"] },
@@ -88,6 +89,31 @@ async fn cuts_backlogs_and_drains_apply_to_the_selected_links() {
     // The backlog for `va` is still held after the other link has drained.
     assert!(get_metric(&report, "one_link", "sg", "max_held_age_seconds") >= 0.5);
     assert!((4000..8000).contains(&report["buffered_count"].as_u64().unwrap()));
+}
+
+#[tokio::test]
+async fn backlog_drains_over_a_detour_that_flaps_and_loses_its_leaders() {
+    let steps = r#"
+        { action = "cut", between = ["sg", "fra"] },
+        { action = "backlog", transfers = 30_000 },
+        { action = "run", seconds = 7, label = "off" },
+        { action = "set_link", between = ["sg", "va"], bandwidth_mbit = 4 },
+        { action = "set_link", between = ["sg", "fra"], detour = true },
+        { action = "drain", until_percent = 10, timeout_seconds = 90 },
+        { action = "kill", region = "va", target = "leader" },
+        { action = "restart", region = "va", target = "all" },
+        { action = "drain", until_percent = 30, timeout_seconds = 90 },
+        { action = "kill", region = "sg", target = "leader" },
+        { action = "restart", region = "sg", target = "all" },
+        { action = "drain", until_percent = 60, timeout_seconds = 90 },
+        { action = "set_link", between = ["sg", "fra"], detour = false },
+        { action = "set_link", between = ["sg", "fra"], detour = true },
+        { action = "drain", timeout_seconds = 90 },
+    "#;
+    let header = THREE_REGIONS.replace("bandwidth_mbit = 100 }", "detour = false }");
+    let report = run_steps(tempfile::tempdir().unwrap().path(), &header, steps).await;
+    assert!(get_metric(&report, "off", "sg", "max_held_age_seconds") >= 6.0);
+    assert!(report["buffered_count"].as_u64().unwrap() >= 60_000);
 }
 
 #[tokio::test]

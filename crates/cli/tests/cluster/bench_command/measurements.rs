@@ -84,3 +84,27 @@ async fn alarm_ends_a_drain_and_the_next_run_on_that_cluster() {
         assert!(!status.success() && message.ends_with("has stopped region sg"), "{message}");
     }
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn aged_ledger_with_a_cold_index_reads_one_page_per_transfer() {
+    let _permit = reserve_processes(1).await;
+    // The index is evicted only from a disk, and the build directory may be in memory.
+    let directory = tempfile::tempdir_in("/var/tmp").unwrap();
+    let scenario = r#"
+        regions = ["sg"]
+        replica_count = 1
+        bank_count = 2
+        account_count = 50
+        currencies = ["EUR"]
+        age = { transfer_count = 300000, scaled_to_transfer_count = 30000000000, evicts_index = true }
+        load = { transfers_per_second = 300 }
+        step = [{ action = "run", seconds = 3, label = "aged" }]
+    "#;
+    let child = spawn_bench(directory.path(), scenario, &[]);
+    let (status, report) = finish_bench(child, directory.path()).await;
+    assert!(status.success());
+    let usage = &report["phases"]["aged"]["regions"]["sg"]["leader"];
+    let read_count = usage["index_reads_per_transfer"].as_f64().unwrap();
+    assert!((0.5..2.0).contains(&read_count), "{read_count} reads per transfer");
+}

@@ -14,7 +14,8 @@ async fn payment_keeps_its_outcome_across_the_activation() {
     let long_id = "\u{20ac}".repeat(35);
     let format_with_long_id =
         |payment: &Payment| format_message(&[payment]).replace(">E<", &format!(">{long_id}<"));
-    let [settled, rejected, later] = [1, 2, 4].map(|it| Payment::new(PAYER, LOCAL_PAYEE, it));
+    let [settled, rejected, later] =
+        [1, 2, 4].map(|amount| Payment::new(PAYER, LOCAL_PAYEE, amount));
     let id = Uuid::new_v4();
     let reference = Some(format!("X [pacs.008 digest=0123456789abcdef uetr={id}]"));
     let imitation = TransferRequest { id, reference, ..build_transfer(PAYER, LOCAL_PAYEE, 8) };

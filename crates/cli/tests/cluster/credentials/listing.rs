@@ -38,7 +38,7 @@ fn forge_initial_treasury(cluster: &TestCluster) -> Client {
 async fn assert_treasury_is_refused(cluster: &TestCluster, treasury: &Client) {
     let balances = cluster.get_balances("sg:1:1").await;
     let (account, amount, currency) = ("sg:1:1".into(), "7".into(), CURRENCY.into());
-    let request = SupplyRequest { id: Uuid::new_v4(), account, amount, currency };
+    let request = SupplyRequest { reference: None, id: Uuid::new_v4(), account, amount, currency };
     assert_forbidden(treasury.issue_money(&request).await, "is not recorded");
     assert_forbidden(treasury.get_status("sg").await, "is not recorded");
     assert_eq!(cluster.get_balances("sg:1:1").await, balances);
@@ -78,7 +78,9 @@ async fn is_dialler_accepted(config: &ServerConfig, proof: Option<Vec<u8>>) -> b
     let mut tls = config.load_client_tls().unwrap();
     let version = if proof.is_some() { ProtocolVersion::V2 } else { ProtocolVersion::V1 };
     tls.alpn_protocols = vec![format!("zledger-peer/{}", version.0 + 1).into()];
-    let stream = TcpStream::connect(config.peers[0].peer_address).await.unwrap();
+    let stream = TcpStream::connect(config.peers[0].peer_address.get_socket_address().unwrap())
+        .await
+        .unwrap();
     let server_name = get_replica_server_name(&config.region, 0).try_into().unwrap();
     let mut stream = TlsConnector::from(Arc::new(tls)).connect(server_name, stream).await.unwrap();
     for frame in [Vec::new()].into_iter().chain(proof) {
@@ -154,8 +156,8 @@ async fn wiped_replica_with_a_rotated_key_catches_up_from_added_replicas() {
         TestCluster::start_with_options(&["sg"], 1, |options| options.topology.spare_count = 2)
             .await;
     cluster.open_account("sg:1:1", 100).await;
-    for spare in &cluster.controller.get_status().await.unwrap().replicas[1..] {
-        cluster.run_text(&format!("admin add-replica sg {}", spare.url)).await;
+    for standby in &cluster.controller.get_status().await.unwrap().replicas[1..] {
+        cluster.run_text(&format!("admin add-replica sg {}", standby.url)).await;
     }
     cluster.run_text("admin rotate-key sg").await;
     let replicas = cluster.topology.list_replicas();
@@ -187,7 +189,7 @@ async fn released_ledger_starts_the_enforcement_with_one_command() {
     let without_sender = cluster.run_failing(&format!("{record} credentials/bank-1.pem")).await;
     assert!(without_sender.contains("self_revocation"), "{without_sender}");
     let [path, moved_path] =
-        ["credentials/bank-2.pem", "moved.pem"].map(|it| cluster.get_directory().join(it));
+        ["credentials/bank-2.pem", "moved.pem"].map(|name| cluster.get_directory().join(name));
     fs::rename(&path, &moved_path).unwrap();
     assert!(cluster.run_failing(record).await.contains("bank-2 would stop working"));
     fs::rename(&moved_path, &path).unwrap();

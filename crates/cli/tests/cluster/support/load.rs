@@ -95,6 +95,7 @@ impl TestCluster {
         }));
         let cluster_file = self.controller.get_directory().join(ClusterFile::FILE_NAME);
         let options = RunOptions {
+            hook: None,
             binary: BINARY.into(),
             location: ClusterLocation::Existing(cluster_file),
             progress: Progress::to_captured_output(),

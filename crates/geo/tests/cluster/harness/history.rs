@@ -22,28 +22,35 @@ pub struct History(Rc<RefCell<Files>>);
 struct Files {
     headers: MemoryTree,
     streams: BTreeMap<(RegionId, Stream), (Vec<Bytes>, MemoryTree)>,
-    /// For each peer, the hold parcels below this index are discarded.
+    /// For each peer, the hold batches below this index are discarded.
     first_hold_indexes: Vec<u64>,
     checkpoints: Vec<Checkpoint>,
     checkpoint_tree: MemoryTree,
 }
 
 impl History {
-    /// Discards resolved parcels at once, which is the earliest that a replica may.
+    /// Discards resolved channel batches at once, which is the earliest that a replica may.
     pub fn append_block(&self, ledger: &Ledger, execution: &Execution) {
         let files = &mut *self.0.borrow_mut();
         files.headers.push(execution.header_hash);
-        files.checkpoints.extend(execution.checkpoints.iter().map(|it| Checkpoint::clone(it)));
-        execution.checkpoints.iter().for_each(|it| files.checkpoint_tree.push(it.compute_hash()));
+        files
+            .checkpoints
+            .extend(execution.checkpoints.iter().map(|checkpoint| Checkpoint::clone(checkpoint)));
+        execution
+            .checkpoints
+            .iter()
+            .for_each(|checkpoint| files.checkpoint_tree.push(checkpoint.compute_hash()));
         files.first_hold_indexes = ledger.get_first_unresolved_channel_batches();
     }
 
-    /// Edits the hold parcels for `peer`, and rebuilds their tree.
+    /// Edits the hold batches for `peer`, and rebuilds their tree.
     pub fn rewrite_holds(&self, peer: RegionId, edit_channel_batches: ChannelBatchEdit) {
         let streams = &mut self.0.borrow_mut().streams;
         let (channel_batches, tree) = streams.get_mut(&(peer, Stream::Holds)).unwrap();
-        let mut decoded: Vec<_> =
-            channel_batches.iter().map(|it| HoldBatch::decode(it).unwrap()).collect();
+        let mut decoded: Vec<_> = channel_batches
+            .iter()
+            .map(|channel_batch| HoldBatch::decode(channel_batch).unwrap())
+            .collect();
         edit_channel_batches(&mut decoded);
         *channel_batches =
             decoded.iter().map(|channel_batch| channel_batch.encode().into()).collect();
@@ -62,12 +69,14 @@ impl Outbox for History {
         peer: RegionId,
         stream: Stream,
         channel_batch: &[u8],
-        leaf: Hash,
     ) -> io::Result<()> {
         let streams = &mut self.0.borrow_mut().streams;
-        let (channel_batches, tree) = streams.entry((peer, stream)).or_default();
-        channel_batches.push(Bytes::copy_from_slice(channel_batch));
-        tree.push(leaf);
+        streams.entry((peer, stream)).or_default().0.push(Bytes::copy_from_slice(channel_batch));
+        Ok(())
+    }
+
+    fn append_leaf(&mut self, peer: RegionId, stream: Stream, leaf: Hash) -> io::Result<()> {
+        self.0.borrow_mut().streams.entry((peer, stream)).or_default().1.push(leaf);
         Ok(())
     }
 

@@ -6,10 +6,11 @@ use rand::RngExt;
 use zledger_geo::{Gateway, GatewayConfig, GatewayOutput, GatewayStore};
 use zledger_state::{Execution, Ledger};
 use zledger_types::encoding::Format;
+use zledger_types::view::RegionView;
 use zledger_types::{
     AccountId, Amount, BankId, Block, CertifiedHead, Checkpoint, Command, Control, Currency, Cut,
-    Genesis, Head, LinkSettings, Now, PrefixProof, RegionId, RegionView, Request, Signer,
-    SupplyChange, Transfer, TransferId, Tree,
+    Genesis, Head, LinkSettings, Now, PrefixProof, RegionId, Request, Signer, SupplyChange,
+    Transfer, TransferId, Tree,
 };
 
 use super::history::{ChannelBatchEdit, History};
@@ -36,12 +37,13 @@ pub struct Region {
     pub gateway: Gateway<History>,
     pub config: GatewayConfig,
     pub log: Vec<Block>,
-    /// The head of the last seal, with its dependencies.
+    /// The head of the last signing point, with its dependencies.
     pub cut: Cut,
     /// While set, blocks include no deliveries, as under a pacer without budget.
     pub is_drain_paused: bool,
     pub pending: Block,
-    /// Applied to the holds for region 0 at the next seal. Heads then commit to the result.
+    /// Applied to the holds for region 0 at the next signing point. Heads then commit to the
+    /// result.
     pub channel_batch_edit: Option<ChannelBatchEdit>,
     /// Applied to every head before it is certified.
     pub head_edit: fn(&mut Head),
@@ -63,7 +65,9 @@ impl Region {
         let issuance = SupplyChange { id: TransferId([0; 16]), account, amount, currency };
         let requests = vec![Request::OpenAccount(account, currency), Request::Issue(issuance)];
         let settings = LinkSettings::default();
-        let config = GatewayConfig { genesis, signer, settings, seed, restore_height: 0 };
+        let disabled_detours = Default::default();
+        let config =
+            GatewayConfig { genesis, signer, settings, disabled_detours, seed, restore_height: 0 };
         Self::drain_log(config, vec![Block { requests, ..Block::default() }], now)
     }
 
@@ -138,7 +142,7 @@ impl Region {
                 NetworkEvent::Connected if self.retired_peer == Some(peer) => {
                     gateway.handle_retired_connected(peer);
                 }
-                NetworkEvent::Connected => gateway.handle_connected(now, peer),
+                NetworkEvent::Connected => gateway.handle_connected(now, peer, None),
                 NetworkEvent::Disconnected => gateway.handle_disconnected(peer),
                 NetworkEvent::ProbeReply(rtt) => gateway.handle_probe_reply(now, peer, *rtt),
                 NetworkEvent::Message(bytes) => gateway.handle_message(now, peer, bytes.clone()),
@@ -146,7 +150,7 @@ impl Region {
         }
     }
 
-    /// Commits what is pending, and seals when it is time.
+    /// Commits what is pending, and adds a signing point when it is due.
     pub fn commit_block(&mut self, now: Now) -> Option<Execution> {
         let is_included =
             |command: &mut Command| !self.is_drain_paused || matches!(command, Command::Control(_));

@@ -1,17 +1,18 @@
 //! Submits the payments of a pacs.008 or pacs.009 like a batch of JSON transfers.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 
 use zledger_api::ProblemCode;
 use zledger_iso20022::{
     Instruction, Payment, Route, Router, RoutingContext, adopt_placeholder_record,
 };
-use zledger_types::{
-    Acknowledgement, BankId, ClockStatus, CredentialId, Principal, Receipt, ReceiptMode, Request,
-    RequestResult, ServiceError, TimeSource, Transfer, TransferId, TransferRecord, get_unix_ms,
+use zledger_types::service::{
+    Acknowledgement, ClockStatus, ReceiptMode, RegionSettings, RequestResult, ServiceError,
+    TimeSource, TransferRecord,
 };
+use zledger_types::{BankId, CredentialId, Principal, Receipt, Request, Transfer, get_unix_ms};
 
-use super::Answer;
+use super::{Answer, attempts::select_attempts};
 use crate::{
     Backend,
     error::{Error, Result},
@@ -23,28 +24,33 @@ pub(super) async fn settle_payments<B: Backend>(
     credential: CredentialId,
     bank: BankId,
     mut payments: Vec<Payment>,
+    attempt: u8,
 ) -> Result<Answer> {
     let item_count = payments.len();
     let ids = list_instructions(&payments).filter_map(Instruction::get_placeholder_id);
     let ids = Vec::from_iter(BTreeSet::from_iter(ids));
-    for record in read_sent_transfers(service, bank, ids).await?.values() {
+    for record in service.read_sent_transfers(bank, ids).await?.values() {
         adopt_placeholder_record(&mut payments, &record.transfer);
     }
     let ids = list_instructions(&payments).filter_map(Instruction::get_id_without_uetr).collect();
-    let originals = read_sent_transfers(service, bank, ids).await?;
-    for instruction in payments.iter_mut().filter_map(|it| it.instruction.as_mut().ok()) {
+    let originals = service.read_sent_transfers(bank, ids).await?;
+    for instruction in payments.iter_mut().filter_map(|payment| payment.instruction.as_mut().ok()) {
         if let Some(original) = instruction.get_id_without_uetr().and_then(|id| originals.get(&id))
         {
             instruction.reject_duplicate_of(original);
         }
     }
-    let (payments, routes) = route_payments(service, bank, payments).await?;
+    let settings = service.backend.read_settings().await?;
+    let readmissions = &settings.administration.readmissions;
+    select_attempts(service, bank, &mut payments, attempt, readmissions).await?;
+    let (payments, routes) = route_payments(service, bank, payments, settings).await?;
     let accounts = routes.iter().map(Route::debit_account).collect();
     let accounts = service.backend.read_accounts(accounts).await?;
     let create_transfers = move || {
         let items = list_instructions(&payments).zip(&routes).zip(accounts);
-        let transfers =
-            items.map(|((it, route), account)| route.create_transfer(it, account.is_some()));
+        let transfers = items.map(|((instruction, route), account)| {
+            route.create_transfer(instruction, account.is_some())
+        });
         let transfers = transfers.collect();
         Ok((payments, routes, transfers))
     };
@@ -64,8 +70,8 @@ async fn route_payments<B: Backend>(
     service: &Service<B>,
     bank: BankId,
     payments: Vec<Payment>,
+    settings: RegionSettings,
 ) -> Result<(Vec<Payment>, Vec<Route>)> {
-    let settings = service.backend.read_settings().await?;
     let [time_ms, ledger_time_ms] =
         match list_instructions(&payments).any(Instruction::has_schedule) {
             true => read_times(&*service.backend).await?,
@@ -85,10 +91,7 @@ async fn route_payments<B: Backend>(
             validator.check_region(route.debit_account().region(), "EndToEndId", id)?;
             // The result is final, so one machine's clock must not decide it.
             if !instruction.has_same_schedule_at([time_ms, ledger_time_ms]) {
-                return Err(Error::from(ServiceError::Unavailable(format!(
-                    "a date or time of payment {id:?} lies between the region's clocks and the \
-                     ledger's time; nothing was submitted, so resend the message"
-                ))));
+                return Err(create_unclear_schedule_error(id));
             }
             Ok(route)
         };
@@ -98,8 +101,15 @@ async fn route_payments<B: Backend>(
     service.run_job(item_count, route).await
 }
 
+pub(super) fn create_unclear_schedule_error(id: &str) -> Error {
+    Error::from(ServiceError::Unavailable(format!(
+        "a date or time of payment {id:?} lies between the region's clocks and the ledger's time; \
+         nothing was submitted, so resend the message"
+    )))
+}
+
 /// Returns the region's Unix time, and a second one that the result of a payment must agree with.
-async fn read_times(backend: &impl Backend) -> Result<[u64; 2]> {
+pub(super) async fn read_times(backend: &impl Backend) -> Result<[u64; 2]> {
     let ClockStatus { unix_ms, source, ledger_lead_ms, .. } = backend.get_status().clock;
     let ledger_time_ms = match source {
         TimeSource::Majority | TimeSource::OtherRegions => unix_ms + ledger_lead_ms,
@@ -130,10 +140,10 @@ async fn record_transfers<B: Backend>(
     let Acknowledgement { results, mut receipts, .. } =
         service.submit_list(credential, requests, ReceiptMode::Shared).await?;
     let conflicts =
-        transfers.iter().zip(&results).filter(|(_, it)| **it == RequestResult::Conflict);
+        transfers.iter().zip(&results).filter(|(_, result)| **result == RequestResult::Conflict);
     let conflict_ids = conflicts.map(|(transfer, _)| transfer.id).collect();
     let read_originals = async {
-        let originals = read_sent_transfers(service, bank, conflict_ids).await?;
+        let originals = service.read_sent_transfers(bank, conflict_ids).await?;
         let positions = originals.values().map(|record| record.position).collect();
         receipts.extend(service.backend.create_receipts(bank, positions).await?);
         Ok(originals)
@@ -142,25 +152,11 @@ async fn record_transfers<B: Backend>(
     let mut originals = (read_originals.await)
         .map_err(|error: ServiceError| ServiceError::UnknownOutcome(error.to_string()))?;
     let select_record = |(transfer, result): (Transfer, _)| match result {
-        RequestResult::Recorded { status, position, .. } => {
-            Some(TransferRecord { transfer, status, position })
+        RequestResult::Recorded { status, position, receipt_index } => {
+            let time_ms = receipts[receipt_index].header.time_ms;
+            Some(TransferRecord { transfer, status, position, time_ms })
         }
-        RequestResult::Conflict => originals.remove(&transfer.id),
+        _ => originals.remove(&transfer.id),
     };
     Ok((transfers.into_iter().zip(results).map(select_record).collect(), receipts))
-}
-
-/// Returns those of `ids` under which `bank` has sent a transfer from this region.
-async fn read_sent_transfers<B: Backend>(
-    service: &Service<B>,
-    bank: BankId,
-    ids: Vec<TransferId>,
-) -> std::result::Result<HashMap<TransferId, TransferRecord>, ServiceError> {
-    if ids.is_empty() {
-        return Ok(HashMap::new());
-    }
-    // One call reads each old block once, however many ids there are.
-    let records = service.backend.read_transfers(bank, ids).await?.into_iter().flatten();
-    let records = records.filter(|it| it.transfer.debit_account.region() == service.region);
-    Ok(records.map(|record| (record.transfer.id, record)).collect())
 }

@@ -9,9 +9,16 @@ use std::{
 
 use tokio::sync::watch;
 use zledger_http::Backend;
-use zledger_types::{
-    CredentialId, FeedPage, StatementCursor, StatementPage, StatementQuery, encoding::Format, *,
+use zledger_types::service::{
+    Acknowledgement, BankReport, FlowReport, HoldPeriod, LinkStatus, PublishedCheckpoint,
+    PublishedProof, ReceiptMode, RegionSettings, RemoteAccount, ReplicaStatus, RequestResult,
+    ServiceError, Status, TransferRecord,
 };
+use zledger_types::service::{
+    AuditRecord, FeedPage, ListPage, ListQuery, StatementCursor, StatementPage, StatementQuery,
+};
+use zledger_types::*;
+use zledger_types::{CredentialId, encoding::Format};
 
 /// The state that a region's replicas share. Tests read and set it directly.
 #[derive(Default)]
@@ -39,6 +46,7 @@ pub struct RegionState {
     pub forges_signatures: bool,
     pub ignores_min_checkpoint: bool,
     pub membership_read_count: usize,
+    pub looked_up_id_count: usize,
     log_indexes: BTreeMap<RequestKey, usize>,
 }
 
@@ -118,7 +126,7 @@ impl RegionState {
         let index = self.log_indexes.get(&RequestKey { bank, id }).copied();
         let index = if self.answers_with_first_event { 0 } else { index? };
         let (Request::Transfer(transfer), status) = self.log[index].clone() else { return None };
-        Some(TransferRecord { transfer, status, position: get_position(index) })
+        Some(TransferRecord { time_ms: 0, transfer, status, position: get_position(index) })
     }
 }
 
@@ -129,8 +137,10 @@ impl Backend for MemoryBackend {
             region: RegionId(1 - self.signer.region.0),
             state: LinkState { mode: LinkMode::Autonomous, ..LinkState::default() },
             rtt_ms: Some(160),
+            detour: None,
             sent_count: 12,
             resolved_count: 5,
+            cancelled_count: 0,
             refunded_count: 1,
             received_count: 3,
             buffered_parcel_count: 2,
@@ -175,6 +185,21 @@ impl Backend for MemoryBackend {
         Ok(Vec::new())
     }
 
+    async fn read_retained_state(
+        &self,
+        _: zledger_types::service::StateQuery,
+    ) -> Result<Vec<u8>, ServiceError> {
+        Ok(Vec::new())
+    }
+
+    async fn read_channel_evidence(
+        &self,
+        _: RegionId,
+        _: zledger_types::service::EvidenceQuery,
+    ) -> Result<zledger_types::service::EvidencePage, ServiceError> {
+        Ok(zledger_types::service::EvidencePage::Outcomes(Vec::new()))
+    }
+
     async fn read_recorded_heads(&self) -> Result<Cut, ServiceError> {
         Ok(Cut::new(self.genesis.regions().len()))
     }
@@ -195,6 +220,32 @@ impl Backend for MemoryBackend {
             blocked_bank.wait_for(|bank| *bank != Some(key.bank)).await.unwrap();
         }
         self.record_requests(requests)
+    }
+
+    /// No hold here is released.
+    async fn read_release_times(
+        &self,
+        _: BankId,
+        positions: Vec<Position>,
+    ) -> Result<Vec<Option<u64>>, ServiceError> {
+        Ok(vec![None; positions.len()])
+    }
+
+    /// No hold here can be cancelled.
+    async fn cancel_transfers(
+        &self,
+        _: CredentialId,
+        bank: BankId,
+        ids: Vec<TransferId>,
+        _: ReceiptMode,
+    ) -> Result<Acknowledgement, ServiceError> {
+        let records = self.read_transfers(bank, ids).await?;
+        let results = records.iter().map(|records| {
+            records
+                .first()
+                .map_or(RequestResult::NotFound, |record| RequestResult::TooLate(record.status))
+        });
+        Ok(Acknowledgement { results: results.collect(), receipts: Vec::new(), has_resends: false })
     }
 
     async fn read_accounts(
@@ -218,12 +269,37 @@ impl Backend for MemoryBackend {
         Ok(RemoteAccount { account, checkpoint: state.checkpoint, as_of_ms: 1000 })
     }
 
+    async fn list_items(
+        &self,
+        _: ListQuery,
+        _: Option<Position>,
+        _: usize,
+    ) -> std::result::Result<ListPage, ServiceError> {
+        Err(ServiceError::NotFound("this backend has no index".to_owned()))
+    }
+
+    async fn read_audit_record(
+        &self,
+        _: TransferId,
+    ) -> std::result::Result<Option<AuditRecord>, ServiceError> {
+        Err(ServiceError::NotFound("this backend has no index".to_owned()))
+    }
+
+    async fn prove_audit_record(
+        &self,
+        _: Position,
+        _: Option<u64>,
+    ) -> std::result::Result<PublishedProof, ServiceError> {
+        Err(ServiceError::NotFound("this backend has no index".to_owned()))
+    }
+
     async fn read_transfers(
         &self,
         bank: BankId,
         ids: Vec<TransferId>,
     ) -> Result<Vec<Vec<TransferRecord>>, ServiceError> {
-        let state = self.lock_state();
+        let mut state = self.lock_state();
+        state.looked_up_id_count += ids.len();
         Ok(ids.into_iter().map(|id| Vec::from_iter(state.find_transfer(bank, id))).collect())
     }
 
@@ -263,6 +339,10 @@ impl Backend for MemoryBackend {
         Ok(BankReport::default())
     }
 
+    async fn read_flows(&self, _: HoldPeriod) -> Result<FlowReport, ServiceError> {
+        Ok(FlowReport::default())
+    }
+
     async fn read_checkpoint(
         &self,
         number: Option<u64>,
@@ -300,7 +380,7 @@ impl Backend for MemoryBackend {
 
     async fn sign_statement(&self, nonce: Hash) -> Result<SignedTreeHead, ServiceError> {
         let (blocks, checkpoints) = Default::default();
-        let statement = Statement { region: self.signer.region, nonce, blocks, checkpoints };
+        let statement = TreeHeadClaim { region: self.signer.region, nonce, blocks, checkpoints };
         Ok(SignedTreeHead { statement, signature: self.signer.sign(statement.compute_hash()) })
     }
 

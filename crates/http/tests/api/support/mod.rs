@@ -27,6 +27,8 @@ use zledger_types::{
 const REGIONS: [(&str, &[u16]); 2] = [("sg", &[1, 2]), ("fra", &[3])];
 const REPLICA_COUNT: u8 = 3;
 
+type CreateBuilder = fn() -> tokio::runtime::Builder;
+
 pub struct Cluster {
     pub file: ClusterFile,
     pub genesis: Arc<Genesis>,
@@ -45,20 +47,29 @@ struct Server {
 impl Cluster {
     /// Starts the servers. Replica 0 leads each region, and the latest checkpoint is 1.
     pub fn start() -> Self {
+        Self::start_with_runtime(tokio::runtime::Builder::new_current_thread)
+    }
+
+    /// Like [`Self::start`]. A server whose runtime has worker threads cannot be paused.
+    pub fn start_with_runtime(create_builder: CreateBuilder) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let genesis = Arc::new(build_genesis());
         let file = write_trust_files(directory.path(), &genesis);
         let (states, servers) = (BTreeMap::new(), BTreeMap::new());
         let mut cluster = Self { file, genesis, directory, states, servers };
         for (name, banks) in REGIONS {
-            cluster.start_region(name, banks);
+            cluster.start_region(name, banks, create_builder);
         }
         cluster.file.save(&cluster.directory.path().join(ClusterFile::FILE_NAME)).unwrap();
         cluster
     }
 
+    pub fn create_client_config(&self, credential: &str) -> ClientConfig {
+        ClientConfig::from_cluster_file(&self.file, credential).unwrap()
+    }
+
     pub fn create_client(&self, credential: &str) -> Client {
-        let config = ClientConfig::from_cluster_file(&self.file, credential).unwrap();
+        let config = self.create_client_config(credential);
         // Long timeouts keep tests that count attempts exact on a busy machine.
         let (timeout, liveness_timeout) = (Duration::from_secs(60), Duration::from_secs(3));
         Client::new(&ClientConfig { timeout, liveness_timeout, ..config }).unwrap()
@@ -89,7 +100,7 @@ impl Cluster {
         sender
     }
 
-    fn start_region(&mut self, name: &'static str, banks: &[u16]) {
+    fn start_region(&mut self, name: &'static str, banks: &[u16], create_builder: CreateBuilder) {
         self.states.insert(name, Arc::default());
         self.lock_state(name).leader = Some(0);
         self.lock_state(name).checkpoint = 1;
@@ -109,8 +120,10 @@ impl Cluster {
                 identify: Arc::new(identify_client),
                 genesis: genesis.clone(),
                 api_urls: api_urls.clone(),
+                on_light_thread_start: Some(|| ()),
             };
-            let server = start_server(listener, options, MemoryBackend { genesis, signer, state });
+            let backend = MemoryBackend { genesis, signer, state };
+            let server = start_server(listener, options, backend, create_builder);
             self.servers.insert((name, replica), server);
         }
         let replicas = api_urls.into_iter().map(|url| ReplicaEntry { url, data_directory: None });
@@ -132,11 +145,16 @@ pub fn build_transfer(debit_account: &str, credit_account: &str) -> api::Transfe
     }
 }
 
-fn start_server(listener: TcpListener, options: ServeOptions, backend: MemoryBackend) -> Server {
+fn start_server(
+    listener: TcpListener,
+    options: ServeOptions,
+    backend: MemoryBackend,
+    create_builder: CreateBuilder,
+) -> Server {
     let (pauses, mut pause_requests) = unbounded_channel::<mpsc::Receiver<()>>();
     listener.set_nonblocking(true).unwrap();
     let thread = thread::spawn(move || {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let runtime = create_builder().enable_all().build().unwrap();
         runtime.block_on(async {
             let listener = tokio::net::TcpListener::from_std(listener).unwrap();
             tokio::spawn(serve(listener, options, Arc::new(backend)));

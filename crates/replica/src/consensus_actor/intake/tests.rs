@@ -31,7 +31,7 @@ impl Leader {
 
     fn submit(&mut self, covered_height: u64, requests: Vec<Request>) -> Result<(), SubmitError> {
         self.submission_count += 1;
-        let submission = Submission { covered_height, requests };
+        let submission = Submission::new(covered_height, requests);
         self.intake.push_submission((0, self.submission_count), submission, self.now)
     }
 
@@ -52,7 +52,8 @@ impl Leader {
             };
             let Some((header, admitted)) = self.intake.admit_part(part, self.now) else { continue };
             let response = self.intake.record_result(header, height, admitted.and_then(assign));
-            self.responses.extend(response.map(|(_, result)| result.map(|it| it.positions)));
+            self.responses
+                .extend(response.map(|(_, result)| result.map(|result| result.positions)));
         }
         self.now.monotonic_us += 1000;
         self.blocks.push_mut(block).len()
@@ -83,7 +84,8 @@ fn batch_beside_another_bank_is_proposed_in_order_and_in_small_parts() {
     leader.submit(0, batch.clone()).unwrap();
     assert!((0..101).all(|_| leader.run_round(false) <= 250));
     let positions = leader.responses[1].clone().unwrap();
-    let get_request = |it: &Position| &leader.blocks[it.height as usize - 1][it.index as usize];
+    let get_request =
+        |position: &Position| &leader.blocks[position.height as usize - 1][position.index as usize];
     assert!(positions.is_sorted() && positions.iter().map(get_request).eq(&batch));
 }
 
@@ -108,7 +110,7 @@ fn cross_region_flood_gets_the_peak_rate_at_any_batch_size() {
         assert!(count.abs_diff(100_000) < 10_000, "{count} in batches of {batch_size}");
         let refusal = (0..2).find_map(|_| leader.submit(0, batch.clone()).err());
         assert!(
-            matches!(&refusal, Some(SubmitError::Limited(it)) if it.limit == Limit::PeakWritesPerSecond),
+            matches!(&refusal, Some(SubmitError::Limited(limited)) if limited.limit == Limit::PeakWritesPerSecond),
             "{refusal:?}"
         );
     }
@@ -155,7 +157,7 @@ fn openings_near_the_limit_need_a_lookup_that_covers_the_earlier_ones() {
     leader.run_round(false);
     assert_eq!(leader.submit(0, excess.clone()), Err(SubmitError::StaleLookup));
     leader.ledger.execute(leader.blocks[0].clone());
-    leader.intake.advance(1);
+    leader.intake.record_execution(1);
     assert_eq!(leader.submit(0, excess), Err(SubmitError::StaleLookup));
     leader.submit(1, build_openings(FLOODING_BANK, 0..8)).unwrap();
 }

@@ -1,3 +1,4 @@
+use super::latency_limit::{INITIAL_P99_US, NORMAL_PERCENT, RECENT_PERCENT};
 use super::*;
 
 const REQUEST_INTERVAL_US: u64 = 200;
@@ -9,16 +10,24 @@ struct Leader {
     round_interval_us: u64,
     arrivals_per_second: u64,
     has_bulk_work: bool,
+    is_send_limited: bool,
+    request_interval_us: u64,
+    /// Whether a channel batch arrives in each round, at 1.28 million holds/s, without ever
+    /// queueing.
+    has_unqueued_channel_batches: bool,
 }
 
 impl Leader {
     fn new() -> Self {
         Self {
-            pacer: Pacer::new(0),
+            pacer: Pacer::new(0, None),
             now_us: 0,
             round_interval_us: REQUEST_INTERVAL_US,
             arrivals_per_second: 0,
             has_bulk_work: false,
+            is_send_limited: false,
+            request_interval_us: REQUEST_INTERVAL_US,
+            has_unqueued_channel_batches: false,
         }
     }
 
@@ -39,23 +48,28 @@ impl Leader {
         for _ in 0..seconds * 1_000_000 / REQUEST_INTERVAL_US {
             self.now_us += REQUEST_INTERVAL_US;
             let normal_us = 1000 + self.now_us / REQUEST_INTERVAL_US * 37 % 1000;
-            pacer.record_latency(normal_us + get_delay_us(pacer.get_rate(), self.now_us));
-            pacer.record_arrivals(
-                1_000_000_000 + self.arrivals_per_second * self.now_us / 1_000_000,
-            );
+            if self.now_us.is_multiple_of(self.request_interval_us) {
+                pacer.record_latency(normal_us + get_delay_us(pacer.get_rate(), self.now_us));
+            }
+            pacer.record_demand(DrainDemand {
+                arrival_count: 1_000_000_000 + self.arrivals_per_second * self.now_us / 1_000_000,
+                is_send_limited: self.is_send_limited,
+            });
             if self.has_bulk_work {
                 pacer.record_bulk_work();
             }
-            pacer.advance(self.now_us, has_backlog);
+            pacer.advance_time(self.now_us, has_backlog);
             let is_round_due = self.now_us.is_multiple_of(self.round_interval_us);
-            while has_backlog && is_round_due && pacer.try_spend(256) {
-                delivered += 256;
-            }
+            // The gateway has a bounded number of channel batches outstanding.
+            let channel_batches =
+                (0..128).take_while(|_| has_backlog && is_round_due && pacer.try_spend(256));
+            delivered += 256 * channel_batches.count() as u64;
+            delivered += 256 * u64::from(self.has_unqueued_channel_batches && pacer.try_spend(256));
         }
         delivered / seconds
     }
 
-    /// Returns the weight delivered per second once a replay has run for 10 s.
+    /// Returns the weight delivered per second once a drain has run for 10 s.
     fn measure_drain(&mut self, get_delay_us: impl Fn(u64, u64) -> u64) -> u64 {
         self.run_for(10, true, &get_delay_us);
         self.run_for(4, true, &get_delay_us)
@@ -64,7 +78,7 @@ impl Leader {
 
 /// Returns the delay above which requests begin to be slow.
 fn compute_target_delay_us(normal_p99_us: u64) -> u64 {
-    normal_p99_us * SLOW_PERCENT / 100 - 2000
+    normal_p99_us * NORMAL_PERCENT / 100 - 2000
 }
 
 fn assert_near(actual: u64, expected: u64) {
@@ -102,7 +116,7 @@ fn stall_in_every_second_costs_under_a_quarter_of_the_rate() {
 fn latencies_under_bulk_work_are_not_learned_as_normal() {
     let mut leader = Leader { has_bulk_work: true, ..Leader::new() };
     leader.run_for(2, false, |_, _| 0);
-    let target_delay_us = compute_target_delay_us(NormalLatency::INITIAL_P99_US);
+    let target_delay_us = compute_target_delay_us(INITIAL_P99_US);
     assert_near(leader.measure_drain(|rate, _| target_delay_us * rate / 500_000), 500_000);
 }
 
@@ -111,12 +125,14 @@ fn floor_is_twice_the_arrival_rate_even_with_rare_rounds() {
     for arrivals_per_second in [0, 400_000] {
         let mut leader = Leader { arrivals_per_second, round_interval_us: 40_000, ..Leader::new() };
         leader.run_for(60, false, |_, _| 0);
+        // The slow requests then never count as normal.
+        leader.has_bulk_work = true;
         assert_near(leader.measure_drain(|_, _| 50_000), 2 * arrivals_per_second + 50_000);
     }
 }
 
 #[test]
-fn leader_elected_during_a_replay_learns_the_latency_of_a_slow_host() {
+fn leader_elected_during_a_drain_learns_the_latency_of_a_slow_host() {
     let target_delay_us = compute_target_delay_us(21_990) - 20_000;
     let mut leader = Leader::new();
     let get_delay_us = |rate, _| 20_000 + target_delay_us * rate / 300_000;
@@ -127,26 +143,116 @@ fn leader_elected_during_a_replay_learns_the_latency_of_a_slow_host() {
 }
 
 #[test]
-fn rate_does_not_grow_while_something_else_limits_the_replay() {
+fn rate_does_not_grow_while_something_else_limits_the_drain() {
     let mut leader = Leader { round_interval_us: u64::MAX, ..Leader::new() };
     leader.measure_drain(|_, _| 0);
     assert_eq!(leader.pacer.get_rate(), INITIAL_RATE as u64);
 }
 
 #[test]
-fn rate_returns_to_its_initial_value_after_a_replay() {
+fn rate_returns_to_its_initial_value_after_a_drain() {
     for capacity in [10_000, 1_500_000] {
         let mut leader = Leader::create_with_normal_latency();
         leader.measure_drain(|rate, _| if rate > capacity { 50_000 } else { 0 });
-        leader.run_for(10, false, |_, _| 0);
+        leader.run_for(15, false, |_, _| 0);
         assert_near(leader.pacer.get_rate(), INITIAL_RATE as u64);
     }
 }
 
 #[test]
-fn noise_that_the_replay_does_not_cause_does_not_drive_the_rate_to_the_floor() {
-    let delivered = Leader::create_with_normal_latency().measure_drain(|_, now_us| {
-        if now_us.is_multiple_of(20 * REQUEST_INTERVAL_US) { 50_000 } else { 0 }
-    });
-    assert_near(delivered, 285_000);
+fn noise_that_the_drain_does_not_cause_does_not_keep_the_rate_at_the_floor() {
+    let mut leader = Leader::create_with_normal_latency();
+    let get_delay_us = |_, now_us: u64| u64::from(now_us.is_multiple_of(4000)) * 50_000;
+    leader.run_for(4, true, get_delay_us);
+    let delivered = leader.run_for(4, true, get_delay_us);
+    assert!(delivered > 10 * MIN_RATE as u64, "{delivered}");
+}
+
+#[test]
+fn drain_adds_little_to_a_latency_that_is_above_the_limit_without_it() {
+    let mut leader = Leader::create_with_normal_latency();
+    leader.run_for(2, false, |_, _| 8000);
+    let allowed_us = 10_000 * (RECENT_PERCENT - 100) / 100;
+    let get_delay_us = |rate, _| 8000 + allowed_us * rate / 500_000;
+    leader.run_for(4, true, get_delay_us);
+    // What it learns at the floor includes the delay that the floor causes.
+    let delivered = leader.run_for(4, true, get_delay_us);
+    assert!((450_000..650_000).contains(&delivered), "{delivered}");
+}
+
+#[test]
+fn background_work_before_a_drain_does_not_raise_the_limit() {
+    let mut leader = Leader::create_with_normal_latency();
+    leader.run_for(180, false, |_, _| 2000);
+    let target_delay_us = compute_target_delay_us(1990);
+    leader.run_for(2, true, |rate, _| target_delay_us * rate / 400_000);
+    assert_near(leader.pacer.get_rate(), 400_000);
+}
+
+#[test]
+fn rate_reaches_a_million_within_a_second_while_no_request_is_slow() {
+    let mut leader = Leader::create_with_normal_latency();
+    leader.run_for(1, true, |_, _| 0);
+    assert!(leader.pacer.get_rate() > 1_000_000, "{}", leader.pacer.get_rate());
+}
+
+#[test]
+fn limit_returns_to_normal_when_the_host_is_fast_again() {
+    let mut leader = Leader::create_with_normal_latency();
+    leader.run_for(4, true, |_, _| 8000);
+    let target_delay_us = compute_target_delay_us(1990);
+    leader.run_for(2, true, |rate, _| target_delay_us * rate / 600_000);
+    assert_near(leader.measure_drain(|rate, _| target_delay_us * rate / 600_000), 600_000);
+}
+
+#[test]
+fn rate_of_a_region_that_only_sends_follows_its_latency() {
+    let mut leader = Leader { is_send_limited: true, ..Leader::create_with_normal_latency() };
+    let target_delay_us = compute_target_delay_us(1990);
+    leader.run_for(5, false, |rate, _| target_delay_us * rate / 900_000);
+    assert_near(leader.pacer.get_rate(), 900_000);
+}
+
+#[test]
+fn rate_grows_without_requests_but_not_between_rare_slow_ones() {
+    let measure_rate = |request_interval_us| {
+        let mut leader = Leader { request_interval_us, ..Leader::create_with_normal_latency() };
+        leader.run_for(3, true, |rate, _| if rate > 300_000 { 50_000 } else { 0 });
+        leader.pacer.get_rate()
+    };
+    assert!(measure_rate(u64::MAX) > 1_000_000);
+    assert_near(measure_rate(250_000), INITIAL_RATE as u64);
+}
+
+#[test]
+fn short_overload_does_not_raise_the_limit_under_a_high_load() {
+    let mut limit = LatencyLimit::default();
+    let mut now_us = 0;
+    for (period_count, latency_us) in [(200, 2000), (15, 50_000)] {
+        for _ in 0..period_count {
+            now_us += PERIOD_US;
+            limit.record_latencies(vec![latency_us; 1000], latency_us > 2000, now_us);
+        }
+    }
+    assert_eq!(limit.get_limit_us(now_us), 2000 * NORMAL_PERCENT / 100);
+}
+
+#[test]
+fn latencies_of_a_fast_drain_without_a_queue_are_not_learned_as_normal() {
+    let mut leader =
+        Leader { has_unqueued_channel_batches: true, ..Leader::create_with_normal_latency() };
+    let limit_us = leader.pacer.limit.get_limit_us(leader.now_us);
+    let target_delay_us = compute_target_delay_us(1990);
+    assert_near(leader.run_for(5, false, |rate, _| target_delay_us * rate / 250_000), 250_000);
+    assert_eq!(leader.pacer.limit.get_limit_us(leader.now_us), limit_us);
+}
+
+#[test]
+fn leader_elected_during_a_drain_keeps_the_limit_of_the_previous_leader() {
+    let mut previous = Leader::create_with_normal_latency();
+    let normal_p99_us = previous.pacer.take_new_normal_p99_us();
+    assert_eq!(previous.pacer.take_new_normal_p99_us(), None);
+    let mut leader = Leader { pacer: Pacer::new(0, normal_p99_us), ..Leader::new() };
+    let target_delay_us = compute_target_delay_us(1990);
+    assert_near(leader.measure_drain(|rate, _| target_delay_us * rate / 500_000), 500_000);
 }

@@ -1,0 +1,275 @@
+//! Reads a pacs.004, which names each original payment as a status query does.
+//!
+//! A return always reverses the accounts of its original, so the message can only contradict them.
+
+use std::collections::HashSet;
+
+use uuid::Uuid;
+use zledger_types::service::{ReturnCursor, ReturnRequest, TransferRecord};
+use zledger_types::{
+    BankId, MAX_RETURN_COUNT, MAX_RETURN_ID_BYTES, PaymentDetails, PaymentType, ReturnContent,
+    Transfer, TransferId, is_reason_code,
+};
+
+use crate::amount::read_amount;
+use crate::digest::compute_digest;
+use crate::envelope::Envelope;
+use crate::identification::{hash_ids, is_placeholder, read_id};
+use crate::party::Party;
+use crate::payment::{check_count, check_totals, list_transactions, read_group_agents};
+use crate::status_query::{read_group, read_query};
+use crate::terms::Terms;
+use crate::xml::Element;
+use crate::{
+    PaymentStatus, ReasonCode, RoutingContext, StatusQuery, StatusReason, TransactionReport,
+};
+
+const AMOUNT_NAME: &str = "RtrdIntrBkSttlmAmt";
+
+/// One `TxInf`.
+#[derive(Debug)]
+pub struct PaymentReturn {
+    /// The original payment.
+    pub query: StatusQuery,
+    /// What to record, or a rejection that depends on the message alone and is not recorded.
+    request: Result<ReturnRequest, StatusReason>,
+    /// A failure is recorded, so that an earlier outcome under the same key takes precedence.
+    terms: Result<Terms, StatusReason>,
+    instructing_agent: Party,
+    instructed_agent: Party,
+}
+
+/// What the ledger has for a [`ReturnRequest`].
+#[derive(Clone, Debug)]
+pub enum ReturnResult {
+    /// The request is in the chain, from this submission or an earlier one.
+    Recorded(TransferRecord),
+    /// Another return of the original has the same key.
+    Conflict,
+    /// The original has [`MAX_RETURN_COUNT`] other returns.
+    LimitReached,
+}
+
+impl PaymentReturn {
+    /// Returns whether the return's outcome depends on the time.
+    pub fn has_schedule(&self) -> bool {
+        self.terms.as_ref().is_ok_and(|terms| !terms.schedule.is_empty())
+    }
+
+    /// Returns whether the return's dates and times give one result at both Unix times.
+    pub fn has_same_schedule_at(&self, times_ms: [u64; 2]) -> bool {
+        self.terms.iter().all(|terms| terms.schedule.has_same_result_at(times_ms))
+    }
+
+    /// Finds the original among the `records` of [`StatusQuery::list_transfer_ids`] that `bank` may
+    /// read. A failure is the return's status, and is not recorded. `has_delayed_link` says that
+    /// another region may be holding payments for this one.
+    pub fn select_original<'a>(
+        &self,
+        mut records: Vec<&'a TransferRecord>,
+        bank: BankId,
+        context: RoutingContext<'_>,
+        has_delayed_link: bool,
+    ) -> Result<&'a TransferRecord, PaymentStatus> {
+        let describe_failure = |reason| describe_unknown_original(reason, has_delayed_link);
+        self.get_request()?;
+        records.retain(|record| record.transfer.credit_account.bank() == bank);
+        // Senders choose their ids independently, so `InstdAgt` can be all that tells them apart.
+        let payers = self.instructed_agent.list_members(context.directory).unwrap_or_default();
+        let is_from_payer =
+            |record: &&TransferRecord| payers.contains(&record.transfer.debit_account.bank());
+        if !payers.is_empty() && !records.is_empty() {
+            records.retain(is_from_payer);
+            if records.is_empty() {
+                let detail = "the payment with this id was not sent by InstdAgt";
+                return Err(describe_failure(ReasonCode::Narrative.with_detail(detail)));
+            }
+        }
+        self.query.select_record(&records, context.genesis).map_err(describe_failure)
+    }
+
+    /// Returns what to record as a return of `original`.
+    pub fn create_request(
+        &self,
+        original: &TransferRecord,
+        context: RoutingContext<'_>,
+    ) -> Result<(ReturnCursor, ReturnRequest), PaymentStatus> {
+        let cursor = ReturnCursor::new(original.clone()).ok_or_else(|| {
+            let detail = "the original payment was refused, and never credited";
+            PaymentStatus::Rejected(ReasonCode::WrongAmount.with_detail(detail))
+        })?;
+        let (mut request, original) = (self.get_request()?.clone(), &original.transfer);
+        let payment = request.content.payment.as_mut().expect("a pacs.004 has a digest");
+        if let Some(ids) = original.get_payment() {
+            payment.end_to_end_id.clone_from(&ids.end_to_end_id);
+            payment.transaction_id.clone_from(&ids.transaction_id);
+            payment.uetr = ids.uetr;
+        }
+        match self.check_terms(original, request.currency == original.currency, context) {
+            Ok(deadline_ms) => request.deadline_ms = deadline_ms,
+            Err(reason) => payment.rejection_code = Some(reason.as_str().to_owned()),
+        }
+        Ok((cursor, request))
+    }
+
+    /// Returns whether `transfer` is the record of this return.
+    pub(crate) fn is_recorded_as(&self, transfer: &Transfer) -> bool {
+        self.request.as_ref().is_ok_and(|request| request.is_recorded_as(transfer))
+            && transfer.get_return().is_some_and(|details| self.query.can_name(details.original_id))
+    }
+
+    fn get_request(&self) -> Result<&ReturnRequest, PaymentStatus> {
+        self.request.as_ref().map_err(|reason| PaymentStatus::Rejected(reason.clone()))
+    }
+
+    /// Returns the deadline of a return that can settle as the message instructs.
+    fn check_terms(
+        &self,
+        original: &Transfer,
+        has_same_currency: bool,
+        context: RoutingContext<'_>,
+    ) -> Result<Option<u64>, ReasonCode> {
+        let terms = self.terms.as_ref().map_err(|reason| reason.code)?;
+        terms.method_rejection.as_ref().map_or(Ok(()), |reason| Err(reason.code))?;
+        let senders = self.instructing_agent.list_members(context.directory);
+        let senders = senders.ok_or(ReasonCode::InvalidDebtorBankIdentifier)?;
+        if senders.iter().any(|&bank| bank != original.credit_account.bank()) {
+            return Err(ReasonCode::TransactionForbidden);
+        }
+        let accounts = [original.debit_account, original.credit_account]
+            .map(|account| context.genesis.format_account_id(account));
+        if !terms
+            .settlement_accounts
+            .iter()
+            .all(|account| accounts.iter().any(|id| account.id == id))
+        {
+            return Err(ReasonCode::InvalidDebtorAccountNumber);
+        }
+        has_same_currency.then_some(()).ok_or(ReasonCode::NotAllowedCurrency)?;
+        terms.schedule.get_deadline_ms(context.time_ms).map_err(|reason| reason.code)
+    }
+}
+
+/// Returns the report of each return of one message, given its result or its unrecorded status.
+pub fn report_returns(
+    items: impl Iterator<Item = (PaymentReturn, Result<ReturnResult, PaymentStatus>)>,
+) -> Vec<TransactionReport> {
+    let mut used_ids = HashSet::new();
+    let reject = |code: ReasonCode, detail: &str| PaymentStatus::Rejected(code.with_detail(detail));
+    let create_report = |(item, result): (PaymentReturn, _)| {
+        let (status, record) = match result {
+            Ok(ReturnResult::Recorded(record)) if used_ids.insert(record.transfer.id) => {
+                (PaymentStatus::from_ledger(&record.transfer, record.status), Some(record))
+            }
+            Ok(ReturnResult::Recorded(_) | ReturnResult::Conflict) => {
+                let detail = "another return of this payment has the RtrId, and is unchanged";
+                (reject(ReasonCode::Duplication, detail), None)
+            }
+            Ok(ReturnResult::LimitReached) => {
+                let detail = format!("the payment already has {MAX_RETURN_COUNT} recorded returns");
+                (reject(ReasonCode::WrongAmount, &detail), None)
+            }
+            Err(status) => (status, None),
+        };
+        let StatusQuery { ids, original, .. } = item.query;
+        let transfer_id = record.as_ref().map(|record| record.transfer.id);
+        TransactionReport { ids, original, transfer_id, status, record, is_received: false }
+    };
+    items.map(create_report).collect()
+}
+
+/// The return is rejected, unless its original may be waiting for a delayed link.
+fn describe_unknown_original(reason: StatusReason, has_delayed_link: bool) -> PaymentStatus {
+    if reason.code == ReasonCode::PaymentNotReceived && has_delayed_link {
+        return PaymentStatus::Unknown(reason.code.with_detail(
+            "nothing is returned unless it is sent again: the bank has received no such payment, \
+             but a link to another region is delayed",
+        ));
+    }
+    let cause = match reason.code {
+        ReasonCode::PaymentNotReceived => "the bank has received no such payment in this region",
+        _ => &reason.detail,
+    };
+    PaymentStatus::Rejected(reason.code.with_detail(format!("nothing is recorded: {cause}")))
+}
+
+pub(crate) fn read_returns(
+    message: &Element,
+    envelope: &Envelope<'_>,
+    message_id: &str,
+) -> Result<Vec<PaymentReturn>, StatusReason> {
+    let header = message.require_element("GrpHdr")?;
+    if !matches!(header.find_text("GrpRtr")?, None | Some("false" | "0")) {
+        return Err(ReasonCode::TransactionNotSupported.with_detail(
+            "a whole message cannot be returned; name each payment in a TxInf, without GrpRtr",
+        ));
+    }
+    let transactions = list_transactions(message, "TxInf")?;
+    check_count(header, transactions.len(), "TxInf")?;
+    let amounts = transactions.iter().map(|transaction| transaction.require_element(AMOUNT_NAME));
+    let amounts = amounts.collect::<Result<Vec<_>, _>>()?;
+    check_totals(header, &amounts)?;
+    let group_element = message.find_element("OrgnlGrpInf")?;
+    let group = group_element.map(read_group).transpose()?;
+    let group_code = group_element.map(read_reason_code).transpose()?.flatten();
+    let (group_agents, group_terms) =
+        (read_group_agents(header)?, Terms::read_group(header, envelope));
+    let read_return = |(index, transaction): (usize, &Element)| {
+        let query = read_query(transaction, group.clone(), "OrgnlClrSysRef")?;
+        let own_id = read_return_id(transaction)?;
+        let terms = (envelope.check_duplicate_flags(own_id.is_some(), "RtrId"))
+            .and(group_terms.as_ref().map_err(Clone::clone))
+            .and_then(|terms| terms.add_transaction(transaction));
+        let return_id = own_id.unwrap_or_else(|| {
+            let id = hash_ids(&["pacs.004", message_id, &index.to_string()]);
+            Uuid::from(id).simple().to_string()
+        });
+        let instructing_agent = transaction.find_element("InstgAgt")?.or(group_agents[0]);
+        let instructed_agent = transaction.find_element("InstdAgt")?.or(group_agents[1]);
+        let agents = [instructing_agent, instructed_agent];
+        let payment = PaymentDetails {
+            payment_type: PaymentType::Return,
+            end_to_end_id: String::new(),
+            instruction_id: None,
+            transaction_id: None,
+            uetr: query.ids.uetr.map(Uuid::into_bytes),
+            digest: compute_digest(TransferId([0; 16]), &return_id, transaction, agents, None),
+            rejection_code: None,
+        };
+        let reason_code = read_reason_code(transaction)?.or(group_code.clone());
+        let content = ReturnContent { return_id, reason_code, text: None, payment: Some(payment) };
+        let request = read_amount(amounts[index]).map(|(amount, currency)| ReturnRequest {
+            amount,
+            currency,
+            deadline_ms: None,
+            content,
+        });
+        Ok(PaymentReturn {
+            query,
+            request,
+            terms,
+            instructing_agent: Party::read_agent(transaction, instructing_agent)?,
+            instructed_agent: Party::read_agent(transaction, instructed_agent)?,
+        })
+    };
+    transactions.into_iter().enumerate().map(read_return).collect()
+}
+
+fn read_return_id(transaction: &Element) -> Result<Option<String>, StatusReason> {
+    match read_id(transaction, "RtrId")?.filter(|id| !is_placeholder(id)) {
+        Some(id) if id.len() > MAX_RETURN_ID_BYTES => Err(ReasonCode::InvalidFileFormat
+            .with_detail(format!("RtrId exceeds {MAX_RETURN_ID_BYTES} bytes in UTF-8: {id:?}"))),
+        id => Ok(id),
+    }
+}
+
+/// Reads the first code among the `RtrRsnInf` of `parent`.
+fn read_reason_code(parent: &Element) -> Result<Option<String>, StatusReason> {
+    let mut codes = parent.list_children("RtrRsnInf").map(|element| element.find_text("Rsn/Cd"));
+    match codes.find_map(Result::transpose).transpose()? {
+        Some(code) if !is_reason_code(code) => Err(ReasonCode::InvalidFileFormat.with_detail(
+            format!("RtrRsnInf/Rsn/Cd must have 1 to 4 upper-case letters or digits: {code:?}"),
+        )),
+        code => Ok(code.map(str::to_owned)),
+    }
+}

@@ -1,0 +1,117 @@
+//! What each event contributes to the flows between banks.
+
+use serde::{Deserialize, Serialize};
+use zledger_types::service::BankPair;
+use zledger_types::{
+    AdminAction, Amount, Event, MAX_CHANNEL_BATCH_SIZE, MAX_REGION_COUNT, Outcome, ProtocolVersion,
+    Reason, RegionId, Request, Transfer, get_unix_ms,
+};
+
+use crate::activity::entries::list_hold_times;
+use crate::history::{ExecutedBlock, History};
+
+/// The kinds of items. Within a channel, all but cancellations come in the order of their holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum ItemKind {
+    Hold,
+    /// The source has learned the decision. Only a refund has a tally.
+    Resolution,
+    Cancellation,
+    Decision,
+}
+
+/// A row, and the reason of a refund or a refusal.
+pub(super) type TallyKey = (BankPair, Option<Reason>);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Item {
+    pub peer: RegionId,
+    pub kind: ItemKind,
+    /// Of the hold, or of the last of several.
+    pub sequence: u64,
+    /// For a hold or a decision, the Unix second of the hold's channel batch.
+    pub second: u64,
+    pub tally: Option<(TallyKey, Amount)>,
+}
+
+/// Follows the channel batches of version 1, which could span two seconds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct ItemReader {
+    has_exact_seconds: bool,
+    /// The size and the second of the open channel batch for each region.
+    open_channel_batches: [(usize, u64); MAX_REGION_COUNT],
+}
+
+impl Item {
+    fn new(kind: ItemKind, sequence: u64, transfer: &Transfer, reason: Option<Reason>) -> Self {
+        let (debit, credit) = (transfer.debit_account, transfer.credit_account);
+        let pair =
+            BankPair { sender: debit.bank(), receiver: credit.bank(), currency: transfer.currency };
+        let peer = if kind == ItemKind::Decision { debit.region() } else { credit.region() };
+        Self { peer, kind, sequence, second: 0, tally: Some(((pair, reason), transfer.amount)) }
+    }
+
+    fn for_resolution(peer: RegionId, sequence: u64) -> Self {
+        Self { peer, kind: ItemKind::Resolution, sequence, second: 0, tally: None }
+    }
+}
+
+impl ItemReader {
+    /// Calls `visit` with each item of `block`, which must be the next one.
+    pub fn visit_items(
+        &mut self,
+        history: &History,
+        block: &ExecutedBlock,
+        mut visit: impl FnMut(Item),
+    ) {
+        if block.height() == 1 {
+            self.has_exact_seconds = !history.get_view().administration.has_version_1_blocks();
+        }
+        let block_second = get_unix_ms(block.record.header.time_ms) / 1000;
+        let mut hold_times_ms = list_hold_times(block);
+        block.visit_events(|_, event| match event {
+            Event::Request { request, outcome } => match (&*request, outcome) {
+                (Request::Transfer(transfer), Outcome::Held { sequence }) => {
+                    let item = Item::new(ItemKind::Hold, sequence, transfer, None);
+                    visit(Item { second: self.add_hold(item.peer, block_second), ..item });
+                }
+                (Request::Administer(request), Outcome::Settled) => {
+                    self.has_exact_seconds |= matches!(request.action,
+                        AdminAction::ActivateProtocolVersion(version) if version >= ProtocolVersion::V2);
+                }
+                _ => {}
+            },
+            Event::Decision { sequence, transfer, refusal } => {
+                let second = hold_times_ms.next().unwrap_or(0) / 1000;
+                visit(Item {
+                    second,
+                    ..Item::new(ItemKind::Decision, sequence, &transfer, refusal)
+                });
+            }
+            Event::Cancellation { sequence, transfer, reason } => {
+                visit(Item::new(ItemKind::Cancellation, sequence, &transfer, Some(reason)));
+            }
+            Event::Release { destination, first_sequence, count }
+            | Event::Skip { destination, first_sequence, count } => {
+                visit(Item::for_resolution(destination, first_sequence + u64::from(count) - 1));
+            }
+            Event::Refund { sequence, transfer, reason } => {
+                visit(Item::new(ItemKind::Resolution, sequence, &transfer, Some(reason)));
+            }
+            Event::Control(_) => {}
+        });
+        if block.record.header.is_signing_point {
+            self.open_channel_batches = Default::default();
+        }
+    }
+
+    /// Returns the second of the channel batch that takes the hold.
+    fn add_hold(&mut self, peer: RegionId, block_second: u64) -> u64 {
+        let (size, second) = &mut self.open_channel_batches[peer.index()];
+        if self.has_exact_seconds || size.is_multiple_of(MAX_CHANNEL_BATCH_SIZE) {
+            *second = block_second;
+        }
+        *size += 1;
+        *second
+    }
+}
