@@ -25,6 +25,7 @@ pub struct Bank {
     pub identifiers: Vec<String>,
     /// Its default account for each currency. A bank sees only its own.
     pub settlement_accounts: BTreeMap<Currency, AccountId>,
+<<<<<<< HEAD
     /// The recorded scope. Without one it is `home`, or `any` before protocol version 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub debit_scope: Option<DebitScope>,
@@ -32,6 +33,12 @@ pub struct Bank {
     /// payments in this region, which is not its home. A bank does not see this.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_remote_debits: bool,
+||||||| 8c602e51
+=======
+    /// Whether the operator has suspended it in this region.
+    #[serde(default)]
+    pub is_suspended: bool,
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// A change of the directory: an object whose only key names it. Repeating one changes nothing.
@@ -67,10 +74,14 @@ pub enum DirectoryChange {
     },
     /// Sets a bank's default account for a currency.
     SetSettlementAccount {
-        /// An account in its bank's home region. It need not exist yet.
+        /// An account in its bank's home region. Unless this command adds the bank, it must exist
+        /// in `currency` and not be closed; another region judges that as of a checkpoint.
         account: AccountId,
         /// The currency.
         currency: Currency,
+        /// Accepts any state of the account. It is not recorded.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        skip_account_check: bool,
     },
     /// Removes a bank's default account for a currency.
     RemoveSettlementAccount {

@@ -41,7 +41,7 @@ pub enum OutcomeStatus {
     Settled,
     /// The amount of a cross-region transfer is held until the destination decides.
     Held,
-    /// The destination refused the credit, and the amount is available again.
+    /// The hold was refused, cancelled or expired, and the amount is available again.
     Refunded,
     /// The request changed no account.
     Rejected,
@@ -81,8 +81,20 @@ pub enum Reason {
     IdentifierInUse,
     /// The bank's home region, which holds its settlement accounts, is another one.
     HomeRegionMismatch,
+<<<<<<< HEAD
     /// An alarm stopped the channel before the destination decided on the transfer.
     ChannelStopped,
+||||||| 8c602e51
+=======
+    /// The sending bank cancelled the hold.
+    Cancelled,
+    /// The hold to cancel has ended, or may have been sent.
+    TooLate,
+    /// The operator has suspended the bank of an account.
+    BankSuspended,
+    /// The return would take its original's settled and held returns above the original's amount.
+    ExceedsOriginal,
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     /// A reason that this version of the client does not know.
     #[serde(other)]
     Unknown,

@@ -10,7 +10,9 @@ mod channel;
 mod cross_checks;
 mod forks;
 mod global_log;
+mod incidents;
 mod keys;
+mod links;
 mod machine;
 mod pages;
 mod region;
@@ -30,12 +32,21 @@ use zledger_types::{Genesis, Hash, RegionId, SignedTreeHead};
 
 pub use self::cross_checks::ChannelReport;
 use self::cross_checks::CrossChecks;
+pub use self::incidents::IncidentReport;
 use self::region::RegionReplay;
+<<<<<<< HEAD
 use crate::export::{StartStatements, get_blocks_path};
 use crate::finding::merge_finding;
 use crate::members::find_fork;
 use crate::readable::get_region_name;
 use crate::record_file::{RecordFile, lock_directory};
+||||||| 8c602e51
+use crate::export::get_blocks_path;
+use crate::record_file::{RecordFile, lock_directory};
+=======
+use crate::export::{get_blocks_path, get_state_path};
+use crate::record_file::{RecordFile, add_path, lock_directory};
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use crate::{Failure, Finding, FindingKind, Manifest};
 
 /// The resources of a replay.
@@ -70,6 +81,10 @@ pub struct ReplayReport {
     pub regions: BTreeMap<String, RegionSummary>,
     /// One row for each direction between two regions.
     pub channels: Vec<ChannelReport>,
+    /// The readmissions, which are no findings.
+    pub incidents: Vec<IncidentReport>,
+    /// The sum of the shortfalls that are not cleared, by currency.
+    pub shortfalls: BTreeMap<String, String>,
     /// The faults.
     pub findings: Vec<Finding>,
     /// The checks that were not made. It is empty unless there is a finding.
@@ -86,6 +101,12 @@ pub struct RegionSummary {
     pub event_count: u64,
     /// The number of accounts.
     pub account_count: u64,
+    /// The block at whose certified state root the replay started. It checked nothing before it.
+    pub start_root_height: Option<u64>,
+    /// The number of later state roots that are recorded, each of which was recomputed.
+    pub root_count: u64,
+    /// The block of the last of them.
+    pub last_root_height: Option<u64>,
 }
 
 /// The reason why the replay of one region stopped.
@@ -141,13 +162,30 @@ pub fn replay_export(
             &get_blocks_path(directory, genesis, region),
             export.byte_count,
         )?;
+<<<<<<< HEAD
         let (directory, key) = (work_directory.join(&export.region), options.state_key);
         let mut replay = RegionReplay::open(genesis, export, signed, &file, directory, key)?;
+||||||| 8c602e51
+        let mut replay =
+            RegionReplay::open(genesis, export, signed, work_directory.join(&export.region))?;
+=======
+        let mut replay =
+            RegionReplay::open(genesis, export, signed, work_directory.join(&export.region))?;
+        if let Some(root) = manifest.get_start_root(genesis, region)? {
+            let path = get_state_path(directory, genesis, region);
+            let length = fs::metadata(&path).map_err(|error| add_path(&path, error))?.len();
+            let pages = RecordFile::open_for_read(&path, length)?;
+            replay
+                .start_at_root(genesis, &root, &pages)
+                .map_err(|fault| convert_fault(genesis, region, fault))?;
+        }
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         replayed_bytes.fetch_add(replay.state.offset, Ordering::Relaxed);
         resumed_event_count.fetch_add(replay.state.machine.event_count, Ordering::Relaxed);
         let result = replay.run(genesis, &file, options, report_bytes);
         result.map(|()| replay).map_err(|fault| convert_fault(genesis, region, fault))
     };
+<<<<<<< HEAD
     let mut report =
         ReplayReport { ledger: genesis.id(), has_unfinished_extension, ..Default::default() };
     let (mut regions, error) = run_checks(statements.clone(), replay_region, &mut report.findings);
@@ -175,11 +213,32 @@ pub fn replay_export(
         if report.findings.iter().all(|it| it.region.as_ref() != Some(name)) {
             report.findings.push(finding);
         }
+||||||| 8c602e51
+    let mut report = ReplayReport { ledger: genesis.id(), ..Default::default() };
+    let regions = run_checks(statements, replay_region, &mut report.findings)?;
+    if report.findings.is_empty() {
+        check_current_keys(genesis, &regions)?;
+        compare_regions(CrossChecks { genesis, regions: &regions }, &mut report)?;
+=======
+    let mut report = ReplayReport { ledger: genesis.id(), ..Default::default() };
+    let regions = run_checks(statements, replay_region, &mut report.findings)?;
+    if report.findings.is_empty() {
+        check_current_keys(genesis, &regions)?;
+        compare_regions(CrossChecks { genesis, regions: &regions, incidents: &[] }, &mut report)?;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
     for RegionReplay { state, .. } in regions {
         let (height, event_count) = (state.machine.headers.size(), state.machine.event_count);
         report.event_count += event_count;
-        let summary = RegionSummary { height, event_count, account_count: state.account_count };
+        let roots = &state.machine.roots;
+        let summary = RegionSummary {
+            height,
+            event_count,
+            account_count: state.account_count,
+            start_root_height: Some(roots.start_height).filter(|&height| height > 0),
+            root_count: roots.verified_count,
+            last_root_height: roots.verified_height,
+        };
         report.regions.insert(state.export.region, summary);
     }
     report.resumed_event_count = resumed_event_count.into_inner();
@@ -192,6 +251,7 @@ pub fn replay_export(
     Ok(report)
 }
 
+<<<<<<< HEAD
 /// Returns those of `statements` whose blocks `directory` has. Only an omitted region may lack some.
 fn list_complete_statements(
     directory: &Path,
@@ -221,10 +281,28 @@ fn list_complete_statements(
             path.display()
         );
         complete.push(signed);
+||||||| 8c602e51
+/// Verifies the statements again, with the member sets in the blocks. The manifest is not signed,
+/// so it can omit the set that retires a statement's key.
+fn check_current_keys(genesis: &Genesis, regions: &[RegionReplay]) -> Result<()> {
+    // A resumed replay has not executed the blocks with the earlier sets in this process.
+    for set in regions.iter().flat_map(|it| it.state.machine.membership.history.list_endorsed()) {
+        genesis.add_member_set(set)?;
+=======
+/// Verifies the statements again, with the member sets in the blocks. The manifest is not signed,
+/// so it can omit the set that retires a statement's key.
+fn check_current_keys(genesis: &Genesis, regions: &[RegionReplay]) -> Result<()> {
+    // A resumed replay has not executed the blocks with the earlier sets in this process.
+    for set in
+        regions.iter().flat_map(|region| region.state.machine.membership.history.list_endorsed())
+    {
+        genesis.add_member_set(set)?;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
     Ok(complete)
 }
 
+<<<<<<< HEAD
 /// Adds the member sets in the blocks of `regions` to `genesis`, and returns the regions whose sets
 /// have forked. A fork is the fault of the region that endorsed both sets, whoever recorded them.
 fn merge_member_sets(
@@ -242,6 +320,27 @@ fn merge_member_sets(
             merge_finding(findings, fork.ok_or(error)?);
             forked_regions.insert(set.set.region);
         }
+||||||| 8c602e51
+fn compare_regions(checks: CrossChecks, report: &mut ReplayReport) -> Result<()> {
+    let (findings, genesis) = (&mut report.findings, checks.genesis);
+    run_checks(genesis.region_ids(), |region| checks.check_records(region), findings)?;
+    if findings.is_empty() {
+        let list_pairs = |from| genesis.region_ids().map(move |to| (from, to));
+        let pairs = genesis.region_ids().flat_map(list_pairs).filter(|(from, to)| from != to);
+        report.channels = run_checks(pairs, |(from, to)| checks.check_channel(from, to), findings)?;
+=======
+fn compare_regions(checks: CrossChecks, report: &mut ReplayReport) -> Result<()> {
+    let (findings, genesis) = (&mut report.findings, checks.genesis);
+    let incidents =
+        run_checks([()], |()| checks.list_incidents().map_err(Failure::Finding), findings)?;
+    (report.incidents, report.shortfalls) = (incidents.concat(), checks.sum_shortfalls());
+    let checks = CrossChecks { incidents: &report.incidents, ..checks };
+    run_checks(genesis.region_ids(), |region| checks.check_records(region), findings)?;
+    if findings.is_empty() {
+        let list_pairs = |from| genesis.region_ids().map(move |to| (from, to));
+        let pairs = genesis.region_ids().flat_map(list_pairs).filter(|(from, to)| from != to);
+        report.channels = run_checks(pairs, |(from, to)| checks.check_channel(from, to), findings)?;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
     Ok(forked_regions)
 }
@@ -356,11 +455,22 @@ fn run_checks<Input: Send, Output: Send>(
 ) -> (Vec<Output>, Option<anyhow::Error>) {
     let (mut outputs, mut error, check) = (Vec::new(), None, &check);
     std::thread::scope(|scope| {
-        let threads: Vec<_> = inputs.into_iter().map(|it| scope.spawn(move || check(it))).collect();
+        let threads: Vec<_> =
+            inputs.into_iter().map(|input| scope.spawn(move || check(input))).collect();
         for thread in threads {
             match thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)) {
                 Ok(output) => outputs.push(output),
+<<<<<<< HEAD
                 Err(Failure::Finding(new)) => merge_finding(findings, *new),
+||||||| 8c602e51
+                Err(Failure::Finding(new)) if findings.iter().any(|it| it.region == new.region) => {
+                }
+                Err(Failure::Finding(new)) => findings.push(*new),
+=======
+                Err(Failure::Finding(new))
+                    if findings.iter().any(|finding| finding.region == new.region) => {}
+                Err(Failure::Finding(new)) => findings.push(*new),
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                 Err(Failure::Incomplete(cause)) => error = Some(cause),
             }
         }

@@ -15,10 +15,15 @@ use zledger_types::{AuditTree, CheckpointPage, Hash, RegionId, TreeHead};
 
 use self::region::{Observation, observe_region};
 pub use self::state::WatchState;
+<<<<<<< HEAD
 use crate::checkpoints::{CheckpointChain, HeadFaults};
 use crate::finding::merge_finding;
+||||||| 8c602e51
+=======
+use crate::incident::list_epoch_records;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use crate::readable::get_region_name;
-use crate::{Cluster, Failure, Finding, FindingKind, SignedCommitment};
+use crate::{Cluster, Failure, Finding, FindingKind, Incident, SignedCommitment};
 
 /// While a region is unreachable, its heads in new checkpoints are pinned without a proof. Beyond
 /// this count, each replaces the one before it.
@@ -38,7 +43,15 @@ pub struct WatchReport {
     pub are_heads_withheld: bool,
     /// Each region by name.
     pub regions: BTreeMap<String, RegionReport>,
+<<<<<<< HEAD
     /// The faults. If there is one, no new checkpoint was pinned.
+||||||| 8c602e51
+    /// The faults. If there is one, nothing new was pinned.
+=======
+    /// Every approved loss of history. Its consequences are no findings.
+    pub incidents: Vec<Incident>,
+    /// The faults. If there is one, nothing new was pinned.
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub findings: Vec<Finding>,
 }
 
@@ -67,11 +80,33 @@ pub async fn watch_once(
     other_watchers: &[WatchState],
 ) -> WatchReport {
     let genesis = cluster.genesis();
+<<<<<<< HEAD
     let regions = genesis.region_ids().map(|_| RegionReport::default()).collect();
     let (findings, alarms, common_tree) = Default::default();
     let mut round = Round { cluster, next: state.clone(), regions, findings, alarms, common_tree };
     round.run(other_watchers).await;
     if round.findings.is_empty() && round.alarms.is_empty() {
+||||||| 8c602e51
+    let regions = genesis.region_ids().map(|_| RegionReport::default()).collect();
+    let mut round = Round { cluster, next: state.clone(), regions, findings: Vec::new() };
+    round.run(other_watchers).await;
+    if round.findings.is_empty() {
+=======
+    let run_round = async |next| {
+        let regions = genesis.region_ids().map(|_| RegionReport::default()).collect();
+        let mut round = Round { cluster, next, regions, findings: Vec::new() };
+        round.run(other_watchers).await;
+        round
+    };
+    let mut round = run_round(state.clone()).await;
+    if round.may_have_new_incident() {
+        let mut adjusted = state.clone();
+        if adjusted.add_incidents(genesis, &cluster.read_incidents().await) {
+            round = run_round(adjusted).await;
+        }
+    }
+    if round.findings.is_empty() {
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         *state = round.next;
     } else {
         for region in genesis.region_ids().filter(|it| !round.has_failed_check(*it)) {
@@ -91,6 +126,7 @@ pub async fn watch_once(
         root: tree.root,
         are_heads_withheld: !cluster.can_read_heads,
         regions: regions.collect(),
+        incidents: state.incidents.clone(),
         findings: round.findings,
     }
 }
@@ -111,12 +147,13 @@ impl<'a> Round<'a> {
     /// A fault of one region stops no check of another, because it can be permanent.
     async fn run(&mut self, other_watchers: &[WatchState]) {
         let mut commitments = self.next.commitments.clone();
-        for other in other_watchers {
+        for mut other in other_watchers.iter().cloned() {
+            other.add_incidents(&self.cluster.genesis, &self.next.incidents);
             self.findings.extend(other.fork.clone());
             commitments
                 .iter_mut()
                 .zip(&other.commitments)
-                .for_each(|(all, it)| all.extend_from_slice(it));
+                .for_each(|(all, added)| all.extend_from_slice(added));
         }
         let alarms = Cluster::read_alarms(self.cluster.replicas.iter().flatten());
         let (observations, alarms) = join(self.observe_regions(&commitments), alarms).await;
@@ -169,6 +206,7 @@ impl<'a> Round<'a> {
                 merge_finding(&mut self.findings, finding);
             }
         }
+<<<<<<< HEAD
         for ((first, second), finding) in disagreements {
             if !self.has_proven_fault(first) && !self.has_proven_fault(second) {
                 self.findings.push(finding);
@@ -204,7 +242,32 @@ impl<'a> Round<'a> {
                 let cause = format!("region {name} did not answer the request for its alarms");
                 report.unavailable.get_or_insert(cause);
             }
+||||||| 8c602e51
+        let source = observations.iter().max_by_key(|it| it.statement.statement.checkpoints.size);
+        if let Some(source) = source.filter(|_| self.findings.is_empty()) {
+            let result = self.follow_checkpoints(source, &observations).await;
+            self.record_result(source.remote.region, result);
+=======
+        let source = observations
+            .iter()
+            .max_by_key(|observation| observation.statement.statement.checkpoints.size);
+        if let Some(source) = source.filter(|_| self.findings.is_empty()) {
+            let result = self.follow_checkpoints(source, &observations).await;
+            self.record_result(source.remote.region, result);
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
+    }
+
+    fn may_have_new_incident(&self) -> bool {
+        let heads =
+            self.next.commitments.iter().flatten().filter_map(|commitment| match commitment {
+                SignedCommitment::Head(certified) => Some(&certified.head),
+                _ => None,
+            });
+        let approved =
+            Incident::list_approved(&self.cluster.genesis, heads.flat_map(list_epoch_records));
+        !self.findings.is_empty()
+            || approved.iter().any(|incident| !self.next.incidents.contains(incident))
     }
 
     fn record_result<T>(&mut self, region: RegionId, result: Result<T, Failure>) -> Option<T> {
@@ -232,11 +295,19 @@ impl<'a> Round<'a> {
             join_all(regions.map(|(replicas, known)| observe_region(replicas, known))).await;
         let mut observations = Vec::new();
         for (region, result) in self.cluster.genesis.region_ids().zip(results) {
-            let result = result.and_then(|it| it.check_current_keys().map(|()| it));
+            let result = result.and_then(|result| result.check_current_keys().map(|()| result));
             let Some(observation) = self.record_result(region, result) else { continue };
             let report = &mut self.regions[region.index()];
+<<<<<<< HEAD
             report.replica_count = observation.signer_indexes.len();
             report.certified_height = observation.head.as_ref().map(|it| it.head.height());
+||||||| 8c602e51
+            report.replica_count = observation.replica_count;
+            report.certified_height = observation.head.as_ref().map(|it| it.head.height());
+=======
+            report.replica_count = observation.replica_count;
+            report.certified_height = observation.head.as_ref().map(|head| head.head.height());
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             self.next.commitments[region.index()] = observation.list_pins(observation.statement);
             if let Some(finding) = observation.member_set_fork.clone() {
                 merge_finding(&mut self.findings, finding);
@@ -263,8 +334,20 @@ impl<'a> Round<'a> {
             for other in regions.filter(|other| *other != remote.region) {
                 let claims = &commitments[other.index()];
                 match remote.check_prefixes(AuditTree::Checkpoints, claims, *statement).await {
+<<<<<<< HEAD
                     Err(Failure::Finding(it)) if it.kind == FindingKind::DivergedCheckpoints => {
                         disagreements.entry(order_pair(other, remote.region)).or_insert(*it);
+||||||| 8c602e51
+                    Err(Failure::Finding(it)) if it.kind == FindingKind::DivergedCheckpoints => {
+                        let pair = (other.min(remote.region), other.max(remote.region));
+                        disagreements.entry(pair).or_insert(*it);
+=======
+                    Err(Failure::Finding(finding))
+                        if finding.kind == FindingKind::DivergedCheckpoints =>
+                    {
+                        let pair = (other.min(remote.region), other.max(remote.region));
+                        disagreements.entry(pair).or_insert(*finding);
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                     }
                     result => _ = self.record_result(remote.region, result),
                 }
@@ -292,8 +375,17 @@ impl<'a> Round<'a> {
         while self.next.checkpoints.tree.size() < signed_tree.size {
             let heads = self.append_checkpoint_page(source, head_faults).await?;
             for (region, heads) in self.cluster.genesis.region_ids().zip(heads) {
+<<<<<<< HEAD
                 if !heads.is_empty() && !self.has_proven_fault(region) {
                     let observation = observations.iter().find(|it| it.remote.region == region);
+||||||| 8c602e51
+                if !heads.is_empty() {
+                    let observation = observations.iter().find(|it| it.remote.region == region);
+=======
+                if !heads.is_empty() {
+                    let observation =
+                        observations.iter().find(|observation| observation.remote.region == region);
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                     self.pin_heads(region, observation, heads).await;
                 }
             }
@@ -314,7 +406,7 @@ impl<'a> Round<'a> {
             .await?;
         let reject_page = |cause: String| remote.reject_reply("a page of checkpoints", cause);
         let CheckpointPage(checkpoints) =
-            Format::decode(&page).map_err(|it| reject_page(it.to_string()))?;
+            Format::decode(&page).map_err(|error| reject_page(error.to_string()))?;
         if !(1..=signed_tree.size - chain.tree.size()).contains(&(checkpoints.len() as u64)) {
             return Err(reject_page(format!("it has {} checkpoints", checkpoints.len())));
         }
@@ -322,7 +414,15 @@ impl<'a> Round<'a> {
         for checkpoint in checkpoints {
             let new_heads = chain.append(&remote.genesis, remote.region, checkpoint, head_faults);
             for certified in new_heads.map_err(Failure::Finding)? {
-                heads[certified.head.region.index()].push(SignedCommitment::Head(certified));
+                let head = SignedCommitment::Head(certified);
+                if !self
+                    .next
+                    .incidents
+                    .iter()
+                    .any(|incident| incident.may_have_lost(&remote.genesis, &head))
+                {
+                    heads[head.get_region().index()].push(head);
+                }
             }
         }
         let prefixes =

@@ -2,6 +2,7 @@
 
 mod logger;
 
+<<<<<<< HEAD
 use std::convert::Infallible;
 use std::ffi::{CString, OsString};
 use std::io;
@@ -12,6 +13,15 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use jiff::Timestamp;
 use zledger_config::{ServerConfig, read_certificate_expiry};
+||||||| 8c602e51
+use anyhow::Context;
+use tracing_subscriber::EnvFilter;
+use zledger_config::ServerConfig;
+=======
+use anyhow::Context;
+use tracing_subscriber::EnvFilter;
+use zledger_config::{ServerConfig, check_authority_validity};
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use zledger_server::{DISK_FAILURE_EXIT_CODE, DiskFailure, DiskOrigin, Exit};
 
 use self::logger::{LogFormat, flush_log, install_logger, log_plain_line};
@@ -31,7 +41,7 @@ pub struct Arguments {
     /// is recorded in the chain. A false statement can lose acknowledged transfers
     #[arg(long, value_name = "REASON", conflicts_with = "format")]
     attest_disk: Option<String>,
-    /// Check the configuration, keys, certificate and file modes, and exit
+    /// Check the configuration, keys, certificates, file modes and archive, and exit
     #[arg(long, conflicts_with_all = ["format", "attest_disk"])]
     check: bool,
     /// Allow the replica to start again after its disk failed a write or a sync, and exit
@@ -60,9 +70,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     config.check_files(&arguments.config)?;
     if arguments.check {
+<<<<<<< HEAD
         check_authority_expiry(&config)?;
+||||||| 8c602e51
+=======
+        check_authority_validity(&config.ca_certificate)?;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         zledger_server::check_disk_failure(&config)?;
-        return zledger_server::load_identity(&config).map(drop);
+        zledger_server::load_identity(&config)?;
+        return zledger_server::check_archive(&config);
     }
     match arguments.format {
         Some(Purpose::New) => zledger_server::format_directory(&config, DiskOrigin::Existing),
@@ -91,9 +107,16 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 fn run_replica(config: &ServerConfig) -> anyhow::Result<()> {
     abort_on_panic();
     tracing::info!(config.region, config.replica, version = env!("CARGO_PKG_VERSION"), "starting");
+<<<<<<< HEAD
     // Replicas still accept each other, so refusing would turn a restart into an outage.
     if let Err(error) = check_authority_expiry(config) {
         tracing::error!("{error:#}");
+||||||| 8c602e51
+=======
+    // Replicas still accept each other, and replacing the authority needs them running.
+    if let Err(error) = check_authority_validity(&config.ca_certificate) {
+        tracing::error!("{error}");
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
     match zledger_server::run_replica(config)? {
         Exit::Signal => Ok(()),

@@ -22,9 +22,17 @@ use zledger_api::{LEADER_HEADER, Problem, ProblemCode};
 
 use crate::{
     Error,
+<<<<<<< HEAD
     connection::{TransportError, compute_slow_upload_duration},
     failure::{Failure, classify_response},
     region::{PriorityClass, Region},
+||||||| 8c602e51
+    connection::TransportError,
+    region::{PriorityClass, Region},
+=======
+    connection::TransportError,
+    region::{ConnectionClass, Region},
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 };
 
 const MIN_BACKOFF: Duration = Duration::from_millis(2);
@@ -39,10 +47,11 @@ pub(crate) struct Call {
     pub method: Method,
     pub path: uri::PathAndQuery,
     pub body: Bytes,
-    pub lane: PriorityClass,
+    pub connection_class: ConnectionClass,
     pub is_write: bool,
 }
 
+<<<<<<< HEAD
 /// When a call makes another attempt.
 #[derive(Clone, Copy)]
 pub(crate) struct RetryPolicy {
@@ -50,6 +59,51 @@ pub(crate) struct RetryPolicy {
     pub retries_enabled: bool,
     /// Returns whether the timeout starts again after the `Retry-After` of this problem.
     pub restarts_timeout: fn(&Problem) -> bool,
+||||||| 8c602e51
+/// Why an attempt did not succeed.
+enum Failure {
+    /// Every attempt would get this reply.
+    Refused(Box<Problem>),
+    /// The replica asked for a delay.
+    Throttled(Box<Problem>, Duration),
+    /// Another replica, or a later attempt, may succeed.
+    Transient { cause: String, may_have_applied: bool, has_reply: bool },
+}
+
+/// What a call has learned so far. It outlives an attempt that the timeout cancels.
+#[derive(Default)]
+struct Progress {
+    /// The index of the replica that the pending attempt addresses.
+    pending_index: Option<usize>,
+    /// Whether the pending attempt has been sent.
+    is_sent: bool,
+    /// Whether a finished attempt may have been applied.
+    may_have_applied: bool,
+    last_cause: Option<String>,
+=======
+/// Why an attempt did not succeed.
+enum Failure {
+    /// Every attempt would get this reply.
+    Refused(Box<Problem>),
+    /// The replica asked for a delay.
+    Throttled(Box<Problem>, Duration),
+    /// The replica is silent, and the region now prefers another, which leads.
+    Superseded,
+    /// Another replica, or a later attempt, may succeed.
+    Transient { cause: String, may_have_applied: bool, has_reply: bool },
+}
+
+/// What a call has learned so far. It outlives an attempt that the timeout cancels.
+#[derive(Default)]
+struct Progress {
+    /// The index of the replica that the pending attempt addresses.
+    pending_index: Option<usize>,
+    /// Whether the pending attempt has been sent.
+    is_sent: bool,
+    /// Whether a finished attempt may have been applied.
+    may_have_applied: bool,
+    last_cause: Option<String>,
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 impl Call {
@@ -70,6 +124,7 @@ impl Call {
                 let connection = get_connection(attempt);
                 connections.push(async move { (attempt, connection.get_sender().await) });
             }
+<<<<<<< HEAD
             tokio::select! {
                 biased;
                 Some((attempt, head)) = responses.next() => {
@@ -81,7 +136,63 @@ impl Call {
                     if let Some(body) = progress.finish_attempt(attempt, reply) {
                         return Some(body);
                     }
+||||||| 8c602e51
+            error => error,
+        })
+    }
+
+    async fn run_attempts(
+        &self,
+        region: &Region,
+        call_timeout: Duration,
+        retries_enabled: bool,
+        progress: &mut Progress,
+    ) -> Result<Bytes, Error> {
+        let mut start_time = Instant::now();
+        let mut lane = region.select_connection_class(self.lane);
+        let mut is_timeout_extended = false;
+        while let Some(remaining) = call_timeout.checked_sub(start_time.elapsed()) {
+            let (index, attempt_time) = (region.get_preferred_index(), Instant::now());
+            progress.pending_index = Some(index);
+            // One transmission over a slow link has its own timeouts, and does not count.
+            let is_exempt = lane == PriorityClass::SlowBatch && !is_timeout_extended;
+            let on_send = || progress.is_sent = true;
+            let result = if is_exempt {
+                let connection = region.replicas[index].get_connection(lane);
+                match timeout(remaining, connection.wait_until_open()).await {
+                    Ok(Ok(())) => self.run_attempt(region, index, lane, on_send).await,
+                    Ok(Err(error)) => Err(error.into()),
+                    Err(_) => break,
+=======
+            error => error,
+        })
+    }
+
+    async fn run_attempts(
+        &self,
+        region: &Region,
+        call_timeout: Duration,
+        retries_enabled: bool,
+        progress: &mut Progress,
+    ) -> Result<Bytes, Error> {
+        let mut start_time = Instant::now();
+        let mut connection_class = region.select_connection_class(self.connection_class);
+        let mut is_timeout_extended = false;
+        while let Some(remaining) = call_timeout.checked_sub(start_time.elapsed()) {
+            let (index, attempt_time) = (region.get_preferred_index(), Instant::now());
+            progress.pending_index = Some(index);
+            // One transmission over a slow link has its own timeouts, and does not count.
+            let is_exempt = connection_class == ConnectionClass::SlowBatch && !is_timeout_extended;
+            let on_send = || progress.is_sent = true;
+            let result = if is_exempt {
+                let connection = region.replicas[index].get_connection(connection_class);
+                match timeout(remaining, connection.wait_until_open()).await {
+                    Ok(Ok(())) => self.run_attempt(region, index, connection_class, on_send).await,
+                    Ok(Err(error)) => Err(error.into()),
+                    Err(_) => break,
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                 }
+<<<<<<< HEAD
                 Some((attempt, sender)) = connections.next() => match sender {
                     Ok(sender) => {
                         // Connections that open at the same time must not all carry the request.
@@ -100,10 +211,106 @@ impl Call {
                 Some(_) = OptionFuture::from(upload_end.as_mut()) => {
                     upload_end = None;
                     progress.record_upload_end();
+||||||| 8c602e51
+            } else {
+                match timeout(remaining, self.run_attempt(region, index, lane, on_send)).await {
+                    Ok(result) => result,
+                    Err(_) => break,
+=======
+            } else {
+                let leader_change =
+                    region.leader_probe.wait_for_other_leader(region, index, connection_class);
+                tokio::select! {
+                    biased;
+                    result = self.run_attempt(region, index, connection_class, on_send) => result,
+                    () = sleep(remaining) => break,
+                    () = leader_change, if retries_enabled => Err(Failure::Superseded),
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                 }
                 Some(()) = sleep_until_some(progress.get_deadline()) => return None,
                 Some(()) = sleep_until_some(progress.get_next_attempt_time()) => {}
             }
+<<<<<<< HEAD
+||||||| 8c602e51
+            (progress.pending_index, progress.is_sent) = (None, false);
+            let delay = match result {
+                Ok(body) => {
+                    if lane == PriorityClass::SlowBatch {
+                        region.report_slow_batch(attempt_time.elapsed());
+                    }
+                    return Ok(body);
+                }
+                Err(Failure::Refused(problem)) => return Err(Error::Refused(problem)),
+                Err(Failure::Throttled(problem, retry_after)) => {
+                    let delay = retry_after.mul_f64(rand::random_range(1.0..1.25));
+                    if !retries_enabled || start_time.elapsed() + delay >= call_timeout {
+                        return Err(Error::Refused(problem));
+                    }
+                    progress.last_cause = Some(problem.to_string());
+                    delay
+                }
+                Err(Failure::Transient { cause, may_have_applied, has_reply }) => {
+                    let has_timed_out =
+                        !has_reply && region.exceeds_liveness_timeout(attempt_time.elapsed());
+                    if has_timed_out && lane == PriorityClass::Batch {
+                        lane = PriorityClass::SlowBatch;
+                    }
+                    region.report_failure(index);
+                    progress.may_have_applied |= may_have_applied;
+                    let cause = format!("{}: {cause}", region.replicas[index].url);
+                    if !retries_enabled {
+                        return Err(Error::Unavailable(cause));
+                    }
+                    progress.last_cause = Some(cause);
+                    compute_backoff(start_time.elapsed())
+                }
+            };
+            sleep(delay.min(call_timeout.saturating_sub(start_time.elapsed()))).await;
+=======
+            progress.pending_index = None;
+            let was_sent = std::mem::take(&mut progress.is_sent);
+            let delay = match result {
+                Ok(body) => {
+                    region.leader_probe.record_success(attempt_time);
+                    if connection_class == ConnectionClass::SlowBatch {
+                        region.report_slow_batch(attempt_time.elapsed());
+                    }
+                    return Ok(body);
+                }
+                Err(Failure::Refused(problem)) => return Err(Error::Refused(problem)),
+                Err(Failure::Superseded) => {
+                    progress.may_have_applied |= was_sent;
+                    let url = &region.replicas[index].url;
+                    progress.last_cause =
+                        Some(format!("{url}: silent while another replica leads"));
+                    continue;
+                }
+                Err(Failure::Throttled(problem, retry_after)) => {
+                    let delay = retry_after.mul_f64(rand::random_range(1.0..1.25));
+                    if !retries_enabled || start_time.elapsed() + delay >= call_timeout {
+                        return Err(Error::Refused(problem));
+                    }
+                    progress.last_cause = Some(problem.to_string());
+                    delay
+                }
+                Err(Failure::Transient { cause, may_have_applied, has_reply }) => {
+                    let has_timed_out =
+                        !has_reply && region.exceeds_liveness_timeout(attempt_time.elapsed());
+                    if has_timed_out && connection_class == ConnectionClass::Batch {
+                        connection_class = ConnectionClass::SlowBatch;
+                    }
+                    region.report_failure(index);
+                    progress.may_have_applied |= may_have_applied;
+                    let cause = format!("{}: {cause}", region.replicas[index].url);
+                    if !retries_enabled {
+                        return Err(Error::Unavailable(cause));
+                    }
+                    progress.last_cause = Some(cause);
+                    compute_backoff(start_time.elapsed())
+                }
+            };
+            sleep(delay.min(call_timeout.saturating_sub(start_time.elapsed()))).await;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
         None
     }
@@ -111,13 +318,42 @@ impl Call {
     /// Also returns a channel that closes once the body is written to the socket.
     fn build_request(
         &self,
+<<<<<<< HEAD
         authority: &uri::Authority,
     ) -> (Request<Full<Bytes>>, oneshot::Receiver<()>) {
         struct BodyBuffer {
             bytes: Bytes,
             _sender: oneshot::Sender<()>,
+||||||| 8c602e51
+        region: &Region,
+        index: usize,
+        lane: PriorityClass,
+        on_send: impl FnOnce(),
+    ) -> Result<Bytes, Failure> {
+        let connection = region.replicas[index].get_connection(lane);
+        let request = self.build_request(&connection.dialer.authority);
+        let response = connection.send_request(request, on_send).await?;
+        if !response.status().is_server_error()
+            && let Some(leader_url) = response.headers().get(LEADER_HEADER)
+        {
+            region.report_leader(leader_url.as_bytes(), lane);
+=======
+        region: &Region,
+        index: usize,
+        connection_class: ConnectionClass,
+        on_send: impl FnOnce(),
+    ) -> Result<Bytes, Failure> {
+        let connection = region.replicas[index].get_connection(connection_class);
+        let request = self.build_request(&connection.dialer.authority);
+        let response = connection.send_request(request, on_send).await?;
+        if !response.status().is_server_error()
+            && let Some(leader_url) = response.headers().get(LEADER_HEADER)
+        {
+            region.report_leader(leader_url.as_bytes(), connection_class);
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
 
+<<<<<<< HEAD
         impl AsRef<[u8]> for BodyBuffer {
             fn as_ref(&self) -> &[u8] {
                 &self.bytes
@@ -126,6 +362,11 @@ impl Call {
 
         let (_sender, receiver) = oneshot::channel();
         let body = Bytes::from_owner(BodyBuffer { bytes: self.body.clone(), _sender });
+||||||| 8c602e51
+    fn build_request(&self, authority: &uri::Authority) -> Request<Full<Bytes>> {
+=======
+    pub fn build_request(&self, authority: &uri::Authority) -> Request<Full<Bytes>> {
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let mut parts = uri::Parts::default();
         parts.scheme = Some(uri::Scheme::HTTPS);
         parts.authority = Some(authority.clone());

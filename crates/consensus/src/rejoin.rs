@@ -1,13 +1,14 @@
-//! Decides a member's own [`Trust`].
+//! Decides a member's own [`RecoveryState`].
 //!
-//! At its start, a member inherits the trust in its [`Marker`] if its disk holds all that the
-//! marker records. Otherwise it is unproven until it durably holds a committed *rejoin entry* that
-//! names its incarnation. That entry is newer than anything the member has forgotten, and a quorum
-//! holds it. So the member again has every entry that a forgotten acknowledgement can commit, and
-//! a candidate that holds a forgotten vote fails that quorum's log comparison.
+//! At its start, a member inherits the recovery state in its [`Watermark`] if its disk holds all
+//! that the watermark records. Otherwise it is recovering until it durably holds a committed
+//! *rejoin entry* that names its incarnation. That entry is newer than anything the member has
+//! forgotten, and a quorum holds it. So the member again has every entry that a forgotten
+//! acknowledgement can commit, and a candidate that holds a forgotten vote fails that quorum's log
+//! comparison.
 //!
 //! A member that is behind does not advance its stored commit index until it has rejoined. So a
-//! replacement disk has rejoined exactly if that index is above 0, even once the marker is lost.
+//! replacement disk has rejoined exactly if that index is above 0, even once the watermark is lost.
 
 use std::{fmt, io};
 
@@ -29,7 +30,8 @@ const REJOIN_ENTRY_VERSION: u8 = 1;
 /// that directory can be detected.
 ///
 /// The caller stores it where it survives a process crash but never a reboot, and is never restored
-/// from a backup. It needs no sync. For a marker of an earlier group, see [`DiskOrigin::Reformatted`].
+/// from a backup. It needs no sync. For a watermark of an earlier group, see
+/// [`DiskOrigin::Reformatted`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Watermark {
     version: u8,
@@ -40,6 +42,7 @@ pub struct Watermark {
 }
 
 impl Watermark {
+<<<<<<< HEAD
     /// Returns whether a disk holds the vote and the entries that the marker records. `find_term`
     /// returns the term of its entry at an index above 0, if it has one.
     pub fn is_covered_by(
@@ -48,6 +51,15 @@ impl Watermark {
         find_term: impl FnOnce(u64) -> io::Result<Option<u64>>,
     ) -> io::Result<bool> {
         let HardState { term, vote, .. } = hard_state;
+||||||| 8c602e51
+    /// Returns whether the disk holds the vote and the entries that the marker records.
+    fn is_covered(&self, recovered: &Recovered, log: &impl LogSource) -> io::Result<bool> {
+        let HardState { term, vote, .. } = recovered.hard_state;
+=======
+    /// Returns whether the disk holds the vote and the entries that the watermark records.
+    fn is_covered(&self, recovered: &Recovered, log: &impl LogSource) -> io::Result<bool> {
+        let HardState { term, vote, .. } = recovered.hard_state;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let has_vote =
             term > self.term || (term == self.term && (self.vote.is_none() || vote == self.vote));
         let Position { index, term } = self.last;
@@ -55,7 +67,7 @@ impl Watermark {
     }
 }
 
-/// What an unproven member waits for.
+/// What a recovering member waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RejoinWait {
     /// There is no leader, and too many voters are behind for a quorum.
@@ -65,6 +77,7 @@ pub enum RejoinWait {
         /// How many more members must be attested.
         missing_count: u8,
     },
+<<<<<<< HEAD
     /// There is no proven quorum, so an election needs every voter.
     Voters {
         /// This member and those that it heard from recently.
@@ -83,6 +96,15 @@ pub enum RejoinWait {
         /// How many more proven members would make them all unnecessary.
         attestation_count: u8,
     },
+||||||| 8c602e51
+    /// The reachable members are a quorum but not a proven one, and wait a limited time for these
+    /// voters.
+    Voters(MemberMask),
+=======
+    /// The reachable members are a quorum but not a recovered one, and wait a limited time for
+    /// these voters.
+    Voters(MemberMask),
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     /// The reachable members are a quorum, and have yet to elect a leader.
     Election,
     /// The member's log ends before the recorded member set at this index, which a leader must have.
@@ -113,7 +135,17 @@ impl fmt::Display for RejoinWait {
         match *self {
             Self::Members { reachable, missing_count } => write!(
                 formatter,
+<<<<<<< HEAD
                 "waiting for {missing_count} more member(s) to be attested; reachable: {reachable}"
+||||||| 8c602e51
+                "waiting for {missing_count} more member(s) to start or be attested; reachable: \
+                 {} recovered, {} unverified, {} behind",
+                reachable.recovered_count, reachable.unverified_count, reachable.data_lost_count
+=======
+                "waiting for {missing_count} more member(s) to start or be attested; reachable: \
+                 {} proven, {} unverified, {} behind",
+                reachable.recovered_count, reachable.unverified_count, reachable.data_lost_count
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             ),
             Self::Voters { reachable, unreachable, attestation_count } => write!(
                 formatter,
@@ -313,7 +345,7 @@ impl Rejoin {
         self.entry_index.is_some_and(|index| index <= commit_index)
     }
 
-    /// Returns the marker of the given durable state, if it differs from the previous one.
+    /// Returns the watermark of the given durable state, if it differs from the previous one.
     pub fn update_watermark(&mut self, hard_state: HardState, last: Position) -> Option<Watermark> {
         let HardState { term, vote, .. } = hard_state;
         // The origin says as much, and this marker would outlast it in a new group.

@@ -1,7 +1,7 @@
 // Renders the result of a transfer lookup.
 
 import { createBadge, createElement, createFieldList, createNotice, createTable } from "./dom.js";
-import { formatAmount, formatCount, MISSING } from "./format.js";
+import { formatAmount, formatCount, formatDateTime, MISSING } from "./format.js";
 
 /** @import { LookupResult, Transfer, Verdict, Verified } from "./types.js" */
 
@@ -63,6 +63,7 @@ function createTransferFields(transfer) {
   const reason = transfer.reason ? ` (${transfer.reason})` : "";
   return createFieldList("fields", {
     Id: createElement("code", "", transfer.id),
+    Time: transfer.time ? formatDateTime(transfer.time) : MISSING,
     Status: createBadge(STATUS_TONES[transfer.status], transfer.status + reason),
     Amount: `${formatAmount(transfer.amount)} ${transfer.currency}`,
     "Debit account": createElement("code", "", transfer.debit_account),
@@ -93,9 +94,15 @@ function createVerdict(transfer, proof) {
  * @param {Verified} proof
  */
 function createVerifiedProof(transfer, { proven, root_sources, document }) {
+<<<<<<< HEAD
   const isCovered = proven.status === transfer.status || proven.status !== "held";
   const reporter = transfer.position.region;
+||||||| 8c602e51
+=======
+  const status = proven.may_be_cancelled ? "held, cancelled or expired" : proven.status;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
   const sentences = [
+<<<<<<< HEAD
     `The transfer is ${proven.status} at checkpoint ${proven.checkpoint}.`,
     ...(proven.status === transfer.status
       ? []
@@ -105,6 +112,13 @@ function createVerifiedProof(transfer, { proven, root_sources, document }) {
             : `${reporter} now reports it as ${transfer.status}, which this proof does not cover.`,
         ]),
     `The checkpoint's root was read from ${root_sources.join(", ")}.`,
+||||||| 8c602e51
+    `The transfer is ${proven.status} at checkpoint ${proven.checkpoint}.`,
+    `Its root was read from ${root_sources.join(", ")}.`,
+=======
+    `The transfer is ${status} at checkpoint ${proven.checkpoint}.`,
+    `Its root was read from ${root_sources.join(", ")}.`,
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     ...proven.unavailable_regions.map((name) => `The decision in ${name} could not be fetched.`),
   ];
   const rows = proven.steps.map((step) => [

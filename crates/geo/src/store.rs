@@ -10,13 +10,17 @@ use zledger_types::{
 
 /// This region's derived files. They cover every view and head that the gateway has received, and
 /// the gateway asks for nothing beyond those.
+///
+/// A channel batch or a proof that is not in memory may give [`io::ErrorKind::WouldBlock`]. The
+/// store then loads it, and the gateway asks again at a later poll.
 pub trait GatewayStore: Clone {
-    /// Returns the encoding of parcel `index` of the `stream` to `peer`. The parcel's leaf is the
-    /// leaf hash of these bytes. A hold parcel that was resolved and discarded must give
+    /// Returns the encoding of channel batch `index` of the `stream` to `peer`. The channel batch's
+    /// leaf is the leaf hash of these bytes. A hold batch that was resolved and discarded must give
     /// [`io::ErrorKind::NotFound`], which is not fatal.
     fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes>;
 
-    /// Returns the range proof of the non-empty `range` in the stream's tree of `size` parcels.
+    /// Returns the range proof of the non-empty `range` in the stream's tree of `size` channel
+    /// batches.
     fn prove_channel_batches(
         &self,
         peer: RegionId,
@@ -32,6 +36,7 @@ pub trait GatewayStore: Clone {
     /// Returns checkpoint `number`, counted from 1.
     fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint>;
 
+<<<<<<< HEAD
     /// Proves the decision on the transfer `key` of `source`, against the header tree of `height`.
     /// The proof continues with the adjacent decisions while they are on `next_keys` of that source,
     /// up to the size of a parcel, so a removed replica learns of no transfer that it cannot name.
@@ -44,4 +49,20 @@ pub trait GatewayStore: Clone {
         next_keys: &[RequestKey],
         height: u64,
     ) -> io::Result<Option<EventRangeProof>>;
+||||||| 8c602e51
+=======
+    /// Returns whether a read of checkpoint `number` would not wait for a disk. If not, the store
+    /// loads it.
+    fn prepare_checkpoint(&self, _number: u64) -> bool {
+        true
+    }
+}
+
+/// Returns `None` while the store loads what the read of `result` needs.
+pub(crate) fn get_if_loaded<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(None),
+        result => result.map(Some),
+    }
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }

@@ -1,7 +1,8 @@
 //! What each role may do.
 
 use zledger_api::{self as api, Problem, ProblemCode};
-use zledger_types::{AccountId, BankId, Principal, Status, TransferRecord};
+use zledger_types::service::{AuditKind, Status, TransferRecord};
+use zledger_types::{AccountId, BankId, Principal};
 
 use crate::error::{Error, Result};
 
@@ -15,7 +16,12 @@ pub(crate) enum Operation {
     ChangeSupply,
     ReadTransfer,
     ReadActivity,
+<<<<<<< HEAD
     ReadHeads,
+||||||| 8c602e51
+=======
+    ReadSupply,
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     ExportBlocks,
     Administer,
     AddBank,
@@ -56,6 +62,7 @@ pub(crate) fn check_role(principal: Principal, operation: Operation) -> Result<(
         Operation::ChangeSupply => {
             (principal == Treasury, "only the treasury may issue or redeem money")
         }
+<<<<<<< HEAD
         Operation::ReadHeads => (
             !is_bank,
             "a bank may not read a signed head, whose sums include other banks' transfers",
@@ -65,6 +72,23 @@ pub(crate) fn check_role(principal: Principal, operation: Operation) -> Result<(
             principal != Treasury,
             "only a bank, the operator or the auditor may read a feed or a statement",
         ),
+||||||| 8c602e51
+        Operation::ExportBlocks => (principal == Auditor, "only the auditor may export blocks"),
+        Operation::ReadActivity => (
+            principal != Treasury,
+            "only a bank, the operator or the auditor may read a feed or a statement",
+        ),
+=======
+        Operation::ReadSupply => {
+            (!is_bank, "a bank reads issuances only in its feed and statements")
+        }
+        Operation::ExportBlocks => {
+            (principal == Auditor, "only the auditor may export blocks or a state")
+        }
+        Operation::ReadActivity => {
+            (principal != Treasury, "only a bank, the operator or the auditor may read a feed")
+        }
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         Operation::Administer => (principal == Operator, "only the operator may administer"),
         Operation::AddBank => (
             matches!(principal, Operator | Treasury),
@@ -99,6 +123,15 @@ pub(crate) fn can_read_transfer(principal: Principal, record: &TransferRecord) -
     let is_rejected = matches!(record.status, Status::Rejected(_));
     can_access_account(principal, record.transfer.debit_account)
         || (!is_rejected && can_access_account(principal, record.transfer.credit_account))
+}
+
+/// A bank is further limited to its own accounts. A bulk issuance names those of other banks.
+pub(crate) fn can_read_audit_kind(principal: Principal, kind: AuditKind) -> bool {
+    match principal {
+        Principal::Bank(_) => kind == AuditKind::AccountStatus,
+        Principal::Treasury => matches!(kind, AuditKind::Supply | AuditKind::Directory),
+        Principal::Operator | Principal::Auditor => true,
+    }
 }
 
 /// Returns the sender of a transfer that is read without a `bank` parameter.

@@ -1,34 +1,52 @@
-//! Reads that another replica must answer: a mirror holder, or the leader of another region.
+//! Reads that another replica must answer: a mirror replica, or the leader of another region.
 //!
-//! The same actor does the work that takes milliseconds, which is proving and loading old blocks.
-//! It does one job at a time, fairly among banks, and handles all other inputs between jobs.
+//! An answer that takes milliseconds, or waits for the disk, is made in the [read
+//! queues](crate::read_queue), so that it delays no other call.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures_channel::oneshot;
 use serde::{Deserialize, Serialize};
-use zledger_storage::LogRepair;
+use zledger_storage::{LogRepair, run_without_waiting};
 use zledger_types::encoding::Format;
+use zledger_types::service::RemoteAccount;
 use zledger_types::{
+<<<<<<< HEAD
     AccountId, BankId, CertifiedHead, EventProof, PriorityClass, ProtocolVersion, RegionId,
     RemoteAccount, RequestKey, TransferId,
+||||||| 8c602e51
+    AccountId, BankId, CertifiedHead, EventProof, PriorityClass, ProtocolVersion, RegionId,
+    RemoteAccount, RequestKey,
+=======
+    AccountId, CertifiedHead, EventProof, PriorityClass, ProtocolVersion, RegionId, RequestKey,
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 };
 
 use crate::consensus_actor::EXPIRY_INTERVAL_US;
 use crate::context::Context;
-use crate::fair_queue::FairQueue;
 use crate::gateway_actor::RoutedMessage;
 use crate::history::{HistoryReader, Side};
 use crate::peer_versions::MemberVersions;
+use crate::read_queue::{ReadClass, Requester};
 use crate::repair::{RepairActor, RepairMessage};
+<<<<<<< HEAD
 use crate::{Actor, ConsensusInput, GatewayInput, PeerMessage, Ports};
 
 /// The capacity of the job queue, of which one bank in one region gets at most half.
 const MAX_JOB_COUNT: usize = 1024;
 /// How often the read barriers of waiting calls are checked.
 const BARRIER_POLL_INTERVAL_US: u64 = 2_000;
+||||||| 8c602e51
+use crate::{Actor, GatewayInput, PeerMessage, Ports};
+
+/// The capacity of the job queue, of which one bank in one region gets at most half.
+const MAX_JOB_COUNT: usize = 1024;
+=======
+use crate::{Actor, GatewayInput, PeerMessage, Ports, ReadJob};
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 /// A replica, or a region's leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,9 +77,18 @@ pub enum Call {
     },
     /// Reads the protocol versions that the members of the callee's region support.
     ReadMemberVersions,
+<<<<<<< HEAD
     /// Selects, linearizably, the ids under which the bank has sent a transfer from the callee's
     /// region.
     FindUsedIds(BankId, Vec<TransferId>),
+||||||| 8c602e51
+=======
+    /// Makes the callee publish every head for a while, even if the ledger is idle. Its result is
+    /// always [`CallResult::Unavailable`].
+    RequestHeads,
+    /// Like `ReadCertifiedHead`, with the heads that it depends on.
+    ReadCertifiedCut,
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// The answer to a [`Call`].
@@ -77,8 +104,14 @@ pub enum CallResult {
     Steps(Vec<EventProof>),
     /// See [`Call::ReadMemberVersions`].
     MemberVersions(MemberVersions),
+<<<<<<< HEAD
     /// See [`Call::FindUsedIds`].
     UsedIds(Vec<TransferId>),
+||||||| 8c602e51
+=======
+    /// See [`Call::ReadCertifiedCut`].
+    CertifiedCut(zledger_types::Cut),
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 impl Call {
@@ -89,11 +122,15 @@ impl Call {
                 .mirror
                 .read(id, checkpoint)?
                 .map_or(CallResult::Unavailable, CallResult::Account),
-            Self::ReadCertifiedHead => (context.certified_head.lock().clone())
+            Self::ReadCertifiedCut => (context.gateway.get().certified_cut.as_deref().cloned())
+                .map_or(CallResult::Unavailable, CallResult::CertifiedCut),
+            Self::ReadCertifiedHead => (context.gateway.get().certified_cut.as_ref())
+                .and_then(|cut| cut.0[context.region().index()].clone())
                 .map_or(CallResult::Unavailable, CallResult::CertifiedHead),
             Self::ReadMemberVersions => CallResult::MemberVersions(
                 context.peer_versions.list_members(context.get_membership().get_current()),
             ),
+<<<<<<< HEAD
             Self::FindUsedIds(bank, ref ids) => {
                 let keys: Vec<_> = ids.iter().map(|&id| RequestKey { bank, id }).collect();
                 let (mut reader, mut used_ids) = (HistoryReader::new(&context.history), Vec::new());
@@ -105,6 +142,12 @@ impl Call {
                     used_ids.extend(event.get_transfer().map(|transfer| transfer.id));
                 })?;
                 CallResult::UsedIds(used_ids)
+||||||| 8c602e51
+=======
+            Self::RequestHeads => {
+                context.activity_count.fetch_add(1, Ordering::Relaxed);
+                CallResult::Unavailable
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             }
             Self::ProveSteps { side, source, key, height } => {
                 let mut reader = HistoryReader::new(&context.history);
@@ -135,28 +178,46 @@ pub struct CallMessage {
 }
 
 impl CallMessage {
+    /// Returns whether the message shows a payment to whoever reads it.
+    pub(crate) fn contains_transfer(&self) -> bool {
+        matches!(self.body, Body::Result(CallResult::Steps(_)))
+    }
+
     pub(crate) fn get_version(&self) -> ProtocolVersion {
         match &self.body {
             Body::Call(
                 Call::ReadMirror(..) | Call::ReadCertifiedHead | Call::ProveSteps { .. },
             )
-            | Body::Result(
-                CallResult::Unavailable | CallResult::Account(_) | CallResult::CertifiedHead(_),
-            ) => ProtocolVersion::V1,
+            | Body::Result(CallResult::Unavailable | CallResult::Account(_)) => ProtocolVersion::V1,
+            Body::Result(CallResult::CertifiedHead(certified)) => {
+                CertifiedHead::find_version([certified])
+            }
+            Body::Call(Call::ReadCertifiedCut) | Body::Result(CallResult::CertifiedCut(_)) => {
+                ProtocolVersion::V2
+            }
             Body::Result(CallResult::Steps(steps)) => {
                 ProtocolVersion::find_highest(steps.iter().map(|step| step.event.get_version()))
             }
+<<<<<<< HEAD
             Body::Call(Call::ReadMemberVersions) | Body::Result(CallResult::MemberVersions(_)) => {
                 ProtocolVersion::V2
             }
             Body::Call(Call::FindUsedIds(..)) | Body::Result(CallResult::UsedIds(_)) => {
                 ProtocolVersion::V3
             }
+||||||| 8c602e51
+            Body::Call(Call::ReadMemberVersions) | Body::Result(CallResult::MemberVersions(_)) => {
+                ProtocolVersion::V2
+            }
+=======
+            Body::Call(Call::ReadMemberVersions | Call::RequestHeads)
+            | Body::Result(CallResult::MemberVersions(_)) => ProtocolVersion::V2,
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
     }
 }
 
-/// An input of [`CallHost`].
+/// An input of [`CallActor`].
 pub enum CallInput {
     /// Starts a call. The reply is dropped after `timeout_us`.
     Start {
@@ -171,8 +232,9 @@ pub enum CallInput {
     },
     /// A message to answer, complete or pass on.
     Message(Box<CallMessage>),
-    /// A message about a damaged log, from the replica with the index.
+    /// A message about a corrupted log, from the replica with the index.
     Repair(u8, RepairMessage),
+<<<<<<< HEAD
     /// Runs slow work for the bank, or drops it if the bank has too much waiting.
     Run(BankId, Box<dyn FnOnce() + Send>),
     /// Asks for a reply, which shows that the actor is not blocked.
@@ -182,6 +244,18 @@ pub enum CallInput {
 enum Job {
     Answer { caller: Address, id: u64, call: Call },
     Run(Box<dyn FnOnce() + Send>),
+||||||| 8c602e51
+    /// Runs slow work for the bank, or drops it if the bank has too much waiting.
+    Run(BankId, Box<dyn FnOnce() + Send>),
+}
+
+enum Job {
+    Answer { caller: Address, id: u64, call: Call },
+    Run(Box<dyn FnOnce() + Send>),
+=======
+    /// Runs a job of [`Ports::spawn_read`] for a driver that has no threads.
+    Run(ReadJob),
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// A call that is answered once the history includes every block that was committed before it.
@@ -206,10 +280,16 @@ pub struct CallActor {
     /// Starts at a random value, so that no result for an earlier process matches a call.
     next_id: u64,
     next_expiry_us: u64,
+<<<<<<< HEAD
     /// By the requesting region and the bank.
     jobs: FairQueue<(RegionId, BankId), Job>,
     /// At most [`MAX_JOB_COUNT`].
     waiting_calls: Vec<WaitingCall>,
+||||||| 8c602e51
+    /// By the requesting region and the bank.
+    jobs: FairQueue<(RegionId, BankId), Job>,
+=======
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     repair: RepairActor,
 }
 
@@ -220,8 +300,13 @@ impl CallActor {
             pending: BTreeMap::new(),
             next_id: seed >> 1,
             next_expiry_us: 0,
+<<<<<<< HEAD
             jobs: FairQueue::new(MAX_JOB_COUNT),
             waiting_calls: Vec::new(),
+||||||| 8c602e51
+            jobs: FairQueue::new(MAX_JOB_COUNT),
+=======
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             repair: RepairActor::new(repair),
         }
     }
@@ -252,12 +337,28 @@ impl CallActor {
     }
 
     fn respond_to_call(&mut self, caller: Address, id: u64, call: Call, ports: &impl Ports) {
-        let result = call.response(&self.context).unwrap_or_else(|error| {
-            tracing::error!(%error, ?call, "cannot answer a call");
-            self.context.health.record_read_error(&error);
-            CallResult::Unavailable
-        });
-        self.send_result(caller, id, result, ports);
+        let queue = match call {
+            Call::ProveSteps { key, .. } => {
+                (ReadClass::Processor, Requester::Bank(caller.region, key.bank))
+            }
+            _ => match run_without_waiting(|| call.response(&self.context)) {
+                Ok(result) => return self.send_result(caller, id, result, ports),
+                Err(_) => (ReadClass::Device, Requester::Mirror),
+            },
+        };
+        let (context, from) = (self.context.clone(), self.get_own_address());
+        let job = move || {
+            let result = call.response(&context).unwrap_or_else(|error| {
+                tracing::error!(%error, ?call, "cannot answer a call");
+                context.health.record_read_error(&error);
+                CallResult::Unavailable
+            });
+            let message = CallMessage { from, to: caller, id, body: Body::Result(result) };
+            Some(CallInput::Message(Box::new(message)).into())
+        };
+        if !self.context.reads.try_start(queue, ports, job) {
+            self.send_result(caller, id, CallResult::Unavailable, ports);
+        }
     }
 
     fn queue_call(
@@ -297,6 +398,7 @@ impl CallActor {
         ports: &impl Ports,
     ) {
         match body {
+<<<<<<< HEAD
             Body::Call(call @ Call::ProveSteps { key: RequestKey { bank, .. }, .. }) => {
                 self.queue_call(from, id, call, bank, ports);
             }
@@ -312,6 +414,15 @@ impl CallActor {
                 });
                 self.waiting_calls.push(WaitingCall { caller: from, id, call, bank, barrier });
             }
+||||||| 8c602e51
+            Body::Call(call @ Call::ProveSteps { key, .. }) => {
+                let job = Job::Answer { caller: from, id, call };
+                if self.jobs.push((from.region, key.bank), job, 1).is_err() {
+                    self.send_result(from, id, CallResult::Unavailable, ports);
+                }
+            }
+=======
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             Body::Call(call) => self.respond_to_call(from, id, call, ports),
             Body::Result(result) => {
                 let is_callee = |_: &u64, call: &mut PendingCall| call.callee == from.region;
@@ -329,8 +440,8 @@ impl Actor for CallActor {
     fn handle(&mut self, input: CallInput, ports: &impl Ports) -> io::Result<()> {
         let message = match input {
             CallInput::Message(message) => message,
-            CallInput::Run(bank, work) => {
-                _ = self.jobs.push((self.context.region(), bank), Job::Run(work), 1);
+            CallInput::Run(job) => {
+                job().into_iter().for_each(|effect| ports.send(effect));
                 return Ok(());
             }
             CallInput::Ping(reply) => {
@@ -357,22 +468,41 @@ impl Actor for CallActor {
     }
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
+<<<<<<< HEAD
         self.poll_waiting_calls(ports);
         match self.jobs.pop() {
             Some(Job::Answer { caller, id, call }) => self.respond_to_call(caller, id, call, ports),
             Some(Job::Run(work)) => work(),
             None => {}
         }
+||||||| 8c602e51
+        match self.jobs.pop() {
+            Some(Job::Answer { caller, id, call }) => self.respond_to_call(caller, id, call, ports),
+            Some(Job::Run(work)) => work(),
+            None => {}
+        }
+=======
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let now_us = ports.now().monotonic_us;
         if now_us >= self.next_expiry_us {
             self.next_expiry_us = now_us + EXPIRY_INTERVAL_US;
             self.pending.retain(|_, call| call.deadline_us > now_us);
         }
         let expiry_us = (!self.pending.is_empty()).then_some(self.next_expiry_us);
+<<<<<<< HEAD
         let barrier_us =
             (!self.waiting_calls.is_empty()).then_some(now_us + BARRIER_POLL_INTERVAL_US);
         let repair_us = self.repair.poll(&self.context, ports)?;
         let wake_time_us = [repair_us, expiry_us, barrier_us].into_iter().flatten().min();
         Ok(if self.jobs.is_empty() { wake_time_us } else { Some(now_us) })
+||||||| 8c602e51
+        let wake_time_us =
+            self.repair.poll(&self.context, ports)?.into_iter().chain(expiry_us).min();
+        Ok(if self.jobs.is_empty() { wake_time_us } else { Some(now_us) })
+=======
+        let wake_time_us =
+            self.repair.poll(&self.context, ports)?.into_iter().chain(expiry_us).min();
+        Ok(wake_time_us)
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 }

@@ -6,39 +6,57 @@
 //! actor a thread; a simulator can run them all on one.
 //!
 //! ```text
-//! Service -> Node -> LogHost                  ordering and durability
+//! Service -> ConsensusActor -> LogActor       ordering and durability
 //!             |
 //!          Executor -> History -> Service     execution, then the answer
 //!             |
-//!          GatewayHost, MirrorHost            other regions
+//!          GatewayActor, MirrorActor            other regions
 //!          Maintenance                        snapshots, indexes and the scrub
 //! ```
 
 mod account_check;
 mod activity;
 mod actor;
+mod archive;
 mod calls;
 mod certifier;
 mod cluster_id;
 mod commit_record;
 mod consensus_actor;
 mod context;
+mod dispatch;
 mod executor;
 mod fair_queue;
 mod gateway_actor;
 mod health;
 mod hint_file;
 mod history;
+<<<<<<< HEAD
 mod host_record;
+||||||| 8c602e51
+=======
+mod history_loader;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 mod identity;
+mod installation;
 mod keys;
 mod limiter;
-mod log_host;
+mod log_actor;
+mod log_loader;
 mod maintenance;
 mod message;
 mod mirror_actor;
+mod peer_copy;
 mod peer_versions;
+<<<<<<< HEAD
 mod read_wait;
+||||||| 8c602e51
+=======
+mod published;
+mod range_repair;
+mod read_queue;
+pub mod readmission;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 mod recovery;
 mod rejoin_record;
 mod repair;
@@ -50,12 +68,27 @@ mod settings;
 mod shedding;
 mod snapshot_schedule;
 mod snapshots;
+<<<<<<< HEAD
 mod sync_monitor;
+||||||| 8c602e51
+=======
+mod state_root;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 pub use actor::{Actor, Effect, Ports, WanCommand};
+<<<<<<< HEAD
 pub use calls::{Address, Call, CallActor, CallInput, CallResult};
 pub use commit_record::find_recorded_log_end;
 pub use consensus_actor::{ConsensusActor, ConsensusInput, Leadership, Reachability};
+||||||| 8c602e51
+pub use calls::{CallActor, CallInput};
+pub use consensus_actor::{ConsensusActor, ConsensusInput};
+=======
+pub use archive::{ArchiveDestination, ArchiveSettings, ArchiveStore, MemoryArchive};
+pub use calls::{CallActor, CallInput};
+pub use consensus_actor::{ConsensusActor, ConsensusInput, Deferral, Delivery};
+pub use dispatch::ActorKind;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 pub use executor::{Executor, ExecutorInput};
 pub use gateway_actor::{GatewayActor, GatewayInput, WanInput};
 pub use health::{Health, Recovery};
@@ -63,10 +96,11 @@ pub use history::decode_block;
 pub use host_record::{KeyDirectory, remove_host_record};
 pub use identity::{format_directory, has_rejoined};
 pub use keys::KeyStore;
-pub use log_host::{LogActor, Preallocation};
-pub use maintenance::Maintenance;
+pub use log_actor::{LogActor, Preallocation};
+pub use maintenance::{Maintenance, MaintenanceInput};
 pub use message::PeerMessage;
 pub use mirror_actor::{MirrorActor, MirrorInput};
+pub use read_queue::{ReadClass, ReadJob};
 pub use replica::{Replica, ReplicaConfig};
 pub use restore::{
     LogPage, RestoreScope, create_restore_entry, is_restore_entry, is_restored_between,
@@ -76,4 +110,5 @@ pub use service::Service;
 pub use settings::Settings;
 pub use shedding::SheddingClass;
 pub use snapshots::SnapshotJob;
+pub use state_root::{SnapshotMessage, StateRootInput};
 pub use zledger_consensus::{DiskOrigin, WriteBatch};

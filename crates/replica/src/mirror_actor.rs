@@ -7,7 +7,14 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use futures_channel::oneshot;
 use zledger_mirror::{AccountScan, Mirror, MirrorOutput};
+<<<<<<< HEAD
 use zledger_types::{AccountChanges, Command, Hash, RegionId, RegionView};
+||||||| 8c602e51
+use zledger_types::{AccountChanges, Command, RegionId, RegionView};
+=======
+use zledger_types::view::RegionView;
+use zledger_types::{AccountChanges, RegionId};
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use crate::consensus_actor::Leadership;
 use crate::context::Context;
@@ -15,7 +22,7 @@ use crate::gateway_actor::RoutedMessage;
 use crate::settings::TICK_US;
 use crate::{Actor, ConsensusInput, ExecutorInput, GatewayInput, PeerMessage, Ports};
 
-/// An input of [`MirrorHost`].
+/// An input of [`MirrorActor`].
 pub enum MirrorInput {
     /// The term or the leader changed.
     Leader {
@@ -26,8 +33,16 @@ pub enum MirrorInput {
         /// Present if this replica accepts proposals.
         leadership: Option<Leadership>,
     },
+<<<<<<< HEAD
     /// A sealed block was executed, after which the block tree has this root.
     SigningPoint(Arc<AccountChanges>, Hash, Arc<RegionView>),
+||||||| 8c602e51
+    /// A sealed block was executed.
+    SigningPoint(Arc<AccountChanges>, Arc<RegionView>),
+=======
+    /// A signing point was executed.
+    SigningPoint(Arc<AccountChanges>, Arc<RegionView>),
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     /// The answer to [`ExecutorInput::RequestScan`].
     Scan(AccountScan),
     /// A message from the replica with the index.
@@ -85,12 +100,16 @@ impl Actor for MirrorActor {
                 MirrorOutput::SendToReplica(replica, payload) => {
                     ports.send((replica, PeerMessage::Mirror(payload)));
                 }
-                MirrorOutput::SendToRegion(region, lane, payload) => {
-                    ports.send(GatewayInput::Route(region, lane, RoutedMessage::Mirror(payload)));
+                MirrorOutput::SendToRegion(region, priority_class, payload) => {
+                    ports.send(GatewayInput::Route(
+                        region,
+                        priority_class,
+                        RoutedMessage::Mirror(payload),
+                    ));
                 }
                 MirrorOutput::Propose(control) => {
                     if let Some(leadership) = self.leadership {
-                        ports.send(ConsensusInput::Propose(leadership, Command::Control(control)));
+                        ports.send(ConsensusInput::Propose(leadership, control));
                     }
                 }
                 MirrorOutput::RequestScan { since_height } => {

@@ -41,6 +41,7 @@ impl PeerVersions {
         };
     }
 
+<<<<<<< HEAD
     pub fn get_version(&self, replica: u8) -> Option<ProtocolVersion> {
         self.versions.lock().get(&replica).copied()
     }
@@ -48,6 +49,11 @@ impl PeerVersions {
     /// Returns the connected replicas and this one.
     pub fn list_replicas(&self) -> Vec<u8> {
         self.versions.lock().keys().copied().collect()
+||||||| 8c602e51
+=======
+    pub fn is_connected(&self, replica: u8) -> bool {
+        self.0.lock().contains_key(&replica)
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     pub fn list_members(&self, set: &MemberSet) -> MemberVersions {

@@ -1,7 +1,10 @@
-//! Opens the stored data, and decides what to do if some of it is damaged.
+//! Opens the stored data, and decides what to do if some of it is corrupted.
 //!
-//! After any damage, the whole log is scanned. If the log is damaged, it is repaired from the other
-//! replicas. Otherwise the damage is in derived data, which is discarded and rebuilt by execution.
+//! A corrupted range of a derived file is copied from the other replicas, if they have it.
+//!
+//! After any other corruption, the whole log is scanned. If the log is corrupted, it is repaired
+//! from the other replicas. Otherwise the corruption is in derived data, which is discarded and
+//! rebuilt by execution.
 
 use std::io;
 use std::sync::Arc;
@@ -16,16 +19,36 @@ use zledger_storage::{
     is_snapshot_name, is_unfinished_snapshot_name,
 };
 use zledger_types::encoding::Format;
+<<<<<<< HEAD
 use zledger_types::{AdminAction, Outcome, Quarantine, QuarantineKind, Request};
+||||||| 8c602e51
+use zledger_types::{Quarantine, QuarantineKind};
+=======
+use zledger_types::{CertifiedStateRoot, Quarantine, QuarantineKind};
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
+<<<<<<< HEAD
 use crate::cluster_id::ClusterId;
 use crate::commit_record::load_commit_index;
+||||||| 8c602e51
+=======
+use crate::archive::Archive;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use crate::consensus_actor::StoredWatermark;
+<<<<<<< HEAD
 use crate::executor::may_follow_loss;
 use crate::history::{
     BlockRecord, ExecutedBlock, Files, INDEX_NAME, IndexRecovery, decode_block, is_derived_name,
 };
 use crate::rejoin_record::keep_earlier_retained_log;
+||||||| 8c602e51
+use crate::history::{DERIVED_PREFIX, Files, INDEX_NAME, SnapshotLayout};
+=======
+use crate::history::{DERIVED_PREFIX, Files, INDEX_NAME, SnapshotLayout};
+use crate::installation::{Installer, PROGRESS_NAME, Progress, WAIT_REASON};
+use crate::log_loader::LogLoader;
+use crate::range_repair::RangeRepair;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use crate::settings::TICK_US;
 use crate::snapshots::{LoadedSnapshot, load_latest_snapshot};
 use crate::{Health, ReplicaConfig};
@@ -34,7 +57,13 @@ use crate::{Health, ReplicaConfig};
 pub(crate) enum Suspension {
     Quarantine(Quarantine),
     Repair(Box<LogRepair>),
+<<<<<<< HEAD
     UnreadableIdentity,
+||||||| 8c602e51
+=======
+    Installation(Box<Installer>),
+    RangeRepair(Box<RangeRepair>),
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 impl Suspension {
@@ -42,7 +71,13 @@ impl Suspension {
     pub fn describe_wait(&self) -> String {
         match self {
             Self::Repair(_) => "the repair of its log".to_owned(),
+<<<<<<< HEAD
             Self::UnreadableIdentity => "a successful read of its identity".to_owned(),
+||||||| 8c602e51
+=======
+            Self::RangeRepair(repair) => repair.describe_wait(),
+            Self::Installation(_) => WAIT_REASON.to_owned(),
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             Self::Quarantine(Quarantine { kind: QuarantineKind::RewrittenBlock, cause }) => {
                 format!(
                     "an operator to move its data directory aside, as evidence, and run \
@@ -51,11 +86,13 @@ impl Suspension {
             }
             // The majority may be the side that is wrong, after more rollbacks than it tolerates.
             Self::Quarantine(Quarantine { kind: QuarantineKind::Divergence, cause }) => format!(
-                "an operator to find out which history is right (docs/storage.md, Quarantine). \
-                 Keep its data directory, because {cause}"
+                "an operator to find out which history is right \
+                 (docs/operators/disk-faults.md, Quarantine). Keep its data directory, because \
+                 {cause}"
             ),
         }
     }
+<<<<<<< HEAD
 
     /// Returns the index that a candidate must have reached to be elected without this replica.
     pub fn get_commit_index(&self) -> Option<u64> {
@@ -72,6 +109,16 @@ impl Suspension {
             Self::Quarantine(_) | Self::UnreadableIdentity => None,
         }
     }
+||||||| 8c602e51
+
+    pub fn into_repair(self) -> Option<Box<LogRepair>> {
+        match self {
+            Self::Repair(repair) => Some(repair),
+            Self::Quarantine(_) => None,
+        }
+    }
+=======
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// Everything that the actors start from.
@@ -82,9 +129,14 @@ pub(crate) struct StoredState {
     pub ledger: Ledger,
     /// The height of the base snapshot that `ledger` was loaded from, or 0.
     pub base_height: u64,
+    /// The last root that was recorded up to that snapshot.
+    pub state_root: Option<Arc<CertifiedStateRoot>>,
     pub files: Files,
+    pub archive: Arc<Archive>,
     pub index: Index,
-    pub consensus: Consensus<LogReader>,
+    pub consensus: Consensus<LogLoader>,
+    /// The source of `consensus`.
+    pub log_loader: LogLoader,
 }
 
 /// A suspended replica gets an empty state in memory. Its actors then report its status and reach
@@ -111,11 +163,22 @@ pub(crate) fn recover_state(
     if identity.needs_rebuild {
         remove_derived(&*config.disk, health)?;
     }
-    if !identity.is_corrupted {
+    if !identity.is_corrupted
+        && let Some(progress @ (Progress::Started | Progress::History(..))) =
+            Progress::load(&*config.disk)?
+    {
+        match Installer::open(config, health, progress) {
+            Err(error) if is_corruption(&error) => health.mark_corrupted(&error)?,
+            result => return suspend(Suspension::Installation(result?.into())),
+        }
+    } else if !identity.is_corrupted {
         match open_intact_state(config, health) {
-            Err(error) if is_damage(&error) => health.mark_corrupted(&error)?,
+            Err(error) if is_corruption(&error) => health.mark_corrupted(&error)?,
             result => return Ok((result?, None)),
         }
+    }
+    if let Some(repair) = RangeRepair::start(&config.disk, &health.get_identity()) {
+        return suspend(Suspension::RangeRepair(repair.into()));
     }
     let salvage = Salvage::scan(config.disk.clone())?;
     if salvage.is_corrupted() {
@@ -125,7 +188,7 @@ pub(crate) fn recover_state(
     remove_derived(&*config.disk, health)?;
     match open_intact_state(config, health) {
         // Rewriting the log also resolves a contradiction between intact sectors.
-        Err(error) if is_damage(&error) => suspend(begin_repair(config, salvage)?),
+        Err(error) if is_corruption(&error) => suspend(begin_repair(config, salvage)?),
         result => {
             let state = result?;
             health.update_identity(|identity| identity.is_corrupted = false)?;
@@ -134,6 +197,20 @@ pub(crate) fn recover_state(
     }
 }
 
+<<<<<<< HEAD
+||||||| 8c602e51
+fn is_damage(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
+}
+
+=======
+pub(crate) fn is_corruption(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
+}
+
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 fn begin_repair(config: &ReplicaConfig, salvage: Salvage) -> io::Result<Suspension> {
     let (last_index, has_lost_tail) = (salvage.get_last_index(), salvage.has_lost_tail());
     tracing::warn!(last_index, has_lost_tail, "repairing the log");
@@ -151,11 +228,19 @@ fn begin_repair(config: &ReplicaConfig, salvage: Salvage) -> io::Result<Suspensi
     Ok(Suspension::Repair(Box::new(repair)))
 }
 
-/// Also stores that the replica is behind, because a reboot erases the marker that shows it.
+/// Also stores that the replica is behind, because a reboot erases the watermark that shows it.
 fn open_intact_state(config: &ReplicaConfig, health: &Health) -> io::Result<StoredState> {
     health.update_identity(|identity| {
+<<<<<<< HEAD
         // Only the other voters can tell a new cluster from a member that was formatted by mistake.
         if std::mem::take(&mut identity.is_unused) {
+||||||| 8c602e51
+        // The marker is from before the format: of an earlier cluster, or of this one.
+        if std::mem::take(&mut identity.is_unused) && decode_marker(config).is_some() {
+=======
+        // The watermark is from before the format: of an earlier cluster, or of this one.
+        if std::mem::take(&mut identity.is_unused) && decode_watermark(config).is_some() {
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             identity.origin = DiskOrigin::Reformatted;
         }
     })?;
@@ -211,20 +296,52 @@ fn open_state(
     (writer, log): (LogWriter, LogReader),
     origin: DiskOrigin,
 ) -> io::Result<StoredState> {
+<<<<<<< HEAD
     let (LoadedSnapshot { ledger, base_height, .. }, files, index) =
         load_derived(config, &disk, &log, &health.get_identity().index_secret)?;
+||||||| 8c602e51
+    // An unfinished snapshot is useless, and may be what filled the disk.
+    remove_files(&*disk, is_unfinished_snapshot_name)?;
+    let (writer, log) = Log::open(disk.clone(), config.settings.log)?;
+    let (LoadedSnapshot { ledger, base_height, .. }, files, index) =
+        load_derived(config, &disk, &log)?;
+=======
+    // An unfinished snapshot is useless, and may be what filled the disk.
+    remove_files(&*disk, is_unfinished_snapshot_name)?;
+    let (writer, log) = Log::open(disk.clone(), config.settings.log)?;
+    let (LoadedSnapshot { ledger, base_height, layout }, files, index) =
+        load_derived(config, &disk, &log)?;
+    let (settings, region) = (config.settings.archive.clone(), config.signer.region);
+    let archive = Arc::new(Archive::new(settings, &config.genesis, region, files.clone()));
+    log.set_archive(archive.clone());
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let recovered = Recovered {
         hard_state: writer.get_hard_state(),
         last_index: log.get_last_index(),
         applied_index: ledger.height(),
     };
     tracing::info!(recovered.applied_index, recovered.last_index, ?origin, "loaded the state");
-    let consensus = Consensus::new(configure_consensus(config, origin), recovered, log.clone())?;
-    Ok(StoredState { disk, writer, log, ledger, base_height, files, index, consensus })
+    let log_loader = LogLoader::new(log.clone());
+    let mut consensus =
+        Consensus::new(configure_consensus(config, origin), recovered, log_loader.clone())?;
+    consensus.enable_silence_detection();
+    Ok(StoredState {
+        disk,
+        writer,
+        log,
+        ledger,
+        base_height,
+        state_root: layout.state_root,
+        files,
+        archive,
+        index,
+        consensus,
+        log_loader,
+    })
 }
 
-/// An unreadable marker proves nothing, which is the same as having none.
-fn decode_marker(config: &ReplicaConfig) -> Option<StoredWatermark> {
+/// An unreadable watermark proves nothing, which is the same as having none.
+fn decode_watermark(config: &ReplicaConfig) -> Option<StoredWatermark> {
     StoredWatermark::decode(config.watermark.as_deref()?).ok()
 }
 
@@ -241,7 +358,7 @@ fn configure_consensus(config: &ReplicaConfig, origin: DiskOrigin) -> zledger_co
         seed: config.incarnation,
         rejoin: Some(RejoinConfig {
             incarnation: config.incarnation,
-            watermark: decode_marker(config).map(|watermark| watermark.0),
+            watermark: decode_watermark(config).map(|watermark| watermark.0),
             tolerated_rollbacks: config.settings.tolerated_rollbacks,
             recorded_voters: config.recorded_set.as_ref().map(|set| RecordedVoters {
                 min_index: set.height,
@@ -360,9 +477,22 @@ fn is_last_header_from_log(ledger: &Ledger, files: &Files, log: &LogReader) -> i
 /// The flag makes a start after a crash remove the rest.
 fn remove_derived(disk: &dyn Disk, health: &Health) -> io::Result<()> {
     health.update_identity(|identity| identity.needs_rebuild = true)?;
+<<<<<<< HEAD
     remove_files(disk, |name| is_derived_name(name) || is_snapshot_name(name))?;
     disk.sync_directory()?;
+||||||| 8c602e51
+    remove_files(disk, |name| name.starts_with(DERIVED_PREFIX) || is_snapshot_name(name))?;
+    disk.sync_directory()?;
+=======
+    remove_files(disk, |name| name == PROGRESS_NAME)?;
+    remove_derived_files(disk)?;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     health.update_identity(|identity| identity.needs_rebuild = false)
+}
+
+pub(crate) fn remove_derived_files(disk: &dyn Disk) -> io::Result<()> {
+    remove_files(disk, |name| name.starts_with(DERIVED_PREFIX) || is_snapshot_name(name))?;
+    disk.sync_directory()
 }
 
 fn remove_files(disk: &dyn Disk, is_selected: impl Fn(&str) -> bool) -> io::Result<()> {

@@ -10,7 +10,8 @@ use zledger_consensus::{
 };
 use zledger_storage::{Disk, Log, LogOptions};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{Block, ProtocolVersion, RegionView, Request, Signer};
+use zledger_types::view::RegionView;
+use zledger_types::{Block, Command, Control, ProtocolVersion, RegionId, Request, Signer};
 
 use crate::consensus_actor::Leadership;
 use crate::identity::Identity;
@@ -39,9 +40,19 @@ pub enum RestoreScope {
 
 /// Returns the entry that follows `last`, the end of a backup, in the log of a restored region.
 /// `serial` must differ between two restores from one backup, and be the same on all hosts.
-pub fn create_restore_entry(last: &Entry, serial: u32, requests: Vec<Request>) -> Entry {
+///
+/// The lost blocks may have sent any hold, so none for `unconfirmed_peers` is cancelled until that
+/// region accepts a new head. They are all other regions, or none below protocol version 2.
+pub fn create_restore_entry(
+    last: &Entry,
+    serial: u32,
+    requests: Vec<Request>,
+    unconfirmed_peers: &[RegionId],
+) -> Entry {
     let term = (last.term / TERMS_PER_RESTORE + 1) * TERMS_PER_RESTORE + u64::from(serial);
-    let payload = Block { requests, ..Block::default() }.encode().into();
+    let create_command = |&peer| Command::Control(Control::SetHeadConfirmed(peer, false));
+    let commands = unconfirmed_peers.iter().map(create_command).collect();
+    let payload = Block { requests, commands, ..Block::default() }.encode().into();
     Entry { index: last.index + 1, term, payload, ..Entry::default() }
 }
 
@@ -59,6 +70,7 @@ pub(crate) fn find_restore_height(
     view: &RegionView,
 ) -> io::Result<u64> {
     let checkpoint = view.global.latest_checkpoint.as_ref();
+<<<<<<< HEAD
     let covered_height = checkpoint.map_or(0, |it| it.cut.get_height(view.membership.region));
     find_loss_height(log, covered_height, leadership.start_height)
 }
@@ -85,6 +97,22 @@ pub(crate) fn find_loss_height(
         if is_restored_between(log.get_term(last_height)?, log.get_term(first_height)?) {
             return Ok(first_height);
         }
+||||||| 8c602e51
+    let covered_height = checkpoint.map_or(0, |it| it.cut.get_height(view.membership.region));
+    // The leader's own entries may not be stored yet.
+    let last_height = view.height.min(log.get_last_index());
+    let mut heights = covered_height.min(last_height)..=last_height;
+    if log.get_term(*heights.start())? >= first_term {
+        return Ok(0);
+=======
+    let covered_height =
+        checkpoint.map_or(0, |checkpoint| checkpoint.cut.get_height(view.membership.region));
+    // The leader's own entries may not be stored yet.
+    let last_height = view.height.min(log.get_last_index());
+    let mut heights = covered_height.min(last_height)..=last_height;
+    if log.get_term(*heights.start())? >= first_term {
+        return Ok(0);
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
     Ok(0)
 }
@@ -137,7 +165,7 @@ pub fn restore_directory(
             entry.index <= commit_index && Configuration::from_entry(entry).is_some()
         };
         configuration_index =
-            entries.iter().rfind(is_configuration).map_or(configuration_index, |it| it.index);
+            entries.iter().rfind(is_configuration).map_or(configuration_index, |entry| entry.index);
         writer
             .append(&HardState { term, vote: None, commit_index, configuration_index }, &entries)?;
         writer.sync()?;

@@ -20,6 +20,8 @@ use zledger_wan::{PeerReplica, RegionDirectory, Wan};
 
 use crate::authenticator::Authenticator;
 use crate::ports::ServerPorts;
+use crate::resolver::Resolver;
+use crate::wan::UNRESOLVED_ADDRESS;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds how long a read delays the next poll.
@@ -33,10 +35,18 @@ pub(crate) type PeerAddresses = BTreeMap<u8, SocketAddr>;
 #[derive(Debug)]
 pub(crate) struct PeerDirectory {
     membership: Arc<Membership>,
+<<<<<<< HEAD
     /// The sets that are stored next to the keys. A replica that repairs its log has executed none.
     recorded_sets: Vec<MemberSet>,
     /// From the configuration file, by index.
     configured: Vec<SocketAddr>,
+||||||| 8c602e51
+    /// From the configuration file, by index.
+    configured: Vec<SocketAddr>,
+=======
+    /// From the configuration file, by index. `None` for a name that has not resolved.
+    configured: Vec<Option<SocketAddr>>,
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     /// The replicas that have connected, and the address that each announced.
     announced: BTreeMap<u8, Option<SocketAddr>>,
     /// The last known announcements, also those that peers relayed and those from before a restart.
@@ -46,6 +56,7 @@ pub(crate) struct PeerDirectory {
 
 impl PeerDirectory {
     pub fn new(config: &ServerConfig, membership: Membership) -> Self {
+<<<<<<< HEAD
         let configured = config.peers.iter().map(|peer| peer.peer_address).collect();
         Self {
             membership: Arc::new(membership),
@@ -54,6 +65,14 @@ impl PeerDirectory {
             announced: BTreeMap::new(),
             learned: BTreeMap::new(),
         }
+||||||| 8c602e51
+        let configured = config.peers.iter().map(|peer| peer.peer_address).collect();
+        Self { membership: Arc::new(membership), configured, announced: BTreeMap::new() }
+=======
+        let configured =
+            config.peers.iter().map(|peer| peer.peer_address.get_socket_address()).collect();
+        Self { membership: Arc::new(membership), configured, announced: BTreeMap::new() }
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     pub fn is_retired(&self, replica: u8) -> bool {
@@ -114,11 +133,18 @@ impl PeerDirectory {
         }
         let learned = self.learned.get(&replica).copied();
         let recorded = || member?.endpoints.as_ref()?.peer_address.parse().ok();
+<<<<<<< HEAD
         self.configured
             .get(usize::from(replica))
             .copied()
             .or_else(|| announced.copied().unwrap_or(learned))
             .or_else(recorded)
+||||||| 8c602e51
+        self.configured.get(usize::from(replica)).copied().or_else(recorded).or_else(|| *announced?)
+=======
+        let configured = self.configured.get(usize::from(replica)).copied().flatten();
+        configured.or_else(recorded).or_else(|| *announced?)
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 }
 
@@ -175,7 +201,7 @@ impl KeyStore for KeyFile {
     }
 }
 
-/// What follows the member sets.
+/// What follows the member sets and the addresses of DNS names.
 pub(crate) struct MemberFollower {
     pub config: ServerConfig,
     pub genesis: Arc<Genesis>,
@@ -183,6 +209,7 @@ pub(crate) struct MemberFollower {
     pub peers: watch::Sender<PeerDirectory>,
     pub wan: Wan,
     pub authenticator: Arc<Authenticator>,
+    pub resolver: Resolver,
 }
 
 impl MemberFollower {
@@ -195,8 +222,16 @@ impl MemberFollower {
     }
 
     /// Polls, so that executing a block wakes nothing for it.
+<<<<<<< HEAD
     async fn run(self) {
         let (mut applied, mut erase_at, mut applied_sets) = (None, None, None);
+||||||| 8c602e51
+    async fn run(self) {
+        let (mut applied, mut erase_at) = (None, None);
+=======
+    async fn run(mut self) {
+        let (mut applied, mut erase_at) = (None, None);
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         loop {
             if self.drop_lost_sets().await {
                 applied = None;
@@ -204,7 +239,7 @@ impl MemberFollower {
             let (state, now) = (self.get_state(), tokio::time::Instant::now());
             let is_current =
                 |applied: &(_, _)| Arc::ptr_eq(&applied.0, &state.0) && applied.1 == state.1;
-            if !applied.as_ref().is_some_and(is_current) {
+            if self.resolver.take_change() || !applied.as_ref().is_some_and(is_current) {
                 self.apply_state(&state);
                 (applied, erase_at) = (Some(state), Some(now));
             }
@@ -259,6 +294,7 @@ impl MemberFollower {
     /// Each update of a transport makes it check the proofs of its connections again.
     fn apply_state(&self, (membership, is_enforced): &(Arc<Membership>, bool)) {
         self.authenticator.apply_state(membership.clone(), *is_enforced);
+<<<<<<< HEAD
         let recorded_sets = self.authenticator.list_recorded_sets();
         self.peers.send_modify(|directory| {
             (directory.membership, directory.recorded_sets) = (membership.clone(), recorded_sets);
@@ -274,11 +310,35 @@ impl MemberFollower {
         if is_in_removed_majority(own_sets.iter().map(|it| &it.set), self.config.replica) {
             self.service.mark_removed();
         }
+||||||| 8c602e51
+        self.peers.send_modify(|directory| directory.membership = membership.clone());
+=======
+        let configured =
+            self.config.peers.iter().map(|peer| self.resolver.get_address(&peer.peer_address));
+        self.peers.send_modify(|directory| {
+            directory.membership = membership.clone();
+            directory.configured = configured.collect();
+        });
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         for remote in &self.config.remote_regions {
             if let Some(region) = self.genesis.find_region(&remote.name) {
+<<<<<<< HEAD
                 let histories = (&membership.history, history);
                 let directory =
                     build_directory(histories, (region, &remote.name), &remote.wan_addresses);
+||||||| 8c602e51
+                let directory = build_directory(
+                    &membership.history,
+                    (region, &remote.name),
+                    &remote.wan_addresses,
+                );
+=======
+                let addresses: Vec<_> = (remote.wan_addresses.iter())
+                    .map(|host| self.resolver.get_address(host).unwrap_or(UNRESOLVED_ADDRESS))
+                    .collect();
+                let directory =
+                    build_directory(&membership.history, (region, &remote.name), &addresses);
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                 self.wan.set_directory(region.0, directory);
             }
         }
@@ -347,8 +407,8 @@ mod tests {
         let replica_keys = vec![(&key).into()];
         let genesis = Genesis::new(vec![Region { name: "sg".into(), banks: vec![], replica_keys }]);
         let mut history = MemberHistory::clone(&genesis.unwrap().get_member_history());
-        let [old, recorded, relay] =
-            ["10.0.0.1:1", "10.0.0.2:1", "10.0.0.3:1"].map(|it| it.parse::<SocketAddr>().unwrap());
+        let [old, recorded, relay] = ["10.0.0.1:1", "10.0.0.2:1", "10.0.0.3:1"]
+            .map(|text| text.parse::<SocketAddr>().unwrap());
         let (wan_address, peer_address, api_url) = (recorded.to_string(), "".into(), "".into());
         let endpoints = Some(Endpoints { peer_address, wan_address, api_url });
         let members = [(1, Member { key: (&key).into(), is_voter: true, endpoints })].into();

@@ -20,19 +20,27 @@ macro_rules! define_counters {
 }
 
 define_counters! {
-    ProcessCrash: "A process was killed, and its page cache and marker survived.",
+    ProcessCrash: "A process was killed, and its page cache and watermark survived.",
     KillDuringWrite: "A process was killed between two disk operations of one step.",
-    PowerLoss: "A machine lost its unsynced writes and its marker.",
+    PowerLoss: "A machine lost its unsynced writes and its watermark.",
     PowerLossDuringWrite: "The power failed between two disk operations of one step.",
     RegionPowerLoss: "All machines of a region lost power.",
     DiskError: "A replica stopped on a failed sync or a full disk.",
     DestroyedSector: "A power loss destroyed a physical sector with unsynced writes.",
     LogBitFlip: "A bit of the log or the identity was flipped.",
     DerivedBitFlip: "A bit of a snapshot, index, mirror or other derived file was flipped.",
-    RestartAfterCorruption: "A replica restarted to repair damage.",
-    LogRepairMessage: "A replica asked for, or supplied, entries of a damaged log.",
+    RestartAfterCorruption: "A replica restarted to repair corruption.",
+    RangeRepaired: "A corrupted range of a derived file was copied from peers.",
+    LogRepairMessage: "A replica asked for, or supplied, entries of a corrupted log.",
+    CompactAppend: "An append referred to channel batches that were sent ahead of it.",
     DiskRestore: "A replica restarted with an old copy of its disk.",
+<<<<<<< HEAD
     UndetectedRestore: "It did so without a marker or a commit index that shows the rollback.",
+||||||| 8c602e51
+    UndetectedRestore: "It did so without a marker that shows the rollback.",
+=======
+    UndetectedRestore: "It did so without a watermark that shows the rollback.",
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     RollbackElection: "A restored disk and stale replicas were a majority by themselves.",
     DoubleRollback: "A region rebooted with two restored disks and a stale minority.",
     RegionRollback: "Every replica of a region rebooted with an old data directory.",
@@ -53,7 +61,8 @@ define_counters! {
     MinorityClocksBehind: "They stepped backward.",
     MajorityClocksAhead: "The clocks of a majority of a region stepped forward together.",
     MajorityClocksBehind: "They stepped backward together.",
-    LedgerTimePaused: "A leader sealed a block without a time.",
+    LedgerTimePaused: "A leader added a signing point without a time.",
+    UndecidableDeadline: "The operator corrected clocks that left a deadline undecidable.",
     TimeRecovery: "The operator reset a time that was in the future.",
     RegionOutvoted: "A region whose clocks all stepped forward kept the other regions' time.",
     RegionOutvotedAfterRestart: "It did so although all of its replicas restarted.",
@@ -65,11 +74,19 @@ define_counters! {
     WanOneWayCut: "A link was cut in one direction.",
     WanHover: "A link's round trip hovered around the thresholds.",
     WanSessionTimeout: "A session between regions ended in silence.",
+    DetourAroundCut: "A detour began around a link that was cut in both directions.",
+    DetourAroundOneWayCut: "A detour began around a link that was cut in one direction.",
+    DetourAroundWorkingLink: "A detour began around a link that was slow or in its hold-down.",
+    DetourLeaderChange: "A replica lost the leadership or its process while it had a detour.",
+    DetourReturn: "A direct session took over from a detour.",
+    HoldsOverDetour: "Holds were sent over a detour.",
+    MessageLostAtPathChange: "A message arrived on a session that a detour had replaced.",
     Outage4Hours: "Holds waited through an outage of 4 hours.",
     Outage24Hours: "Holds waited through an outage of 24 hours.",
     PermanentCrash: "A replica stayed down while its region had to recover.",
     PermanentCut: "A link stayed cut while the regions had to recover.",
-    PermanentDetour: "A link stayed above the round-trip threshold, and had to settle.",
+    PermanentCutWithDetour: "It had a detour, over which its holds had to settle.",
+    PermanentSlowLink: "A link stayed above the round-trip threshold, and had to settle.",
     PermanentIsolation: "A region stayed cut off while the others had to recover.",
     TriggeredFault: "A fault was timed to follow a step of a protocol.",
     LearnerPromoted: "An added replica became a voter.",
@@ -85,8 +102,17 @@ define_counters! {
     LeaderChangeWithOpenHolds: "It had unresolved holds then.",
     LogSuffixReplaced: "A replica replaced uncommitted entries.",
     LogSegmentCreated: "The log moved to a new segment.",
+    LogSegmentArchived: "A replica removed a segment that is in the archive.",
+    ArchiveOutage: "An archive destination was down.",
+    ArchivedObjectLost: "One of two archive destinations lost or altered an object.",
     SnapshotWritten: "A snapshot was published.",
     SnapshotLoaded: "A replica restarted from a snapshot.",
+    InstallationStarted: "A replica that was behind decided to install a snapshot.",
+    SnapshotInstalled: "It completed the installation.",
+    InstallationResumed: "It restarted between the state and the end of the history.",
+    InstallationAbandoned: "It gave up, and executed the log instead.",
+    WrongPart: "A part of a snapshot was altered on its way.",
+    FaultDuringInstallation: "A fault was timed to follow the arrival of a part.",
     IndexRunWritten: "The id index wrote a run.",
     IndexRunRemoved: "The id index removed a run that it had merged.",
     EvictedBlockRead: "A block that had left the cache was read from disk.",
@@ -95,10 +121,28 @@ define_counters! {
     AutonomousMode: "A link became autonomous.",
     ReconcilingMode: "A link began to reconcile.",
     AutonomousFlush: "An autonomous link was flushed.",
-    FullParcel: "A parcel of the largest size was delivered.",
+    FullChannelBatch: "A channel batch of the largest size was delivered.",
     Release: "A hold was released.",
     Refund: "A hold was refunded.",
     DeadlineRefund: "A hold was refunded because its deadline had passed.",
+    Cancellation: "A bank cancelled a hold.",
+    Expiry: "A hold expired at its source.",
+    CancellationTooLate: "A bank was told that a hold may have been sent.",
+    CancellationLostRace: "A hold entered the tree between the lookup and the execution of its cancellation.",
+    CancellationAtHeal: "A cancellation was timed to race with the end of an outage.",
+    CancelledHoldSkipped: "The refusal of a cancelled hold reached its source.",
+    CutWithCancellation: "A checkpoint had a cancelled hold that was not resolved.",
+    CancellationProof: "A proof with a hold and its cancellation was verified.",
+    Readmission: "A region lost every disk under load, and was rebuilt from its peers' evidence.",
+    ReadmissionAdopted: "A region recorded a readmission that only other regions had approved.",
+    SecondReadmission: "A run had another such loss afterwards.",
+    RegionLostInDrain: "A region was lost while a backlog from or to it was draining.",
+    HoldRebuilt: "A rebuild repeated a lost hold that a peer had decided.",
+    DecisionRebuilt: "A rebuild repeated a lost decision that the peers' chains prove.",
+    IndeterminateHold: "An operator's verdict replaced a lost decision that no peer had.",
+    Shortfall: "A rebuilt debit exceeded its payer's balance.",
+    CutWithLostHead: "A checkpoint after a rebuild still had a head of a lost block.",
+    HeadConfirmedAfterRestore: "A restored region could cancel holds again.",
     Checkpoint: "A checkpoint was committed.",
     CutBetweenDecisionAndRelease: "A checkpoint had a decided hold that was still open.",
     GlobalEntryReplaced: "A region replaced an uncommitted global entry.",
@@ -112,7 +156,7 @@ define_counters! {
     RemoteRead: "A remote account was read.",
     CrossRegionProof: "A proof with a hold, a decision and a resolution was verified.",
     DestinationProof: "A proof had the source's counters instead of its events.",
-    EarlierCheckpointProof: "A proof had an outcome parcel under an earlier checkpoint.",
+    EarlierCheckpointProof: "A proof had an outcome batch under an earlier checkpoint.",
     FetchedProof: "A proof had an event that the other region had to supply.",
     PartialProof: "A proof lacked the step of an unreachable region.",
 }
@@ -160,8 +204,14 @@ impl Coverage {
         }
     }
 
+<<<<<<< HEAD
     pub fn get_count(&self, counter: Counter) -> u64 {
         self.0[counter as usize].load(Ordering::Relaxed)
+||||||| 8c602e51
+=======
+    pub fn has_reached(&self, counter: Counter) -> bool {
+        self.0[counter as usize].load(Ordering::Relaxed) > 0
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     pub fn get_counts(&self) -> Counts {

@@ -5,10 +5,20 @@ use std::collections::BTreeMap;
 use std::io;
 
 use zledger_types::encoding::Format;
+<<<<<<< HEAD
 use zledger_types::{
     BankFlows, BankId, BankReport, ClosureState, Currency, HoldBatch, OldestHold, OutgoingCursors,
     RegionId, Stream,
 };
+||||||| 8c602e51
+use zledger_types::{
+    BankFlows, BankId, BankReport, Currency, HoldBatch, OldestHold, OutgoingCursors, RegionId,
+    Stream,
+};
+=======
+use zledger_types::service::{BankFlows, BankReport, OldestHold, OutgoingCursors};
+use zledger_types::{BankId, Currency, HoldBatch, MaskTable, RegionId, Stream};
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use crate::bank_counters::BankCounters;
 use crate::{Ledger, Outbox};
@@ -26,11 +36,18 @@ pub(crate) struct ChannelState<'a> {
     pub destination: RegionId,
     pub counters: &'a BankCounters,
     pub cursors: OutgoingCursors,
+<<<<<<< HEAD
     pub closure: &'a ClosureState,
     /// The index of the parcel that contains the oldest open hold.
+||||||| 8c602e51
+    /// The index of the parcel that contains sequence number `cursors.resolved_count`.
+=======
+    /// The index of the channel batch that contains sequence number `cursors.resolved_count`.
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub resolving_index: u64,
-    /// The parcel that is not in the outbox yet, and its index.
+    /// The channel batch that is not in the outbox yet, and its index.
     pub open_channel_batch: (u64, &'a HoldBatch),
+    pub masks: &'a MaskTable,
 }
 
 #[derive(Debug)]
@@ -39,9 +56,10 @@ struct ChannelDraft {
     cursors: OutgoingCursors,
     closure: ClosureState,
     rows: BTreeMap<(BankId, Currency), BankFlows>,
-    /// For each row with an open hold, the index of a parcel at or before the oldest.
+    /// For each row with an open hold, the index of a channel batch at or before the oldest.
     searches: Vec<(u64, (BankId, Currency))>,
     open_channel_batch: (u64, HoldBatch),
+    masks: MaskTable,
 }
 
 impl Ledger {
@@ -51,7 +69,9 @@ impl Ledger {
         BankReportDraft {
             height: self.height(),
             time_ms: self.chain.time_ms,
-            channels: channels.map(|it| ChannelDraft::new(&it.get_report_state(), bank)).collect(),
+            channels: channels
+                .map(|channel| ChannelDraft::new(&channel.get_report_state(), bank))
+                .collect(),
         }
     }
 }
@@ -62,7 +82,7 @@ impl BankReportDraft {
         self.channels.iter().map(|channel| channel.cursors.resolved_count).sum()
     }
 
-    /// Finds the oldest open holds in `outbox`, which must still have the parcels that were
+    /// Finds the oldest open holds in `outbox`, which must still have the channel batches that were
     /// unresolved when the draft was made.
     pub fn complete(self, outbox: &impl Outbox) -> io::Result<BankReport> {
         let Self { height, time_ms, channels } = self;
@@ -98,12 +118,26 @@ impl ChannelDraft {
                     .push((span.channel_batch_index.max(state.resolving_index), (bank, currency)));
             }
         }
+<<<<<<< HEAD
         let open_channel_batch = (open_index, channel_batch.clone());
         Self { destination, cursors, closure, rows, searches, open_channel_batch }
+||||||| 8c602e51
+        Self {
+            destination,
+            cursors,
+            rows,
+            searches,
+            open_channel_batch: (open_index, channel_batch.clone()),
+        }
+=======
+        let (open_channel_batch, masks) =
+            ((open_index, channel_batch.clone()), state.masks.clone());
+        Self { destination, cursors, rows, searches, open_channel_batch, masks }
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
-    /// Reads each parcel at most once. Every skipped parcel precedes the search of each row that
-    /// lacks its hold, so the first open hold that is read for a row is its oldest.
+    /// Reads each channel batch at most once. Every skipped channel batch precedes the search of
+    /// each row that lacks its hold, so the first open hold that is read for a row is its oldest.
     fn find_oldest_holds(&mut self, outbox: &impl Outbox) -> io::Result<()> {
         let mut searches = std::mem::take(&mut self.searches);
         searches.sort_unstable();
@@ -131,8 +165,20 @@ impl ChannelDraft {
     }
 
     fn assign_holds(&mut self, channel_batch: &HoldBatch) {
+<<<<<<< HEAD
         for (index, transfer) in channel_batch.transfers.iter().enumerate() {
             let sequence = channel_batch.first_sequence + index as u64;
+||||||| 8c602e51
+        let resolved_count =
+            self.cursors.resolved_count.saturating_sub(channel_batch.first_sequence);
+        for transfer in channel_batch.transfers.iter().skip(resolved_count as usize) {
+=======
+        let resolved_count =
+            self.cursors.resolved_count.saturating_sub(channel_batch.first_sequence);
+        let mask = self.masks.get_mask(channel_batch.first_sequence).copied().unwrap_or_default();
+        let unresolved = (0..).zip(&channel_batch.transfers).skip(resolved_count as usize);
+        for (_, transfer) in unresolved.filter(|hold| mask.get_reason(hold.0).is_none()) {
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             let key = (transfer.debit_account.bank(), transfer.currency);
             if !self.closure.is_resolved(sequence, self.cursors.resolved_count)
                 && let Some(row) = self.rows.get_mut(&key)

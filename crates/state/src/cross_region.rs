@@ -5,12 +5,22 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
+use zledger_types::view::GlobalState;
 use zledger_types::{
+<<<<<<< HEAD
     Administration, CertifiedHead, Checkpoint, Control, Cut, Genesis, GlobalEntry, GlobalState,
     Head, Membership, ProtocolVersion, RegionId,
+||||||| 8c602e51
+    Administration, CertifiedHead, Checkpoint, Control, Cut, Genesis, GlobalEntry, GlobalState,
+    Membership, RegionId,
+=======
+    Administration, CertifiedHead, Checkpoint, Control, Cut, Genesis, GlobalEntry, Membership,
+    ProtocolVersion, Reason, RegionId,
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 };
 
 use crate::channel::Channel;
+use crate::rules::record_member_set;
 
 /// What a region knows about, and owes to, the other regions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +55,7 @@ impl CrossRegionState {
         self.channels.get_mut(peer.index()).filter(|_| peer != self.region)
     }
 
+<<<<<<< HEAD
     /// Returns whether only a final head can end the holds for `peer`, and none of its holds is
     /// decided any more. Before version 3, deliveries continue after an alarm about this region.
     pub fn is_channel_final(&self, peer: RegionId) -> bool {
@@ -62,6 +73,28 @@ impl CrossRegionState {
         let count =
             head.find_final_count(self.region).filter(|_| self.is_channel_final(head.region));
         self.get_channel(head.region).zip(count)
+||||||| 8c602e51
+=======
+    /// Ends the deliveries from `peer` until a head of `epoch` becomes the recorded head, unless
+    /// that epoch is already recorded. It fails after diverged checkpoints, whose chains have no
+    /// common head of the faulty region.
+    pub fn close_channel(&mut self, peer: RegionId, epoch: u32) -> Result<(), Reason> {
+        let has_diverged = self.global.base.number > 0;
+        let is_new = epoch > self.administration.readmissions.get_epoch(peer);
+        let channel = self.get_channel(peer).filter(|_| !has_diverged);
+        let view = &mut channel.ok_or(Reason::InvalidCommand)?.view;
+        if is_new {
+            (view.recorded_head, view.alarm) = (None, None);
+        }
+        Ok(())
+    }
+
+    /// Returns whether holds that are not in their tree can be cancelled. A region that has lost or
+    /// forked its history may have sent any hold.
+    pub fn can_cancel(&self) -> bool {
+        self.administration.protocol_version >= ProtocolVersion::V2
+            && self.channels[self.region.index()].view.alarm.is_none()
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     /// Applies `control`, and appends the checkpoints that it commits to `checkpoints`. Returns
@@ -82,6 +115,9 @@ impl CrossRegionState {
                 self.global.write_count += 1;
             }
             Control::CommitGlobalLog(index) => self.commit_global(genesis, *index, checkpoints)?,
+            Control::SetHeadConfirmed(peer, is_confirmed) => {
+                self.get_channel(*peer)?.set_head_confirmed(*is_confirmed);
+            }
             Control::SetGlobalBase(base) => self.global.base = self.global.base.max(*base),
             Control::SetReadableCheckpoint(number) => {
                 self.readable_checkpoint = self.readable_checkpoint.max(*number);
@@ -91,7 +127,14 @@ impl CrossRegionState {
                 attestation.verify(&self.membership.history).ok()?;
             }
             Control::RecordMemberSet(endorsed) => {
-                Arc::make_mut(&mut self.membership).record_set(endorsed)?
+                record_member_set(Arc::make_mut(&mut self.membership), endorsed)?
+            }
+            Control::CaptureState { .. } => {
+                (control.get_version() <= self.administration.protocol_version).then_some(())?;
+            }
+            Control::RecordStateRoot(certified) => {
+                let set = self.membership.get_signing_set(certified.root.height);
+                certified.verify(genesis.id(), set).ok()?;
             }
             Control::RecordFinalHead(certified) => {
                 self.get_final_channel(&certified.head)?.0.closure.has_peer_closed = true;
@@ -103,8 +146,15 @@ impl CrossRegionState {
             }
             Control::RaiseAlarm(alarm) => {
                 let channel = self.channels.get_mut(alarm.region.index())?;
+                let epoch = self.administration.readmissions.get_epoch(alarm.region);
+                let is_closed = epoch > 0
+                    && alarm.region != self.region
+                    && channel.view.recorded_head.is_none();
+                (!is_closed && !alarm.precedes_epoch(epoch)).then_some(())?;
                 channel.view.alarm.get_or_insert_with(|| alarm.clone());
             }
+            // The ledger executes these, because they need the outbox or the height.
+            Control::Rebuild(_) | Control::AdoptReadmission(_) => return None,
         }
         Some(())
     }
@@ -114,6 +164,8 @@ impl CrossRegionState {
         head: &Arc<CertifiedHead>,
         dependencies: &[Arc<CertifiedHead>],
     ) -> Option<()> {
+        let epoch = self.administration.readmissions.get_epoch(head.head.region);
+        (head.head.get_epoch() == epoch).then_some(())?;
         let recorded_head = &mut self.get_channel(head.head.region)?.view.recorded_head;
         if recorded_head
             .as_ref()

@@ -6,6 +6,9 @@
 //! and costs one sync, which also covers its [copy](tail_copy). The batch that fills a segment also
 //! carries the segment's seal, which holds its sparse [index](layout).
 //!
+//! Once old segments are archived, the log [starts](start) at a later one, and passes reads of the
+//! earlier entries to the archive.
+//!
 //! # Invariants
 //!
 //! - Only the last batch can be torn, because a batch is written after the previous one is synced.
@@ -15,7 +18,7 @@
 //! - A segment is sealed only after its successor exists durably, so a missing last segment is
 //!   detected.
 
-mod damaged_stream;
+mod corrupted_stream;
 mod layout;
 mod patch;
 mod preallocator;
@@ -26,8 +29,13 @@ mod repair;
 mod salvage;
 mod sector;
 mod segment;
+<<<<<<< HEAD
 mod tail_copy;
 mod unconfirmed;
+||||||| 8c602e51
+=======
+mod start;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 mod writer;
 
 use std::io;
@@ -37,8 +45,13 @@ pub use preallocator::Preallocator;
 pub use reader::LogReader;
 pub use repair::{LogRepair, RepairStep};
 pub use salvage::Salvage;
+<<<<<<< HEAD
 pub use sector::find_stream_end;
 pub use unconfirmed::TermEnds;
+||||||| 8c602e51
+=======
+pub use start::LogStart;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 pub use writer::LogWriter;
 
 use crate::Disk;
@@ -103,12 +116,24 @@ impl Log {
         Segment::create(&**disk, 0, SECTOR_SIZE as u64).map(drop)
     }
 
+<<<<<<< HEAD
     /// Returns whether `disk` has a file with the name of a segment, intact or not.
     pub fn has_segments(disk: &dyn Disk) -> io::Result<bool> {
         let is_segment = |name: &String| {
             SegmentName::parse(name).or_else(|| repair::parse_damaged_name(name)).is_some()
         };
         Ok(disk.list()?.iter().any(is_segment))
+||||||| 8c602e51
+=======
+    /// Replaces the closed log with an empty one at `start`, which is beyond its commit index. Its
+    /// term and vote are lost. A crash leaves one of the two logs.
+    pub fn restart_at(disk: &Arc<dyn Disk>, mut start: LogStart) -> io::Result<()> {
+        start.sequence = SegmentName::list_all(&**disk)?
+            .last()
+            .map_or(0, |segment_name| segment_name.sequence + 1);
+        Segment::create(&**disk, start.sequence, SECTOR_SIZE as u64)?;
+        start.store(&**disk)
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     /// Opens the log and truncates a torn tail. Everything that remains is durable.

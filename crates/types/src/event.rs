@@ -4,8 +4,16 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
+<<<<<<< HEAD
 use crate::encoding::{Format, Tag};
 use crate::{AccountId, Control, Outcome, ProtocolVersion, Reason, RegionId, Request, Transfer};
+||||||| 8c602e51
+use crate::encoding::{Format, Tag};
+use crate::{Control, Outcome, ProtocolVersion, Reason, RegionId, Request, Transfer};
+=======
+use crate::encoding::{Format, Tag, deliveries};
+use crate::{Control, Outcome, ProtocolVersion, Reason, RegionId, Request, Transfer};
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 /// A command together with its result. It borrows from its block where it can.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,18 +54,58 @@ pub enum Event<'a> {
     },
     /// State other than balances changed.
     Control(Cow<'a, Control>),
+    /// The source returned a hold that never left it to the payer. It is the event of a
+    /// [`Request::Cancel`] that took effect, or of an expiry.
+    Cancellation {
+        /// The hold's number in its channel.
+        sequence: u64,
+        /// The transfer.
+        transfer: Cow<'a, Transfer>,
+        /// [`Reason::Cancelled`] or [`Reason::DeadlineExpired`].
+        reason: Reason,
+    },
+    /// The refusals of consecutive holds arrived, each of which has had its `Cancellation`.
+    Skip {
+        /// The region that refused them.
+        destination: RegionId,
+        /// The number of the first hold.
+        first_sequence: u64,
+        /// The number of holds.
+        count: u32,
+    },
 }
 
 impl Format for Event<'_> {
     const TAG: Tag = Tag::Event;
 
+    #[inline]
+    fn write_body(&self, buffer: &mut Vec<u8>) {
+        deliveries::write_event(self, buffer);
+    }
+
     fn get_version(&self) -> ProtocolVersion {
         match self {
+<<<<<<< HEAD
             Self::Request { request, .. } => request.get_version(),
             Self::Decision { transfer, .. } => transfer.get_version(),
             Self::Refund { transfer, reason, .. } => {
                 transfer.get_version().max(reason.get_version())
+||||||| 8c602e51
+            Self::Request { request, .. } => request.get_version(),
+            Self::Decision { transfer, .. } | Self::Refund { transfer, .. } => {
+                transfer.get_version()
+=======
+            Self::Request { request, outcome: Outcome::Rejected(reason) } => {
+                request.get_version().max(reason.get_version())
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             }
+            Self::Request { request, .. } => request.get_version(),
+            Self::Decision { transfer, refusal: None, .. } => transfer.get_version(),
+            Self::Decision { transfer, refusal: Some(reason), .. }
+            | Self::Refund { transfer, reason, .. } => {
+                transfer.get_version().max(reason.get_version())
+            }
+            Self::Cancellation { .. } | Self::Skip { .. } => ProtocolVersion::V2,
             Self::Release { .. } => ProtocolVersion::V1,
             Self::Control(control) => control.get_version(),
         }
@@ -72,8 +120,10 @@ impl Event<'_> {
                 Request::Transfer(transfer) => Some(transfer),
                 _ => None,
             },
-            Self::Decision { transfer, .. } | Self::Refund { transfer, .. } => Some(transfer),
-            Self::Release { .. } | Self::Control(_) => None,
+            Self::Decision { transfer, .. }
+            | Self::Refund { transfer, .. }
+            | Self::Cancellation { transfer, .. } => Some(transfer),
+            Self::Release { .. } | Self::Skip { .. } | Self::Control(_) => None,
         }
     }
 
@@ -114,6 +164,12 @@ impl Event<'_> {
                 Event::Refund { sequence, transfer: to_owned(transfer), reason }
             }
             Self::Control(control) => Event::Control(to_owned(control)),
+            Self::Cancellation { sequence, transfer, reason } => {
+                Event::Cancellation { sequence, transfer: to_owned(transfer), reason }
+            }
+            Self::Skip { destination, first_sequence, count } => {
+                Event::Skip { destination, first_sequence, count }
+            }
         }
     }
 }

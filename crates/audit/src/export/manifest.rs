@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use zledger_types::{Genesis, Hash, RegionId, SignedTreeHead};
+use zledger_types::{
+    CertifiedStateRoot, Genesis, Hash, RegionId, SignatureError, SignedTreeHead, StateRoot,
+};
 
 use crate::readable::{decode_evidence, get_region_name};
 use crate::{EvidenceDocument, Finding, FindingKind, SignedCommitment, Verdict};
@@ -31,6 +33,7 @@ pub struct Manifest {
     /// The member sets that lead from the trust root to the keys in the export.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub member_sets: Vec<String>,
+<<<<<<< HEAD
     /// The regions that the latest export did not copy, by name. Their rows have what earlier ones
     /// copied, if anything.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -67,6 +70,13 @@ impl Omission {
             false => vec![document.into(), unverified],
         })
     }
+||||||| 8c602e51
+=======
+    /// Each region's encoded `CertifiedStateRoot` in base64, if the export starts at those instead
+    /// of the first blocks. `REGION.state` has the pages of that state.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub start_roots: Vec<String>,
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// One region's part of an export.
@@ -75,8 +85,14 @@ impl Omission {
 pub struct RegionExport {
     /// The region's name.
     pub region: String,
+<<<<<<< HEAD
     /// The encoded `SignedStatement` up to which the export goes, in base64. It is empty if the
     /// region has been omitted from the start.
+||||||| 8c602e51
+    /// The encoded `SignedStatement` up to which the export goes, in base64.
+=======
+    /// The encoded `SignedTreeHead` up to which the export goes, in base64.
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub statement: String,
     /// The region's height before any of the statements was requested. Whatever the blocks up to
     /// here know about other regions must therefore be in the export.
@@ -91,6 +107,7 @@ impl Manifest {
     pub(crate) fn new(genesis: &Genesis) -> Self {
         let names = genesis.regions().iter().map(|region| region.name.clone());
         let regions = names.map(|region| RegionExport { region, ..Default::default() }).collect();
+<<<<<<< HEAD
         let (member_sets, omissions) = Default::default();
         Self { version: VERSION, ledger: genesis.id(), regions, member_sets, omissions }
     }
@@ -106,6 +123,17 @@ impl Manifest {
     /// Returns whether a finding has ended the export of `region`.
     pub(crate) fn is_omitted(&self, region: RegionId) -> bool {
         self.omissions.contains_key(&self.regions[region.index()].region)
+||||||| 8c602e51
+        Self { version: VERSION, ledger: genesis.id(), regions, member_sets: Vec::new() }
+=======
+        Self {
+            version: VERSION,
+            ledger: genesis.id(),
+            regions,
+            member_sets: Vec::new(),
+            start_roots: Vec::new(),
+        }
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     pub(crate) fn get_path(directory: &Path) -> PathBuf {
@@ -132,10 +160,37 @@ impl Manifest {
         Ok(zledger_config::write_json(path, self)?)
     }
 
+<<<<<<< HEAD
     fn verify(&self, genesis: &Genesis) -> Result<Vec<Option<SignedTreeHead>>> {
         let Self { version, ledger, regions, member_sets, omissions } = self;
         let expected = if omissions.is_empty() { VERSION } else { OMISSION_VERSION };
         ensure!(*version == expected, "`version` is {version}; expected {expected}");
+||||||| 8c602e51
+    fn verify(&self, genesis: &Genesis) -> Result<Vec<SignedTreeHead>> {
+        let Self { version, ledger, regions, member_sets } = self;
+        ensure!(*version == VERSION, "`version` is {version}; expected {VERSION}");
+=======
+    /// Returns the verified root at which `region`'s blocks start, if they do not start at 1.
+    pub(crate) fn get_start_root(
+        &self,
+        genesis: &Genesis,
+        region: RegionId,
+    ) -> Result<Option<StateRoot>> {
+        let (count, expected) = (self.start_roots.len(), self.regions.len());
+        ensure!(
+            count == 0 || count == expected,
+            "`start_roots` has {count} items; expected {expected}"
+        );
+        let Some(text) = self.start_roots.get(region.index()) else { return Ok(None) };
+        let certified: CertifiedStateRoot = decode_evidence(text)?;
+        verify_state_root(genesis, region, &certified).context("a start root is not certified")?;
+        Ok(Some(certified.root))
+    }
+
+    fn verify(&self, genesis: &Genesis) -> Result<Vec<SignedTreeHead>> {
+        let Self { version, ledger, regions, member_sets, .. } = self;
+        ensure!(*version == VERSION, "`version` is {version}; expected {VERSION}");
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         ensure!(
             *ledger == genesis.id(),
             "`ledger` is {ledger}; the trust root's id is {}",
@@ -143,7 +198,7 @@ impl Manifest {
         );
         let names = genesis.regions().iter().map(|region| &region.name);
         ensure!(
-            names.eq(regions.iter().map(|it| &it.region)),
+            names.eq(regions.iter().map(|region| &region.region)),
             "`regions` differs from the trust root"
         );
         ensure!(
@@ -170,4 +225,21 @@ impl Manifest {
 
 pub(crate) fn get_blocks_path(directory: &Path, genesis: &Genesis, region: RegionId) -> PathBuf {
     directory.join(format!("{}.blocks", get_region_name(genesis, region)))
+}
+
+pub(crate) fn get_state_path(directory: &Path, genesis: &Genesis, region: RegionId) -> PathBuf {
+    get_blocks_path(directory, genesis, region).with_extension("state")
+}
+
+/// Checks that a majority of `region` signed the root.
+pub(crate) fn verify_state_root(
+    genesis: &Genesis,
+    region: RegionId,
+    certified: &CertifiedStateRoot,
+) -> Result<(), SignatureError> {
+    let history = genesis.get_member_history();
+    let set = history
+        .find_set(region, certified.root.height)
+        .ok_or(SignatureError::NoMajority { region })?;
+    certified.verify(genesis.id(), set)
 }

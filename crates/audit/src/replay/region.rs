@@ -8,23 +8,52 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::encoding::{Format, Tag};
+<<<<<<< HEAD
 use zledger_types::{AccountId, Genesis, ProtocolVersion, SignedTreeHead};
+||||||| 8c602e51
+use zledger_types::{AccountId, Genesis, ProtocolVersion, SignedTreeHead, Statement};
+=======
+use zledger_types::{Genesis, ProtocolVersion, SignedTreeHead, StateRoot, TreeHeadClaim};
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
+<<<<<<< HEAD
 use super::accounts::Account;
 use super::authenticator::{Authenticator, StateKey};
+||||||| 8c602e51
+use super::accounts::Account;
+=======
+use super::links::{check_links, record_links, record_page};
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use super::machine::Machine;
 use super::pages::read_pages;
 use super::spill::Spill;
 use super::{Fault, ReplayOptions, require_rule};
 use crate::RegionExport;
+<<<<<<< HEAD
 use crate::record_file::{PREFIX_BYTES, RecordFile, add_path, flatten_lists};
+||||||| 8c602e51
+use crate::record_file::{RecordFile, add_path, flatten_lists};
+=======
+use crate::record_file::{RecordFile, add_path};
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 const STATE_FILE_NAME: &str = "state";
+<<<<<<< HEAD
 const CHUNK_ACCOUNT_COUNT: usize = 16_384;
 const CODE_RECORD_BYTES: u64 = PREFIX_BYTES + 16;
+||||||| 8c602e51
+const CHUNK_ACCOUNT_COUNT: usize = 16_384;
+=======
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
+<<<<<<< HEAD
 /// The first record of the state file. Chunks of accounts follow it, and then the file's
 /// authentication code.
+||||||| 8c602e51
+/// The first record of the state file. Chunks of accounts follow it.
+=======
+/// The first record of the state file. Pages of accounts follow it.
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 #[derive(Serialize, Deserialize)]
 pub struct RegionState {
     /// A saved state applies only to the export that it was computed from.
@@ -96,8 +125,27 @@ impl RegionReplay {
         })
     }
 
+<<<<<<< HEAD
     /// Calls `report_bytes` with the size of each page, and stops if that breaks. A [`Fault::Rule`]
     /// is always in blocks that the statement covers.
+||||||| 8c602e51
+    /// Calls `report_bytes` with the size of each page, and stops if that breaks.
+=======
+    /// Loads the state of `root` from the pages in `file`, unless this replay is a resumed one.
+    pub fn start_at_root(
+        &mut self,
+        genesis: &Genesis,
+        root: &StateRoot,
+        file: &RecordFile,
+    ) -> Result<(), Fault> {
+        if self.state.spill_lengths.is_empty() {
+            self.state.machine = Machine::load(genesis, root, file, &mut self.spill)?;
+        }
+        Ok(())
+    }
+
+    /// Calls `report_bytes` with the size of each page, and stops if that breaks.
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub fn run(
         &mut self,
         genesis: &Genesis,
@@ -126,9 +174,11 @@ impl RegionReplay {
             {
                 let page = page?;
                 for block in &page.blocks {
+                    record_links(block, self.state.machine.is_rebuilding(), &mut self.spill)?;
                     self.state.machine.apply_block(genesis, block, &mut self.spill)?;
                 }
                 let start = std::mem::replace(&mut self.state.offset, page.end_offset);
+                record_page(&page.blocks, start, &mut self.spill)?;
                 let is_interrupted = report_bytes(page.end_offset - start).is_break();
                 if is_interrupted || save_time.elapsed() >= options.save_interval {
                     self.save_state(file)?;
@@ -139,13 +189,43 @@ impl RegionReplay {
                 }
             }
             Ok(())
+<<<<<<< HEAD
         })
+||||||| 8c602e51
+        })?;
+        if self.state.is_complete { Ok(()) } else { self.check_end() }
+=======
+        })?;
+        if self.state.is_complete { Ok(()) } else { self.check_end(file) }
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
+<<<<<<< HEAD
     fn require_signed(&self, headers: &Frontier) -> Result<(), Fault> {
         let (actual, expected) = (headers.head(), self.statement.statement.blocks);
         if actual == expected {
             return Ok(());
+||||||| 8c602e51
+    fn check_end(&mut self) -> Result<(), Fault> {
+        let (machine, Statement { blocks, checkpoints, .. }) =
+            (&mut self.state.machine, self.statement.statement);
+        if machine.headers.head() != blocks {
+            return Err(Fault::Hash(format!(
+                "the {} exported blocks are not the {} that the region signed",
+                machine.headers.size(),
+                blocks.size
+            )));
+=======
+    fn check_end(&mut self, file: &RecordFile) -> Result<(), Fault> {
+        let (machine, TreeHeadClaim { blocks, checkpoints, .. }) =
+            (&mut self.state.machine, self.statement.statement);
+        if machine.headers.head() != blocks {
+            return Err(Fault::Hash(format!(
+                "the {} exported blocks are not the {} that the region signed",
+                machine.headers.size(),
+                blocks.size
+            )));
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
         Err(Fault::Hash(format!(
             "the {} exported blocks are not the {} that the region signed",
@@ -163,13 +243,14 @@ impl RegionReplay {
         require_rule(machine.accounts.has_correct_totals(), || {
             "the totals are not the sums of the accounts".into()
         })?;
-        self.state.account_count = std::mem::take(&mut machine.accounts.table).len() as u64;
+        self.state.account_count = machine.accounts.remove_all();
         if let Some(key) = machine.keys.find_duplicate(&mut self.spill.keys)? {
             return Err(Fault::Rule(format!(
                 "id {} of bank {} has two outcomes",
                 key.id, key.bank
             )));
         }
+        check_links(file, &self.spill, machine.roots.start_height)?;
         machine.close_channel_batches(false, &mut self.spill)?;
         self.state.is_complete = true;
         Ok(self.save_state(file)?)
@@ -191,12 +272,21 @@ impl RegionReplay {
         let temporary_path = path.with_extension("new");
         let mut file = RecordFile::open_for_append(&temporary_path, 0)?;
         file.append(&self.state.encode())?;
+<<<<<<< HEAD
         let mut accounts = self.state.machine.accounts.table.iter();
         while accounts.len() > 0 {
             file.append_value(&accounts.by_ref().take(CHUNK_ACCOUNT_COUNT).collect::<Vec<_>>())?;
         }
         let length = file.sync()?;
         file.append(&Authenticator::new(&self.key).compute_code(&file, length)?)?;
+||||||| 8c602e51
+        let mut accounts = self.state.machine.accounts.table.iter();
+        while accounts.len() > 0 {
+            file.append_value(&accounts.by_ref().take(CHUNK_ACCOUNT_COUNT).collect::<Vec<_>>())?;
+        }
+=======
+        self.state.machine.accounts.list_pages().try_for_each(|page| file.append_value(&page))?;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         file.sync()?;
         fs::rename(&temporary_path, &path).map_err(|error| add_path(&path, error))
     }
@@ -236,8 +326,18 @@ fn load_state(path: &Path, key: &StateKey) -> io::Result<Option<RegionState>> {
     }
     let record = file.read_record(&mut offset)?;
     let mut state = RegionState::decode(&record).map_err(|error| add_path(path, error.into()))?;
+<<<<<<< HEAD
     let accounts = flatten_lists::<(AccountId, Account)>(file.read_range(offset, end));
     state.machine.accounts.table = accounts.collect::<io::Result<_>>()?;
+||||||| 8c602e51
+    let accounts =
+        flatten_lists::<(AccountId, Account)>(file.read_range(offset, file.get_length()));
+    state.machine.accounts.table = accounts.collect::<io::Result<_>>()?;
+=======
+    for page in file.read_range(offset, file.get_length()) {
+        state.machine.accounts.add_page(page?);
+    }
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     Ok(Some(state))
 }
 

@@ -1,11 +1,20 @@
-//! Tracks which members are reachable, so that an unproven member can say what it waits for.
+//! Tracks which members are reachable, so that a recovering member can say what it waits for, and
+//! an isolated one can refuse its clients.
 
 use super::{Consensus, Sender};
 use crate::message::Body;
 use crate::{DiskOrigin, LogSource, MemberMask, Message, RecoveryState, RejoinWait};
 
-/// Indexed by member.
-pub(super) struct PeerLiveness(Box<[Option<Contact>; 256]>);
+/// A majority is unreachable after this many heartbeat intervals without its messages.
+const ISOLATION_HEARTBEAT_COUNT: u64 = 4;
+
+pub(super) struct PeerLiveness {
+    /// Indexed by member.
+    contacts: Box<[Option<Contact>; 256]>,
+    /// The last tick at which this member followed a leader.
+    follower_state_tick: u64,
+    pub is_isolated: bool,
+}
 
 #[derive(Clone, Copy)]
 struct Contact {
@@ -19,26 +28,39 @@ struct Contact {
 
 impl Default for PeerLiveness {
     fn default() -> Self {
-        Self(Box::new([None; 256]))
+        Self { contacts: Box::new([None; 256]), follower_state_tick: 0, is_isolated: false }
     }
 }
 
 impl PeerLiveness {
     pub fn record_message(&mut self, sender: Sender, tick: u64) {
+<<<<<<< HEAD
         self.0[usize::from(sender.member)] =
             Some(Contact { sender, last_tick: tick, is_superseded: false });
     }
 
     pub fn is_superseded(&self, member: u8) -> bool {
         self.0[usize::from(member)].is_some_and(|contact| contact.is_superseded)
+||||||| 8c602e51
+        let contact = &mut self.0[usize::from(sender.member)];
+        let previous = contact.filter(|it| it.sender.incarnation == sender.incarnation);
+        let first_tick = previous.map_or(tick, |it| it.first_tick);
+        *contact = Some(Contact { sender, first_tick, last_tick: tick });
+=======
+        let contact = &mut self.contacts[usize::from(sender.member)];
+        let previous = contact.filter(|contact| contact.sender.incarnation == sender.incarnation);
+        let first_tick = previous.map_or(tick, |contact| contact.first_tick);
+        *contact = Some(Contact { sender, first_tick, last_tick: tick });
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     pub fn get_incarnation(&self, member: u8) -> u64 {
-        self.0[usize::from(member)].map_or(0, |contact| contact.sender.incarnation)
+        self.contacts[usize::from(member)].map_or(0, |contact| contact.sender.incarnation)
     }
 }
 
 impl<L: LogSource> Consensus<L> {
+<<<<<<< HEAD
     /// Takes the place of [`Self::handle_message`] if the disk of member `from` is from an earlier
     /// group with the same members. The member counts as behind, and as one of the tolerated
     /// rollbacks, as it would if its disk were only old. The contents of `message` are ignored.
@@ -59,6 +81,29 @@ impl<L: LogSource> Consensus<L> {
 
     pub(super) fn announce_presence(&mut self) {
         let is_due = self.tick_count.is_multiple_of(self.config.election_ticks.into());
+||||||| 8c602e51
+    pub(super) fn announce_presence(&mut self) {
+        let is_due = self.tick_count.is_multiple_of(self.config.election_ticks.into());
+=======
+    pub(super) fn tick_peer_liveness(&mut self) {
+        self.announce_peer_liveness();
+        if self.leadership.is_none() && self.get_leader().is_some() {
+            self.peer_liveness.follower_state_tick = self.tick_count;
+        }
+        // Followers do not hear each other, so they need this time to receive announcements.
+        let timeout_ticks = ISOLATION_HEARTBEAT_COUNT * u64::from(self.config.heartbeat_ticks);
+        let get_recovery_state = |member| {
+            (member == self.config.member || self.is_heard_within(member, timeout_ticks))
+                .then_some(RecoveryState::Recovered)
+        };
+        self.peer_liveness.is_isolated = self.tick_count - self.peer_liveness.follower_state_tick
+            > timeout_ticks
+            && self.count_missing(get_recovery_state) > 0;
+    }
+
+    fn announce_peer_liveness(&mut self) {
+        let is_due = self.tick_count.is_multiple_of(self.config.heartbeat_ticks.into());
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         if is_due && self.config.rejoin.is_some() && self.get_leader().is_none() {
             let peers = self.list_peers().collect::<MemberMask>() | self.list_uncompared_members();
             for peer in peers.iter() {
@@ -69,7 +114,9 @@ impl<L: LogSource> Consensus<L> {
 
     /// If no member has left term 0, a reformatted disk cannot have forgotten a vote or an entry.
     pub(super) fn handle_announcement(&mut self, member: u8, term: u64) {
-        if term == 0 && self.config.rejoin.is_some_and(|it| it.disk == DiskOrigin::Reformatted) {
+        if term == 0
+            && self.config.rejoin.is_some_and(|rejoin| rejoin.disk == DiskOrigin::Reformatted)
+        {
             self.unannounced_members = self.unannounced_members.without(member);
             if self.unannounced_members.count_members() == 0 {
                 self.rejoin.mark_group_new();
@@ -78,19 +125,50 @@ impl<L: LogSource> Consensus<L> {
     }
 
     pub(super) fn is_heard_within(&self, peer: u8, max_age_ticks: u64) -> bool {
-        let latest = self.peer_liveness.0[usize::from(peer)];
+        let latest = self.peer_liveness.contacts[usize::from(peer)];
         latest.is_some_and(|contact| self.tick_count - contact.last_tick <= max_age_ticks)
     }
 
+<<<<<<< HEAD
     /// Returns the trust of `member` if it is this member, or was heard from recently.
+||||||| 8c602e51
+    /// Returns for how long this member has known the latest incarnation of `member`.
+    pub(super) fn get_incarnation_age_ticks(&self, member: u8) -> u64 {
+        if member == self.config.member {
+            return self.tick_count;
+        }
+        self.peer_liveness.0[usize::from(member)].map_or(0, |it| self.tick_count - it.first_tick)
+    }
+
+    /// Returns the trust of `member` if it is this member, or was heard from recently.
+=======
+    /// Returns for how long this member has known the latest incarnation of `member`.
+    pub(super) fn get_incarnation_age_ticks(&self, member: u8) -> u64 {
+        if member == self.config.member {
+            return self.tick_count;
+        }
+        self.peer_liveness.contacts[usize::from(member)]
+            .map_or(0, |contact| self.tick_count - contact.first_tick)
+    }
+
+    /// Returns the recovery state of `member` if it is this member, or was heard from recently.
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub(super) fn get_reachable_recovery_state(&self, member: u8) -> Option<RecoveryState> {
         if member == self.config.member {
             return Some(self.rejoin.get_recovery_state());
         }
+<<<<<<< HEAD
         let is_heard = self.is_heard_within(member, self.get_presence_timeout_ticks());
         self.peer_liveness.0[usize::from(member)]
+||||||| 8c602e51
+        let is_heard = self.is_heard_within(member, 3 * u64::from(self.config.election_ticks));
+        self.peer_liveness.0[usize::from(member)]
+=======
+        let is_heard = self.is_heard_within(member, 3 * u64::from(self.config.election_ticks));
+        self.peer_liveness.contacts[usize::from(member)]
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             .filter(|_| is_heard)
-            .map(|it| it.sender.recovery_state)
+            .map(|contact| contact.sender.recovery_state)
     }
 
     pub(super) fn is_running(&self, member: u8) -> bool {
@@ -126,6 +204,23 @@ impl<L: LogSource> Consensus<L> {
 
     fn get_leaderless_wait(&self) -> RejoinWait {
         let get_recovery_state = |member| self.get_reachable_recovery_state(member);
+<<<<<<< HEAD
+||||||| 8c602e51
+        let get_recovered_recovery_state = |member| {
+            get_recovery_state(member)
+                .map(|it| if it == RecoveryState::Recovered { it } else { RecoveryState::DataLost })
+        };
+=======
+        let get_recovered_recovery_state = |member| {
+            get_recovery_state(member).map(|recovery_state| {
+                if recovery_state == RecoveryState::Recovered {
+                    recovery_state
+                } else {
+                    RecoveryState::DataLost
+                }
+            })
+        };
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let unreachable = self.list_unreachable_voters();
         let reachable =
             self.active_configuration.get_voters().iter().filter_map(get_recovery_state).collect();

@@ -47,6 +47,7 @@ fn power_cut_needs_every_voter_that_is_not_known_to_be_behind() {
         let members = cluster.list_members();
         let (intact, lost) = members.split_at(intact_count);
         cluster.cut_power(&members);
+<<<<<<< HEAD
         cluster.start_members(intact);
         cluster.run_ticks(LONG_WAIT_TICKS);
         let unreachable = lost.iter().copied().collect();
@@ -56,6 +57,22 @@ fn power_cut_needs_every_voter_that_is_not_known_to_be_behind() {
         lost.iter().for_each(|&it| cluster.replace_disk(it, Disk::format(DiskOrigin::Replaced)));
         cluster.start_members(lost);
         let tick_count = cluster.wait_until(|it| it.find_leader().is_some()) / STEPS_PER_TICK;
+||||||| 8c602e51
+        cluster.start_members(&members[..running_count]);
+        let wait_ticks = u64::from(cluster.options.get_voter_wait_ticks());
+        cluster.run_ticks(wait_ticks - 1);
+        let expected = RejoinWait::Voters(members[running_count..].iter().copied().collect());
+        assert_eq!(cluster.get_status(0).rejoin_wait, is_delayed.then_some(expected));
+        let tick_count = cluster.wait_until(|it| it.find_leader().is_some()) / STEPS_PER_TICK;
+=======
+        cluster.start_members(&members[..running_count]);
+        let wait_ticks = u64::from(cluster.options.get_voter_wait_ticks());
+        cluster.run_ticks(wait_ticks - 1);
+        let expected = RejoinWait::Voters(members[running_count..].iter().copied().collect());
+        assert_eq!(cluster.get_status(0).rejoin_wait, is_delayed.then_some(expected));
+        let tick_count =
+            cluster.wait_until(|cluster| cluster.find_leader().is_some()) / STEPS_PER_TICK;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         assert!(tick_count <= 4 * u64::from(cluster.options.election_ticks), "{tick_count}");
         cluster.assert_convergence();
         assert_eq!(list_resumptions(&cluster), [Resumption::Unconfirmed; 2]);
@@ -82,7 +99,7 @@ fn member_resumed_from_a_memory_snapshot_loses_no_entry() {
 }
 
 #[test]
-fn proven_quorum_neither_waits_nor_marks_its_election() {
+fn recovered_quorum_neither_waits_nor_marks_its_election() {
     let mut cluster = Cluster::start(Options::new(7));
     cluster.crash_members(&[0, 1, 2, 3]);
     cluster.cut_power(&[4, 5, 6]);
@@ -115,7 +132,8 @@ fn paused_leader_does_not_commit_with_two_disks_that_forgot_its_successor() {
     let mut cluster = Cluster::start(Options::new(7));
     let (leader, followers) = cluster.get_roles();
     let (stale, restored, current) = (&followers[..2], &followers[2..4], &followers[4..]);
-    let backups = Vec::from_iter(restored.iter().map(|&it| (it, cluster.get_disk(it).clone())));
+    let backups =
+        Vec::from_iter(restored.iter().map(|&member| (member, cluster.get_disk(member).clone())));
     let paused_process = cluster.get_member(leader).process.take();
     cluster.partition(stale);
     cluster.commit_proposal();
@@ -144,7 +162,8 @@ fn member_that_starts_after_false_attestations_keeps_its_committed_entries_and_r
         let commit_index = cluster.get_disk(0).hard_state.commit_index;
         let entries = cluster.get_disk(0).entries.clone();
         cluster.start_members(&[0]);
-        cluster.wait_until(|it| it.get_process(0).consensus.get_conflict_index().is_some());
+        cluster
+            .wait_until(|cluster| cluster.get_process(0).consensus.get_conflict_index().is_some());
         let index = cluster.get_process(0).consensus.get_conflict_index().unwrap();
         assert!(index <= commit_index, "seed {seed}: {index} > {commit_index}");
         cluster.run_ticks(100);

@@ -1,8 +1,8 @@
 //! Converts entries to the documents of feeds and statements.
 
 use zledger_api as api;
-use zledger_iso20022::convert_payment;
-use zledger_types::{
+use zledger_iso20022::{convert_payment, convert_return};
+use zledger_types::service::{
     AccountEntry, Direction, EntryKind, StatementCursor, StatementEntry, StatementPage,
     StatementSection,
 };
@@ -30,8 +30,21 @@ impl Renderer {
             counterparty: entry.counterparty.map(|id| self.render_account_id(id)),
             amount: render_amount(&entry),
             currency: entry.money.map(|(_, currency)| currency.code().into()),
+<<<<<<< HEAD
             iso20022: render_payment(&entry, true),
             reference: entry.reference.map(|reference| reference.get_text().into()),
+||||||| 8c602e51
+            iso20022: entry
+                .reference
+                .as_ref()
+                .and_then(|it| it.get_payment(entry.id))
+                .map(convert_payment),
+            reference: entry.reference.map(|reference| reference.get_text().into()),
+=======
+            iso20022: convert_payment(entry.id, entry.reference.as_deref()),
+            return_of: convert_return(entry.reference.as_deref()),
+            reference: entry.reference.and_then(|reference| reference.get_text().map(Into::into)),
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             reason: entry.reason.map(convert_reason),
         })
     }
@@ -90,8 +103,21 @@ impl Renderer {
             counterparty: entry.counterparty.map(|id| self.render_account_id(id)),
             amount: currency.format_amount(amount).into(),
             balance: currency.format_amount(balance).into(),
+<<<<<<< HEAD
             iso20022: render_payment(&entry, parses_summaries),
             reference: entry.reference.map(|reference| reference.get_text().into()),
+||||||| 8c602e51
+            iso20022: entry
+                .reference
+                .as_ref()
+                .and_then(|it| it.get_payment(entry.id))
+                .map(convert_payment),
+            reference: entry.reference.map(|reference| reference.get_text().into()),
+=======
+            iso20022: convert_payment(entry.id, entry.reference.as_deref()),
+            return_of: convert_return(entry.reference.as_deref()),
+            reference: entry.reference.and_then(|reference| reference.get_text().map(Into::into)),
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             reason: entry.reason.map(convert_reason),
         }
     }
@@ -105,8 +131,21 @@ impl Renderer {
             id: entry.id.into(),
             counterparty: self.render_account_id(payee),
             amount,
+<<<<<<< HEAD
             iso20022: render_payment(&entry, parses_summaries),
             reference: entry.reference.map(|reference| reference.get_text().into()),
+||||||| 8c602e51
+            iso20022: entry
+                .reference
+                .as_ref()
+                .and_then(|it| it.get_payment(entry.id))
+                .map(convert_payment),
+            reference: entry.reference.map(|reference| reference.get_text().into()),
+=======
+            iso20022: convert_payment(entry.id, entry.reference.as_deref()),
+            return_of: convert_return(entry.reference.as_deref()),
+            reference: entry.reference.and_then(|reference| reference.get_text().map(Into::into)),
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
     }
 }
@@ -124,7 +163,7 @@ fn render_amount(entry: &AccountEntry) -> Option<api::Amount> {
 }
 
 /// Returns `None` before the end of the statement.
-fn render_totals(cursor: &StatementCursor) -> Option<api::StatementTotals> {
+pub(crate) fn render_totals(cursor: &StatementCursor) -> Option<api::StatementTotals> {
     (cursor.section == StatementSection::End).then(|| api::StatementTotals {
         credits: render_tally(cursor.currency, cursor.credits),
         debits: render_tally(cursor.currency, cursor.debits),

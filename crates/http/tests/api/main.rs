@@ -3,9 +3,11 @@
 mod documents;
 mod isolation;
 mod limits;
+mod lookups;
 mod replies;
 mod retries;
 mod roles;
+mod runtimes;
 mod slow_link;
 mod support;
 mod validation;

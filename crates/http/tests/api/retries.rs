@@ -2,10 +2,19 @@
 
 use std::time::{Duration, Instant};
 
+<<<<<<< HEAD
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use zledger_client::{Client, ClientConfig, Error, api::ProblemCode};
 use zledger_types::{BankId, ServiceError};
+||||||| 8c602e51
+use zledger_client::{Error, api::ProblemCode};
+use zledger_types::{BankId, ServiceError};
+=======
+use zledger_client::{Error, api::ProblemCode};
+use zledger_types::BankId;
+use zledger_types::service::ServiceError;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use crate::support::{Cluster, build_transfer};
 
@@ -119,6 +128,7 @@ async fn client_waits_for_retry_after() {
 }
 
 #[tokio::test]
+<<<<<<< HEAD
 async fn invalid_request_does_not_resolve_an_unknown_outcome() {
     let cluster = Cluster::start();
     let failures = [ServiceError::UnknownOutcome, ServiceError::Unsupported];
@@ -189,4 +199,24 @@ async fn write_that_a_majority_refused_starts_no_attempt_that_its_timeout_would_
     cluster.lock_state("sg").submission_delay = Duration::from_millis(2500);
     let error = client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap_err();
     assert!(matches!(error, Error::Unavailable(_)), "{error}");
+||||||| 8c602e51
+=======
+async fn client_leaves_a_silent_leader_only_once_another_replica_leads() {
+    let cluster = Cluster::start();
+    let mut config = cluster.create_client_config("bank-1");
+    // No ping times out in this test.
+    (config.liveness_timeout, config.timeout) = (Duration::from_secs(600), Duration::from_secs(30));
+    let client = zledger_client::Client::new(&config).unwrap();
+    let send = async || client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap();
+    send().await;
+    let _pause = cluster.pause_replica("sg", 0);
+    let elect_leader = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        let mut state = cluster.lock_state("sg");
+        assert_eq!(state.submissions, [0]);
+        state.leader = Some(2);
+    };
+    tokio::join!(send(), elect_leader);
+    assert_eq!(cluster.lock_state("sg").submissions, [0, 2]);
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }

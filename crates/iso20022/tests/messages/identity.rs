@@ -15,6 +15,7 @@ fn add_header(message: &str, content: &str) -> String {
 }
 
 #[test]
+<<<<<<< HEAD
 fn a_payment_without_uetr_and_transaction_id_is_refused_and_not_recorded() {
     let placeholders = ["NOTPROVIDED", "not provided", "NONREF", "N/A", "-", "0000", "Unknown"];
     let ids = placeholders.map(|it| format!("<TxId>{it}</TxId>"));
@@ -29,6 +30,27 @@ fn a_payment_without_uetr_and_transaction_id_is_refused_and_not_recorded() {
             assert_eq!(chain.submit_message(&ledger, &message), expected, "{ids}");
             assert_eq!(chain.records.len(), 1);
         }
+||||||| 8c602e51
+fn a_placeholder_is_no_id() {
+    for placeholder in ["NOTPROVIDED", "not provided", "NONREF", "N/A", "-", "0000", "Unknown"] {
+        let transaction =
+            replace_uetr(&format_transaction(), &format!("<TxId>{placeholder}</TxId>"));
+        let message = format_message(&[transaction.clone(), transaction]);
+        let payments =
+            [message.replace("M-1", "M-2"), message].map(|it| parse_payments(it).unwrap());
+        let ids = payments.into_iter().flatten().map(|payment| payment.instruction.unwrap().id);
+        assert_eq!(HashSet::<_>::from_iter(ids).len(), 4, "{placeholder}");
+=======
+fn a_placeholder_is_no_id() {
+    for placeholder in ["NOTPROVIDED", "not provided", "NONREF", "N/A", "-", "0000", "Unknown"] {
+        let transaction =
+            replace_uetr(&format_transaction(), &format!("<TxId>{placeholder}</TxId>"));
+        let message = format_message(&[transaction.clone(), transaction]);
+        let payments =
+            [message.replace("M-1", "M-2"), message].map(|text| parse_payments(text).unwrap());
+        let ids = payments.into_iter().flatten().map(|payment| payment.instruction.unwrap().id);
+        assert_eq!(HashSet::<_>::from_iter(ids).len(), 4, "{placeholder}");
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 }
 
@@ -37,7 +59,8 @@ fn a_repeated_id_in_one_message_is_a_duplicate() {
     for first in [format_transaction(), replace_uetr(&format_transaction(), "<TxId>T-1</TxId>")] {
         let message = format_message(&[first.clone(), first.replace("I-1", "I-2"), first]);
         let payments = parse_payments(message).unwrap().into_iter();
-        let codes = payments.map(|it| it.instruction.err().map(|reason| reason.code.as_str()));
+        let codes =
+            payments.map(|payment| payment.instruction.err().map(|reason| reason.code.as_str()));
         assert_eq!(Vec::from_iter(codes), [None, Some("AM05"), Some("AM05")]);
     }
 }
@@ -76,7 +99,49 @@ fn a_duplicate_flag_counts_in_any_header() {
 }
 
 #[test]
+<<<<<<< HEAD
 fn a_copy_never_pays() {
+||||||| 8c602e51
+fn a_possible_duplicate_is_paid_only_under_its_own_id() {
+    let (ledger, with_uetr) = (Ledger::new(), edit_message(&[]));
+    let [without_id, with_placeholder, with_transaction_id] =
+        ["", "<TxId>NOTPROVIDED</TxId>", "<TxId>T-1</TxId>"]
+            .map(|ids| replace_uetr(&with_uetr, ids));
+    for flag in
+        ["<PssblDplct>true</PssblDplct>", "<PssblDplct>1</PssblDplct>", "<CpyDplct>DUPL</CpyDplct>"]
+    {
+        let messages = [&with_uetr, &with_transaction_id, &without_id, &with_placeholder];
+        let routes = messages.map(|message| ledger.route_message(&add_header(message, flag)));
+        assert_eq!(routes, [DEFAULT_ROUTE, DEFAULT_ROUTE, "AM05", "AM05"], "{flag}");
+        let in_group = without_id.replace("</GrpHdr>", &format!("{flag}</GrpHdr>"));
+        assert_eq!(ledger.route_message(&in_group), "AM05");
+        let original = ledger.create_transfer(&parse_instruction(&without_id).unwrap());
+        assert_eq!(get_resend_status(&add_header(&without_id, flag), &original), "ACSC");
+    }
+    for header in ["<PssblDplct>false</PssblDplct>", "<Rltd><CpyDplct>DUPL</CpyDplct></Rltd>"] {
+        assert_eq!(ledger.route_message(&add_header(&without_id, header)), DEFAULT_ROUTE);
+    }
+=======
+fn a_possible_duplicate_is_paid_only_under_its_uetr() {
+    let (ledger, with_uetr) = (Ledger::new(), edit_message(&[]));
+    let [without_id, with_placeholder, with_transaction_id] =
+        ["", "<TxId>NOTPROVIDED</TxId>", "<TxId>T-1</TxId>"]
+            .map(|ids| replace_uetr(&with_uetr, ids));
+    for flag in
+        ["<PssblDplct>true</PssblDplct>", "<PssblDplct>1</PssblDplct>", "<CpyDplct>DUPL</CpyDplct>"]
+    {
+        let messages = [&with_uetr, &with_transaction_id, &without_id, &with_placeholder];
+        let routes = messages.map(|message| ledger.route_message(&add_header(message, flag)));
+        assert_eq!(routes, [DEFAULT_ROUTE, "AM05", "AM05", "AM05"], "{flag}");
+        let in_group = without_id.replace("</GrpHdr>", &format!("{flag}</GrpHdr>"));
+        assert_eq!(ledger.route_message(&in_group), "AM05");
+        let original = ledger.create_transfer(&parse_instruction(&without_id).unwrap());
+        assert_eq!(get_resend_status(&add_header(&without_id, flag), &original), "ACSC");
+    }
+    for header in ["<PssblDplct>false</PssblDplct>", "<Rltd><CpyDplct>DUPL</CpyDplct></Rltd>"] {
+        assert_eq!(ledger.route_message(&add_header(&without_id, header)), DEFAULT_ROUTE);
+    }
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     for code in ["COPY", "CODU"] {
         let (ledger, mut chain, original) = (Ledger::new(), Chain::default(), edit_message(&[]));
         let copy = add_header(&original, &format!("<CpyDplct>{code}</CpyDplct>"));
@@ -94,5 +159,31 @@ fn only_a_header_may_precede_the_root_element() {
     for prefix in ["<Other/>", "<AppHdr/><AppHdr/>", &message, &format!("<AppHdr/>{message}")] {
         let document = format!("{prefix}{message}");
         assert!(zledger_iso20022::parse_message(document.as_bytes()).is_err(), "{prefix}");
+    }
+}
+
+#[test]
+fn a_settled_attempt_answers_for_earlier_ones_that_were_lost() {
+    use zledger_types::service::{Status, TransferRecord};
+    use zledger_types::{Position, Reason};
+
+    let (ledger, message) = (Ledger::new(), edit_message(&[]));
+    let create_records = |instruction: &_, status| {
+        let (transfer, position) =
+            (ledger.create_transfer(instruction), Position { height: 1, index: 0 });
+        std::collections::HashMap::from([(
+            transfer.id,
+            TransferRecord { transfer, status, position, time_ms: 0 },
+        )])
+    };
+    let mut second = parse_instruction(&message).unwrap();
+    let records = create_records(&second, Status::Rejected(Reason::InsufficientFunds));
+    second.select_attempt(2, &records).unwrap();
+    assert_ne!(second.get_transfer_id(), second.id);
+    let records = create_records(&second, Status::Settled);
+    for number in 1..=3 {
+        let mut resend = parse_instruction(&message).unwrap();
+        resend.select_attempt(number, &records).unwrap();
+        assert_eq!(resend.get_transfer_id(), second.get_transfer_id());
     }
 }

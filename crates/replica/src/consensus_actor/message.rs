@@ -1,22 +1,30 @@
-//! The node's inputs, and the messages between the nodes of one region.
+//! The consensus actor's inputs, and the messages between the nodes of one region.
 
 use std::sync::Arc;
 
 use futures_channel::oneshot;
 use serde::{Deserialize, Serialize};
+use zledger_types::service::LimitRefusal;
 use zledger_types::{
+<<<<<<< HEAD
     Command, DiskAttestation, LimitRefusal, PaymentKey, Position, ProtocolVersion,
     ReplicaSignature, Request,
+||||||| 8c602e51
+    Command, DiskAttestation, LimitRefusal, Position, ProtocolVersion, ReplicaSignature, Request,
+=======
+    Command, Control, DiskAttestation, Position, ProtocolVersion, ReplicaSignature, Request,
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 };
 
-use super::MembershipInput;
 use super::clock::ClockMessage;
 use super::leadership_transfer::Fitness;
 use super::pending::SubmitReply;
+use super::prefetch::PrefetchMessage;
+use super::{Delivery, MembershipInput};
 use crate::executor::Query;
 use crate::message::find_entry_version;
 
-/// An input of [`Node`](super::Node).
+/// An input of [`ConsensusActor`](super::ConsensusActor).
 pub enum ConsensusInput {
     /// A message from the replica with the index.
     Message(u8, ConsensusActorMessage),
@@ -31,8 +39,15 @@ pub enum ConsensusInput {
     PeerListening(u8, bool),
     /// The write batches up to this number are durable.
     Persisted(u64),
+    /// Entries that consensus waits for were read from the disk.
+    LogLoaded,
     /// The executor has advanced.
-    Executed,
+    Executed {
+        /// The last executed block.
+        height: u64,
+        /// The monotonic time at which its clients were answered.
+        time_us: u64,
+    },
     /// Orders a submission. The reply follows its execution on this replica.
     Submit {
         /// The requests.
@@ -57,11 +72,31 @@ pub enum ConsensusInput {
         deadline_us: u64,
     },
     /// Orders a command, unless the leadership has ended.
-    Propose(Leadership, Command),
+    Propose(Leadership, Control),
+    /// Orders a channel batch at the pacer's rate, unless the leadership has ended.
+    Deliver(Leadership, Delivery),
+    /// Drops the queued channel batches from the region, unless the leadership has ended.
+    DiscardDeliveries(Leadership, zledger_types::RegionId),
+    /// Orders a command that depends on no leadership, if this replica leads.
+    ProposeControl(Control),
     /// An operator attested the disk.
     AttestDisk,
     /// An operator asks about the members, or for another leader.
     Membership(MembershipInput),
+}
+
+impl ConsensusInput {
+    /// Returns the input that orders `command`. [`Delivery::new`] describes `min_prefetch_count`.
+    pub fn create_proposal(
+        leadership: Leadership,
+        command: Command,
+        min_prefetch_count: usize,
+    ) -> Self {
+        match command {
+            Command::Control(control) => Self::Propose(leadership, control),
+            _ => Self::Deliver(leadership, Delivery::new(&command, min_prefetch_count)),
+        }
+    }
 }
 
 /// One uninterrupted period in which this replica accepts proposals.
@@ -79,9 +114,22 @@ pub struct Leadership {
 pub struct Submission {
     pub(crate) covered_height: u64,
     pub(crate) requests: Vec<Request>,
+<<<<<<< HEAD
     /// The sender's secondary keys that no other submission may have above `covered_height`.
     #[serde(skip)]
     pub(crate) guarded_keys: Arc<[PaymentKey]>,
+||||||| 8c602e51
+=======
+    /// The monotonic time at which this replica's service queued it. `None` once it is forwarded.
+    #[serde(skip)]
+    pub(crate) queued_at_us: Option<u64>,
+}
+
+impl Submission {
+    pub(crate) fn new(covered_height: u64, requests: Vec<Request>) -> Self {
+        Self { covered_height, requests, queued_at_us: None }
+    }
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// The positions that the leader assigned to a submission.
@@ -100,7 +148,13 @@ pub enum SubmitError {
     NoLeader,
     /// The bank's share of the leader's queue is full.
     Overloaded,
+<<<<<<< HEAD
     /// The leader cannot check all keys above `covered_height`, or has proposed a guarded one.
+||||||| 8c602e51
+    /// The leader cannot check all keys above `covered_height`.
+=======
+    /// The leader cannot check all keys above `covered_height`, or cannot decide a deadline yet.
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     StaleLookup,
     /// The leader changed, or did not commit by the deadline, or ordered only the first requests.
     Unknown,
@@ -132,6 +186,7 @@ pub enum ConsensusActorMessage {
     Endorsement(u32, Box<ReplicaSignature>),
     /// A sample of a replica's clock.
     Clock(ClockMessage),
+<<<<<<< HEAD
     /// `Consensus`, with the creation time of the sender's cluster.
     ClusterConsensus(u64, zledger_consensus::Message),
     /// A `Forward` whose submission has guarded keys.
@@ -149,9 +204,21 @@ pub enum ConsensusActorMessage {
     Fitness(Fitness),
     /// The percentage of the recent time in which the sender did not run.
     Starvation(u8),
+||||||| 8c602e51
+=======
+    /// Channel batches that travel ahead of their block.
+    Prefetch(PrefetchMessage),
+    /// The p99 latency without a replay, in microseconds, for the pacer of the next leader.
+    NormalLatency(u64),
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 impl ConsensusActorMessage {
+    /// Returns whether this is an append that refers to prefetched channel batches.
+    pub fn is_compact_append(&self) -> bool {
+        matches!(self, Self::Prefetch(PrefetchMessage::Append(..)))
+    }
+
     pub(crate) fn get_version(&self) -> ProtocolVersion {
         match self {
             Self::Consensus(message) if message.is_log_end() || message.is_attestation_notice() => {
@@ -168,12 +235,18 @@ impl ConsensusActorMessage {
             Self::Answer(_, Err(SubmitError::Limited(_))) => ProtocolVersion::V2,
             Self::Answer(_, Err(SubmitError::UndecidableDeadline)) => ProtocolVersion::V3,
             Self::Answer(..) | Self::Attestation(_) | Self::Endorsement(..) => ProtocolVersion::V1,
+<<<<<<< HEAD
             Self::Fitness(_) => ProtocolVersion::V3,
             Self::Starvation(_) => ProtocolVersion::V4,
             Self::ClusterConsensus(_, message) => {
                 find_entry_version(message.get_entries()).max(ProtocolVersion::V3)
             }
             Self::Clock(message) => message.get_version(),
+||||||| 8c602e51
+            Self::Clock(_) => ProtocolVersion::V2,
+=======
+            Self::Clock(_) | Self::Prefetch(_) | Self::NormalLatency(_) => ProtocolVersion::V2,
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
     }
 }

@@ -5,8 +5,14 @@ mod admission;
 mod batcher;
 mod block_time;
 pub(crate) mod clock;
+<<<<<<< HEAD
 mod clock_check;
 mod cluster;
+||||||| 8c602e51
+=======
+mod deferral;
+mod delivery;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 mod disk;
 mod dispatch;
 mod fanout;
@@ -18,6 +24,7 @@ mod openings;
 mod pacer;
 mod peak_schedule;
 mod pending;
+mod prefetch;
 mod proposal;
 mod reads;
 mod repeat_filter;
@@ -30,50 +37,64 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_consensus::{Consensus, Status, Watermark};
-use zledger_storage::LogReader;
-use zledger_types::Now;
 use zledger_types::encoding::{Format, Tag};
+use zledger_types::{Control, Now};
 
 use self::batcher::{Answer, Batcher};
 use self::block_time::ClockState;
+pub use self::deferral::Deferral;
+pub use self::delivery::Delivery;
 use self::disk::DiskState;
 use self::fanout::Fanout;
 use self::intake::Intake;
+<<<<<<< HEAD
 use self::leadership_transfer::HandoverState;
 pub use self::leadership_transfer::Reachability;
 pub(crate) use self::leadership_transfer::Resource;
+||||||| 8c602e51
+=======
+pub(crate) use self::intake::{is_small, list_local_deadlines};
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 pub use self::membership::MembershipInput;
 use self::membership::MembershipState;
 pub use self::message::{
     AssignedPositions, ConsensusActorMessage, ConsensusInput, Leadership, Submission, SubmitError,
 };
+use self::pacer::Pacer;
 use self::pending::PendingSubmissions;
+use self::prefetch::{Distributor, PrefetchCache};
 use self::reads::Reads;
 pub(crate) use self::resumption::HeadVerdict;
 use self::resumption::{PauseState, UnconfirmedResumption};
 use crate::context::Context;
+use crate::log_loader::LogLoader;
 use crate::settings::TICK_US;
 use crate::{Actor, GatewayInput, MirrorInput, PeerMessage, Ports};
 
 /// Expiry scans everything that is pending, so it runs only this often.
 pub(crate) const EXPIRY_INTERVAL_US: u64 = 50_000;
 
-/// The stored form of the rejoin marker.
+/// The stored form of the rejoin watermark.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredWatermark(pub Watermark);
 
 impl Format for StoredWatermark {
-    const TAG: Tag = Tag::Watermark;
+    const TAG: Tag = Tag::Marker;
 }
 
 /// The ordering actor.
 pub struct ConsensusActor {
     context: Arc<Context>,
-    consensus: Consensus<LogReader>,
+    consensus: Consensus<LogLoader>,
+    log_loader: LogLoader,
     /// The term and leader that `submissions` belong to.
     epoch: (u64, Option<u8>),
     leader_state: Option<(Leadership, Batcher)>,
+    /// The last [`ConsensusActorMessage::NormalLatency`].
+    normal_p99_us: Option<u64>,
     fanout: Fanout<zledger_consensus::Message>,
+    distributor: Distributor,
+    prefetch_cache: PrefetchCache,
     submissions: PendingSubmissions,
     reads: Reads,
     /// The last block that was passed to the executor.
@@ -98,14 +119,23 @@ pub struct ConsensusActor {
 }
 
 impl ConsensusActor {
-    pub(crate) fn new(context: Arc<Context>, consensus: Consensus<LogReader>, seed: u64) -> Self {
+    pub(crate) fn new(
+        context: Arc<Context>,
+        consensus: Consensus<LogLoader>,
+        log_loader: LogLoader,
+        seed: u64,
+    ) -> Self {
         Self {
             dispatched_height: context.history.get_height(),
             fanout: Fanout::new(context.replica_count()),
             context,
             consensus,
+            log_loader,
             epoch: (0, None),
             leader_state: None,
+            normal_p99_us: None,
+            distributor: Distributor::new(0),
+            prefetch_cache: PrefetchCache::default(),
             submissions: PendingSubmissions::new(seed >> 1),
             reads: Reads::default(),
             identified_height: 0,
@@ -135,12 +165,20 @@ impl ConsensusActor {
             ConsensusActorMessage::Clock(message) => {
                 self.handle_clock_message(from, message, ports)
             }
+<<<<<<< HEAD
             ConsensusActorMessage::Fitness(fitness) => self.handle_fitness(from, fitness, ports),
             ConsensusActorMessage::Starvation(percent) => {
                 self.handle_starvation(from, percent, ports)
             }
+||||||| 8c602e51
+=======
+            ConsensusActorMessage::NormalLatency(p99_us) => self.normal_p99_us = Some(p99_us),
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             ConsensusActorMessage::Attestation(attestation) => {
-                self.propose_attestation(attestation)
+                self.propose_control(Control::RecordAttestation(attestation))
+            }
+            ConsensusActorMessage::Prefetch(message) => {
+                self.handle_prefetch_message(from, message, ports)
             }
             ConsensusActorMessage::Endorsement(number, signature) => {
                 self.handle_endorsement(number, *signature)
@@ -148,12 +186,20 @@ impl ConsensusActor {
             ConsensusActorMessage::Answer(submission_id, response) => {
                 self.submissions.handle_response(submission_id, response)
             }
+<<<<<<< HEAD
             ConsensusActorMessage::GuardedForward { term, submission_id, mut submission, keys } => {
                 submission.guarded_keys = keys.into();
                 let message = ConsensusActorMessage::Forward { term, submission_id, submission };
                 self.handle_message(from, message, ports);
             }
             ConsensusActorMessage::Forward { term, submission_id, submission } => {
+||||||| 8c602e51
+            ConsensusActorMessage::Forward { term, submission_id, submission } => {
+=======
+            ConsensusActorMessage::Forward { term, submission_id, mut submission } => {
+                // A driver need not encode messages, and another replica's clock means nothing here.
+                submission.queued_at_us.take_if(|_| from != self.context.replica());
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                 self.fanout.record_submission(from, ports.now().monotonic_us);
                 self.receive_submission(term, (from, submission_id), submission, ports);
             }
@@ -170,6 +216,12 @@ impl ConsensusActor {
 
     fn send_response(&mut self, ((replica, submission_id), response): Answer, ports: &impl Ports) {
         self.send_message(replica, ConsensusActorMessage::Answer(submission_id, response), ports);
+    }
+
+    fn propose_control(&mut self, control: Control) {
+        if let Some((_, batcher)) = &mut self.leader_state {
+            batcher.push_control(control);
+        }
     }
 
     fn tick(&mut self, now: Now) {
@@ -206,17 +258,30 @@ impl ConsensusActor {
         let status = self.consensus.get_status();
         let previous = self.leader_state.as_ref().map(|(leadership, _)| *leadership);
         let is_same_epoch = self.epoch == (status.term, status.leader);
+<<<<<<< HEAD
         if status.leader.is_some() && status.rejoin_wait.is_none() {
             self.context.joined_commit_index.get_or_init(|| status.commit_index);
         }
         *self.context.consensus_status.lock() = status;
+||||||| 8c602e51
+        *self.context.consensus_status.lock() = status;
+=======
+        self.context.consensus_actor.update(|published| published.consensus = status);
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         if is_same_epoch && previous.is_some() == status.is_leader {
             return status;
         }
         tracing::info!(status.term, status.leader, "the leadership changed");
         self.epoch = (status.term, status.leader);
         self.submissions.fail_sent();
+<<<<<<< HEAD
         self.clock.confirmation_start_us = None;
+||||||| 8c602e51
+        self.clock.leadership_start_us = ports.now().monotonic_us;
+=======
+        self.distributor = Distributor::new(status.term);
+        self.clock.leadership_start_us = ports.now().monotonic_us;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let leadership = Leadership { term: status.term, start_height: status.last_index };
         let leadership = status.is_leader.then_some(leadership);
         self.leader_state = leadership.map(|leadership| {
@@ -234,7 +299,12 @@ impl ConsensusActor {
             .iter()
             .map(|region| settings.link_bandwidths_mbit.get(&region.name).copied().unwrap_or(0));
         let intake = Intake::new(limiter.clone(), last_height, bandwidths_mbit.collect());
-        Batcher::new(self.context.region(), last_height, intake, now)
+        Batcher::new(
+            self.context.region(),
+            last_height,
+            intake,
+            Pacer::new(now.monotonic_us, self.normal_p99_us),
+        )
     }
 
     fn flush_consensus(&mut self, ports: &impl Ports) -> io::Result<()> {
@@ -248,18 +318,34 @@ impl ConsensusActor {
             ports.send(batch);
         }
         let (now_us, consensus) = (ports.now().monotonic_us, &self.consensus);
-        self.fanout
-            .observe(now_us, &consensus.get_status(), || consensus.list_non_quorum_followers());
+        self.fanout.record_status(now_us, &consensus.get_status(), || {
+            consensus.list_non_quorum_followers()
+        });
         for (to, message) in output.messages {
             self.fanout.push(to, message.get_urgency(), message, now_us);
         }
+<<<<<<< HEAD
         self.fanout.release(now_us, |to, message| {
             let message = match self.context.cluster_id.get_creation_time_ms() {
                 Some(time_ms) => ConsensusActorMessage::ClusterConsensus(time_ms, message),
                 None => ConsensusActorMessage::Consensus(message),
             };
             ports.send((to, PeerMessage::ConsensusActor(message)));
+||||||| 8c602e51
+        self.fanout.release(now_us, |to, message| {
+            ports
+                .send((to, PeerMessage::ConsensusActor(ConsensusActorMessage::Consensus(message))));
+=======
+        let mut is_writing_to_leader = false;
+        self.fanout.release_messages(now_us, |to, message| {
+            is_writing_to_leader |= self.epoch.1 == Some(to);
+            ports.send((
+                to,
+                PeerMessage::ConsensusActor(self.distributor.compact_message(to, message)),
+            ));
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         });
+        self.acknowledge_channel_batches(is_writing_to_leader, now_us, ports);
         if let Some(grant) = output.read {
             self.reads.handle_grant(grant);
         }
@@ -273,7 +359,13 @@ impl Actor for ConsensusActor {
     fn handle(&mut self, input: ConsensusInput, ports: &impl Ports) -> io::Result<()> {
         self.identify_cluster()?;
         match input {
+<<<<<<< HEAD
             ConsensusInput::Message(from, message) if self.context.is_suspended => {
+||||||| 8c602e51
+            ConsensusInput::Message(from, _) if self.context.is_suspended => {
+=======
+            ConsensusInput::Message(from, _) if self.context.is_ignoring_peers() => {
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                 self.context.heard_replicas.lock().insert(from);
                 // A gap that the candidate cannot fill needs a leader, whose election would
                 // otherwise wait for this voter.
@@ -302,23 +394,50 @@ impl Actor for ConsensusActor {
             ConsensusInput::Message(from, message) => self.handle_message(from, message, ports),
             ConsensusInput::Disconnected(replica) => {
                 self.consensus.handle_disconnect(replica);
+                self.distributor.forget_follower(replica);
                 if self.epoch.1 == Some(replica) {
                     self.submissions.fail_sent();
                 }
             }
             ConsensusInput::Persisted(number) => self.consensus.handle_persisted(number),
-            ConsensusInput::Executed => {}
+            ConsensusInput::LogLoaded => {}
+            ConsensusInput::Executed { height, time_us } => {
+                if let Some((_, batcher)) = &mut self.leader_state {
+                    batcher.record_execution(height, time_us);
+                }
+            }
             ConsensusInput::Submit { submission, deadline_us, reply } => {
                 self.submissions.insert(submission, deadline_us, reply);
             }
             ConsensusInput::Read { query, deadline_us } => {
                 self.consensus.request_read(self.reads.insert(query, deadline_us));
             }
+<<<<<<< HEAD
             ConsensusInput::CheckClock { reply, deadline_us } => {
                 self.receive_reader(reply, deadline_us, ports.now());
             }
             ConsensusInput::Propose(leadership, command) => {
                 self.receive_command(leadership, command, ports.now());
+||||||| 8c602e51
+            ConsensusInput::Propose(leadership, command) => match &mut self.leader_state {
+                Some((current, batcher)) if *current == leadership => batcher.push_command(command),
+                _ => {}
+            },
+=======
+            ConsensusInput::ProposeControl(control) => self.propose_control(control),
+            ConsensusInput::Propose(leadership, _)
+            | ConsensusInput::Deliver(leadership, _)
+            | ConsensusInput::DiscardDeliveries(leadership, _)
+                if self.leader_state.as_ref().is_none_or(|(current, _)| *current != leadership) => {
+            }
+            ConsensusInput::Propose(_, control) => self.propose_control(control),
+            ConsensusInput::Deliver(_, delivery) => self.distributor.push_delivery(delivery),
+            ConsensusInput::DiscardDeliveries(_, source) => {
+                self.distributor.discard_deliveries(source);
+                if let Some((_, batcher)) = &mut self.leader_state {
+                    batcher.discard_deliveries(source);
+                }
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             }
         }
         Ok(())
@@ -341,16 +460,32 @@ impl Actor for ConsensusActor {
             if !self.poll_resumption(ports.now().monotonic_us) {
                 self.forward_submissions(status, ports);
             }
+<<<<<<< HEAD
             let probe_time_us = self.poll_clock_waiters(ports).unwrap_or(u64::MAX);
+||||||| 8c602e51
+=======
+            self.distribute_channel_batches(now.monotonic_us, ports);
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             let due_time_us = self.propose_blocks(ports.now(), ports).unwrap_or(u64::MAX);
+<<<<<<< HEAD
             let due_time_us = due_time_us.min(probe_time_us);
+||||||| 8c602e51
+=======
+            self.share_normal_latency(ports);
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             self.flush_consensus(ports)?;
+            self.log_loader.start_loads(&self.context.reads, ports);
             // Flushing can commit entries, change the role or grant reads.
             if self.consensus.get_status() == status
                 && !self.reads.is_ready(self.get_answerable_height())
             {
-                let release_time_us = self.fanout.get_wake_time_us().unwrap_or(u64::MAX);
-                return Ok(Some(self.next_tick_us.min(due_time_us).min(release_time_us)));
+                let wake_times_us = [
+                    self.fanout.get_wake_time_us(),
+                    self.distributor.get_wake_time_us(),
+                    self.prefetch_cache.get_wake_time_us(),
+                ];
+                let time_us = self.next_tick_us.min(due_time_us);
+                return Ok(Some(wake_times_us.into_iter().flatten().fold(time_us, u64::min)));
             }
         }
     }

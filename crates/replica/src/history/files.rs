@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+<<<<<<< HEAD
 use zledger_merkle::{
     NodeSource, compute_root, compute_tree_head, hash_leaf, prove_range, verify_range,
 };
@@ -13,9 +14,26 @@ use zledger_state::{Ledger, Outbox, TreeHeads};
 use zledger_storage::{Disk, RecordFile, TreeFile, is_index_file_name};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{Hash, OutcomeBatch, RegionId, Stream};
+||||||| 8c602e51
+use zledger_state::Outbox;
+use zledger_storage::{Disk, RecordFile, TreeFile};
+use zledger_types::encoding::{Format, Tag};
+use zledger_types::{Hash, RegionId, Stream};
+=======
+use zledger_state::Outbox;
+use zledger_storage::{Disk, RecordFile, TreeFile};
+use zledger_types::{Hash, RegionId, Stream};
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
+<<<<<<< HEAD
 use super::ExecutedBlock;
 use super::resolutions::{Resolution, Resolutions};
+||||||| 8c602e51
+use super::resolutions::Resolutions;
+=======
+use super::block_files::BlockFiles;
+use super::resolutions::Resolutions;
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use crate::activity::ActivityIndex;
 
 /// Starts the name of every file that can be rebuilt by executing the log.
@@ -25,6 +43,7 @@ pub(crate) const INDEX_NAME: &str = "derived-ids";
 /// A derived file without a header.
 pub(crate) const SCRUB_POSITION_NAME: &str = "derived-scrub-position";
 
+<<<<<<< HEAD
 /// Returns whether a replica gives `name` to a derived file. It leaves all other files alone.
 pub(crate) fn is_derived_name(name: &str) -> bool {
     is_append_only_name(name) || is_index_file_name(INDEX_NAME, name) || name == SCRUB_POSITION_NAME
@@ -44,6 +63,17 @@ fn is_append_only_name(name: &str) -> bool {
 }
 
 /// Records, each with one leaf in a Merkle tree.
+||||||| 8c602e51
+/// Records, each with one leaf in a Merkle tree.
+=======
+/// Returns whether `name` is that of the records of hold batches, or of their offsets.
+pub(crate) fn is_outbox_name(name: &str) -> bool {
+    name.starts_with(&format!("{DERIVED_PREFIX}holds-")) && !name.contains(".tree")
+}
+
+/// Records, each with one leaf in a Merkle tree. A batch of holds gets its leaf once it may be
+/// sent.
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 #[derive(Clone)]
 pub(crate) struct HashedFile {
     pub records: RecordFile,
@@ -57,8 +87,24 @@ fn report_foreign_item(name: &str, index: u64) -> io::Error {
 }
 
 impl HashedFile {
+<<<<<<< HEAD
     fn open(disk: &Arc<dyn Disk>, name: &str, length: u64, owner: u64) -> io::Result<Self> {
+||||||| 8c602e51
+    fn open(disk: &Arc<dyn Disk>, name: &str, length: u64) -> io::Result<Self> {
+=======
+    fn open(disk: &Arc<dyn Disk>, name: &str, length: u64) -> io::Result<Self> {
+        Self::open_with_leaf_count(disk, name, length, length)
+    }
+
+    fn open_with_leaf_count(
+        disk: &Arc<dyn Disk>,
+        name: &str,
+        length: u64,
+        leaf_count: u64,
+    ) -> io::Result<Self> {
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         Ok(Self {
+<<<<<<< HEAD
             name: name.into(),
             records: RecordFile::open(
                 disk.clone(),
@@ -71,6 +117,16 @@ impl HashedFile {
                 &format!("{DERIVED_PREFIX}{name}.tree"),
                 length,
                 owner,
+||||||| 8c602e51
+            records: RecordFile::open(disk.clone(), &format!("{DERIVED_PREFIX}{name}"), length)?,
+            tree: TreeFile::open(disk.clone(), &format!("{DERIVED_PREFIX}{name}.tree"), length)?,
+=======
+            records: RecordFile::open(disk.clone(), &format!("{DERIVED_PREFIX}{name}"), length)?,
+            tree: TreeFile::open(
+                disk.clone(),
+                &format!("{DERIVED_PREFIX}{name}.tree"),
+                leaf_count,
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             )?,
         })
     }
@@ -80,6 +136,7 @@ impl HashedFile {
         self.records.append(record)
     }
 
+<<<<<<< HEAD
     /// Returns the record at `index` of a file whose leaves are the hashes of its records, if it
     /// leads to the root of the tree, which is in memory.
     pub fn read_verified_record(&self, index: u64) -> io::Result<Bytes> {
@@ -123,6 +180,11 @@ impl HashedFile {
     }
 
     fn sync(&self) -> io::Result<()> {
+||||||| 8c602e51
+    fn sync(&self) -> io::Result<()> {
+=======
+    pub fn sync(&self) -> io::Result<()> {
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         self.tree.sync()?;
         self.records.sync()
     }
@@ -146,6 +208,7 @@ pub(crate) struct FileLengths {
     peers: Vec<[u64; 4]>,
     /// The nodes on each level of the activity index.
     activity: Vec<u64>,
+<<<<<<< HEAD
 }
 
 impl FileLengths {
@@ -165,19 +228,42 @@ pub(crate) struct SnapshotLayout {
 
 impl Format for SnapshotLayout {
     const TAG: Tag = Tag::SnapshotLayout;
+||||||| 8c602e51
+}
+
+/// The first chunk of a snapshot: what the other files must have for it to be usable.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SnapshotLayout {
+    /// The term of the last executed entry.
+    pub term: u64,
+    pub lengths: FileLengths,
+}
+
+impl Format for SnapshotLayout {
+    const TAG: Tag = Tag::SnapshotLayout;
+=======
+    /// Version 1 lacks it, so [`SnapshotLayout`](super::SnapshotLayout) stores it.
+    #[serde(skip)]
+    pub sections: u64,
+    /// The same for the leaves of each region's holds. Empty if every channel batch has its leaf.
+    #[serde(skip)]
+    pub hold_leaves: Vec<u64>,
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// Clones share the files.
 #[derive(Clone)]
 pub(crate) struct Files {
     /// Block `height` has index `height - 1`.
-    pub blocks: HashedFile,
+    pub blocks: BlockFiles,
     /// Checkpoint `number` has index `number - 1`.
     pub checkpoints: HashedFile,
     /// One per region. The region's own stays empty.
     pub peers: Vec<PeerFiles>,
     /// The executor does not append to it, and [`Self::sync`] leaves it out.
     pub activity: Arc<ActivityIndex>,
+    /// The [sections](super::section). The same applies to them.
+    pub sections: HashedFile,
     /// The names of all these files.
     pub names: Arc<[String]>,
 }
@@ -194,7 +280,10 @@ impl Files {
             let [holds, outcomes, resolutions, received] =
                 lengths.peers.get(index).copied().unwrap_or_default();
             let resolutions_name = format!("{DERIVED_PREFIX}resolutions-{index}");
+            let leaf_count = *lengths.hold_leaves.get(index).unwrap_or(&holds);
+            let holds_name = format!("holds-{index}");
             Ok(PeerFiles {
+<<<<<<< HEAD
                 holds: HashedFile::open(disk, &format!("holds-{index}"), holds, owner)?,
                 outcomes: HashedFile::open(disk, &format!("outcomes-{index}"), outcomes, owner)?,
                 resolutions: Resolutions::open(
@@ -209,14 +298,57 @@ impl Files {
                     received,
                     owner,
                 )?,
+||||||| 8c602e51
+                holds: HashedFile::open(disk, &format!("holds-{index}"), holds)?,
+                outcomes: HashedFile::open(disk, &format!("outcomes-{index}"), outcomes)?,
+                resolutions: Resolutions::open(disk.clone(), &resolutions_name, resolutions)?,
+                received_outcomes: HashedFile::open(disk, &format!("received-{index}"), received)?,
+=======
+                holds: HashedFile::open_with_leaf_count(disk, &holds_name, holds, leaf_count)?,
+                outcomes: HashedFile::open(disk, &format!("outcomes-{index}"), outcomes)?,
+                resolutions: Resolutions::open(disk.clone(), &resolutions_name, resolutions)?,
+                received_outcomes: HashedFile::open(disk, &format!("received-{index}"), received)?,
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             })
         });
+<<<<<<< HEAD
+||||||| 8c602e51
+        let is_own_name = |name: &String| {
+            name.starts_with(DERIVED_PREFIX)
+                && !name.starts_with(INDEX_NAME)
+                && name != SCRUB_POSITION_NAME
+        };
+=======
+        let is_own_name = |name: &String| {
+            name.starts_with(DERIVED_PREFIX)
+                && !name.starts_with(INDEX_NAME)
+                && !name.ends_with(".tmp")
+                && name != SCRUB_POSITION_NAME
+        };
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         Ok(Self {
+<<<<<<< HEAD
             blocks: HashedFile::open(disk, "blocks", lengths.blocks, owner)?,
             checkpoints: HashedFile::open(disk, "checkpoints", lengths.checkpoints, owner)?,
+||||||| 8c602e51
+            blocks: HashedFile::open(disk, "blocks", lengths.blocks)?,
+            checkpoints: HashedFile::open(disk, "checkpoints", lengths.checkpoints)?,
+=======
+            blocks: BlockFiles::open(disk, &format!("{DERIVED_PREFIX}blocks"), lengths.blocks)?,
+            checkpoints: HashedFile::open(disk, "checkpoints", lengths.checkpoints)?,
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             peers: peers.collect::<io::Result<_>>()?,
+<<<<<<< HEAD
             activity: Arc::new(ActivityIndex::open(disk, &lengths.activity, owner)?),
             names: disk.list()?.into_iter().filter(|name| is_append_only_name(name)).collect(),
+||||||| 8c602e51
+            activity: Arc::new(ActivityIndex::open(disk, &lengths.activity)?),
+            names: disk.list()?.into_iter().filter(is_own_name).collect(),
+=======
+            activity: Arc::new(ActivityIndex::open(disk, &lengths.activity)?),
+            sections: HashedFile::open(disk, "sections", lengths.sections)?,
+            names: disk.list()?.into_iter().filter(is_own_name).collect(),
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         })
     }
 
@@ -224,11 +356,11 @@ impl Files {
         self.peers
             .iter()
             .flat_map(|peer| [&peer.holds, &peer.outcomes, &peer.received_outcomes])
-            .chain([&self.checkpoints])
+            .chain([&self.checkpoints, &self.sections])
     }
 
-    /// Frees the space of up to `max_count` hold parcels before each region's index in
-    /// `first_unresolved_parcels`, and returns their size.
+    /// Frees the space of up to `max_count` hold batches before each region's index in
+    /// `first_unresolved_channel_batches`, and returns their size.
     pub fn discard_resolved_holds(
         &self,
         first_unresolved_channel_batches: &[u64],
@@ -250,6 +382,12 @@ impl Files {
     }
 
     pub fn get_lengths(&self) -> FileLengths {
+        let (activity, sections) = (self.activity.get_node_counts(), self.sections.records.len());
+        FileLengths { activity, sections, ..self.get_executed_lengths() }
+    }
+
+    /// Omits the files that are built in the background, so all replicas agree on the result.
+    pub fn get_executed_lengths(&self) -> FileLengths {
         let peers = self.peers.iter().map(|peer| {
             [
                 peer.holds.records.len(),
@@ -258,14 +396,19 @@ impl Files {
                 peer.received_outcomes.records.len(),
             ]
         });
+        let holds = || self.peers.iter().map(|peer| &peer.holds);
+        let has_unsent = holds().any(|file| file.tree.len() != file.records.len());
+        let hold_leaves = holds().filter(|_| has_unsent).map(|file| file.tree.len()).collect();
         FileLengths {
             blocks: self.blocks.records.len(),
             checkpoints: self.checkpoints.records.len(),
+            hold_leaves,
             peers: peers.collect(),
-            activity: self.activity.get_node_counts(),
+            ..FileLengths::default()
         }
     }
 
+<<<<<<< HEAD
     /// Returns a hash that tells these files, as of `lengths`, from those of another history. It
     /// reads only their ends, and no hold parcel before `first_unresolved_parcels`.
     pub fn compute_fingerprint(
@@ -361,6 +504,14 @@ impl Files {
     /// Returns the hash of the header at `height`, which is at least 1.
     pub fn read_header_hash(&self, height: u64) -> io::Result<Hash> {
         self.blocks.tree.get_node(0, height - 1)
+||||||| 8c602e51
+=======
+    /// Also syncs the files that are built in the background.
+    pub fn sync_all(&self) -> io::Result<()> {
+        self.sync()?;
+        self.activity.sync()?;
+        self.sections.sync()
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     pub fn sync(&self) -> io::Result<()> {
@@ -381,9 +532,12 @@ impl Outbox for Files {
         peer: RegionId,
         stream: Stream,
         channel_batch: &[u8],
-        leaf: Hash,
     ) -> io::Result<()> {
-        self.get_stream(peer, stream).append(channel_batch, leaf)
+        self.get_stream(peer, stream).records.append(channel_batch)
+    }
+
+    fn append_leaf(&mut self, peer: RegionId, stream: Stream, leaf: Hash) -> io::Result<()> {
+        self.get_stream(peer, stream).tree.append(leaf)
     }
 
     fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {

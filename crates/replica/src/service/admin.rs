@@ -4,11 +4,18 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+<<<<<<< HEAD
 use futures_channel::oneshot;
 use zledger_types::{
     AdminAction, Administration, BankId, Event, RegionSettings, Request, RequestKey, ServiceError,
     TransferId, get_unix_ms,
 };
+||||||| 8c602e51
+use zledger_types::{Administration, RegionSettings, ServiceError};
+=======
+use zledger_types::Administration;
+use zledger_types::service::{RegionSettings, ServiceError};
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use super::Service;
 use crate::history::Side;
@@ -20,7 +27,7 @@ impl<P: Ports> Service<P> {
         self.context.history.get_view().administration.clone()
     }
 
-    /// Makes the replica hand over the leadership from now on, whenever it has it.
+    /// Makes the replica transfer the leadership from now on, whenever it has it.
     pub fn begin_shutdown(&self) {
         self.context.health.is_stopping.store(true, Ordering::Relaxed);
     }
@@ -71,7 +78,14 @@ impl<P: Ports> Service<P> {
         let view = self.context.history.get_view();
         let (administration, link) =
             (view.administration.clone(), self.context.get_link_settings(&view));
+<<<<<<< HEAD
         let ledger_ms = get_unix_ms(self.context.executed_time_ms.load(Ordering::Relaxed));
         Ok(RegionSettings { administration, link, time_ms: self.get_unix_ms().max(ledger_ms) })
+||||||| 8c602e51
+        Ok(RegionSettings { administration, link, time_ms: self.get_unix_ms() })
+=======
+        let disabled_detours = self.context.settings.disabled_detours.clone();
+        Ok(RegionSettings { administration, link, disabled_detours, time_ms: self.get_unix_ms() })
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 }

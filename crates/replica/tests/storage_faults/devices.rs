@@ -1,6 +1,16 @@
 //! Disks that fail, fill up or are slow, and leaders that cannot serve.
 
+<<<<<<< HEAD
 use std::sync::Arc;
+||||||| 8c602e51
+use zledger_replica::Recovery;
+use zledger_storage::Fault;
+use zledger_types::{ServiceError, Status};
+=======
+use zledger_replica::Recovery;
+use zledger_storage::Fault;
+use zledger_types::service::{ServiceError, Status};
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use zledger_consensus::HardState;
 use zledger_replica::{ConsensusInput, Ports, Recovery};
@@ -36,7 +46,7 @@ fn full_disks_refuse_cross_region_transfers_first_and_lose_nothing() {
 
     let is_waiting = |machine: &Machine| machine.recovery == Some(Recovery::WaitForSpace);
     region.wait_until("a majority stops", |region| {
-        region.machines.iter().filter(|it| is_waiting(it)).count() > 1
+        region.machines.iter().filter(|machine| is_waiting(machine)).count() > 1
     });
     for index in region.list_indexes() {
         if let Err(error) = region.try_start(index) {

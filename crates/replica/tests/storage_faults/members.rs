@@ -4,11 +4,21 @@ use std::io;
 use std::pin::pin;
 use std::task::{Context, Waker};
 
+<<<<<<< HEAD
 use zledger_replica::KeyStore;
 use zledger_types::{
     AdminAction, AdminRequest, CredentialId, Endpoints, MemberChange, ReceiptMode, Request,
     RequestResult, ServiceError, SigningKey, Status, TransferId,
 };
+||||||| 8c602e51
+use zledger_types::{
+    AdminAction, AdminRequest, CredentialId, MemberChange, ReceiptMode, Request, ServiceError,
+    Status, TransferId,
+};
+=======
+use zledger_types::service::{ReceiptMode, ServiceError, Status};
+use zledger_types::{AdminAction, AdminRequest, CredentialId, MemberChange, Request, TransferId};
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use crate::region::Region;
 
@@ -54,7 +64,8 @@ fn removal_that_waited_on_an_isolated_leader_does_not_stop_the_region() {
             // The entry left the leader before the isolation, while all replicas were running.
             break;
         }
-        let others = region.list_indexes().filter(|it| ![leader, removed, successor].contains(it));
+        let others =
+            region.list_indexes().filter(|index| ![leader, removed, successor].contains(index));
         others.take(3).for_each(|index| region.kill(index));
         region.machines[leader].is_isolated = false;
         let error = region.run_to_completion(command).err();

@@ -1,11 +1,19 @@
-//! A replica repairs damaged files, from its own log or from its peers.
+//! A replica repairs corrupted files, from its own log or from its peers.
 
 use std::sync::Arc;
 
 use zledger_consensus::{Entry, HardState, LogSource};
 use zledger_replica::DiskOrigin;
+<<<<<<< HEAD
 use zledger_storage::{Disk, Log, LogOptions, MemoryDisk};
 use zledger_types::{ServiceError, Status};
+||||||| 8c602e51
+use zledger_storage::Disk;
+use zledger_types::{ServiceError, Status};
+=======
+use zledger_storage::Disk;
+use zledger_types::service::{ServiceError, Status};
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use crate::corruption::{Corruption, corrupt_file, list_segments, read_file, remove_files};
 use crate::read_errors::make_log_unreadable;
@@ -33,7 +41,7 @@ fn corrupt_every_file(corruption: Corruption, is_running: bool) {
         if !disk.list().unwrap().contains(&name) {
             continue;
         }
-        println!("{damage:?} in {name}");
+        println!("{corruption:?} in {name}");
         corrupt_file(&disk, &name, corruption, 40);
         if !is_running {
             region.cut_power(0, 0);
@@ -69,7 +77,7 @@ fn removal_of_any_file_is_repaired() {
 }
 
 #[test]
-fn different_damage_in_every_log_loses_nothing() {
+fn different_corruption_in_every_log_loses_nothing() {
     let mut region = Region::create(3, 600);
     for index in region.list_indexes() {
         region.cut_power(index, 0);
@@ -114,7 +122,7 @@ fn replica_keeps_its_intact_entries_and_stays_out_while_no_peer_has_the_missing_
 }
 
 #[test]
-fn leader_that_finds_damage_while_a_follower_catches_up_is_replaced() {
+fn leader_that_finds_corruption_while_a_follower_catches_up_is_replaced() {
     let mut region = Region::create(5, 300);
     region.settings.scrub_bytes_per_second = 0;
     region.start_all();
@@ -156,7 +164,7 @@ fn replica_that_restarts_often_finishes_a_scrub_pass() {
 }
 
 #[test]
-fn read_that_finds_damage_fails_and_starts_the_repair() {
+fn read_that_finds_corruption_fails_and_starts_the_repair() {
     let mut region = Region::create(3, 300);
     region.settings.scrub_bytes_per_second = 0;
     region.start_all();
@@ -184,7 +192,19 @@ fn flipped_bit_in_the_last_sector_of_every_log_needs_no_operator() {
 
 /// The other replica cannot elect a leader alone, so no leader can tell this one to give up.
 #[test]
+<<<<<<< HEAD
 fn pair_recovers_from_damage_to_entries_that_only_one_replica_has() {
+||||||| 8c602e51
+fn pair_recovers_from_damage_to_entries_that_only_one_replica_has() {
+    use zledger_consensus::Entry;
+    use zledger_storage::{Disk, Log};
+
+=======
+fn pair_recovers_from_corruption_to_entries_that_only_one_replica_has() {
+    use zledger_consensus::Entry;
+    use zledger_storage::{Disk, Log};
+
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let mut region = Region::create(2, 10);
     region.kill_all();
     let disk = region.machines[0].disk.clone();

@@ -9,8 +9,15 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
+<<<<<<< HEAD
 use super::{Disk, File, PHYSICAL_SECTOR_SIZE, SECTOR_SIZE, validate_name};
 use crate::error::create_read_error;
+||||||| 8c602e51
+use super::{Disk, File, SECTOR_SIZE, validate_name};
+=======
+use super::nonblocking::{check_may_wait, is_nonblocking};
+use super::{Disk, File, SECTOR_SIZE, validate_name};
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 /// An injected failure. It lasts until [`MemoryDisk::set_fault`] or [`MemoryDisk::crash`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,6 +117,17 @@ impl MemoryDisk {
         self.state.lock().read_bytes
     }
 
+    /// Returns the number of reads since the last crash that were allowed to wait for the device.
+    pub fn get_blocking_read_count(&self) -> u64 {
+        self.state.lock().blocking_read_count
+    }
+
+    /// Sets whether every read in [`run_without_waiting`](super::run_without_waiting) fails, as
+    /// with an empty page cache. It lasts until the next crash.
+    pub fn set_cold(&self, is_cold: bool) {
+        self.state.lock().is_cold = is_cold;
+    }
+
     fn create_handle(&self, state: &DiskState, name: &str) -> io::Result<Arc<dyn File>> {
         Ok(Arc::new(MemoryFile {
             disk: self.clone(),
@@ -136,10 +154,12 @@ impl Disk for MemoryDisk {
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         validate_name(name)?;
+        check_may_wait()?;
         self.create_handle(&self.state.lock(), name)
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
+        check_may_wait()?;
         Ok(self.state.lock().names.keys().cloned().collect())
     }
 
@@ -176,6 +196,8 @@ type Directory = BTreeMap<String, SharedInode>;
 #[derive(Default)]
 struct DiskState {
     read_bytes: u64,
+    blocking_read_count: u64,
+    is_cold: bool,
     names: Directory,
     durable_names: Directory,
     unsynced_operations: Vec<DirectoryOperation>,
@@ -348,6 +370,10 @@ impl fmt::Debug for MemoryFile {
 impl File for MemoryFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.lock_disk()?;
+        if state.is_cold {
+            check_may_wait()?;
+        }
+        state.blocking_read_count += u64::from(!is_nonblocking());
         state.read_bytes += buffer.len() as u64;
         let inode = &mut *self.inode.lock();
         let source = inode.data.get(offset as usize..).and_then(|data| data.get(..buffer.len()));

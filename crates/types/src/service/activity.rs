@@ -1,7 +1,14 @@
 //! What happened to accounts, as feeds and statements report it.
 
+<<<<<<< HEAD
 use std::collections::BTreeMap;
 
+||||||| 8c602e51
+=======
+mod listing;
+
+pub use listing::{AuditKind, AuditRecord, ListItem, ListPage, ListQuery, ListSubject};
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Format, Tag};
@@ -18,7 +25,7 @@ pub struct AccountEntry {
     pub position: Position,
     /// The Unix time of the event's block.
     pub time_ms: u64,
-    /// For a credit from another region, the time of its hold parcel.
+    /// For a credit from another region, the time of its hold batch.
     pub original_time_ms: Option<u64>,
     /// The id of the request.
     pub id: TransferId,

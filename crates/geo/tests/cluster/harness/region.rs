@@ -6,10 +6,19 @@ use rand::RngExt;
 use zledger_geo::{Gateway, GatewayConfig, GatewayOutput, GatewayStore};
 use zledger_state::{Execution, Ledger};
 use zledger_types::encoding::Format;
+use zledger_types::view::RegionView;
 use zledger_types::{
     AccountId, Amount, BankId, Block, CertifiedHead, Checkpoint, Command, Control, Currency, Cut,
+<<<<<<< HEAD
     Genesis, Head, LinkSettings, Now, PrefixProof, PriorityClass, RegionId, RegionView, Request,
     Signer, SupplyChange, Transfer, TransferId, Tree,
+||||||| 8c602e51
+    Genesis, Head, LinkSettings, Now, PrefixProof, RegionId, RegionView, Request, Signer,
+    SupplyChange, Transfer, TransferId, Tree,
+=======
+    Genesis, Head, LinkSettings, Now, PrefixProof, RegionId, Request, Signer, SupplyChange,
+    Transfer, TransferId, Tree,
+>>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 };
 
 use super::history::{ChannelBatchEdit, History};
@@ -36,12 +45,13 @@ pub struct Region {
     pub gateway: Gateway<History>,
     pub config: GatewayConfig,
     pub log: Vec<Block>,
-    /// The head of the last seal, with its dependencies.
+    /// The head of the last signing point, with its dependencies.
     pub cut: Cut,
     /// While set, blocks include no deliveries, as under a pacer without budget.
     pub is_drain_paused: bool,
     pub pending: Block,
-    /// Applied to the holds for region 0 at the next seal. Heads then commit to the result.
+    /// Applied to the holds for region 0 at the next signing point. Heads then commit to the
+    /// result.
     pub channel_batch_edit: Option<ChannelBatchEdit>,
     /// Applied to every head before it is certified.
     pub head_edit: fn(&mut Head),
@@ -65,7 +75,9 @@ impl Region {
         let issuance = SupplyChange { id: TransferId([0; 16]), account, amount, currency };
         let requests = vec![Request::OpenAccount(account, currency), Request::Issue(issuance)];
         let settings = LinkSettings::default();
-        let config = GatewayConfig { genesis, signer, settings, seed, restore_height: 0 };
+        let disabled_detours = Default::default();
+        let config =
+            GatewayConfig { genesis, signer, settings, disabled_detours, seed, restore_height: 0 };
         Self::drain_log(config, vec![Block { requests, ..Block::default() }], now)
     }
 
@@ -141,7 +153,7 @@ impl Region {
                 NetworkEvent::Connected if self.retired_peer == Some(peer) => {
                     gateway.handle_retired_connected(peer);
                 }
-                NetworkEvent::Connected => gateway.handle_connected(now, peer),
+                NetworkEvent::Connected => gateway.handle_connected(now, peer, None),
                 NetworkEvent::Disconnected => gateway.handle_disconnected(peer),
                 NetworkEvent::ProbeReply(rtt) => gateway.handle_probe_reply(now, peer, *rtt),
                 NetworkEvent::Message(bytes) => gateway.handle_message(now, peer, bytes.clone()),
@@ -149,7 +161,7 @@ impl Region {
         }
     }
 
-    /// Commits what is pending, and seals when it is time.
+    /// Commits what is pending, and adds a signing point when it is due.
     pub fn commit_block(&mut self, now: Now) -> Option<Execution> {
         if !now.monotonic_ms().is_multiple_of(self.commit_interval_ms) {
             return None;
