@@ -46,12 +46,6 @@ pub enum BatchResult<Id> {
     /// The item failed by itself.
     Failed {
         /// The item's id.
-<<<<<<< HEAD
-||||||| 8c602e51
-        #[schema(inline)]
-=======
-        #[schema(value_type = String)]
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         id: Id,
         /// The problem that a single request would have returned.
         error: Box<Problem>,

@@ -25,7 +25,6 @@ pub struct Bank {
     pub identifiers: Vec<String>,
     /// Its default account for each currency. A bank sees only its own.
     pub settlement_accounts: BTreeMap<Currency, AccountId>,
-<<<<<<< HEAD
     /// The recorded scope. Without one it is `home`, or `any` before protocol version 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub debit_scope: Option<DebitScope>,
@@ -33,12 +32,9 @@ pub struct Bank {
     /// payments in this region, which is not its home. A bank does not see this.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_remote_debits: bool,
-||||||| 8c602e51
-=======
     /// Whether the operator has suspended it in this region.
     #[serde(default)]
     pub is_suspended: bool,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// A change of the directory: an object whose only key names it. Repeating one changes nothing.

@@ -81,11 +81,8 @@ pub enum Reason {
     IdentifierInUse,
     /// The bank's home region, which holds its settlement accounts, is another one.
     HomeRegionMismatch,
-<<<<<<< HEAD
     /// An alarm stopped the channel before the destination decided on the transfer.
     ChannelStopped,
-||||||| 8c602e51
-=======
     /// The sending bank cancelled the hold.
     Cancelled,
     /// The hold to cancel has ended, or may have been sent.
@@ -94,7 +91,6 @@ pub enum Reason {
     BankSuspended,
     /// The return would take its original's settled and held returns above the original's amount.
     ExceedsOriginal,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     /// A reason that this version of the client does not know.
     #[serde(other)]
     Unknown,

@@ -24,7 +24,4 @@ pub struct Iso20022Payment {
     /// The ISO reason code, if the payment was rejected for its message and not for an account.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rejection_code: Option<String>,
-    /// The number of the attempt, unless it is the first.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub attempt: Option<u8>,
 }

@@ -112,13 +112,7 @@ pub struct OldestHold {
     pub debit_account: AccountId,
     /// The amount.
     pub amount: Amount,
-<<<<<<< HEAD
     /// The time of the hold.
-||||||| 8c602e51
-    /// The time of the hold, or up to one seal interval earlier.
-=======
-    /// The time of the hold, or up to one signing interval earlier.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub held_since: Timestamp,
 }
 

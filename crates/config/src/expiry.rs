@@ -1,10 +1,4 @@
-<<<<<<< HEAD
-//! The end of a certificate's validity.
-||||||| 8c602e51
-//! The end of a certificate's validity, for monitoring.
-=======
 //! The validity periods of certificates.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use std::path::Path;
 use std::time::{Duration, SystemTime};

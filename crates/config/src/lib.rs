@@ -28,13 +28,7 @@ pub use authority::{CertificateAuthority, MAX_VALIDITY_DAYS, Subject};
 pub use cluster_file::{ClusterFile, Credential, RegionEntry, ReplicaEntry};
 pub use deployment::initialize_deployment;
 pub use error::ConfigError;
-<<<<<<< HEAD
-pub use expiry::{compute_remaining_validity, read_certificate_expiry};
-||||||| 8c602e51
-pub use expiry::read_certificate_expiry;
-=======
-pub use expiry::{check_authority_validity, read_certificate_expiry};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+pub use expiry::{check_authority_validity, compute_remaining_validity, read_certificate_expiry};
 pub use files::{
     Access, create_directory, create_private_file, is_temporary_name, open_private_file, read_json,
     write_file, write_json,

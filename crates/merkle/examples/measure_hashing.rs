@@ -7,9 +7,7 @@ use std::time::Instant;
 
 use sha2::block_api::compress256;
 use sha2::{Digest, Sha256};
-use zledger_merkle::{
-    Frontier, Hash, LeafHasher, MemoryTree, compute_root, hash_children, hash_leaf,
-};
+use zledger_merkle::{Frontier, Hash, MemoryTree, compute_root, hash_children, hash_leaf};
 
 const LEAF_COUNT: usize = 1024;
 const ITERATION_COUNT: usize = 1000;
@@ -40,11 +38,6 @@ fn main() {
             Sha256::new_with_prefix([0]).chain_update(black_box(data)).finalize()
         });
         measure_call("hash_leaf", || hash_leaf(black_box(data)));
-        measure_batch("LeafHasher", || {
-            let mut hasher = LeafHasher::with_capacity(LEAF_COUNT);
-            (0..LEAF_COUNT).for_each(|_| hasher.push(black_box(data)));
-            hasher.into_leaves()
-        });
         measure_call("streaming children", || {
             Sha256::new_with_prefix([1])
                 .chain_update(black_box(left).0)

@@ -43,5 +43,5 @@ pub use inclusion::{
 };
 pub use memory_tree::MemoryTree;
 pub use post_order::{count_nodes, get_post_order_index};
-pub use sha256::{LeafHasher, hash_children, hash_leaf};
+pub use sha256::{hash_children, hash_leaf};
 pub use tree::{NodeSource, TreeHead, compute_root, compute_tree_head};

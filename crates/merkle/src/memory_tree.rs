@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 
-use crate::sha256::hash_pairs;
 use crate::{Hash, NodeSource, TreeHead, compute_tree_head, hash_children};
 
 /// An append-only tree that keeps every complete subtree's root, 64 bytes per leaf.
@@ -27,9 +26,11 @@ impl MemoryTree {
             let (pairs, level) = (nodes.as_chunks().0, levels.len());
             let similar_pairs = similar.get_level(level).as_chunks().0;
             let similar_parents = similar.get_level(level + 1);
-            let parents = hash_pairs(pairs, |index| {
-                (similar_pairs.get(index) == Some(&pairs[index])).then(|| similar_parents[index])
-            });
+            let get_parent = |(index, pair): (usize, &[Hash; 2])| match similar_pairs.get(index) {
+                Some(similar_pair) if similar_pair == pair => similar_parents[index],
+                _ => hash_children(&pair[0], &pair[1]),
+            };
+            let parents = pairs.iter().enumerate().map(get_parent).collect();
             levels.push(nodes);
             nodes = parents;
         }

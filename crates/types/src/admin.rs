@@ -4,32 +4,17 @@
 //! which makes a retry safe, and its event has a receipt and names the operator. Each region
 //! records its own commands, so a region that is cut off can still be administered.
 
-<<<<<<< HEAD
 mod drain;
 
-use std::collections::BTreeMap;
-||||||| 8c602e51
-use std::collections::BTreeMap;
-=======
 use std::collections::{BTreeMap, BTreeSet};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 pub use self::drain::{DrainCountdown, DrainLimit};
 use crate::{
-<<<<<<< HEAD
     BankId, CredentialId, Credentials, DebitScope, Directory, DirectoryChange, Genesis,
-    InitialCredential, IssuedCredential, LedgerTime, LinkSettings, ProtocolVersion, Reason,
-    RegionId, TransferId,
-||||||| 8c602e51
-    CredentialId, Credentials, Directory, DirectoryChange, Genesis, InitialCredential,
-    IssuedCredential, LedgerTime, LinkSettings, ProtocolVersion, Reason, RegionId, TransferId,
-=======
-    BankId, CredentialId, Credentials, Directory, DirectoryChange, Genesis, InitialCredential,
-    IssuedCredential, LinkSettings, ProtocolVersion, RegionId, TransferId,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    InitialCredential, IssuedCredential, LinkSettings, ProtocolVersion, RegionId, TransferId,
 };
 
 /// An operator's command to one region.
@@ -141,8 +126,8 @@ impl AdminAction {
             | Self::TransferLeadership(_) => ProtocolVersion::V1,
             Self::ResetTime | Self::RecordInitialCredentials(_) => ProtocolVersion::V2,
             Self::SetLimits(_) | Self::ResumeLocalWrites => ProtocolVersion::V2,
-            Self::SetDetour { .. } | Self::SetSuspension { .. } => ProtocolVersion::V2,
-            Self::ApproveReadmission(_) | Self::ClearShortfalls { .. } => ProtocolVersion::V2,
+            Self::SetDetour { .. } | Self::SetSuspension { .. } => ProtocolVersion::V4,
+            Self::ApproveReadmission(_) | Self::ClearShortfalls { .. } => ProtocolVersion::V4,
             // A replica that does not support the version must not get past its activation.
             Self::ActivateProtocolVersion(version) => ProtocolVersion::V2.max(*version),
         }
@@ -214,66 +199,21 @@ pub struct Administration {
     /// clears it at a restore, and at an election without a proven quorum. No event shows those, so
     /// only admission may depend on it, and never an outcome.
     pub has_resumed_local_writes: bool,
-<<<<<<< HEAD
     /// Stored from version 4 on. Use [`Self::get_debit_scope`].
     #[serde(skip)]
     pub debit_scopes: BTreeMap<BankId, DebitScope>,
     /// Replaces `drain_limits` from version 4 on.
     #[serde(skip)]
     pub drain_countdowns: BTreeMap<RegionId, DrainCountdown>,
-}
-
-/// The block in which a command is executed.
-#[derive(Clone, Copy, Debug)]
-pub struct AdminContext<'a> {
-    /// The ledger.
-    pub genesis: &'a Genesis,
-    /// See [`BlockHeader::region`](crate::BlockHeader::region).
-    pub region: RegionId,
-    /// See [`BlockHeader::height`](crate::BlockHeader::height).
-    pub height: u64,
-    /// The Unix time in [`BlockHeader::time_ms`](crate::BlockHeader::time_ms).
-    pub time_ms: u64,
-}
-
-impl AdminContext<'_> {
-    /// Returns `source`, or every other region if it is `None`.
-    fn list_sources(&self, source: Option<RegionId>) -> Result<Vec<RegionId>, Reason> {
-        let peers = self.genesis.region_ids().filter(|&peer| peer != self.region);
-        let sources: Vec<_> = peers.filter(|&peer| source.is_none_or(|it| it == peer)).collect();
-        require(source.is_none() || !sources.is_empty(), Reason::InvalidCommand).map(|()| sources)
-    }
-||||||| 8c602e51
-}
-
-/// The block in which a command is executed.
-#[derive(Clone, Copy, Debug)]
-pub struct AdminContext<'a> {
-    /// The ledger.
-    pub genesis: &'a Genesis,
-    /// See [`BlockHeader::region`](crate::BlockHeader::region).
-    pub region: RegionId,
-    /// See [`BlockHeader::height`](crate::BlockHeader::height).
-    pub height: u64,
-    /// The Unix time in [`BlockHeader::time_ms`](crate::BlockHeader::time_ms).
-    pub time_ms: u64,
-}
-
-impl AdminContext<'_> {
-    /// Returns `source`, or every other region if it is `None`.
-    fn list_sources(&self, source: Option<RegionId>) -> Result<Vec<RegionId>, Reason> {
-        let peers = self.genesis.region_ids().filter(|&peer| peer != self.region);
-        let sources: Vec<_> = peers.filter(|&peer| source.is_none_or(|it| it == peer)).collect();
-        require(source.is_none() || !sources.is_empty(), Reason::InvalidCommand).map(|()| sources)
-    }
-=======
     /// Whether the link to a region may take a detour. An entry overrides the configuration files.
+    #[serde(skip)]
     pub detours: BTreeMap<RegionId, bool>,
     /// The banks that open no account, and neither send nor receive a new transfer.
+    #[serde(skip)]
     pub suspended_banks: BTreeSet<BankId>,
     /// The readmissions of this and of other regions.
+    #[serde(skip)]
     pub readmissions: crate::Readmissions,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 impl Administration {
@@ -286,145 +226,6 @@ impl Administration {
         Self { protocol_version, credentials, listing_height, ..Self::default() }
     }
 
-<<<<<<< HEAD
-    /// Returns the state after `request`, or the reason for its rejection. It is deterministic, and
-    /// does not panic on any input.
-    pub fn apply(&self, context: AdminContext<'_>, request: &AdminRequest) -> Result<Self, Reason> {
-        require(
-            !self.credentials.revoked.contains_key(&request.operator),
-            Reason::CredentialRevoked,
-        )?;
-        let is_activation = matches!(request.action, AdminAction::ActivateProtocolVersion(_));
-        require(
-            is_activation || request.action.get_version() <= self.protocol_version,
-            Reason::InvalidCommand,
-        )?;
-        let mut next = Self { changed_height: context.height, ..self.clone() };
-        match &request.action {
-            AdminAction::SetLinkSettings(settings) => {
-                require(settings.validate().is_ok(), Reason::InvalidCommand)?;
-                next.link = Some(*settings);
-            }
-            &AdminAction::LimitDrain { source, transfers_per_second, duration_ms } => {
-                require(duration_ms <= DrainLimit::MAX_DURATION_MS, Reason::InvalidCommand)?;
-                let expires_at_ms = context.time_ms.saturating_add(duration_ms);
-                let limit = DrainLimit { transfers_per_second, expires_at_ms };
-                next.drain_limits
-                    .extend(context.list_sources(source)?.into_iter().map(|peer| (peer, limit)));
-            }
-            AdminAction::ChangeMembers(_) | AdminAction::TransferLeadership(_) => {}
-            AdminAction::ResumeLocalWrites => next.has_resumed_local_writes = true,
-            AdminAction::ResetTime => {
-                require(self.time_epoch < LedgerTime::MAX_REGION_EPOCH, Reason::InvalidCommand)?;
-                next.time_epoch += 1;
-                next.remove_drain_limits(|_| true);
-            }
-            AdminAction::SetLimits(change) => next.bank_limits.apply(change)?,
-            AdminAction::ResumeDrain(source) => {
-                let sources = context.list_sources(*source)?;
-                next.remove_drain_limits(|peer| sources.contains(peer));
-            }
-            AdminAction::IssueCredential { credential, record, replaces } => {
-                next.credentials.issue(*credential, record)?;
-                if let Some(predecessor) = *replaces {
-                    require(predecessor != *credential, Reason::InvalidCommand)?;
-                    next.credentials.check_principal(predecessor, record.principal)?;
-                    next.credentials.revoke(predecessor, request.operator, context.height)?;
-                }
-            }
-            AdminAction::RevokeCredential(credential) => {
-                next.credentials.revoke(*credential, request.operator, context.height)?;
-            }
-            AdminAction::RecordInitialCredentials(credentials) => {
-                next.credentials.add_initial(credentials)?;
-                let is_sender_listed = next.credentials.issued.contains_key(&request.operator);
-                require(is_sender_listed, Reason::SelfRevocation)?;
-                next.listing_height.get_or_insert(context.height);
-            }
-            AdminAction::ChangeDirectory(changes) => {
-                let mut directory = Arc::unwrap_or_clone(self.get_directory(context.genesis));
-                changes.iter().try_for_each(|change| directory.apply(context.genesis, change))?;
-                next.directory = Some(Arc::new(directory));
-                for change in changes {
-                    if let DirectoryChange::SetDebitScope(bank, scope) = *change {
-                        next.debit_scopes.insert(bank, scope);
-                    }
-                }
-            }
-            &AdminAction::ActivateProtocolVersion(version) => {
-                require(version >= self.protocol_version, Reason::InvalidCommand)?;
-                next.protocol_version = version;
-            }
-        }
-        next.start_drain_countdowns(context.time_ms);
-        Ok(next)
-||||||| 8c602e51
-    /// Returns the state after `request`, or the reason for its rejection. It is deterministic, and
-    /// does not panic on any input.
-    pub fn apply(&self, context: AdminContext<'_>, request: &AdminRequest) -> Result<Self, Reason> {
-        require(
-            !self.credentials.revoked.contains_key(&request.operator),
-            Reason::CredentialRevoked,
-        )?;
-        let is_activation = matches!(request.action, AdminAction::ActivateProtocolVersion(_));
-        require(
-            is_activation || request.action.get_version() <= self.protocol_version,
-            Reason::InvalidCommand,
-        )?;
-        let mut next = Self { changed_height: context.height, ..self.clone() };
-        match &request.action {
-            AdminAction::SetLinkSettings(settings) => {
-                require(settings.validate().is_ok(), Reason::InvalidCommand)?;
-                next.link = Some(*settings);
-            }
-            &AdminAction::LimitDrain { source, transfers_per_second, duration_ms } => {
-                require(duration_ms <= DrainLimit::MAX_DURATION_MS, Reason::InvalidCommand)?;
-                let expires_at_ms = context.time_ms.saturating_add(duration_ms);
-                let limit = DrainLimit { transfers_per_second, expires_at_ms };
-                next.drain_limits
-                    .extend(context.list_sources(source)?.into_iter().map(|peer| (peer, limit)));
-            }
-            AdminAction::ChangeMembers(_) | AdminAction::TransferLeadership(_) => {}
-            AdminAction::ResumeLocalWrites => next.has_resumed_local_writes = true,
-            AdminAction::ResetTime => {
-                require(self.time_epoch < LedgerTime::MAX_REGION_EPOCH, Reason::InvalidCommand)?;
-                next.time_epoch += 1;
-                next.drain_limits.clear();
-            }
-            AdminAction::SetLimits(change) => next.bank_limits.apply(change)?,
-            AdminAction::ResumeDrain(source) => {
-                let sources = context.list_sources(*source)?;
-                next.drain_limits.retain(|peer, _| !sources.contains(peer));
-            }
-            AdminAction::IssueCredential { credential, record, replaces } => {
-                next.credentials.issue(*credential, record)?;
-                if let Some(predecessor) = *replaces {
-                    require(predecessor != *credential, Reason::InvalidCommand)?;
-                    next.credentials.check_principal(predecessor, record.principal)?;
-                    next.credentials.revoke(predecessor, request.operator, context.height)?;
-                }
-            }
-            AdminAction::RevokeCredential(credential) => {
-                next.credentials.revoke(*credential, request.operator, context.height)?;
-            }
-            AdminAction::RecordInitialCredentials(credentials) => {
-                next.credentials.add_initial(credentials)?;
-                let is_sender_listed = next.credentials.issued.contains_key(&request.operator);
-                require(is_sender_listed, Reason::SelfRevocation)?;
-                next.listing_height.get_or_insert(context.height);
-            }
-            AdminAction::ChangeDirectory(changes) => {
-                let mut directory = Arc::unwrap_or_clone(self.get_directory(context.genesis));
-                changes.iter().try_for_each(|change| directory.apply(context.genesis, change))?;
-                next.directory = Some(Arc::new(directory));
-            }
-            &AdminAction::ActivateProtocolVersion(version) => {
-                require(version >= self.protocol_version, Reason::InvalidCommand)?;
-                next.protocol_version = version;
-            }
-        }
-        Ok(next)
-=======
     /// Returns whether the region's first block was executed by the rules of version 1.
     pub fn has_version_1_blocks(&self) -> bool {
         self.listing_height != Some(0)
@@ -434,7 +235,6 @@ impl Administration {
     /// for which the replica's configuration turns it off.
     pub fn is_detour_allowed(&self, peer: RegionId, disabled_detours: &BTreeSet<RegionId>) -> bool {
         self.detours.get(&peer).copied().unwrap_or_else(|| !disabled_detours.contains(&peer))
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     /// Returns the bank directory.

@@ -40,7 +40,7 @@ impl Format for Alarm {
             Some(AlarmProof::ChannelBatches(proof))
                 if proof.channel_batches.iter().any(has_mask) =>
             {
-                ProtocolVersion::V2
+                ProtocolVersion::V4
             }
             _ => CertifiedHead::find_version(&self.evidence),
         }

@@ -44,7 +44,7 @@ impl Format for AuditState {
     const TAG: Tag = Tag::AuditState;
 
     fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::V2
+        ProtocolVersion::V4
     }
 }
 
@@ -119,6 +119,6 @@ impl Format for ChannelBatchPage {
     const TAG: Tag = Tag::ParcelPage;
 
     fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::V2
+        ProtocolVersion::V4
     }
 }

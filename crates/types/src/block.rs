@@ -63,16 +63,12 @@ pub enum Command {
     DeliverOutcomes(RegionId, OutcomeBatch),
     /// Changes state other than balances.
     Control(Control),
-<<<<<<< HEAD
     /// Releases or refunds the next holds of a stopped channel, by the destination's
     /// [final](crate::Head::find_final_count) head. The parcel is no leaf of a stream. It follows
     /// the given number of holds, which stay open for good.
     DeliverFinalOutcomes(Arc<CertifiedHead>, OutcomeBatch, u64),
-||||||| 8c602e51
-=======
     /// Refunds each of these holds whose deadline has passed, if it never left the region.
     ExpireHolds(Vec<NumberedHold>),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 impl Command {
@@ -89,12 +85,8 @@ impl Command {
             Self::DeliverHolds(_, channel_batch) => channel_batch.get_version(),
             Self::DeliverOutcomes(_, channel_batch) => channel_batch.get_version(),
             Self::Control(control) => control.get_version(),
-<<<<<<< HEAD
             Self::DeliverFinalOutcomes(..) => ProtocolVersion::V3,
-||||||| 8c602e51
-=======
-            Self::ExpireHolds(_) => ProtocolVersion::V2,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            Self::ExpireHolds(_) => ProtocolVersion::V4,
         }
     }
 
@@ -150,14 +142,11 @@ pub enum Control {
     SetGlobalBase(crate::GlobalBase),
     /// Records the next member set of another region, or the endorsement of this region's.
     RecordMemberSet(Arc<crate::EndorsedMemberSet>),
-<<<<<<< HEAD
     /// The first event of a [`Command::DeliverFinalOutcomes`]. As a command, it sets
-    /// [`ClosureState::has_peer_closed`](crate::ClosureState::has_peer_closed).
+    /// [`ClosureState::has_peer_closed`](crate::view::ClosureState::has_peer_closed).
     RecordFinalHead(Arc<CertifiedHead>),
     /// Shortens every drain limit by the milliseconds that the leader's monotonic clock has counted.
     CountDownDrainLimits(u32),
-||||||| 8c602e51
-=======
     /// Makes every replica compute the [`StateRoot`](crate::StateRoot) after this block, if it is
     /// sealed. It changes no state.
     CaptureState {
@@ -173,7 +162,6 @@ pub enum Control {
     Rebuild(crate::RebuildStep),
     /// Has the effect of an approval, for a readmission that a majority of the others has approved.
     AdoptReadmission(Box<crate::Adoption>),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 impl Control {
@@ -188,7 +176,7 @@ impl Control {
             ),
             Self::RaiseAlarm(alarm) => alarm.get_version(),
             Self::SetHeadConfirmed(..) | Self::Rebuild(_) | Self::AdoptReadmission(_) => {
-                ProtocolVersion::V2
+                ProtocolVersion::V4
             }
             Self::SetLinkState(..)
             | Self::CommitGlobalLog(_)
@@ -196,13 +184,9 @@ impl Control {
             | Self::RecordAttestation(_)
             | Self::SetGlobalBase(_)
             | Self::RecordMemberSet(_) => ProtocolVersion::V1,
-<<<<<<< HEAD
             Self::RecordFinalHead(_) => ProtocolVersion::V3,
             Self::CountDownDrainLimits(_) => ProtocolVersion::V4,
-||||||| 8c602e51
-=======
-            Self::CaptureState { .. } | Self::RecordStateRoot(_) => ProtocolVersion::V2,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            Self::CaptureState { .. } | Self::RecordStateRoot(_) => ProtocolVersion::V4,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The end of a hold that never left its source.
 //!
 //! A destination accepts a channel batch only with a proof in the tree of a certified head. From
-//! protocol version 2 on, a channel batch enters that tree only at a signing point at which its
+//! protocol version 4 on, a channel batch enters that tree only at a signing point at which its
 //! link may send it. Until then no replica, not even a deposed leader, can deliver its holds, so
 //! the source may refund them.
 //!
@@ -42,7 +42,7 @@ impl Format for CancellationMask {
     const TAG: Tag = Tag::CancellationMask;
 
     fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::V2
+        ProtocolVersion::V4
     }
 }
 

@@ -3,10 +3,9 @@
 //! Each stream is an RFC 6962 tree whose leaves are *channel batches*: runs of consecutive holds or
 //! outcomes. A channel batch closes at a signing point or when it is full, so every replica forms
 //! the same channel batches. From protocol version 2 on, a signing point leaves a batch of holds
-//! open while its link may not send it, so an outage stores large channel batches. Such a channel
-//! batch never spans two seconds, so both regions know the second of each hold.
+//! open while its link may not send it, so an outage stores large channel batches.
 
-mod layout;
+pub(crate) mod layout;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -41,10 +40,13 @@ pub struct HoldBatch {
     pub time_ms: u64,
     /// From 1 to [`MAX_CHANNEL_BATCH_SIZE`] transfers.
     pub transfers: Vec<Transfer>,
-<<<<<<< HEAD
     /// Each transfer whose block time differs from its predecessor's, in increasing order of index.
     /// Before protocol version 3, none is recorded.
     pub time_changes: Vec<TimeChange>,
+    /// The holds that the source has refunded. Only a delivery has it here: the outbox stores the
+    /// channel batch before its mask is known, and the stream has the mask in front of the channel
+    /// batch.
+    pub mask: Option<Box<CancellationMask>>,
 }
 
 /// The block time of a parcel's transfers from `index` up to the next change.
@@ -54,17 +56,9 @@ pub struct TimeChange {
     pub index: u8,
     /// The distance from the parcel's `time_ms`. It can be negative after a time reset.
     pub offset_ms: i64,
-||||||| 8c602e51
-=======
-    /// The holds that the source has refunded. Only a delivery has it here: the outbox stores the
-    /// channel batch before its mask is known, and the stream has the mask in front of the channel
-    /// batch.
-    pub mask: Option<Box<CancellationMask>>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 impl HoldBatch {
-<<<<<<< HEAD
     /// Appends a hold of a block at `time_ms`, by the rules of `version`.
     ///
     /// # Panics
@@ -118,14 +112,9 @@ impl HoldBatch {
         Ok(holds)
     }
 
-    /// Returns whether the parcel has a valid size, time changes that are ordered and in range, and
-    /// only transfers between these regions.
-||||||| 8c602e51
-    /// Returns whether the parcel has a valid size, and only transfers between these regions.
-=======
     /// Returns the `first_sequence` of an encoded channel batch, without decoding its transfers.
     pub fn decode_first_sequence(bytes: &[u8]) -> Option<u64> {
-        postcard::take_from_bytes(bytes.get(2..)?).ok().map(|(sequence, _)| sequence)
+        layout::read_start(&mut bytes.get(2..)?).map(|(_, first_sequence)| first_sequence)
     }
 
     /// Decodes an item of [`Stream::Holds`].
@@ -138,21 +127,16 @@ impl HoldBatch {
             .map(|batch| Self { mask, ..batch })
     }
 
-    /// Returns whether the channel batch has a valid size, and only transfers between these
-    /// regions.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    /// Returns whether the channel batch has a valid size and mask, time changes that are ordered
+    /// and in range, and only transfers between these regions.
     pub fn is_valid(&self, source: RegionId, destination: RegionId) -> bool {
         (1..=MAX_CHANNEL_BATCH_SIZE).contains(&self.transfers.len())
-<<<<<<< HEAD
             && self.time_changes.is_sorted_by(|a, b| a.index < b.index)
             && self
                 .time_changes
                 .last()
                 .is_none_or(|it| usize::from(it.index) < self.transfers.len())
-||||||| 8c602e51
-=======
             && self.mask.as_ref().is_none_or(|mask| mask.is_valid(self.transfers.len()))
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             && self.transfers.iter().all(|transfer| {
                 transfer.debit_account.region() == source
                     && transfer.credit_account.region() == destination
@@ -172,17 +156,8 @@ impl Format for HoldBatch {
     }
 
     fn get_version(&self) -> ProtocolVersion {
-<<<<<<< HEAD
-        let layout = (!self.time_changes.is_empty()).then_some(ProtocolVersion::V3);
-        ProtocolVersion::find_highest(
-            self.transfers.iter().map(Transfer::get_version).chain(layout),
-        )
-||||||| 8c602e51
-        ProtocolVersion::find_highest(self.transfers.iter().map(Transfer::get_version))
-=======
-        let mask = self.mask.as_deref().map(CancellationMask::get_version);
-        ProtocolVersion::find_highest(self.transfers.iter().map(Transfer::get_version).chain(mask))
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        let transfers = self.transfers.iter().map(Transfer::get_version);
+        ProtocolVersion::find_highest(transfers).max(self.get_layout())
     }
 }
 
@@ -293,13 +268,7 @@ pub struct ChannelSummary {
     pub outcomes: TreeHead,
     /// The number of holds for the peer, and so the next sequence number.
     pub sent_count: u64,
-<<<<<<< HEAD
-    /// The number of those before the first that is neither released nor refunded.
-||||||| 8c602e51
-    /// The number of those that were released or refunded.
-=======
-    /// The number of those whose outcome has arrived.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    /// The number of those before the first that has no outcome.
     pub resolved_count: u64,
     /// The number of the peer's holds that were credited or refused.
     pub decided_count: u64,
@@ -335,11 +304,13 @@ impl ChannelSummary {
         }
     }
 
-    /// Returns the number of releases and refunds. It exceeds `resolved_count` only if a stopped
-    /// channel has [skipped](crate::ClosureState::skipped) holds.
+    /// Returns the number of releases and refunds, without those in `cancelled`. It exceeds
+    /// `resolved_count` only if a stopped channel has [skipped](crate::view::ClosureState::skipped)
+    /// holds.
     pub fn count_endings(&self) -> u64 {
         let counts = self.flows.values().flat_map(|it| [it.released.count, it.refunded.count]);
-        counts.fold(0, u64::saturating_add)
+        let cancelled_counts = self.cancelled.values().map(|tally| tally.count);
+        cancelled_counts.fold(counts.fold(0, u64::saturating_add), u64::saturating_sub)
     }
 
     /// Returns whether no tree, counter or tally shrinks from this summary to `later`.

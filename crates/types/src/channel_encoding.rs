@@ -1,27 +1,11 @@
-//! The layouts of the channel types that protocol version 2 extends. Without a cancellation, they
-//! are those of version 1.
+//! The layout of a [`ChannelSummary`]. Without a cancellation, it is that of protocol version 1.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::{ChannelSummary, Currency, Extended, HoldBatch, Tally};
-
-impl Serialize for HoldBatch {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { first_sequence, time_ms, transfers, mask } = self;
-        (Extended(*first_sequence, mask.as_ref()), time_ms, transfers).serialize(serializer)
-    }
-}
-
-impl<'de> Deserialize<'de> for HoldBatch {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (Extended(first_sequence, mask), time_ms, transfers) =
-            Deserialize::deserialize(deserializer)?;
-        Ok(Self { first_sequence, time_ms, transfers, mask })
-    }
-}
+use crate::{ChannelSummary, Currency, Tally};
 
 /// The last field of a [`ChannelSummary`], which is a `bool` in version 1.
 #[derive(Serialize, Deserialize)]

@@ -145,22 +145,14 @@ impl Cut {
                 return Err(CutError::Shape { region });
             }
             check_held(head)?;
-<<<<<<< HEAD
             for &peer in excluded {
-                add_external_flows(head, peer, &mut balances);
-||||||| 8c602e51
-            for peer in excluded {
-                add_external_flows(&head.channels[peer.index()], &mut balances);
-=======
-            for peer in excluded {
-                add_external_flows(&head.channels[peer.index()], &mut reconciliation);
+                add_external_flows(head, peer, &mut reconciliation);
             }
             for (currency, tally) in
                 head.readmissions.iter().flat_map(|summary| &summary.shortfalls)
             {
                 let totals = reconciliation.totals.entry(*currency).or_default();
                 totals.shortfall = totals.shortfall.saturating_add(tally.amount);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             }
             for (currency, regional) in &head.totals {
                 let totals = reconciliation.totals.entry(*currency).or_default();
@@ -225,26 +217,12 @@ fn check_held(head: &Head) -> Result<(), CutError> {
 
 /// Books a channel with an excluded region from the other one's `head` alone. Money that came from the
 /// excluded region counts as issued, and money that it credited counts as redeemed.
-<<<<<<< HEAD
-fn add_external_flows(head: &Head, excluded: RegionId, balances: &mut Reconciliation) {
+fn add_external_flows(head: &Head, excluded: RegionId, reconciliation: &mut Reconciliation) {
     for (&currency, flows) in &head.channels[excluded.index()].flows {
-        let totals = balances.totals.entry(currency).or_default();
+        let totals = reconciliation.totals.entry(currency).or_default();
         let (sent, credited, refunded) = (flows.sent, flows.released, flows.refunded);
         let open = sent.checked_sub(credited).and_then(|it| it.checked_sub(refunded));
         let open = open.expect("`check_held` has verified the tallies");
-||||||| 8c602e51
-fn add_external_flows(side: &ChannelSummary, balances: &mut Reconciliation) {
-    for (&currency, flows) in &side.flows {
-        let totals = balances.totals.entry(currency).or_default();
-        // `check_held` has verified that this does not underflow.
-        let open_amount = flows.sent.amount - flows.released.amount - flows.refunded.amount;
-=======
-fn add_external_flows(side: &ChannelSummary, reconciliation: &mut Reconciliation) {
-    for (&currency, flows) in &side.flows {
-        let totals = reconciliation.totals.entry(currency).or_default();
-        // `check_held` has verified that this does not underflow.
-        let open_amount = flows.sent.amount - flows.released.amount - flows.refunded.amount;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         totals.issued = totals.issued.saturating_add(flows.credited.amount);
         totals.redeemed = totals.redeemed.saturating_add(flows.released.amount);
         totals.in_flight = totals.in_flight.saturating_add(open.amount);
@@ -252,7 +230,7 @@ fn add_external_flows(side: &ChannelSummary, reconciliation: &mut Reconciliation
             let (source, destination) = (head.region, excluded);
             let corridor =
                 Corridor { source, destination, currency, sent, credited, refunded, open };
-            balances.corridors.push(corridor);
+            reconciliation.corridors.push(corridor);
         }
     }
 }

@@ -3,13 +3,9 @@
 //! The tag separates the domains of hashes and signatures, so that bytes of one format are never
 //! valid in another. The version is the lowest [`ProtocolVersion`] that can represent the value.
 
-<<<<<<< HEAD
+pub(crate) mod deliveries;
 mod released;
 mod sample;
-||||||| 8c602e51
-=======
-pub(crate) mod deliveries;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

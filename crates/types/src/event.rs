@@ -4,16 +4,8 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
-<<<<<<< HEAD
-use crate::encoding::{Format, Tag};
-use crate::{AccountId, Control, Outcome, ProtocolVersion, Reason, RegionId, Request, Transfer};
-||||||| 8c602e51
-use crate::encoding::{Format, Tag};
-use crate::{Control, Outcome, ProtocolVersion, Reason, RegionId, Request, Transfer};
-=======
 use crate::encoding::{Format, Tag, deliveries};
-use crate::{Control, Outcome, ProtocolVersion, Reason, RegionId, Request, Transfer};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use crate::{AccountId, Control, Outcome, ProtocolVersion, Reason, RegionId, Request, Transfer};
 
 /// A command together with its result. It borrows from its block where it can.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,19 +77,8 @@ impl Format for Event<'_> {
 
     fn get_version(&self) -> ProtocolVersion {
         match self {
-<<<<<<< HEAD
-            Self::Request { request, .. } => request.get_version(),
-            Self::Decision { transfer, .. } => transfer.get_version(),
-            Self::Refund { transfer, reason, .. } => {
-                transfer.get_version().max(reason.get_version())
-||||||| 8c602e51
-            Self::Request { request, .. } => request.get_version(),
-            Self::Decision { transfer, .. } | Self::Refund { transfer, .. } => {
-                transfer.get_version()
-=======
             Self::Request { request, outcome: Outcome::Rejected(reason) } => {
                 request.get_version().max(reason.get_version())
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             }
             Self::Request { request, .. } => request.get_version(),
             Self::Decision { transfer, refusal: None, .. } => transfer.get_version(),
@@ -105,7 +86,7 @@ impl Format for Event<'_> {
             | Self::Refund { transfer, reason, .. } => {
                 transfer.get_version().max(reason.get_version())
             }
-            Self::Cancellation { .. } | Self::Skip { .. } => ProtocolVersion::V2,
+            Self::Cancellation { .. } | Self::Skip { .. } => ProtocolVersion::V4,
             Self::Release { .. } => ProtocolVersion::V1,
             Self::Control(control) => control.get_version(),
         }
@@ -132,16 +113,20 @@ impl Event<'_> {
     pub fn is_foreign_to(&self, region: RegionId) -> bool {
         let is_foreign = |account: AccountId| account.region() != region;
         match self {
-            Self::Request { request, .. } => match request.as_ref() {
+            Self::Request { request, .. } => match request.get_operation() {
+                Request::Cancel(hold) => is_foreign(hold.transfer.debit_account),
                 Request::Transfer(transfer) => is_foreign(transfer.debit_account),
                 Request::OpenAccount(account, _) => is_foreign(*account),
                 Request::ChangeAccount(change) => is_foreign(change.account),
                 Request::Issue(change) | Request::Redeem(change) => is_foreign(change.account),
                 Request::IssueBulk(bulk) => bulk.items.iter().any(|it| is_foreign(it.0)),
-                Request::Administer(_) => false,
+                Request::Administer(_) | Request::Attributed(_) => false,
             },
             Self::Decision { transfer, .. } => is_foreign(transfer.credit_account),
-            Self::Refund { .. } | Self::Release { .. } | Self::Control(_) => false,
+            Self::Cancellation { transfer, .. } => is_foreign(transfer.debit_account),
+            Self::Refund { .. } | Self::Release { .. } | Self::Skip { .. } | Self::Control(_) => {
+                false
+            }
         }
     }
 

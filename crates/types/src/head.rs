@@ -53,7 +53,7 @@ impl Format for Head {
         let has_no_cancellation = self.channels.iter().all(|channel| channel.cancelled.is_empty());
         match has_no_cancellation && self.readmissions.is_none() {
             true => ProtocolVersion::V1,
-            false => ProtocolVersion::V2,
+            false => ProtocolVersion::V4,
         }
     }
 }

@@ -53,7 +53,7 @@ mod version;
 pub mod view;
 
 pub use account::{Account, AccountChanges, AccountStatus};
-pub use admin::{AdminAction, AdminRequest, Administration, DrainLimit};
+pub use admin::{AdminAction, AdminRequest, Administration, DrainCountdown, DrainLimit};
 pub use alarm::{Alarm, AlarmError, AlarmKind, AlarmProof, ChannelBatchProof, PrefixProof};
 pub use attribution::AttributedRequest;
 pub use audit::{
@@ -66,52 +66,24 @@ pub use block::{Block, BlockHeader, Command, Control};
 pub use cancellation::{CancellationMask, MaskTable, NumberedHold, hash_stream_item};
 pub use channel::{
     ChannelBatch, ChannelSummary, Flows, HoldBatch, MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, Refusal,
-    Stream,
+    Stream, TimeChange,
 };
 pub use checkpoint::{
     Checkpoint, CheckpointProposal, Corridor, Cut, CutError, GlobalBase, GlobalEntry, GlobalTotals,
     Reconciliation,
 };
 pub use credential::{
-    ClientIdentity, CredentialId, CredentialStatus, Credentials, InitialCredential,
+    ClientIdentity, CredentialId, CredentialStatus, Credentials, INITIAL_HOLDER, InitialCredential,
     IssuedCredential, MAX_CREDENTIAL_COUNT, MAX_HOLDER_BYTES,
 };
 pub use directory::{
-    BankIdentifier, Directory, DirectoryChange, MAX_DIRECTORY_ENTRY_COUNT, MalformedBankIdentifier,
+    BankIdentifier, DebitScope, Directory, DirectoryChange, MAX_DIRECTORY_ENTRY_COUNT,
+    MalformedBankIdentifier,
 };
 pub use disk::{
     DiskAttestation, DiskStatement, MAX_ATTESTATION_REASON_BYTES, Quarantine, QuarantineKind,
 };
-<<<<<<< HEAD
-pub use drain_timer::*;
-pub use event::*;
-pub use genesis::*;
-pub use head::*;
-pub use ids::*;
-pub use limits::*;
-pub use link::*;
-pub use members::*;
-pub use membership::*;
-pub use money::*;
-pub use note::*;
-pub use payment_key::*;
-pub use performance::*;
-pub use proof::*;
-pub use receipt::*;
-||||||| 8c602e51
-pub use event::*;
-pub use genesis::*;
-pub use head::*;
-pub use ids::*;
-pub use limits::*;
-pub use link::*;
-pub use members::*;
-pub use membership::*;
-pub use money::*;
-pub use note::*;
-pub use proof::*;
-pub use receipt::*;
-=======
+pub use drain_timer::DrainTimer;
 pub use event::Event;
 pub use extension::Extended;
 pub use genesis::{AccountIdError, Genesis, GenesisError, Region};
@@ -120,7 +92,7 @@ pub use ids::{
     AccountId, BankId, MAX_REGION_COUNT, MAX_REPLICA_COUNT, Position, Principal, RegionId,
     RequestKey, TransferId,
 };
-pub use limits::{BankLimits, Limit, LimitChange};
+pub use limits::{BankLimits, IMPORT_MARKER_PREFIX, Limit, LimitChange};
 pub use link::{LinkMode, LinkSettingError, LinkSettings, LinkState, PriorityClass};
 pub use members::{
     EndorsedMemberSet, Endpoints, LATEST_HEIGHT, Member, MemberHistory, MemberSet, MemberSetError,
@@ -128,27 +100,30 @@ pub use members::{
 pub use membership::{Applicant, Enrollment, InvalidEndpoints, MemberChange, Membership};
 pub use money::{Amount, AmountError, Currency, Tally, UnknownCurrency};
 pub use note::sign_checkpoint_note;
-pub use proof::{EarlierCheckpoint, EventProof, OutcomeProof, TransferProof};
+pub use payment_key::{
+    PaymentAttribute, PaymentKey, PaymentLookup, PaymentRecords, Precondition, is_placeholder,
+};
+pub use performance::{SyncStatus, WriteCounts, WriteStatus};
+pub use proof::{EarlierCheckpoint, EventProof, EventRangeProof, OutcomeProof, TransferProof};
 pub use readmission::{
     Adoption, EpochStart, HoldDecision, HoldVerdict, LostWrite, MAX_JUSTIFICATION_BYTES,
     ReadmissionRecord, ReadmissionRequest, ReadmissionSummary, Readmissions, RebuildStep,
     Shortfall, is_approval_majority, is_valid_justification,
 };
 pub use receipt::{Receipt, ReceiptError};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 pub use reference::{MAX_PAYMENT_ID_LENGTH, MAX_TRANSFER_BYTES};
 pub use reference::{PaymentDetails, PaymentOrigin, PaymentSummary, PaymentType, Reference};
 pub use replica_proof::{Listing, ReplicaProof};
 pub use request::{
-    AccountAction, AttemptDetails, BulkIssuance, MAX_ATTEMPT_COUNT, MAX_BATCH_SIZE,
-    MAX_REFERENCE_BYTES, MAX_RETURN_COUNT, MAX_RETURN_ID_BYTES, Outcome, Reason, Request,
-    ReturnContent, ReturnDetails, StatusChange, SupplyChange, Transfer, is_reason_code,
+    AccountAction, BulkIssuance, MAX_BATCH_SIZE, MAX_REFERENCE_BYTES, MAX_RETURN_COUNT,
+    MAX_RETURN_ID_BYTES, Outcome, Reason, Request, ReturnContent, ReturnDetails, StatusChange,
+    SupplyChange, Transfer, is_reason_code,
 };
 pub use signing::{PublicKey, ReplicaSignature, SignatureError, Signer, SigningKey};
 pub use state_root::{
     ACCOUNTS_PER_PAGE, AccountPage, AccountState, CertifiedStateRoot, DetailedStatus,
     IdFingerprint, IdLink, StateRoot,
 };
-pub use time::{CLOCK_TOLERANCE_MS, LedgerTime, Now, get_unix_ms};
+pub use time::{CLOCK_TOLERANCE_MS, LedgerTime, Now, TimeBounds, get_unix_ms};
 pub use version::ProtocolVersion;
 pub use zledger_merkle::{Hash, TreeHead};

@@ -64,69 +64,6 @@ pub enum MemberChange {
     RotateKey(Box<Enrollment>),
 }
 
-<<<<<<< HEAD
-/// The reason why a [`MemberChange`] does not apply.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages describe the variants")]
-pub enum MemberChangeError {
-    #[error("member set {0} is not endorsed yet")]
-    Pending(u32),
-    #[error("replica {0} is no member of the region")]
-    NotMember(u8),
-    #[error("replica {0} is a voter already")]
-    AlreadyVoter(u8),
-    #[error("the replica index is {actual}; expected {expected}, the first that was never used")]
-    WrongIndex { actual: u8, expected: u16 },
-    #[error("replica {0} is a learner; promote or remove it first")]
-    SecondLearner(u8),
-    #[error("the region would have {0} voters; expected 1 to {MAX_REPLICA_COUNT}")]
-    VoterCount(usize),
-    #[error(
-        "the removal would leave 2 voters, and the loss of either would stop the region; add a \
-         replica first"
-    )]
-    TwoVoters,
-    #[error("the enrollment is not signed with its own key, for this ledger and region")]
-    InvalidEnrollment,
-    #[error("the enrolled key is or was in use in the region")]
-    UsedKey,
-    #[error(
-        "the endpoints are {0:?}; expected two addresses of the form IP:PORT, and an https URL of \
-         at most {MAX_API_URL_BYTES} bytes"
-    )]
-    InvalidEndpoints(Option<Endpoints>),
-}
-
-||||||| 8c602e51
-/// The reason why a [`MemberChange`] does not apply.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages describe the variants")]
-pub enum MemberChangeError {
-    #[error("member set {0} is not endorsed yet")]
-    Pending(u32),
-    #[error("replica {0} is no member of the region")]
-    NotMember(u8),
-    #[error("replica {0} is a voter already")]
-    AlreadyVoter(u8),
-    #[error("the replica index is {actual}; expected {expected}, the first that was never used")]
-    WrongIndex { actual: u8, expected: u16 },
-    #[error("replica {0} is a learner; promote or remove it first")]
-    SecondLearner(u8),
-    #[error("the region would have {0} voters; expected 1 to {MAX_REPLICA_COUNT}")]
-    VoterCount(usize),
-    #[error("the enrollment is not signed with its own key, for this ledger and region")]
-    InvalidEnrollment,
-    #[error("the enrolled key is or was in use in the region")]
-    UsedKey,
-    #[error(
-        "the endpoints are {0:?}; expected two addresses of the form IP:PORT, and an https URL of \
-         at most {MAX_API_URL_BYTES} bytes"
-    )]
-    InvalidEndpoints(Option<Endpoints>),
-}
-
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 /// What one region's chain says about the replicas of all regions.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {

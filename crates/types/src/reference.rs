@@ -13,18 +13,12 @@ use std::fmt::Write;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use uuid::Uuid;
 
-use crate::{AttemptDetails, MAX_REFERENCE_BYTES, ProtocolVersion, ReturnDetails, TransferId};
+use crate::{MAX_REFERENCE_BYTES, ProtocolVersion, ReturnDetails, TransferId};
 
 /// The largest number of characters in an ISO 20022 id.
 pub const MAX_PAYMENT_ID_LENGTH: usize = 35;
 /// An upper bound of the encoding of a transfer: three ids of 4-byte characters, and the rest.
-<<<<<<< HEAD
-pub const MAX_TRANSFER_BYTES: usize = 3 * 4 * MAX_PAYMENT_ID_LENGTH + 126;
-||||||| 8c602e51
-pub const MAX_TRANSFER_BYTES: usize = 3 * 4 * MAX_PAYMENT_ID_LENGTH + 108;
-=======
-pub const MAX_TRANSFER_BYTES: usize = 3 * 4 * MAX_PAYMENT_ID_LENGTH + 140;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+pub const MAX_TRANSFER_BYTES: usize = 3 * 4 * MAX_PAYMENT_ID_LENGTH + 158;
 /// Release 0.1 shortened `EndToEndId` at a character boundary, so a longer summary may lack its end.
 const MAX_COMPLETE_SUMMARY_BYTES: usize = MAX_REFERENCE_BYTES - 4;
 
@@ -37,9 +31,7 @@ pub enum Reference {
     Payment(Box<PaymentDetails>),
     /// The sender's text where it would read as a summary, from version 2.
     Literal(Box<str>),
-    /// A later attempt of an ISO 20022 payment, from version 2.
-    Attempt(Box<AttemptDetails>),
-    /// A return of another transfer, from version 2.
+    /// A return of another transfer, from version 4.
     Return(Box<ReturnDetails>),
 }
 
@@ -130,16 +122,12 @@ impl Reference {
     pub fn get_version(&self) -> ProtocolVersion {
         match self {
             Self::Text(_) => ProtocolVersion::V1,
-<<<<<<< HEAD
+            Self::Return(_) => ProtocolVersion::V4,
+            Self::Payment(payment) if payment.payment_type == PaymentType::Return => {
+                ProtocolVersion::V4
+            }
             Self::Payment(payment) if payment.origin.is_some() => ProtocolVersion::V3,
             Self::Payment(_) | Self::Literal(_) => ProtocolVersion::V2,
-||||||| 8c602e51
-            Self::Payment(_) | Self::Literal(_) => ProtocolVersion::V2,
-=======
-            Self::Payment(_) | Self::Literal(_) | Self::Attempt(_) | Self::Return(_) => {
-                ProtocolVersion::V2
-            }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
     }
 
@@ -148,7 +136,6 @@ impl Reference {
         match self {
             Self::Text(text) | Self::Literal(text) => Some(text),
             Self::Payment(payment) => Some(&payment.end_to_end_id),
-            Self::Attempt(attempt) => Some(&attempt.payment.end_to_end_id),
             Self::Return(details) => details.content.text.as_deref(),
         }
     }
@@ -163,7 +150,6 @@ impl Reference {
         match self {
             Self::Text(text) | Self::Literal(text) => text.len(),
             Self::Payment(payment) => count_id_bytes(payment),
-            Self::Attempt(attempt) => count_id_bytes(&attempt.payment),
             Self::Return(details) => {
                 let content = &details.content;
                 content.return_id.len()
@@ -171,11 +157,6 @@ impl Reference {
                     + content.payment.as_ref().map_or(0, count_id_bytes)
             }
         }
-    }
-
-    /// Returns the details of an attempt other than the first.
-    pub fn get_attempt(&self) -> Option<&AttemptDetails> {
-        if let Self::Attempt(attempt) = self { Some(attempt) } else { None }
     }
 
     /// Returns the details of a return.
@@ -189,7 +170,6 @@ impl Reference {
             Self::Text(text) => PaymentDetails::parse_summary(id, text).map(Cow::Owned),
             Self::Payment(payment) => Some(Cow::Borrowed(payment)),
             Self::Literal(_) => None,
-            Self::Attempt(attempt) => Some(Cow::Borrowed(&attempt.payment)),
             Self::Return(details) => details.content.payment.as_ref().map(Cow::Borrowed),
         }
     }
@@ -241,17 +221,9 @@ impl PaymentDetails {
             instruction_id: None,
             transaction_id: None,
             uetr: uetr.map(Uuid::into_bytes),
-<<<<<<< HEAD
             rejection_code: find_field("rejected=").filter(|it| it.len() == 4).map(str::to_owned),
             origin: None,
             summary: Some(summary),
-||||||| 8c602e51
-            rejection_code: find_field("rejected=").filter(|it| it.len() == 4).map(str::to_owned),
-=======
-            rejection_code: find_field("rejected=")
-                .filter(|field| field.len() == 4)
-                .map(str::to_owned),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         };
         let has_own_id = match (payment.payment_type, payment.uetr) {
             (PaymentType::Customer, Some(uetr)) => uetr == id.0,
@@ -272,18 +244,13 @@ impl PaymentDetails {
 
 /// The encoding of an optional reference. Its first two variants have the bytes of an `Option`.
 #[derive(Serialize, Deserialize)]
-enum Encoding<Text, Payment, Attempt, Return> {
+enum Encoding<Text, Payment, Return> {
     None,
     Text(Text),
     Payment(Payment),
     Literal(Text),
-<<<<<<< HEAD
     PaymentWithOrigin(Payment, PaymentOrigin),
-||||||| 8c602e51
-=======
-    Attempt(Attempt),
     Return(Return),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 pub(crate) fn serialize<S: Serializer>(
@@ -298,7 +265,6 @@ pub(crate) fn serialize<S: Serializer>(
             Some(origin) => Encoding::PaymentWithOrigin(payment, origin),
         },
         Some(Reference::Literal(text)) => Encoding::Literal(text),
-        Some(Reference::Attempt(attempt)) => Encoding::Attempt(attempt),
         Some(Reference::Return(details)) => Encoding::Return(details),
     }
     .serialize(serializer)
@@ -312,16 +278,11 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
         Encoding::Text(text) => Reference::Text(text),
         Encoding::Payment(payment) => Reference::Payment(payment),
         Encoding::Literal(text) => Reference::Literal(text),
-<<<<<<< HEAD
         Encoding::PaymentWithOrigin(mut payment, origin) => {
             payment.origin = Some(origin);
             Reference::Payment(payment)
         }
-||||||| 8c602e51
-=======
-        Encoding::Attempt(attempt) => Reference::Attempt(attempt),
         Encoding::Return(details) => Reference::Return(details),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     })))
 }
 
@@ -385,12 +346,6 @@ mod tests {
             summary: None,
         };
         let (id, position) = (parse_id(UETR), Position { height: u64::MAX, index: u32::MAX });
-        let attempt = AttemptDetails {
-            first_id: id,
-            first_position: position,
-            number: 2,
-            payment: payment.clone(),
-        };
         let content = ReturnContent {
             return_id: "R".repeat(MAX_RETURN_ID_BYTES),
             reason_code: Some("AC04".to_owned()),
@@ -404,11 +359,7 @@ mod tests {
             returnable_amount: u64::MAX,
             content,
         };
-        for reference in [
-            Reference::Payment(payment.into()),
-            Reference::Attempt(attempt.into()),
-            Reference::Return(details.into()),
-        ] {
+        for reference in [Reference::Payment(payment.into()), Reference::Return(details.into())] {
             let length = encode_transfer(Some(reference)).len();
             assert!(length <= MAX_TRANSFER_BYTES, "{length}");
         }

@@ -1,13 +1,11 @@
 //! What clients ask the ledger to do, and the outcomes that it records.
 
-mod attempt;
 mod returns;
 
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::attempt::{AttemptDetails, MAX_ATTEMPT_COUNT};
 pub use self::returns::{
     MAX_RETURN_COUNT, MAX_RETURN_ID_BYTES, ReturnContent, ReturnDetails, is_reason_code,
 };
@@ -63,7 +61,7 @@ impl Request {
         match self {
             Self::Transfer(transfer) => transfer.get_version(),
             Self::Administer(request) => request.action.get_version(),
-            Self::Cancel(_) | Self::Attributed(_) => ProtocolVersion::V2,
+            Self::Cancel(_) | Self::Attributed(_) => ProtocolVersion::V4,
             Self::OpenAccount(..)
             | Self::ChangeAccount(_)
             | Self::Issue(_)
@@ -285,11 +283,8 @@ pub enum Reason {
     IdentifierInUse,
     /// The bank's home region, which holds its settlement accounts, is another one.
     HomeRegionMismatch,
-<<<<<<< HEAD
     /// An alarm stopped the channel before the destination decided on the hold.
     ChannelStopped,
-||||||| 8c602e51
-=======
     /// The sending bank cancelled the hold.
     Cancelled,
     /// The hold to cancel has ended, or may have been sent.
@@ -298,23 +293,18 @@ pub enum Reason {
     BankSuspended,
     /// The return would take its original's settled and held returns above the original's amount.
     ExceedsOriginal,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 impl Reason {
     /// Returns the lowest version that has the reason.
     pub fn get_version(self) -> ProtocolVersion {
-<<<<<<< HEAD
-        if self == Self::ChannelStopped { ProtocolVersion::V3 } else { ProtocolVersion::V1 }
-||||||| 8c602e51
-=======
         match self {
             Self::Cancelled | Self::TooLate | Self::BankSuspended | Self::ExceedsOriginal => {
-                ProtocolVersion::V2
+                ProtocolVersion::V4
             }
+            Self::ChannelStopped => ProtocolVersion::V3,
             _ => ProtocolVersion::V1,
         }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     /// The name that the API publishes.
@@ -335,15 +325,11 @@ impl Reason {
             Self::BankNotFound => "bank_not_found",
             Self::IdentifierInUse => "identifier_in_use",
             Self::HomeRegionMismatch => "home_region_mismatch",
-<<<<<<< HEAD
             Self::ChannelStopped => "channel_stopped",
-||||||| 8c602e51
-=======
             Self::Cancelled => "cancelled",
             Self::TooLate => "too_late",
             Self::BankSuspended => "bank_suspended",
             Self::ExceedsOriginal => "exceeds_original",
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
     }
 }

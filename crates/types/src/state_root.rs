@@ -125,7 +125,7 @@ macro_rules! implement_formats {
             const TAG: Tag = Tag::$name;
 
             fn get_version(&self) -> ProtocolVersion {
-                ProtocolVersion::V2
+                ProtocolVersion::V4
             }
         }
     )*};

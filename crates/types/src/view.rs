@@ -10,16 +10,8 @@ use serde::{Deserialize, Serialize};
 use zledger_flow_control::fits_fair_share;
 
 use crate::{
-<<<<<<< HEAD
-    Administration, Alarm, BankId, CertifiedHead, Checkpoint, Currency, Cut, Flows, GlobalEntry,
-    Head, LinkMode, LinkState, Membership, RegionId,
-||||||| 8c602e51
-    Administration, Alarm, BankId, CertifiedHead, Checkpoint, Currency, Cut, Flows, GlobalEntry,
-    LinkMode, LinkState, Membership, RegionId,
-=======
     Administration, Alarm, BankId, CertifiedHead, Checkpoint, Currency, Cut, Flows, GlobalBase,
-    GlobalEntry, LinkMode, LinkState, MaskTable, Membership, NumberedHold, RegionId, Tally,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    GlobalEntry, Head, LinkMode, LinkState, MaskTable, Membership, NumberedHold, RegionId, Tally,
 };
 
 /// Live traffic keeps far fewer holds in transit, and a drain of fewer ends too soon to matter.
@@ -65,7 +57,6 @@ impl RegionView {
         known
     }
 
-<<<<<<< HEAD
     /// Returns the head of each other region that its restore must not lose. A final head replaces
     /// even a higher one, which is then of a chain that has not survived.
     pub fn collect_required_heads(&self) -> Cut {
@@ -97,33 +88,24 @@ impl RegionView {
         self.list_reconciling_peers().next().is_some()
     }
 
-    /// Returns the peers of those links. A link that an alarm has stopped replays nothing.
+    /// Returns the peers of those links. A detour has no mode for that, and a link that an alarm has
+    /// stopped replays nothing.
     pub fn list_reconciling_peers(&self) -> impl Iterator<Item = &PeerView> {
         let is_stopped = self.peers[self.membership.region.index()].alarm.is_some();
         self.peers.iter().filter(move |peer| {
-            peer.link.mode == LinkMode::Reconciling && peer.alarm.is_none() && !is_stopped
+            let is_draining_on_detour = peer.link.is_flushing_continuously()
+                && peer.count_outgoing() >= LARGE_BACKLOG_COUNT;
+            (peer.link.mode == LinkMode::Reconciling || is_draining_on_detour)
+                && peer.alarm.is_none()
+                && !is_stopped
         })
-||||||| 8c602e51
-    /// Returns whether any link is replaying the backlog of an outage.
-    pub fn is_reconciling(&self) -> bool {
-        self.peers.iter().any(|peer| peer.link.mode == LinkMode::Reconciling)
-=======
+    }
+
     /// Returns whether a readmission of `peer` is approved, and no head of its new epoch is recorded.
     pub fn is_channel_closed(&self, peer: RegionId) -> bool {
         peer != self.membership.region
             && self.administration.readmissions.get_epoch(peer) > 0
             && self.peers[peer.index()].recorded_head.is_none()
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
-    }
-
-    /// Returns whether any link is draining the backlog of an outage. A detour has no mode for
-    /// that.
-    pub fn is_reconciling(&self) -> bool {
-        self.peers.iter().any(|peer| {
-            peer.link.mode == LinkMode::Reconciling
-                || peer.link.is_flushing_continuously()
-                    && peer.sent_count - peer.resolved_count >= LARGE_BACKLOG_COUNT
-        })
     }
 
     /// Returns whether a large backlog is in transit to or from `region`, this view's. Unlike
@@ -163,13 +145,7 @@ pub struct PeerView {
     pub delivered_hold_batches: u64,
     /// The number of the peer's outcome batches that were delivered.
     pub delivered_outcome_batches: u64,
-<<<<<<< HEAD
-    /// The time that its parcel records for the oldest unresolved hold.
-||||||| 8c602e51
-    /// The time of the parcel that contains the oldest unresolved hold.
-=======
-    /// The time of the channel batch that contains the oldest unresolved hold.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    /// The time that its channel batch records for the oldest unresolved hold.
     pub oldest_held_time_ms: Option<u64>,
     /// The peer's highest head whose consistency with the earlier recorded heads was verified.
     pub recorded_head: Option<Arc<CertifiedHead>>,
@@ -186,21 +162,13 @@ pub struct ChannelView {
     pub flows: BTreeMap<Currency, Flows>,
     /// The index of the hold batch that contains the oldest unresolved hold, or the next hold.
     pub resolving_index: u64,
-<<<<<<< HEAD
-    /// The number of holds in closed parcels.
+    /// The number of holds in closed channel batches.
     pub closed_count: u64,
-    /// The number of those parcels.
+    /// The number of those channel batches.
     pub closed_parcel_count: u64,
-    /// The number of unresolved holds of each bank that has any.
-||||||| 8c602e51
-    /// The number of holds in closed parcels.
-    pub closed_count: u64,
-    /// The number of unresolved holds of each bank that has any.
-=======
     /// The holds that are not sent yet, and the cancelled ones.
     pub cancellations: CancellationView,
     /// The number of unresolved holds of each bank that has any. Cancelled ones are stored too.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub buffered_counts: Vec<(BankId, u64)>,
     /// The default until an alarm stops the channels.
     pub closure: ClosureState,
@@ -279,7 +247,6 @@ impl GlobalState {
     }
 }
 
-<<<<<<< HEAD
 impl PeerView {
     /// Returns the number of the peer's known holds for `own_region` that are undecided.
     pub fn count_incoming(&self, own_region: RegionId) -> u64 {
@@ -300,8 +267,9 @@ impl PeerView {
             true => self.decided_count,
             false => self.resolved_count,
         }
-||||||| 8c602e51
-=======
+    }
+}
+
 /// What a [`ChannelView`] says about holds that were or can be cancelled.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CancellationView {
@@ -336,6 +304,5 @@ impl CancellationView {
     /// Returns the number of cancelled holds that the destination has yet to refuse.
     pub fn count_cancelled(&self) -> u64 {
         self.tallies.values().map(|tally| tally.count).sum()
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 }

@@ -77,20 +77,3 @@ fn source_errors_propagate() {
 fn reading_an_incomplete_subtree_panics() {
     let _ = create_tree(3).get_node(1, 1);
 }
-
-#[test]
-fn leaf_hasher_matches_single_hashes_for_mixed_lengths_and_partial_batches() {
-    for leaf_count in (0..70).chain([1000]) {
-        let create_input = |index: usize| {
-            let length = (index * 37 + leaf_count) % 131;
-            Vec::from_iter((0..length).map(|offset| (offset * 7 + index) as u8))
-        };
-        let inputs = Vec::from_iter((0..leaf_count).map(create_input));
-        let mut hasher = LeafHasher::with_capacity(0);
-        inputs.iter().for_each(|input| hasher.push(input));
-        let expected = Vec::from_iter(inputs.iter().map(|input| hash_leaf(input)));
-        assert_eq!(hasher.into_leaves(), expected, "{leaf_count} leaves");
-        let tree = MemoryTree::from_leaves(expected.clone());
-        assert_eq!(tree.head().root, compute_root(&expected), "{leaf_count} leaves");
-    }
-}

@@ -69,14 +69,15 @@ impl Administration {
         });
     }
 
-    pub(super) fn remove_drain_limits(&mut self, is_removed: impl Fn(&RegionId) -> bool) {
+    /// Removes the limits of the sources for which `is_removed` holds.
+    pub fn remove_drain_limits(&mut self, is_removed: impl Fn(&RegionId) -> bool) {
         self.drain_limits.retain(|source, _| !is_removed(source));
         self.drain_countdowns.retain(|source, _| !is_removed(source));
     }
 
     /// From protocol version 4 on, replaces each of `drain_limits` by a countdown of the duration that
     /// it has left at the Unix time `time_ms`.
-    pub(super) fn start_drain_countdowns(&mut self, time_ms: u64) {
+    pub fn start_drain_countdowns(&mut self, time_ms: u64) {
         if self.protocol_version < ProtocolVersion::V4 {
             return;
         }

@@ -9,8 +9,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::append_encoding;
-use crate::extension::Extended;
-use crate::{AccountId, Block, Command, Event, HoldBatch, Reference, Transfer, TransferId};
+use crate::channel::layout;
+use crate::{
+    AccountId, Block, Command, Event, HoldBatch, ProtocolVersion, Reference, Transfer, TransferId,
+};
 
 /// The index of [`Command::DeliverHolds`].
 const DELIVER_HOLDS: u8 = 0;
@@ -54,13 +56,20 @@ pub(crate) fn read_block(input: &mut &[u8]) -> Option<Block> {
 }
 
 pub(crate) fn write_channel_batch(channel_batch: &HoldBatch, buffer: &mut Vec<u8>) {
-    let HoldBatch { first_sequence, time_ms, transfers, mask } = channel_batch;
-    append_encoding(&(Extended(*first_sequence, mask.as_ref()), time_ms, transfers.len()), buffer);
+    let HoldBatch { first_sequence, time_ms, transfers, time_changes, mask } = channel_batch;
+    let marker = layout::get_marker(channel_batch.get_layout());
+    marker.iter().for_each(|marker| append_encoding(marker, buffer));
+    append_encoding(&(first_sequence, time_ms, transfers.len()), buffer);
     transfers.iter().for_each(|transfer| write_transfer(transfer, buffer));
+    if marker.is_some() {
+        append_encoding(time_changes, buffer);
+    }
+    mask.iter().for_each(|mask| append_encoding(mask, buffer));
 }
 
 pub(crate) fn read_channel_batch(input: &mut &[u8]) -> Option<HoldBatch> {
-    let (Extended(first_sequence, mask), time_ms, count): (_, _, usize) = read_value(input)?;
+    let (layout, first_sequence) = layout::read_start(input)?;
+    let (time_ms, count): (_, usize) = read_value(input)?;
     let mut transfers = Vec::with_capacity(count.min(input.len() / MIN_TRANSFER_BYTES));
     // A local copy stays in registers.
     let mut rest = *input;
@@ -68,7 +77,10 @@ pub(crate) fn read_channel_batch(input: &mut &[u8]) -> Option<HoldBatch> {
         transfers.push(read_transfer(&mut rest)?);
     }
     *input = rest;
-    Some(HoldBatch { first_sequence, time_ms, transfers, mask })
+    let time_changes = if layout >= ProtocolVersion::V3 { read_value(input)? } else { Vec::new() };
+    let mask = if layout >= ProtocolVersion::V4 { Some(read_value(input)?) } else { None };
+    let channel_batch = HoldBatch { first_sequence, time_ms, transfers, time_changes, mask };
+    (channel_batch.get_layout() == layout).then_some(channel_batch)
 }
 
 #[inline]
@@ -168,7 +180,7 @@ fn read_varint<const MAX_BYTES: usize>(input: &mut &[u8]) -> Option<u64> {
 }
 
 #[inline(always)]
-fn read_value<T: DeserializeOwned>(input: &mut &[u8]) -> Option<T> {
+pub(crate) fn read_value<T: DeserializeOwned>(input: &mut &[u8]) -> Option<T> {
     let value;
     (value, *input) = postcard::take_from_bytes(input).ok()?;
     Some(value)
@@ -180,7 +192,7 @@ mod tests {
 
     use super::*;
     use crate::encoding::Format;
-    use crate::{Amount, BankId, Control, Reason, RegionId, Request};
+    use crate::{Amount, BankId, CancellationMask, Control, Reason, RegionId, Request, TimeChange};
 
     /// Returns transfers whose integers have every length, with each set of optional fields.
     fn create_transfers() -> Vec<Transfer> {
@@ -206,8 +218,20 @@ mod tests {
     fn create_block(transfers: Vec<Transfer>) -> Block {
         let requests = vec![Request::Transfer(transfers[0].clone())];
         let channel_batch =
-            HoldBatch { first_sequence: 1 << 40, time_ms: 9, transfers, mask: None };
+            HoldBatch { first_sequence: 1 << 40, time_ms: 9, transfers, ..HoldBatch::default() };
+        let with_times = HoldBatch {
+            transfers: channel_batch.transfers[..2].to_vec(),
+            time_changes: vec![TimeChange { index: 1, offset_ms: -3 }],
+            ..channel_batch.clone()
+        };
+        let mut mask = Box::<CancellationMask>::default();
+        mask.insert(1, Reason::Cancelled);
+        let with_mask = HoldBatch { mask: Some(mask), ..with_times.clone() };
+        let with_only_mask = HoldBatch { time_changes: Vec::new(), ..with_mask.clone() };
         let commands = vec![
+            Command::DeliverHolds(RegionId(1), with_times),
+            Command::DeliverHolds(RegionId(1), with_mask),
+            Command::DeliverHolds(RegionId(1), with_only_mask),
             Command::DeliverHolds(RegionId(2), channel_batch),
             Command::Control(Control::CommitGlobalLog(3)),
         ];

@@ -1,6 +1,7 @@
 //! Returns: transfers that pay back part or all of a settled transfer, the *original*.
 
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use crate::{PaymentDetails, Position, Reference, Transfer, TransferId};
 
@@ -47,6 +48,14 @@ impl ReturnContent {
     /// Returns whether the ISO 20022 gateway rejected the message before the ledger saw it.
     pub fn has_rejection_code(&self) -> bool {
         self.payment.as_ref().is_some_and(|payment| payment.rejection_code.is_some())
+    }
+}
+
+impl TransferId {
+    /// Returns a version 8 UUID, which therefore equals no UETR.
+    pub(crate) fn hash_parts(parts: &[&[u8]]) -> Self {
+        let bytes = *Sha256::digest(parts.concat()).first_chunk().expect("a hash has 32 bytes");
+        uuid::Builder::from_custom_bytes(bytes).into_uuid().into()
     }
 }
 

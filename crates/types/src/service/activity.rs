@@ -1,14 +1,10 @@
 //! What happened to accounts, as feeds and statements report it.
 
-<<<<<<< HEAD
-use std::collections::BTreeMap;
-
-||||||| 8c602e51
-=======
 mod listing;
 
+use std::collections::BTreeMap;
+
 pub use listing::{AuditKind, AuditRecord, ListItem, ListPage, ListQuery, ListSubject};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Format, Tag};

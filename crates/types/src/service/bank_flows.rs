@@ -36,21 +36,13 @@ impl BankReport {
         self.cursors.iter().enumerate().all(|(index, cursors)| {
             let channel = head.and_then(|head| head.channels.get(index));
             let (sent_count, resolved_count) =
-<<<<<<< HEAD
                 channel.map_or((0, 0), |channel| (channel.sent_count, channel.count_endings()));
-            cursors.sent_count <= sent_count && cursors.resolved_count <= resolved_count
-||||||| 8c602e51
-                channel.map_or((0, 0), |channel| (channel.sent_count, channel.resolved_count));
-            cursors.sent_count <= sent_count && cursors.resolved_count <= resolved_count
-=======
-                channel.map_or((0, 0), |channel| (channel.sent_count, channel.resolved_count));
             let flows = channel.into_iter().flat_map(|channel| channel.flows.values());
             let refunded_count =
                 flows.fold(0, |sum, flows| flows.refunded.count.saturating_add(sum));
             cursors.sent_count <= sent_count
                 && cursors.resolved_count <= resolved_count
                 && cursors.refunded_count <= refunded_count
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         })
     }
 }
@@ -92,12 +84,6 @@ impl BankFlows {
 pub struct OldestHold {
     /// The transfer.
     pub transfer: Transfer,
-<<<<<<< HEAD
     /// The Unix time of its block.
-||||||| 8c602e51
-    /// The time of its parcel, which is at most one seal interval before its own block.
-=======
-    /// The time of its channel batch, which is at most one signing interval before its own block.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub time_ms: u64,
 }

@@ -32,7 +32,7 @@ impl Format for EvidencePage {
     const TAG: Tag = Tag::EvidencePage;
 
     fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::V2
+        ProtocolVersion::V4
     }
 }
 

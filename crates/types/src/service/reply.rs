@@ -105,184 +105,6 @@ pub struct PublishedProof {
     pub unavailable_regions: Vec<RegionId>,
 }
 
-<<<<<<< HEAD
-/// One replica's own view, which may be stale.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ReplicaStatus {
-    /// The replica's region.
-    pub region: RegionId,
-    /// The replica's index.
-    pub replica: u8,
-    /// The region's leader.
-    pub leader: Option<u8>,
-    /// The regional term.
-    pub term: u64,
-    /// The height of the last executed block.
-    pub height: u64,
-    /// The indexes of the region's voters and learners.
-    pub members: Vec<u8>,
-    /// The number of replicas that the region needs to commit.
-    pub quorum_size: u8,
-    /// The age of the last executed seal.
-    pub head_age_ms: Option<u64>,
-    /// The age of the latest checkpoint.
-    pub checkpoint_age_ms: Option<u64>,
-    /// What the replica waits for before it is ready, or `None` if it is ready.
-    pub waiting_for: Option<String>,
-    /// Whether a snapshot, index merge or mirror catch-up is in progress.
-    pub has_background_work: bool,
-    /// On the leader, the holds and outcomes per second that the pacer allows.
-    pub pacer_rate: Option<u64>,
-    /// The number of the latest checkpoint.
-    pub checkpoint: u64,
-    /// The checkpoint at which remote accounts are read.
-    pub readable_checkpoint: u64,
-    /// The region's active version.
-    pub protocol_version: crate::ProtocolVersion,
-    /// One row for each other region.
-    pub links: Vec<LinkStatus>,
-    /// At most one for each region, which can be this region.
-    pub alarms: Vec<Arc<Alarm>>,
-    /// The condition of the data directory.
-    pub storage: crate::StorageStatus,
-    /// The comparison of the clocks.
-    pub clock: crate::ClockStatus,
-    /// The banks' usage of their limits.
-    pub limits: crate::LimitStatus,
-    /// The syncs of the log.
-    pub log_syncs: crate::SyncStatus,
-    /// The writes of the replica's own clients.
-    pub writes: crate::WriteStatus,
-}
-
-/// What a replica's process knows about its certificates and sockets.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct HostStatus {
-    /// On the leader, the regions from which datagrams arrive.
-    pub receiving_regions: Vec<RegionId>,
-    /// The name of each certificate or client role, and its earliest expiry in Unix milliseconds.
-    pub certificate_expiries: Vec<(&'static str, u64)>,
-    /// See [`Administration::is_listing_enforced`](crate::Administration::is_listing_enforced).
-    pub is_listing_enforced: bool,
-}
-
-/// The state of the link to one other region.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct LinkStatus {
-    /// The other region.
-    pub region: RegionId,
-    /// The replicated mode.
-    pub state: LinkState,
-    /// The leader's recent median round trip, or `None` without probe replies.
-    pub rtt_ms: Option<u32>,
-    /// The number of holds for the region.
-    pub sent_count: u64,
-    /// The number of those that were released or refunded.
-    pub resolved_count: u64,
-    /// The number of those that were refunded.
-    pub refunded_count: u64,
-    /// The number of the region's holds that were credited or refused.
-    pub received_count: u64,
-    /// The number of closed parcels that contain an unresolved hold.
-    pub buffered_parcel_count: u64,
-    /// The age of the oldest unresolved hold.
-    pub oldest_held_age_ms: Option<u64>,
-    /// The sums of the unresolved holds at the last executed seal, in minor units.
-    pub buffered_amounts: BTreeMap<Currency, u128>,
-    /// See [`LinkSettings::max_buffered_count`](crate::LinkSettings::max_buffered_count).
-    pub max_buffered_count: u64,
-    /// The operator's limit on the transfers from the region.
-    pub drain_limit: Option<crate::DrainLimit>,
-}
-
-||||||| 8c602e51
-/// One replica's own view, which may be stale.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ReplicaStatus {
-    /// The replica's region.
-    pub region: RegionId,
-    /// The replica's index.
-    pub replica: u8,
-    /// The region's leader.
-    pub leader: Option<u8>,
-    /// The regional term.
-    pub term: u64,
-    /// The height of the last executed block.
-    pub height: u64,
-    /// The indexes of the region's voters and learners.
-    pub members: Vec<u8>,
-    /// The number of replicas that the region needs to commit.
-    pub quorum_size: u8,
-    /// The age of the last executed seal.
-    pub head_age_ms: Option<u64>,
-    /// The age of the latest checkpoint.
-    pub checkpoint_age_ms: Option<u64>,
-    /// What the replica waits for before it is ready, or `None` if it is ready.
-    pub waiting_for: Option<String>,
-    /// Whether a snapshot, index merge or mirror catch-up is in progress.
-    pub has_background_work: bool,
-    /// On the leader, the holds and outcomes per second that the pacer allows.
-    pub pacer_rate: Option<u64>,
-    /// The number of the latest checkpoint.
-    pub checkpoint: u64,
-    /// The checkpoint at which remote accounts are read.
-    pub readable_checkpoint: u64,
-    /// The region's active version.
-    pub protocol_version: crate::ProtocolVersion,
-    /// One row for each other region.
-    pub links: Vec<LinkStatus>,
-    /// At most one for each region, which can be this region.
-    pub alarms: Vec<Arc<Alarm>>,
-    /// The condition of the data directory.
-    pub storage: crate::StorageStatus,
-    /// The comparison of the clocks.
-    pub clock: crate::ClockStatus,
-    /// The banks' usage of their limits.
-    pub limits: crate::LimitStatus,
-}
-
-/// What a replica's process knows about its certificates and sockets.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct HostStatus {
-    /// On the leader, the regions from which datagrams arrive.
-    pub receiving_regions: Vec<RegionId>,
-    /// The name of each certificate or client role, and its earliest expiry in Unix milliseconds.
-    pub certificate_expiries: Vec<(&'static str, u64)>,
-    /// See [`Administration::is_listing_enforced`](crate::Administration::is_listing_enforced).
-    pub is_listing_enforced: bool,
-}
-
-/// The state of the link to one other region.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct LinkStatus {
-    /// The other region.
-    pub region: RegionId,
-    /// The replicated mode.
-    pub state: LinkState,
-    /// The leader's recent median round trip, or `None` without probe replies.
-    pub rtt_ms: Option<u32>,
-    /// The number of holds for the region.
-    pub sent_count: u64,
-    /// The number of those that were released or refunded.
-    pub resolved_count: u64,
-    /// The number of those that were refunded.
-    pub refunded_count: u64,
-    /// The number of the region's holds that were credited or refused.
-    pub received_count: u64,
-    /// The number of closed parcels that contain an unresolved hold.
-    pub buffered_parcel_count: u64,
-    /// The age of the oldest unresolved hold.
-    pub oldest_held_age_ms: Option<u64>,
-    /// The sums of the unresolved holds at the last executed seal, in minor units.
-    pub buffered_amounts: BTreeMap<Currency, u128>,
-    /// See [`LinkSettings::max_buffered_count`](crate::LinkSettings::max_buffered_count).
-    pub max_buffered_count: u64,
-    /// The operator's limit on the transfers from the region.
-    pub drain_limit: Option<crate::DrainLimit>,
-}
-
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 /// The reason why a replica gives no answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum ServiceError {
@@ -314,24 +136,11 @@ pub enum ServiceError {
     AmbiguousId(Vec<String>),
     /// Nothing was changed, because the sender has reached a limit (HTTP 429).
     #[error("{}", .0.detail)]
-<<<<<<< HEAD
-    Limited(crate::LimitRefusal),
+    Limited(crate::service::LimitRefusal),
     /// Nothing was changed, because the write's [`Precondition`](crate::Precondition) no longer
     /// holds (HTTP 503).
     #[error("{0}")]
     PreconditionFailed(String),
-||||||| 8c602e51
-    Limited(crate::LimitRefusal),
-=======
-    Limited(crate::service::LimitRefusal),
-}
-
-impl TransferRecord {
-    /// Returns whether another attempt may follow this one.
-    pub fn permits_attempt(&self) -> bool {
-        self.status == Status::Rejected(Reason::InsufficientFunds)
-            && self.transfer.get_payment().is_some_and(|payment| payment.rejection_code.is_none())
-    }
 }
 
 /// An auditor's read of a region's state.
@@ -348,5 +157,4 @@ pub enum StateQuery {
         /// From 0.
         index: u64,
     },
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }

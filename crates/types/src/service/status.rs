@@ -3,7 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use crate::{Administration, Alarm, Currency, LinkSettings, LinkState, Quarantine, RegionId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Administration, Alarm, Currency, LinkSettings, LinkState, Quarantine, RegionId, TimeBounds,
+};
 
 /// One replica's own view, which may be stale.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,6 +52,10 @@ pub struct ReplicaStatus {
     pub clock: crate::service::ClockStatus,
     /// The banks' usage of their limits.
     pub limits: crate::service::LimitStatus,
+    /// The syncs of the log.
+    pub log_syncs: crate::SyncStatus,
+    /// The writes of the replica's own clients.
+    pub writes: crate::WriteStatus,
 }
 
 /// What a replica's process knows about its certificates and sockets.
@@ -125,18 +133,21 @@ pub struct StorageStatus {
     pub archive_problems: Vec<String>,
     /// Present if the replica is quarantined.
     pub quarantine: Option<Quarantine>,
+    /// Whether a rollback of the data directory's volume would include the signing key's directory,
+    /// and so the commit index there that detects it.
+    pub is_key_on_data_volume: bool,
+    /// Why that commit index cannot be written.
+    pub commit_record_error: Option<String>,
 }
 
 /// Where a replica's estimate of its region's time comes from.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TimeSource {
     /// The clocks of a majority of the region's voters agree.
     #[default]
     Majority,
-    /// They agree, but are ahead of those of a majority of the regions, whose time is used instead.
+    /// They agree, but are ahead of a time that other regions confirm, which is used instead.
     OtherRegions,
-    /// Too many voters run protocol version 1, which has no clock samples.
-    Minority,
     /// No majority agrees, so ledger time is paused.
     None,
 }
@@ -148,6 +159,10 @@ pub struct ClockStatus {
     pub unix_ms: u64,
     /// The basis of `unix_ms`.
     pub source: TimeSource,
+    /// Present while the time is paused or unconfirmed. An outcome must then hold at both bounds.
+    pub bounds: Option<TimeBounds>,
+    /// What `unix_ms` would be if a step of the clocks needed no confirmation.
+    pub wall_clock_ms: u64,
     /// The replica's clock minus the median of the voters' clocks, if a majority is sampled.
     pub skew_ms: Option<i64>,
     /// That median minus the time of the other regions, if any is sampled.
