@@ -35,7 +35,8 @@ pub use account_statement::{Direction, OpenHold, StatementEncoder, StatementEntr
 pub use account_statement::{StatementFormat, StatementLine, StatementPage};
 pub use account_statement::{StatementSummary, StatementTotals};
 pub use admin::{
-    AdminAction, AdminRequest, Credential, DrainLimit, InitialCredential, LinkSettings, Settings,
+    AdminAction, AdminRequest, Credential, DebitScope, DrainLimit, InitialCredential, LinkSettings,
+    Settings,
 };
 pub use audit::{CertifiedHead, ConsistencyProof, HeaderProof, ListReply};
 pub use audit::{MAX_PROOF_COUNT, Statement, TreeHead, TreeName};

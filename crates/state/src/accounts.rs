@@ -196,20 +196,14 @@ impl Accounts {
     pub fn add_signing_point(&mut self) -> Vec<Account> {
         self.signing_point_height = self.height;
         let changed = std::mem::take(&mut self.changed);
-<<<<<<< HEAD
-        let digests = changed.iter().map(|&index| self.get(index).compute_digest());
-        self.digest = digests.fold(self.digest, u128::wrapping_add);
-        changed.into_iter().map(|index| self.get(index).to_account()).collect()
-||||||| 8c602e51
-        changed.into_iter().map(|index| self.get(index).to_account()).collect()
-=======
         let mut accounts = Vec::with_capacity(changed.len());
         for indexes in changed.chunks(SIGNING_POINT_PREFETCH_COUNT) {
             indexes.iter().for_each(|&index| prefetch_word(&self.get(index).available));
+            let digests = indexes.iter().map(|&index| self.get(index).compute_digest());
+            self.digest = digests.fold(self.digest, u128::wrapping_add);
             accounts.extend(indexes.iter().map(|&index| self.get(index).to_account()));
         }
         accounts
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     /// Shares every page. Later writes do not change the result.

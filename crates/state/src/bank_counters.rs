@@ -3,16 +3,8 @@
 //! A hold, release or refund updates one row. The holds themselves stay in the outbox. To find a
 //! row's oldest open hold without reading the whole backlog, the row keeps a bounded list of
 //! *spans*: ranges of sequence numbers that start and end with one of its holds, and that together
-<<<<<<< HEAD
-//! contain all of them. Holds end in order, so the oldest open one is in the first span that does
-//! not end below the channel's cursor. Behind a skipped hold, it can be in a later span.
-||||||| 8c602e51
-//! contain all of them. Holds end in order, so the oldest open one is in the first span that does
-//! not end below the channel's cursor.
-=======
 //! contain all of them. Holds are resolved in order, so the oldest open one is in the first span
-//! that does not end below the channel's cursor, or after it if holds were cancelled.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+//! that does not end below the channel's cursor, or after it behind a cancelled or skipped hold.
 
 use std::collections::VecDeque;
 
@@ -137,17 +129,11 @@ impl BankCounters {
 }
 
 impl CounterRow {
-<<<<<<< HEAD
-    /// Returns the first span that can contain the row's oldest open hold, if it has one.
-||||||| 8c602e51
-    /// Returns the span that contains the row's oldest open hold.
-=======
     /// Returns the span at which the search for the row's oldest open hold starts, if it has one.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub fn find_open_span(&self, resolved_count: u64) -> Option<Span> {
         self.count_open_holds().filter(|&count| count > 0)?;
         let index = self.spans.partition_point(|span| span.last_sequence < resolved_count);
-        self.spans.get(index).copied().filter(|_| self.count_open_holds() != Some(0))
+        self.spans.get(index).copied()
     }
 
     /// Returns `None` if more holds have ended than were sent.

@@ -5,20 +5,9 @@ use std::collections::BTreeMap;
 use std::io;
 
 use zledger_types::encoding::Format;
-<<<<<<< HEAD
-use zledger_types::{
-    BankFlows, BankId, BankReport, ClosureState, Currency, HoldBatch, OldestHold, OutgoingCursors,
-    RegionId, Stream,
-};
-||||||| 8c602e51
-use zledger_types::{
-    BankFlows, BankId, BankReport, Currency, HoldBatch, OldestHold, OutgoingCursors, RegionId,
-    Stream,
-};
-=======
 use zledger_types::service::{BankFlows, BankReport, OldestHold, OutgoingCursors};
+use zledger_types::view::ClosureState;
 use zledger_types::{BankId, Currency, HoldBatch, MaskTable, RegionId, Stream};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use crate::bank_counters::BankCounters;
 use crate::{Ledger, Outbox};
@@ -36,14 +25,8 @@ pub(crate) struct ChannelState<'a> {
     pub destination: RegionId,
     pub counters: &'a BankCounters,
     pub cursors: OutgoingCursors,
-<<<<<<< HEAD
     pub closure: &'a ClosureState,
-    /// The index of the parcel that contains the oldest open hold.
-||||||| 8c602e51
-    /// The index of the parcel that contains sequence number `cursors.resolved_count`.
-=======
-    /// The index of the channel batch that contains sequence number `cursors.resolved_count`.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    /// The index of the channel batch that contains the oldest open hold.
     pub resolving_index: u64,
     /// The channel batch that is not in the outbox yet, and its index.
     pub open_channel_batch: (u64, &'a HoldBatch),
@@ -118,22 +101,9 @@ impl ChannelDraft {
                     .push((span.channel_batch_index.max(state.resolving_index), (bank, currency)));
             }
         }
-<<<<<<< HEAD
-        let open_channel_batch = (open_index, channel_batch.clone());
-        Self { destination, cursors, closure, rows, searches, open_channel_batch }
-||||||| 8c602e51
-        Self {
-            destination,
-            cursors,
-            rows,
-            searches,
-            open_channel_batch: (open_index, channel_batch.clone()),
-        }
-=======
         let (open_channel_batch, masks) =
             ((open_index, channel_batch.clone()), state.masks.clone());
-        Self { destination, cursors, rows, searches, open_channel_batch, masks }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        Self { destination, cursors, closure, rows, searches, open_channel_batch, masks }
     }
 
     /// Reads each channel batch at most once. Every skipped channel batch precedes the search of
@@ -165,22 +135,12 @@ impl ChannelDraft {
     }
 
     fn assign_holds(&mut self, channel_batch: &HoldBatch) {
-<<<<<<< HEAD
+        let mask = self.masks.get_mask(channel_batch.first_sequence).copied().unwrap_or_default();
         for (index, transfer) in channel_batch.transfers.iter().enumerate() {
             let sequence = channel_batch.first_sequence + index as u64;
-||||||| 8c602e51
-        let resolved_count =
-            self.cursors.resolved_count.saturating_sub(channel_batch.first_sequence);
-        for transfer in channel_batch.transfers.iter().skip(resolved_count as usize) {
-=======
-        let resolved_count =
-            self.cursors.resolved_count.saturating_sub(channel_batch.first_sequence);
-        let mask = self.masks.get_mask(channel_batch.first_sequence).copied().unwrap_or_default();
-        let unresolved = (0..).zip(&channel_batch.transfers).skip(resolved_count as usize);
-        for (_, transfer) in unresolved.filter(|hold| mask.get_reason(hold.0).is_none()) {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             let key = (transfer.debit_account.bank(), transfer.currency);
             if !self.closure.is_resolved(sequence, self.cursors.resolved_count)
+                && mask.get_reason(index as u64).is_none()
                 && let Some(row) = self.rows.get_mut(&key)
             {
                 row.oldest_hold.get_or_insert_with(|| OldestHold {

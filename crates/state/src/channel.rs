@@ -15,19 +15,11 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zledger_merkle::{Frontier, hash_leaf};
 use zledger_types::encoding::Format;
 use zledger_types::service::OutgoingCursors;
-use zledger_types::view::{ChannelView, PeerView};
+use zledger_types::view::{ChannelView, ClosureState, PeerView};
 use zledger_types::{
-<<<<<<< HEAD
-    CertifiedHead, ChannelSummary, ChannelView, ClosureState, Currency, Flows, HoldBatch,
-    MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, OutgoingCursors, PeerView, ProtocolVersion, Reason,
-    Refusal, RegionId, Stream, Transfer,
-||||||| 8c602e51
-    ChannelSummary, ChannelView, Currency, Flows, HoldBatch, MAX_CHANNEL_BATCH_SIZE, OutcomeBatch,
-    OutgoingCursors, PeerView, ProtocolVersion, Refusal, RegionId, Stream, Transfer,
-=======
-    ChannelSummary, Currency, Extended, Flows, Hash, HoldBatch, MAX_CHANNEL_BATCH_SIZE,
-    OutcomeBatch, ProtocolVersion, Refusal, RegionId, Stream, Transfer,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    CertifiedHead, ChannelSummary, Currency, Extended, Flows, Hash, HoldBatch,
+    MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, ProtocolVersion, Reason, Refusal, RegionId, Stream,
+    Transfer,
 };
 
 use crate::balances::Balances;
@@ -52,17 +44,11 @@ pub(crate) struct Channel {
     outcome_tree: Frontier,
     open_holds: HoldBatch,
     open_outcomes: OutcomeBatch,
-<<<<<<< HEAD
-    /// The index of the hold parcel that contains the oldest open hold.
-||||||| 8c602e51
-    /// The index of the hold parcel that contains sequence number `view.resolved_count`.
-=======
-    /// The index of the hold batch that contains sequence number `view.resolved_count`.
+    /// The index of the hold batch that contains the oldest unresolved hold.
     #[serde(skip)]
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     resolving_index: u64,
     #[serde(skip)]
-    unsent: UnsentHolds,
+    pub unsent: UnsentHolds,
     /// That channel batch, once it is closed and has been read back.
     #[serde(skip)]
     resolving: Option<HoldBatch>,
@@ -133,18 +119,11 @@ impl Channel {
         ChannelView {
             flows: self.flows.clone(),
             resolving_index: self.resolving_index,
-<<<<<<< HEAD
-            closed_count: self.open_holds.first_sequence,
+            closed_count: self.get_sendable_count(),
             closed_parcel_count: self.hold_tree.size(),
-            buffered_counts: self.banks.list_open_counts().collect(),
             closure: self.closure.clone(),
-||||||| 8c602e51
-            closed_count: self.open_holds.first_sequence,
-            buffered_counts: self.banks.list_open_counts().collect(),
-=======
             cancellations: self.get_cancellation_view(can_cancel, time_ms),
             buffered_counts: buffered_counts.filter(|&(_, count)| count > 0).collect(),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
     }
 
@@ -153,14 +132,8 @@ impl Channel {
         ChannelState {
             destination: self.peer,
             counters: &self.banks,
-<<<<<<< HEAD
-            cursors: OutgoingCursors { sent_count, resolved_count },
-            closure: &self.closure,
-||||||| 8c602e51
-            cursors: OutgoingCursors { sent_count, resolved_count },
-=======
             cursors: OutgoingCursors { sent_count, resolved_count, refunded_count },
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            closure: &self.closure,
             resolving_index: self.resolving_index,
             open_channel_batch: (self.count_closed_channel_batches(), &self.open_holds),
             masks: &self.unsent.masks,
@@ -172,7 +145,7 @@ impl Channel {
             holds: self.hold_tree.head(),
             outcomes: self.outcome_tree.head(),
             sent_count: self.view.sent_count,
-            resolved_count: self.closure.get_resolved_prefix(self.view.resolved_count),
+            resolved_count: self.get_resolved_prefix(),
             decided_count: self.view.decided_count,
             flows: self.flows.clone(),
             is_stopped: self.view.alarm.is_some(),
@@ -188,38 +161,17 @@ impl Channel {
         version: ProtocolVersion,
         outbox: &mut impl Outbox,
     ) -> io::Result<u64> {
-        let is_next_second = time_ms / 1000 != self.open_holds.time_ms / 1000;
-        if is_next_second && version >= ProtocolVersion::V2 && !self.open_holds.transfers.is_empty()
-        {
-            self.close_holds(version, outbox)?;
-        }
         let sequence = self.view.sent_count;
         self.view.sent_count += 1;
         self.flows.entry(transfer.currency).or_default().sent.record(transfer.amount);
-<<<<<<< HEAD
-        let resolved_count = self.closure.get_resolved_prefix(self.view.resolved_count);
-        self.banks.record_hold(transfer, sequence, self.hold_tree.size(), resolved_count);
-        self.view.oldest_held_time_ms.get_or_insert(time_ms);
-        self.open_holds.push_hold(transfer, time_ms, version);
-||||||| 8c602e51
-        self.banks.record_hold(transfer, sequence, self.hold_tree.size(), self.view.resolved_count);
-        if self.open_holds.transfers.is_empty() {
-            self.open_holds.time_ms = time_ms;
-        }
-        self.view.oldest_held_time_ms.get_or_insert(self.open_holds.time_ms);
-        self.open_holds.transfers.push(transfer.clone());
-=======
-        let channel_batch_index = self.count_closed_channel_batches();
-        self.banks.record_hold(transfer, sequence, channel_batch_index, self.view.resolved_count);
-        if transfer.deadline_ms.is_some() && version >= ProtocolVersion::V2 {
+        let (index, resolved_count) =
+            (self.count_closed_channel_batches(), self.get_resolved_prefix());
+        self.banks.record_hold(transfer, sequence, index, resolved_count);
+        if transfer.deadline_ms.is_some() && version >= ProtocolVersion::V4 {
             self.unsent.last_deadline_sequence = Some(sequence);
         }
-        if self.open_holds.transfers.is_empty() {
-            self.open_holds.time_ms = time_ms;
-        }
-        self.view.oldest_held_time_ms.get_or_insert(self.open_holds.time_ms);
-        self.open_holds.transfers.push(transfer.clone());
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        self.view.oldest_held_time_ms.get_or_insert(time_ms);
+        self.open_holds.push_hold(transfer, time_ms, version);
         if self.open_holds.transfers.len() == MAX_CHANNEL_BATCH_SIZE {
             self.close_holds(version, outbox)?;
         }
@@ -244,7 +196,7 @@ impl Channel {
         &mut self,
         channel_batch: &HoldBatch,
         time_ms: u64,
-        get_refusal: impl Fn(u32) -> Option<zledger_types::Reason>,
+        get_refusal: impl Fn(u32) -> Option<Reason>,
         balances: &mut Balances,
         outbox: &mut impl Outbox,
     ) -> io::Result<CommandResult> {
@@ -303,15 +255,15 @@ impl Channel {
             && channel_batch.is_valid();
         let Some(skips) = is_next.then(|| self.list_skips(channel_batch)).flatten() else {
             return Ok(CommandResult::Ignored);
-<<<<<<< HEAD
-        }
+        };
         self.view.delivered_outcome_batches += 1;
-        self.resolve_holds(channel_batch, balances, outbox)
+        self.resolve_holds(channel_batch, skips, balances, outbox)
     }
 
     /// Like [`Self::deliver_outcomes`], for a stopped channel, after `skipped_count` holds that stay
-    /// open. With a `final_count` of the destination's decisions, `parcel` has only holds below
-    /// it, or refunds only later ones as undecided.
+    /// open. With a `final_count` of the destination's decisions, `channel_batch` has only holds
+    /// below it, or refunds only later ones as undecided. Its holds must be in the tree, so that no
+    /// cancellation can follow.
     pub fn deliver_final_outcomes(
         &mut self,
         (final_head, channel_batch, skipped_count): (&Arc<CertifiedHead>, &OutcomeBatch, u64),
@@ -321,7 +273,7 @@ impl Channel {
     ) -> io::Result<CommandResult> {
         let cursor = self.closure.get_cursor(self.view.resolved_count);
         let is_next = Some(channel_batch.first_sequence) == cursor.checked_add(skipped_count)
-            && channel_batch.get_end() <= self.open_holds.first_sequence
+            && channel_batch.get_end() <= self.get_sendable_count()
             && channel_batch.is_valid()
             && final_count.is_none_or(|count| match channel_batch.first_sequence < count {
                 true => channel_batch.get_end() <= count,
@@ -333,23 +285,24 @@ impl Channel {
                         )
                 }
             });
-        if !is_next {
+        let Some(skips) = is_next.then(|| self.list_final_skips(channel_batch)).flatten() else {
             return Ok(CommandResult::Ignored);
-        }
+        };
         self.closure.final_head = Some(final_head.clone());
         self.closure
             .skipped
             .extend((skipped_count > 0).then_some(cursor..channel_batch.first_sequence));
         match self.closure.skipped.is_empty() {
-            true => self.resolve_holds(channel_batch, balances, outbox),
-            false => self.resolve_later_holds(channel_batch, balances, outbox),
+            true => self.resolve_holds(channel_batch, skips, balances, outbox),
+            false => self.resolve_later_holds(channel_batch, skips, balances, outbox),
         }
     }
 
-    /// Ends holds behind the oldest open one, whose parcel and time stay those of the channel.
+    /// Ends holds behind the oldest open one, whose channel batch and time stay those of the channel.
     fn resolve_later_holds(
         &mut self,
         channel_batch: &OutcomeBatch,
+        skips: Vec<u32>,
         balances: &mut Balances,
         outbox: &impl Outbox,
     ) -> io::Result<CommandResult> {
@@ -358,7 +311,11 @@ impl Channel {
         let read_channel_batch = |index| outbox.read_channel_batch(self.peer, Stream::Holds, index);
         let holds = HoldBatch::read_holds(sequences.clone(), indexes, read_channel_batch)?;
         let mut refunded = Vec::new();
-        for (sequence, transfer) in sequences.zip(&holds) {
+        for ((offset, sequence), transfer) in (0..).zip(sequences).zip(&holds) {
+            if skips.binary_search(&offset).is_ok() {
+                self.unsent.record_skip(transfer);
+                continue;
+            }
             let payer =
                 balances.accounts.find(transfer.debit_account).expect("a hold has an account");
             let reason = channel_batch.find_refusal(sequence);
@@ -366,26 +323,20 @@ impl Channel {
             record_ending((&mut self.banks, &mut self.flows), transfer, reason, &mut refunded);
         }
         self.view.resolved_count += u64::from(channel_batch.count);
-        self.view.refunded_count += refunded.len() as u64;
-        Ok(CommandResult::Resolved(refunded))
+        Ok(self.complete_resolution(refunded, skips))
     }
 
+    /// Ends the next holds. Those at the offsets in `skips` were refunded by their cancellation.
     fn resolve_holds(
         &mut self,
         channel_batch: &OutcomeBatch,
+        skips: Vec<u32>,
         balances: &mut Balances,
         outbox: &impl Outbox,
     ) -> io::Result<CommandResult> {
-        let mut refunded = Vec::with_capacity(channel_batch.refusals.len());
-||||||| 8c602e51
-        }
-        let mut refunded = Vec::with_capacity(channel_batch.refusals.len());
-=======
-        };
         let mut refunded = Vec::with_capacity(channel_batch.refusals.len() - skips.len());
         let (mut refusals, mut skipped) =
             (channel_batch.refusals.iter().peekable(), skips.iter().peekable());
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let mut payers = Vec::new().into_iter();
         for offset in 0..channel_batch.count {
             self.load_resolving(outbox)?;
@@ -402,44 +353,13 @@ impl Channel {
             let transfer = &holds.transfers[index];
             let payer = payers.next().flatten().expect("a hold has an account");
             let refusal =
-<<<<<<< HEAD
-                channel_batch.refusals.get(refunded.len()).filter(|it| it.offset == offset);
-            let reason = refusal.map(|refusal| refusal.reason);
-            let payer = payers.next().flatten().expect("a hold has an account");
-            balances.resolve(payer, transfer, reason.is_some());
-            record_ending((&mut self.banks, &mut self.flows), transfer, reason, &mut refunded);
-||||||| 8c602e51
-                channel_batch.refusals.get(refunded.len()).filter(|it| it.offset == offset);
-            let is_refund = refusal.is_some();
-            self.banks.record_resolution(transfer, refusal.map(|refusal| refusal.reason));
-            balances.resolve(
-                payers.next().flatten().expect("a hold has an account"),
-                transfer,
-                is_refund,
-            );
-            let flows = self.flows.entry(transfer.currency).or_default();
-            if is_refund {
-                flows.refunded.record(transfer.amount);
-                refunded.push(transfer.clone());
-            } else {
-                flows.released.record(transfer.amount);
-            }
-=======
                 refusals.next_if(|refusal| refusal.offset == offset).map(|refusal| refusal.reason);
             if refusal.is_some() && skipped.next_if_eq(&&offset).is_some() {
                 self.unsent.record_skip(transfer);
             } else {
-                self.banks.record_resolution(transfer, refusal);
                 balances.resolve(payer, transfer, refusal.is_some());
-                let flows = self.flows.entry(transfer.currency).or_default();
-                if refusal.is_some() {
-                    flows.refunded.record(transfer.amount);
-                    refunded.push(transfer.clone());
-                } else {
-                    flows.released.record(transfer.amount);
-                }
+                record_ending((&mut self.banks, &mut self.flows), transfer, refusal, &mut refunded);
             }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             self.view.resolved_count += 1;
             if index + 1 == holds.transfers.len() {
                 (self.resolving, self.resolving_index) = (None, self.resolving_index + 1);
@@ -450,53 +370,30 @@ impl Channel {
         let index = (self.view.resolved_count - oldest.first_sequence) as usize;
         self.view.oldest_held_time_ms =
             (!oldest.transfers.is_empty()).then(|| oldest.get_time_ms(index));
-        self.view.refunded_count += refunded.len() as u64;
-<<<<<<< HEAD
-        Ok(CommandResult::Resolved(refunded))
-||||||| 8c602e51
-        self.view.delivered_outcome_batches += 1;
-        Ok(CommandResult::Resolved(refunded))
-=======
-        self.view.delivered_outcome_batches += 1;
-        if skips.is_empty() {
-            return Ok(CommandResult::Resolved(refunded));
-        }
-        self.unsent.remove_resolved(self.view.resolved_count);
-        Ok(CommandResult::ResolvedWithSkips(refunded, skips))
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        Ok(self.complete_resolution(refunded, skips))
     }
 
-<<<<<<< HEAD
-    /// Closes the open parcels, so that the trees cover everything that may be sent. With
-    /// `keeps_unsendable`, holds that are all beyond the link's send limit stay open.
-    pub fn signing_point(
-||||||| 8c602e51
-    /// Closes the open parcels, so that the trees cover everything that may be sent.
-    pub fn signing_point(
-=======
-    /// Closes the open channel batches, and adds to the trees what may be sent.
+    fn complete_resolution(&mut self, refunded: Vec<Transfer>, skips: Vec<u32>) -> CommandResult {
+        self.view.refunded_count += refunded.len() as u64;
+        if skips.is_empty() {
+            return CommandResult::Resolved(refunded);
+        }
+        self.unsent.remove_resolved(self.get_resolved_prefix());
+        CommandResult::ResolvedWithSkips(refunded, skips)
+    }
+
+    /// Closes the open channel batches, and adds to the trees what may be sent. With
+    /// `keeps_unsendable`, holds that are all beyond the link's send limit stay out of the tree.
     pub fn add_signing_point(
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         &mut self,
+        version: ProtocolVersion,
         keeps_unsendable: bool,
         outbox: &mut impl Outbox,
     ) -> io::Result<()> {
-<<<<<<< HEAD
         let send_limit = self.view.link.get_send_limit().filter(|_| keeps_unsendable);
-        let can_be_sent = send_limit.is_none_or(|limit| self.open_holds.first_sequence < limit);
-        if can_be_sent && !self.open_holds.transfers.is_empty() {
-            self.close_holds(outbox)?;
-||||||| 8c602e51
-        let send_limit = self.view.link.get_send_limit().filter(|_| version >= ProtocolVersion::V2);
-        let can_be_sent = send_limit.is_none_or(|limit| self.open_holds.first_sequence < limit);
-        if can_be_sent && !self.open_holds.transfers.is_empty() {
-            self.close_holds(outbox)?;
-=======
-        let send_limit = self.view.link.get_send_limit().filter(|_| version >= ProtocolVersion::V2);
         let send_limit = send_limit.unwrap_or(u64::MAX);
         if self.open_holds.first_sequence < send_limit && !self.open_holds.transfers.is_empty() {
             self.close_holds(version, outbox)?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
         for _ in 0..MAX_CHANNEL_BATCHES_PER_SIGNING_POINT {
             let Some(leaf) = self.unsent.pop_leaf(send_limit) else { break };
@@ -510,7 +407,7 @@ impl Channel {
         Ok(())
     }
 
-    /// Closes the open channel batch of `stream`, unless it is empty, by the rules of version 2.
+    /// Closes the open channel batch of `stream`, unless it is empty, by the rules of version 4.
     pub fn close_channel_batch(
         &mut self,
         stream: Stream,
@@ -518,7 +415,7 @@ impl Channel {
     ) -> io::Result<()> {
         match stream {
             Stream::Holds if !self.open_holds.transfers.is_empty() => {
-                self.close_holds(ProtocolVersion::V2, outbox)
+                self.close_holds(ProtocolVersion::V4, outbox)
             }
             Stream::Outcomes if self.open_outcomes.count > 0 => self.close_outcomes(outbox),
             _ => Ok(()),
@@ -539,6 +436,11 @@ impl Channel {
         summary.is_some_and(|summary| first_sequence + count as u64 <= get_counter(summary))
     }
 
+    /// Returns the number of holds before the first unresolved one.
+    fn get_resolved_prefix(&self) -> u64 {
+        self.closure.get_resolved_prefix(self.view.resolved_count)
+    }
+
     fn count_closed_channel_batches(&self) -> u64 {
         self.hold_tree.size() + self.unsent.channel_batches.len() as u64
     }
@@ -553,33 +455,19 @@ impl Channel {
         Ok(())
     }
 
-<<<<<<< HEAD
-    fn close_holds(&mut self, outbox: &mut impl Outbox) -> io::Result<()> {
-        let bytes = self.open_holds.encode();
-        self.open_holds.start_next();
-        self.append_channel_batch(Stream::Holds, &bytes, outbox)
-||||||| 8c602e51
-    fn close_holds(&mut self, outbox: &mut impl Outbox) -> io::Result<()> {
-        let bytes = self.open_holds.encode();
-        self.open_holds.first_sequence = self.view.sent_count;
-        self.open_holds.transfers.clear();
-        self.append_channel_batch(Stream::Holds, &bytes, outbox)
-=======
     fn close_holds(
         &mut self,
         version: ProtocolVersion,
         outbox: &mut impl Outbox,
     ) -> io::Result<()> {
         let (first_sequence, bytes) = (self.open_holds.first_sequence, self.open_holds.encode());
-        self.open_holds.first_sequence = self.view.sent_count;
-        self.open_holds.transfers.clear();
+        self.open_holds.start_next();
         outbox.append_channel_batch(self.peer, Stream::Holds, &bytes)?;
-        if version < ProtocolVersion::V2 {
+        if version < ProtocolVersion::V4 {
             return self.append_leaf(Stream::Holds, hash_leaf(&bytes), outbox);
         }
         self.unsent.channel_batches.push_back((first_sequence, hash_leaf(&bytes)));
         Ok(())
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     fn close_outcomes(&mut self, outbox: &mut impl Outbox) -> io::Result<()> {

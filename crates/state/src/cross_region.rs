@@ -5,18 +5,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
-use zledger_types::view::GlobalState;
+use zledger_types::view::{ClosureState, GlobalState};
 use zledger_types::{
-<<<<<<< HEAD
-    Administration, CertifiedHead, Checkpoint, Control, Cut, Genesis, GlobalEntry, GlobalState,
-    Head, Membership, ProtocolVersion, RegionId,
-||||||| 8c602e51
-    Administration, CertifiedHead, Checkpoint, Control, Cut, Genesis, GlobalEntry, GlobalState,
-    Membership, RegionId,
-=======
-    Administration, CertifiedHead, Checkpoint, Control, Cut, Genesis, GlobalEntry, Membership,
-    ProtocolVersion, Reason, RegionId,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    Administration, CertifiedHead, Checkpoint, Control, Cut, Genesis, GlobalEntry, Head,
+    Membership, ProtocolVersion, Reason, RegionId,
 };
 
 use crate::channel::Channel;
@@ -55,7 +47,6 @@ impl CrossRegionState {
         self.channels.get_mut(peer.index()).filter(|_| peer != self.region)
     }
 
-<<<<<<< HEAD
     /// Returns whether only a final head can end the holds for `peer`, and none of its holds is
     /// decided any more. Before version 3, deliveries continue after an alarm about this region.
     pub fn is_channel_final(&self, peer: RegionId) -> bool {
@@ -73,15 +64,17 @@ impl CrossRegionState {
         let count =
             head.find_final_count(self.region).filter(|_| self.is_channel_final(head.region));
         self.get_channel(head.region).zip(count)
-||||||| 8c602e51
-=======
+    }
+
     /// Ends the deliveries from `peer` until a head of `epoch` becomes the recorded head, unless
     /// that epoch is already recorded. It fails after diverged checkpoints, whose chains have no
-    /// common head of the faulty region.
+    /// common head of the faulty region, and once the channel has a [`ClosureState`], whose endings
+    /// are in no outcome stream.
     pub fn close_channel(&mut self, peer: RegionId, epoch: u32) -> Result<(), Reason> {
         let has_diverged = self.global.base.number > 0;
         let is_new = epoch > self.administration.readmissions.get_epoch(peer);
         let channel = self.get_channel(peer).filter(|_| !has_diverged);
+        let channel = channel.filter(|channel| channel.closure == ClosureState::default());
         let view = &mut channel.ok_or(Reason::InvalidCommand)?.view;
         if is_new {
             (view.recorded_head, view.alarm) = (None, None);
@@ -92,9 +85,8 @@ impl CrossRegionState {
     /// Returns whether holds that are not in their tree can be cancelled. A region that has lost or
     /// forked its history may have sent any hold.
     pub fn can_cancel(&self) -> bool {
-        self.administration.protocol_version >= ProtocolVersion::V2
+        self.administration.protocol_version >= ProtocolVersion::V4
             && self.channels[self.region.index()].view.alarm.is_none()
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     /// Applies `control`, and appends the checkpoints that it commits to `checkpoints`. Returns

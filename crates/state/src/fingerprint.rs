@@ -4,13 +4,15 @@ use serde::Serialize;
 use siphasher::sip128::SipHasher13;
 use zledger_merkle::TreeHead;
 use zledger_types::encoding::{Format, Tag};
+use zledger_types::view::{ClosureState, GlobalState, PeerView};
 use zledger_types::{
-    Administration, BankId, ChannelSummary, Currency, Cut, GlobalState, Membership, PeerView,
-    Reason, Tally,
+    Administration, BankId, ChannelSummary, Currency, Cut, Membership, ProtocolVersion, Reason,
+    Tally,
 };
 
 use crate::Ledger;
 use crate::channel::Channel;
+use crate::unsent::UnsentHolds;
 
 /// The heads of the trees whose leaves execution has appended to files.
 pub struct TreeHeads {
@@ -37,6 +39,14 @@ struct UncertifiedState<'a> {
 }
 
 impl Format for UncertifiedState<'_> {
+    const TAG: Tag = Tag::Snapshot;
+}
+
+/// What the digest also covers from protocol version 4 on, for each channel.
+#[derive(Serialize)]
+struct ChannelExtensions<'a>(Vec<(&'a UnsentHolds, &'a ClosureState)>);
+
+impl Format for ChannelExtensions<'_> {
     const TAG: Tag = Tag::Snapshot;
 }
 
@@ -67,6 +77,12 @@ impl Ledger {
             readable_checkpoint: cross_region.readable_checkpoint,
             channels: channels.collect(),
         };
-        self.get_accounts_digest().wrapping_add(SipHasher13::new().hash(&state.encode()).as_u128())
+        let mut bytes = state.encode();
+        if cross_region.administration.protocol_version >= ProtocolVersion::V4 {
+            let channels = cross_region.channels.iter();
+            let extensions = channels.map(|channel| (&channel.unsent, &channel.closure));
+            bytes.extend(ChannelExtensions(extensions.collect()).encode());
+        }
+        self.get_accounts_digest().wrapping_add(SipHasher13::new().hash(&bytes).as_u128())
     }
 }

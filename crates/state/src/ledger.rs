@@ -9,19 +9,9 @@ use zledger_merkle::{Frontier, MemoryTree};
 use zledger_types::encoding::Format;
 use zledger_types::view::RegionView;
 use zledger_types::{
-<<<<<<< HEAD
-    Account, AccountChanges, AccountId, AdminContext, AdminRequest, Administration, Block,
-    BlockHeader, Checkpoint, Command, Genesis, Hash, Head, Outcome, ProtocolVersion, Reason,
-    RegionId, RegionView, Request, Transfer,
-||||||| 8c602e51
-    Account, AccountChanges, AccountId, AdminContext, AdminRequest, Administration, Block,
-    BlockHeader, Checkpoint, Command, Genesis, Hash, Head, Outcome, Reason, RegionId, RegionView,
-    Request, Transfer,
-=======
     Account, AccountChanges, AccountId, AdminRequest, Administration, Block, BlockHeader,
-    Checkpoint, Command, Genesis, Hash, Head, NumberedHold, Outcome, Reason, RegionId, Request,
-    Transfer,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    Checkpoint, Command, Genesis, Hash, Head, NumberedHold, Outcome, ProtocolVersion, Reason,
+    RegionId, Request, Transfer,
 };
 
 use crate::accounts::Accounts;
@@ -151,18 +141,12 @@ impl Ledger {
         &self.cross_region.administration
     }
 
-<<<<<<< HEAD
     /// Clears [`Administration::has_resumed_local_writes`].
     pub fn stop_local_writes(&mut self) {
         Arc::make_mut(&mut self.cross_region.administration).has_resumed_local_writes = false;
     }
 
-    /// Returns, for each region, the index of the first hold parcel that is still needed.
-||||||| 8c602e51
-    /// Returns, for each region, the index of the first hold parcel that is still needed.
-=======
     /// Returns, for each region, the index of the first hold batch that is still needed.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub fn get_first_unresolved_channel_batches(&self) -> Vec<u64> {
         self.cross_region.channels.iter().map(Channel::resolving_index).collect()
     }
@@ -280,17 +264,11 @@ impl Ledger {
         Ok(())
     }
 
-<<<<<<< HEAD
-    fn hold(&mut self, transfer: &Transfer, outbox: &mut impl Outbox) -> io::Result<Outcome> {
-||||||| 8c602e51
-    fn hold(&mut self, transfer: &Transfer, outbox: &mut impl Outbox) -> io::Result<Outcome> {
-=======
     fn hold_transfer(
         &mut self,
         transfer: &Transfer,
         outbox: &mut impl Outbox,
     ) -> io::Result<Outcome> {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let version = self.cross_region.administration.protocol_version;
         let Some(channel) = self.cross_region.get_channel(transfer.credit_account.region()) else {
             return Ok(Outcome::Rejected(Reason::AccountNotFound));
@@ -326,7 +304,6 @@ impl Ledger {
     ) -> io::Result<CommandResult> {
         let (balances, cross_region) = (&mut self.balances, &mut self.cross_region);
         let result = match command {
-<<<<<<< HEAD
             Command::DeliverHolds(peer, _) | Command::DeliverOutcomes(peer, _)
                 if cross_region.is_channel_final(*peer) =>
             {
@@ -344,8 +321,7 @@ impl Ledger {
                         outbox,
                     )
                 })
-||||||| 8c602e51
-=======
+            }
             Command::Control(zledger_types::Control::Rebuild(step)) => {
                 Some(self.execute_rebuild_step(step, outbox))
             }
@@ -356,7 +332,6 @@ impl Ledger {
                 if cross_region.administration.readmissions.dictated_outcomes.is_some() =>
             {
                 Some(self.deliver_dictated_holds(*peer, channel_batch, outbox))
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             }
             Command::DeliverHolds(peer, channel_batch) => {
                 (cross_region.get_channel(*peer)).map(|channel| {
@@ -374,26 +349,16 @@ impl Ledger {
 
     fn add_signing_point(&mut self, outbox: &mut impl Outbox) -> io::Result<SigningPoint> {
         let version = self.cross_region.administration.protocol_version;
-<<<<<<< HEAD
         for peer in self.genesis.region_ids() {
             let keeps_unsendable =
                 version >= ProtocolVersion::V2 && !self.cross_region.is_channel_final(peer);
-            self.cross_region.channels[peer.index()].signing_point(keeps_unsendable, outbox)?;
+            self.cross_region.channels[peer.index()].add_signing_point(
+                version,
+                keeps_unsendable,
+                outbox,
+            )?;
         }
-        let (height, accounts) = (self.height(), self.balances.accounts.signing_point());
-||||||| 8c602e51
-        self.cross_region
-            .channels
-            .iter_mut()
-            .try_for_each(|channel| channel.signing_point(version, outbox))?;
-        let (height, accounts) = (self.height(), self.balances.accounts.signing_point());
-=======
-        self.cross_region
-            .channels
-            .iter_mut()
-            .try_for_each(|channel| channel.add_signing_point(version, outbox))?;
         let (height, accounts) = (self.height(), self.balances.accounts.add_signing_point());
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let previous_height = std::mem::replace(&mut self.chain.signing_point_height, height);
         if !accounts.is_empty() {
             self.chain.accounts_height = height;

@@ -32,14 +32,8 @@ pub use accounts::FrozenAccounts;
 pub use bank_report::BankReportDraft;
 pub use fingerprint::TreeHeads;
 pub use ledger::{Execution, Ledger, SigningPoint};
-<<<<<<< HEAD
 pub use outbox::{MemoryOutbox, OpenHolds, Outbox};
-||||||| 8c602e51
-pub use outbox::{MemoryOutbox, Outbox};
-=======
-pub use outbox::{MemoryOutbox, Outbox};
 pub use prepared::PreparedBlock;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 pub use results::{BlockResults, CommandResult};
 pub use root::encode_installed_accounts;
 pub use snapshot::Snapshot;

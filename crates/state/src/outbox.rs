@@ -78,7 +78,6 @@ impl Outbox for OpenHolds {
         peer: RegionId,
         stream: Stream,
         channel_batch: &[u8],
-        _: Hash,
     ) -> io::Result<()> {
         if stream == Stream::Holds {
             self.0[peer.index()].1.push_back(Bytes::copy_from_slice(channel_batch));

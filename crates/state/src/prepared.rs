@@ -4,7 +4,7 @@
 //! prediction only saves hashing: execution reuses a leaf of a hold that it did credit, and a node
 //! whose children are unchanged. See `journal/drain-cost.md`.
 
-use zledger_merkle::{LeafHasher, MemoryTree};
+use zledger_merkle::{Hash, MemoryTree, hash_leaf};
 use zledger_types::encoding::Format;
 use zledger_types::{Block, Command, Event};
 
@@ -28,7 +28,7 @@ impl PreparedBlock {
         let mut hasher = EventHasher::with_capacity(block.requests.len() + weight);
         hasher.push_placeholders(block.requests.len());
         let predict_command = |command| {
-            let first_index = hasher.leaves.count_leaves();
+            let first_index = hasher.leaves.len();
             match command {
                 &Command::DeliverHolds(..) => {
                     let result = CommandResult::Decided(Vec::new());
@@ -47,7 +47,7 @@ impl PreparedBlock {
             first_index
         };
         let first_indexes = block.commands.iter().map(predict_command).collect();
-        Self { tree: MemoryTree::from_leaves(hasher.leaves.into_leaves()), first_indexes, block }
+        Self { tree: MemoryTree::from_leaves(hasher.leaves), first_indexes, block }
     }
 
     /// Returns the block.
@@ -72,36 +72,36 @@ impl PreparedBlock {
             visit_command_events(pair, &mut |event| {
                 match event {
                     Event::Decision { refusal: None, .. } => {
-                        hasher.leaves.push_leaf(predicted[index]);
+                        hasher.leaves.push(predicted[index]);
                     }
                     _ => hasher.push_event(&event),
                 }
                 index += 1;
             });
         }
-        MemoryTree::from_similar_tree(hasher.leaves.into_leaves(), &self.tree)
+        MemoryTree::from_similar_tree(hasher.leaves, &self.tree)
     }
 }
 
 /// Collects the leaves of events.
 pub(crate) struct EventHasher {
-    pub leaves: LeafHasher,
+    pub leaves: Vec<Hash>,
     buffer: Vec<u8>,
 }
 
 impl EventHasher {
     pub fn with_capacity(event_count: usize) -> Self {
-        Self { leaves: LeafHasher::with_capacity(event_count), buffer: Vec::new() }
+        Self { leaves: Vec::with_capacity(event_count), buffer: Vec::new() }
     }
 
     #[inline]
     pub fn push_event(&mut self, event: &Event<'_>) {
         self.buffer.clear();
         event.encode_into(&mut self.buffer);
-        self.leaves.push(&self.buffer);
+        self.leaves.push(hash_leaf(&self.buffer));
     }
 
     fn push_placeholders(&mut self, count: usize) {
-        (0..count).for_each(|_| self.leaves.push_leaf(Default::default()));
+        self.leaves.resize(self.leaves.len() + count, Hash::default());
     }
 }

@@ -33,7 +33,7 @@ impl Ledger {
         let time_ms = self.chain.get_unix_ms();
         let context = AdminContext { genesis: &self.genesis, region, height, time_ms };
         let mut administration = Administration::clone(&self.cross_region.administration);
-        (administration.protocol_version >= ProtocolVersion::V2).then_some(())?;
+        (administration.protocol_version >= ProtocolVersion::V4).then_some(())?;
         record_adoption(&mut administration.readmissions, context, adoption).ok()?;
         self.cross_region.close_channel(adoption.start.region, adoption.start.epoch).ok()?;
         self.cross_region.administration = Arc::new(administration);
@@ -56,7 +56,7 @@ impl Ledger {
             matches!(step, RebuildStep::Begin(request, _) if request.base != self.get_block_tree());
         let administration = Arc::make_mut(&mut self.cross_region.administration);
         if has_other_base
-            || administration.protocol_version < ProtocolVersion::V2
+            || administration.protocol_version < ProtocolVersion::V4
             || apply_rebuild_step(&mut administration.readmissions, context, step).is_none()
         {
             return Ok(CommandResult::Ignored);

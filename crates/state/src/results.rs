@@ -5,14 +5,8 @@ use std::borrow::Cow;
 use serde::{Deserialize, Serialize};
 use zledger_merkle::MemoryTree;
 use zledger_types::{
-<<<<<<< HEAD
-    Block, Command, Control, Event, HoldBatch, Outcome, OutcomeBatch, Refusal, RegionId, Transfer,
-||||||| 8c602e51
-    Block, Command, Event, HoldBatch, Outcome, OutcomeBatch, Refusal, RegionId, Transfer,
-=======
-    Block, Command, Event, HoldBatch, NumberedHold, Outcome, OutcomeBatch, Reason, Refusal,
-    RegionId, Request, Transfer,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    Block, Command, Control, Event, HoldBatch, NumberedHold, Outcome, OutcomeBatch, Reason,
+    Refusal, RegionId, Request, Transfer,
 };
 
 use crate::prepared::EventHasher;
@@ -46,7 +40,16 @@ pub enum CommandResult {
 impl CommandResult {
     /// Returns whether outcomes were delivered.
     pub fn is_resolution(&self) -> bool {
-        matches!(self, Self::Resolved(_) | Self::ResolvedWithSkips(..))
+        self.get_resolution().is_some()
+    }
+
+    /// Returns the refunded transfers and the offsets of cancelled holds, if outcomes were delivered.
+    pub fn get_resolution(&self) -> Option<(&[Transfer], &[u32])> {
+        match self {
+            Self::Resolved(refunded) => Some((refunded, &[])),
+            Self::ResolvedWithSkips(refunded, skips) => Some((refunded, skips)),
+            _ => None,
+        }
     }
 }
 
@@ -94,7 +97,7 @@ impl BlockResults {
         self.visit_events(block, |_| event_count += 1);
         let mut hasher = EventHasher::with_capacity(event_count);
         self.visit_events(block, |event| hasher.push_event(&event));
-        MemoryTree::from_leaves(hasher.leaves.into_leaves())
+        MemoryTree::from_leaves(hasher.leaves)
     }
 }
 
@@ -117,23 +120,20 @@ pub(crate) fn visit_command_events<'a>(
         (Command::DeliverHolds(_, channel_batch), CommandResult::Decided(refusals)) => {
             visit_decisions(channel_batch, refusals, visit);
         }
-        (Command::DeliverOutcomes(peer, channel_batch), CommandResult::Resolved(refunded)) => {
-            visit_resolutions(*peer, channel_batch, refunded, &[], visit);
+        (Command::DeliverOutcomes(peer, channel_batch), result)
+            if let Some((refunded, skips)) = result.get_resolution() =>
+        {
+            visit_resolutions(*peer, channel_batch, refunded, skips, visit)
         }
-        (
-            Command::DeliverOutcomes(peer, channel_batch),
-            CommandResult::ResolvedWithSkips(refunded, skips),
-        ) => visit_resolutions(*peer, channel_batch, refunded, skips, visit),
         (Command::ExpireHolds(holds), CommandResult::Expired(flags)) => {
             let expired = holds.iter().zip(flags).filter(|&(_, &is_expired)| is_expired);
             expired.for_each(|(hold, _)| visit(create_cancellation(hold, Reason::DeadlineExpired)));
         }
-        (
-            Command::DeliverFinalOutcomes(certified, channel_batch, _),
-            CommandResult::Resolved(refunded),
-        ) => {
+        (Command::DeliverFinalOutcomes(certified, channel_batch, _), result)
+            if let Some((refunded, skips)) = result.get_resolution() =>
+        {
             visit(Event::Control(Cow::Owned(Control::RecordFinalHead(certified.clone()))));
-            visit_resolutions(certified.head.region, channel_batch, refunded, visit);
+            visit_resolutions(certified.head.region, channel_batch, refunded, skips, visit);
         }
         (Command::Control(control), CommandResult::Applied) => {
             visit(Event::Control(Cow::Borrowed(control)));

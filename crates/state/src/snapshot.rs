@@ -13,16 +13,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
-<<<<<<< HEAD
-use zledger_types::{AccountId, ClosureState, Currency, Genesis, ProtocolVersion, Totals};
-||||||| 8c602e51
-use zledger_types::{AccountId, Currency, Genesis, ProtocolVersion, Totals};
-=======
+use zledger_types::view::ClosureState;
 use zledger_types::{
     AccountId, Administration, AuditState, Currency, Genesis, Head, Membership, ProtocolVersion,
     Totals,
 };
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use crate::Ledger;
 use crate::accounts::{Accounts, PAGE_SIZE, Row};
@@ -38,7 +33,7 @@ const ROWS_PER_CHUNK: usize = PAGES_PER_CHUNK * PAGE_SIZE;
 /// The number of rows from which [`Snapshot::estimate_changed_count`] extrapolates.
 const SAMPLE_ROW_COUNT: usize = 4096;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Summary {
     /// The chunks have the rows that changed after this height. It is 0 in a base.
     base_height: u64,
@@ -154,7 +149,7 @@ pub struct Snapshot {
 impl Snapshot {
     /// Returns the first chunk of a base: all state other than the accounts.
     pub fn encode_summary(&self) -> Vec<u8> {
-        self.summary.encode()
+        self.summary.clone().encode_chunk()
     }
 
     /// Returns the state after the block of `head`, without the channels' `open_channel_batches`.
@@ -167,7 +162,10 @@ impl Snapshot {
             checkpoints: cross_region.checkpoint_tree.clone(),
             latest_checkpoint: cross_region.global.latest_checkpoint.as_deref().cloned(),
             uncommitted: cross_region.global.uncommitted.clone(),
-            administration: Administration::clone(&cross_region.administration),
+            administration: Administration {
+                has_resumed_local_writes: false,
+                ..Administration::clone(&cross_region.administration)
+            },
             membership: Membership::clone(&cross_region.membership),
             channels: cross_region.channels.iter().map(Channel::describe_state).collect(),
         }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use serde::{Deserialize, Serialize};
 use zledger_types::{BankId, Currency, Hash, MaskTable, Reason, Tally, Transfer};
 
-/// Empty at protocol version 1, and again once an outage has drained.
+/// Empty before protocol version 4, and again once an outage has drained.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct UnsentHolds {
     /// The first sequence number and the hash of each channel batch, in order.

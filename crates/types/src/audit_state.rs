@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 
 use crate::encoding::{Format, Tag};
+use crate::view::ClosureState;
 use crate::{
     Administration, CancellationMask, Checkpoint, GlobalEntry, Hash, Head, HoldBatch,
     MAX_CHANNEL_BATCH_SIZE, Membership, ProtocolVersion, Reason, StateRoot, TreeHead,
@@ -32,7 +33,8 @@ pub struct AuditState {
     pub latest_checkpoint: Option<Checkpoint>,
     /// The entries of the global log after it.
     pub uncommitted: Vec<GlobalEntry>,
-    /// The settings that operators have changed.
+    /// The settings that operators have changed. `has_resumed_local_writes` is always false,
+    /// because no event records that it is cleared.
     pub administration: Administration,
     /// The replicas and keys of all regions.
     pub membership: Membership,
@@ -80,6 +82,8 @@ pub struct ChannelState {
     pub unclosed_channel_batch: Option<HoldBatch>,
     /// The unresolved holds that were cancelled.
     pub cancellations: CancellationSet,
+    /// The default until an alarm stops the channels.
+    pub closure: ClosureState,
 }
 
 /// Masks over consecutive groups of 256 sequence numbers, by the group's number.
@@ -87,15 +91,15 @@ pub struct ChannelState {
 pub struct CancellationSet(BTreeMap<u64, CancellationMask>);
 
 impl CancellationSet {
-    /// Collects the holds from `first_sequence` on. Each of `masks` has its channel batch's first
-    /// number.
+    /// Collects the holds for whose number `is_unresolved` holds. Each of `masks` has its channel
+    /// batch's first number.
     pub fn from_masks<'a>(
         masks: impl Iterator<Item = (&'a u64, &'a CancellationMask)>,
-        first_sequence: u64,
+        is_unresolved: impl Fn(u64) -> bool,
     ) -> Self {
         let (mut set, size) = (Self::default(), MAX_CHANNEL_BATCH_SIZE as u64);
         for (start, mask) in masks {
-            for sequence in first_sequence.max(*start)..start + size {
+            for sequence in (*start..start + size).filter(|&sequence| is_unresolved(sequence)) {
                 if let Some(reason) = mask.get_reason(sequence - start) {
                     set.0.entry(sequence / size).or_default().insert(sequence as u8, reason);
                 }

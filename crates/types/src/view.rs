@@ -162,7 +162,7 @@ pub struct ChannelView {
     pub flows: BTreeMap<Currency, Flows>,
     /// The index of the hold batch that contains the oldest unresolved hold, or the next hold.
     pub resolving_index: u64,
-    /// The number of holds in closed channel batches.
+    /// The number of holds in closed channel batches that are in the tree.
     pub closed_count: u64,
     /// The number of those channel batches.
     pub closed_parcel_count: u64,

@@ -1,6 +1,7 @@
 //! What a release has encoded keeps its variant indexes, versions and layouts.
 
 use zledger_types::encoding::{Format, FormatSamples};
+use zledger_types::service::StatementCursor;
 use zledger_types::*;
 
 #[test]

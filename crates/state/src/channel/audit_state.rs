@@ -14,6 +14,8 @@ impl Channel {
             [recorded_head.head.height(), sent, decided]
         });
         let masks = self.unsent.masks.list_masks();
+        let is_unresolved =
+            |sequence| !self.closure.is_resolved(sequence, self.view.resolved_count);
         ChannelState {
             send_limit: self.view.link.get_send_limit().unwrap_or(u64::MAX),
             needs_confirmation: self.unsent.needs_confirmation,
@@ -24,7 +26,8 @@ impl Channel {
             unsent_channel_batch_count: self.unsent.channel_batches.len() as u64,
             unclosed_channel_batch: Some(self.open_holds.clone())
                 .filter(|batch| !batch.transfers.is_empty()),
-            cancellations: CancellationSet::from_masks(masks, self.view.resolved_count),
+            cancellations: CancellationSet::from_masks(masks, is_unresolved),
+            closure: self.closure.clone(),
         }
     }
 }

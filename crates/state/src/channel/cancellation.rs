@@ -58,6 +58,16 @@ impl Channel {
         }
     }
 
+    /// Like [`Self::list_skips`], for final outcomes, which may refuse a cancelled hold for any
+    /// reason, since the destination may never have received its mask.
+    pub(super) fn list_final_skips(&self, channel_batch: &OutcomeBatch) -> Option<Vec<u32>> {
+        let get_sequence = |offset: u32| channel_batch.first_sequence + u64::from(offset);
+        (0..channel_batch.count)
+            .filter(|&offset| self.unsent.masks.find_reason(get_sequence(offset)).is_some())
+            .map(|offset| channel_batch.find_refusal(get_sequence(offset)).map(|_| offset))
+            .collect()
+    }
+
     /// `is_enabled` is the region's part of [`CancellationView::is_enabled`].
     pub(super) fn get_cancellation_view(&self, is_enabled: bool, time_ms: u64) -> CancellationView {
         let (unsent, open) = (&self.unsent, &self.open_holds);

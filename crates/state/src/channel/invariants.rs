@@ -22,8 +22,13 @@ impl Channel {
         let (holds, outcomes) = (&self.open_holds, &self.open_outcomes);
         let cross_region = [
             (
-                "resolved_count <= sendable_count <= the open channel batch's first_sequence",
-                [resolved_count, self.get_sendable_count(), holds.first_sequence].is_sorted(),
+                "the cursor <= sendable_count <= the open channel batch's first_sequence",
+                [
+                    self.closure.get_cursor(resolved_count),
+                    self.get_sendable_count(),
+                    holds.first_sequence,
+                ]
+                .is_sorted(),
             ),
             (
                 "the open batch of holds ends at sent_count",
@@ -36,7 +41,7 @@ impl Channel {
             (
                 "resolving_index is a closed channel batch's exactly while one has an unresolved hold",
                 self.resolving_index.cmp(&self.count_closed_channel_batches())
-                    == resolved_count.cmp(&holds.first_sequence),
+                    == self.get_resolved_prefix().cmp(&holds.first_sequence),
             ),
             ("sent = sent_count", sum_counts(|flows| flows.sent.count) == sent_count.into()),
             ("refunded = refunded_count", refunded == refunded_count.into()),

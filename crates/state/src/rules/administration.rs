@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use zledger_types::{
     AdminAction, AdminRequest, Administration, BankId, BankLimits, CredentialId, Credentials,
-    DrainLimit, IssuedCredential, LedgerTime, LimitChange, MAX_CREDENTIAL_COUNT, MAX_HOLDER_BYTES,
-    Reason, is_valid_justification,
+    DirectoryChange, DrainLimit, IssuedCredential, LedgerTime, LimitChange, MAX_CREDENTIAL_COUNT,
+    MAX_HOLDER_BYTES, Reason, is_valid_justification,
 };
 
 use super::readmission::{clear_shortfalls, record_request};
@@ -65,12 +65,12 @@ pub(crate) fn apply_command(
         AdminAction::ResetTime => {
             require(current.time_epoch < LedgerTime::MAX_REGION_EPOCH, Reason::InvalidCommand)?;
             next.time_epoch += 1;
-            next.drain_limits.clear();
+            next.remove_drain_limits(|_| true);
         }
         AdminAction::SetLimits(change) => change_limits(&mut next.bank_limits, change)?,
         AdminAction::ResumeDrain(source) => {
             let sources = context.list_peers(*source)?;
-            next.drain_limits.retain(|peer, _| !sources.contains(peer));
+            next.remove_drain_limits(|peer| sources.contains(peer));
         }
         AdminAction::IssueCredential { credential, record, replaces } => {
             issue_credential(&mut next.credentials, *credential, record)?;
@@ -105,12 +105,18 @@ pub(crate) fn apply_command(
                 .iter()
                 .try_for_each(|change| change_directory(&mut directory, context.genesis, change))?;
             next.directory = Some(Arc::new(directory));
+            for change in changes {
+                if let DirectoryChange::SetDebitScope(bank, scope) = *change {
+                    next.debit_scopes.insert(bank, scope);
+                }
+            }
         }
         &AdminAction::ActivateProtocolVersion(version) => {
             require(version >= current.protocol_version, Reason::InvalidCommand)?;
             next.protocol_version = version;
         }
     }
+    next.start_drain_countdowns(context.time_ms);
     Ok(next)
 }
 

@@ -40,6 +40,9 @@ pub fn change_directory(
             directory.get_home_region(bank).ok_or(Reason::BankNotFound)?;
             directory.settlement_numbers.remove(&(bank, currency));
         }
+        DirectoryChange::SetDebitScope(bank, _) => {
+            directory.get_home_region(bank).ok_or(Reason::BankNotFound)?;
+        }
     }
     Ok(())
 }

@@ -24,6 +24,11 @@ pub enum MemberChangeError {
     SecondLearner(u8),
     #[error("the region would have {0} voters; expected 1 to {MAX_REPLICA_COUNT}")]
     VoterCount(usize),
+    #[error(
+        "the removal would leave 2 voters, and the loss of either would stop the region; add a \
+         replica first"
+    )]
+    TwoVoters,
     #[error("the enrollment is not signed with its own key, for this ledger and region")]
     InvalidEnrollment,
     #[error("the enrolled key is or was in use in the region")]

@@ -160,3 +160,22 @@ fn cancelled_hold_is_not_the_oldest_but_keeps_its_share_of_the_outbox() {
     assert_eq!(find_oldest(&a), None);
     assert_eq!(a.ledger.get_view().channels[B.index()].buffered_counts, [(BankId(1), 301)]);
 }
+
+#[test]
+fn final_outcomes_do_not_refund_a_cancelled_hold_again() {
+    let (mut a, mut b) = (start_outage(10), TestRegion::new(B, &[0]));
+    let holds = [(); 3].map(|()| hold(&mut a, None));
+    assert_eq!(cancel(&mut a, &holds[0]), Outcome::Settled);
+    for region in [&mut a, &mut b] {
+        let alarm =
+            Alarm { region: B, kind: AlarmKind::Rollback, evidence: Vec::new(), proof: None };
+        region.apply(Command::Control(Control::RaiseAlarm(Arc::new(alarm))));
+    }
+    a.add_signing_point();
+    a.apply(Command::DeliverFinalOutcomes(
+        b.add_signing_point(),
+        OutcomeBatch::refuse_undecided(0, 2),
+        0,
+    ));
+    assert_eq!(a.get_balance(0), (9, 1), "hold 2 is still open");
+}
