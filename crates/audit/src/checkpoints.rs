@@ -56,7 +56,6 @@ impl CheckpointChain {
                 let finding = reject(source, format!("has an uncertified head of {name}: {cause}"));
                 // An honest `source` accepts retired keys until it knows the set that retires them.
                 let has_retired_keys = certified.verify_as_evidence(genesis).is_ok();
-<<<<<<< HEAD
                 let accused = finding.region.filter(|_| !has_retired_keys);
                 head_faults.entry(region).or_insert(Finding { region: accused, ..*finding });
                 if !has_retired_keys {
@@ -70,22 +69,6 @@ impl CheckpointChain {
                 Some(finding) => _ = head_faults.entry(region).or_insert(finding),
                 None => {}
             }
-||||||| 8c602e51
-                Box::new(Finding {
-                    region: finding.region.filter(|_| !has_retired_keys),
-                    ..*finding
-                })
-            })?;
-            find_head_fault(genesis, certified, previous).map_or(Ok(()), |it| Err(Box::new(it)))?;
-=======
-                Box::new(Finding {
-                    region: finding.region.filter(|_| !has_retired_keys),
-                    ..*finding
-                })
-            })?;
-            find_head_fault(genesis, certified, previous)
-                .map_or(Ok(()), |finding| Err(Box::new(finding)))?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             new_heads.push(certified.clone());
         }
         // A rebuild records the heads that approve it, so a consistent cut has them too.

@@ -12,33 +12,15 @@ use std::cell::RefCell;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-<<<<<<< HEAD
 use anyhow::{Result, anyhow, ensure};
 use futures_util::future::join_all;
-use zledger_types::{AuditTree, RegionId, SignedTreeHead};
-||||||| 8c602e51
-use anyhow::anyhow;
-use futures_util::future::try_join_all;
-use zledger_types::{AuditTree, RegionId, SignedTreeHead};
-=======
-use anyhow::anyhow;
-use futures_util::future::try_join_all;
 use zledger_types::encoding::Format;
 use zledger_types::{AuditState, AuditTree, CertifiedStateRoot, RegionId, SignedTreeHead};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
-<<<<<<< HEAD
-pub(crate) use self::manifest::get_blocks_path;
+pub(crate) use self::manifest::{get_blocks_path, get_state_path, verify_state_root};
 pub use self::manifest::{Manifest, Omission, RegionExport};
 pub(crate) use self::start_statements::StartStatements;
 use crate::finding::merge_finding;
-||||||| 8c602e51
-pub(crate) use self::manifest::get_blocks_path;
-pub use self::manifest::{Manifest, RegionExport};
-=======
-pub use self::manifest::{Manifest, RegionExport};
-pub(crate) use self::manifest::{get_blocks_path, get_state_path, verify_state_root};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use crate::readable::encode_base64;
 use crate::record_file::{RecordFile, lock_directory};
 use crate::remote::Remote;
@@ -47,7 +29,6 @@ use crate::{Challenge, Cluster, Failure, Finding, SignedCommitment};
 /// An interrupted export repeats at most this much work.
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
 
-<<<<<<< HEAD
 /// The result of an export.
 #[derive(Debug)]
 pub struct ExportReport {
@@ -57,12 +38,6 @@ pub struct ExportReport {
     pub findings: Vec<Finding>,
 }
 
-/// Exports all that each region has committed by now, after what `directory` already has. Blocks
-/// come from the replica with index `replica` in each region, or by default from followers.
-||||||| 8c602e51
-/// Exports all that each region has committed by now, after what `directory` already has. Blocks
-/// come from the replica with index `replica` in each region, or by default from followers.
-=======
 /// What an export reads, and where.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ExportOptions {
@@ -73,121 +48,22 @@ pub struct ExportOptions {
 }
 
 /// Exports all that each region has committed by now, after what `directory` already has.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 /// `report_progress` gets the number of exported blocks and the total.
 pub async fn export_history(
     cluster: &Cluster,
     directory: &Path,
     ExportOptions { replica, is_from_state }: ExportOptions,
     report_progress: impl Fn(u64, u64),
-<<<<<<< HEAD
 ) -> ExportReport {
     let manifest = RefCell::new(Manifest::new(cluster.genesis()));
-    let exporter = Exporter { cluster, directory, replica, manifest, findings: RefCell::default() };
-    let manifest = exporter.export_regions(report_progress).await;
-    ExportReport { manifest, findings: exporter.findings.into_inner() }
-||||||| 8c602e51
-) -> Result<Manifest, Failure> {
-    let (genesis, _lock) = (cluster.genesis(), lock_directory(directory)?);
-    let (mut manifest, previous) = match Manifest::get_path(directory).try_exists()? {
-        true => Manifest::load(directory, genesis)?,
-        false => (Manifest::new(genesis), Vec::new()),
-    };
-    let starts = attest_regions(cluster, &previous).await?;
-    let statements = attest_regions(cluster, &starts).await?;
-    for ((export, start), statement) in manifest.regions.iter_mut().zip(starts).zip(&statements) {
-        (export.statement, export.start_height) =
-            (encode_base64(statement), start.statement.blocks.size);
-    }
-    for region in genesis.region_ids() {
-        cluster.get_region(region).update_member_sets().await?;
-    }
-    manifest.member_sets = crate::members::encode_member_sets(genesis);
-    manifest.save(directory)?;
-    let total_count = statements.iter().map(|signed| signed.statement.blocks.size).sum();
-    let heights = RefCell::new(manifest.regions.iter().map(|it| it.height).collect::<Vec<_>>());
-    let report_height = |region: RegionId, height| {
-        heights.borrow_mut()[region.index()] = height;
-        report_progress(heights.borrow().iter().sum(), total_count);
-    };
-    let exporter = Exporter { cluster, directory, replica, manifest: RefCell::new(manifest) };
-    try_join_all(statements.iter().map(|it| exporter.export_region(it, &report_height))).await?;
-    Ok(exporter.manifest.into_inner())
-}
-
-/// Returns a statement of each region that extends its `previous` one, if there is one.
-async fn attest_regions(
-    cluster: &Cluster,
-    previous: &[SignedTreeHead],
-) -> Result<Vec<SignedTreeHead>, Failure> {
-    let attest_region = async |region: RegionId| {
-        let commitment = previous.get(region.index()).copied().map(SignedCommitment::Statement);
-        cluster.attest_region(region, commitment.as_slice()).await
-    };
-    try_join_all(cluster.genesis().region_ids().map(attest_region)).await
-=======
-) -> Result<Manifest, Failure> {
-    let (genesis, _lock) = (cluster.genesis(), lock_directory(directory)?);
-    let (mut manifest, previous) = match Manifest::get_path(directory).try_exists()? {
-        true => Manifest::load(directory, genesis)?,
-        false => (Manifest::new(genesis), Vec::new()),
-    };
     let sources = Sources { cluster, replica };
-    if is_from_state && manifest.start_roots.is_empty() {
-        if !previous.is_empty() {
-            return Err(anyhow!(
-                "{} has an export that starts at the first blocks",
-                directory.display()
-            )
-            .into());
-        }
-        let roots = try_join_all(
-            genesis.region_ids().map(|region| sources.export_state(region, directory)),
-        )
-        .await?;
-        for (export, certified) in manifest.regions.iter_mut().zip(&roots) {
-            export.height = certified.root.height;
-            manifest.start_roots.push(encode_base64(certified));
-        }
-    }
-    let starts = attest_regions(cluster, &previous).await?;
-    let statements = attest_regions(cluster, &starts).await?;
-    for ((export, start), statement) in manifest.regions.iter_mut().zip(starts).zip(&statements) {
-        (export.statement, export.start_height) =
-            (encode_base64(statement), start.statement.blocks.size);
-    }
-    for region in genesis.region_ids() {
-        cluster.get_region(region).update_member_sets().await?;
-    }
-    manifest.member_sets = crate::members::encode_member_sets(genesis);
-    manifest.save(directory)?;
-    let total_count = statements.iter().map(|signed| signed.statement.blocks.size).sum();
-    let heights =
-        RefCell::new(manifest.regions.iter().map(|region| region.height).collect::<Vec<_>>());
-    let report_height = |region: RegionId, height| {
-        heights.borrow_mut()[region.index()] = height;
-        report_progress(heights.borrow().iter().sum(), total_count);
-    };
-    let exporter = Exporter { sources, directory, manifest: RefCell::new(manifest) };
-    try_join_all(statements.iter().map(|head| exporter.export_region(head, &report_height)))
-        .await?;
-    Ok(exporter.manifest.into_inner())
-}
-
-/// Returns a statement of each region that extends its `previous` one, if there is one.
-async fn attest_regions(
-    cluster: &Cluster,
-    previous: &[SignedTreeHead],
-) -> Result<Vec<SignedTreeHead>, Failure> {
-    let attest_region = async |region: RegionId| {
-        let commitment = previous.get(region.index()).copied().map(SignedCommitment::Statement);
-        cluster.attest_region(region, commitment.as_slice()).await
-    };
-    try_join_all(cluster.genesis().region_ids().map(attest_region)).await
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    let exporter = Exporter { cluster, sources, directory, manifest, findings: RefCell::default() };
+    let manifest = exporter.export_regions(is_from_state, report_progress).await;
+    ExportReport { manifest, findings: exporter.findings.into_inner() }
 }
 
 struct Exporter<'a> {
+    cluster: &'a Cluster,
     sources: Sources<'a>,
     directory: &'a Path,
     manifest: RefCell<Manifest>,
@@ -195,7 +71,7 @@ struct Exporter<'a> {
 }
 
 impl Exporter<'_> {
-    async fn export_regions(&self, report_progress: impl Fn(u64, u64)) -> Result<Manifest> {
+    async fn export_regions(&self, is_from_state: bool, report_progress: impl Fn(u64, u64)) -> Result<Manifest> {
         let (genesis, _lock) = (self.cluster.genesis(), lock_directory(self.directory)?);
         let (path, extension_path) =
             (Manifest::get_path(self.directory), Manifest::get_extension_path(self.directory));
@@ -214,11 +90,17 @@ impl Exporter<'_> {
                         (row.height == statement.blocks.size).then_some((statement.region, row))
                     }));
                 }
-                let rows = &mut self.manifest.borrow_mut().regions;
+                let Manifest { regions: rows, start_roots, .. } = &mut *self.manifest.borrow_mut();
+                *start_roots = saved.start_roots;
                 if saved.regions.iter().zip(&*rows).all(|(new, old)| new.height >= old.height) {
                     (*rows, previous) = (saved.regions, statements);
                 }
             }
+        }
+        if is_from_state && self.manifest.borrow().start_roots.is_empty() {
+            let directory = self.directory.display();
+            ensure!(*progress_path == path, "{directory} has an export that starts at the first blocks");
+            self.export_states().await?;
         }
         let (starts, statements) = self.attest_regions(&previous).await?;
         // A wrong trust root causes this, and must not leave a manifest of its ledger.
@@ -265,6 +147,19 @@ impl Exporter<'_> {
             std::fs::remove_file(&extension_path)?;
         }
         Ok(manifest)
+    }
+
+    /// Copies each region's present state, and starts its blocks after that.
+    async fn export_states(&self) -> Result<()> {
+        let export_state = async |region| self.sources.export_state(region, self.directory).await;
+        let roots = self.run_step(export_state).await?;
+        let Manifest { regions, start_roots, .. } = &mut *self.manifest.borrow_mut();
+        for (export, certified) in regions.iter_mut().zip(roots) {
+            let certified = certified.ok_or_else(|| anyhow!("the state of {} was not exported", export.region))?;
+            export.height = certified.root.height;
+            start_roots.push(encode_base64(&certified));
+        }
+        Ok(())
     }
 
     /// Runs `step` for each region that is not omitted, and omits those that have a finding.
@@ -316,8 +211,9 @@ impl Exporter<'_> {
             let commitment = known[region.index()].map(SignedCommitment::Statement);
             let challenge = challenge.unwrap_or_else(|| Challenge::new(commitment.as_slice()));
             let remote = self.cluster.get_region(region);
-            self.explain_failure(region, remote.attest_with(challenge, commitment.as_slice()).await)
-                .await
+            let result = remote.attest_with(challenge, commitment.as_slice()).await;
+            let result = self.cluster.explain_by_incidents(commitment.as_slice(), result).await;
+            self.explain_failure(region, result).await
         };
         let starts = self.run_step(async |it| attest_region(it, previous, None).await).await?;
         let all_starts = StartStatements(starts.iter().flatten().copied().collect());
@@ -359,17 +255,11 @@ impl Exporter<'_> {
         let (region, last_height) = (statement.region, statement.blocks.size);
         let RegionExport { mut height, byte_count, .. } =
             self.manifest.borrow().regions[region.index()];
-        let path = get_blocks_path(self.directory, self.sources.cluster.genesis(), region);
+        let path = get_blocks_path(self.directory, self.cluster.genesis(), region);
         let mut file = RecordFile::open_for_append(&path, byte_count)?;
-<<<<<<< HEAD
-        let (mut sources, mut save_time) = (self.list_sources(region).await?, Instant::now());
-        let mut is_attested = false;
-||||||| 8c602e51
-        let (mut sources, mut save_time) = (self.list_sources(region).await?, Instant::now());
-=======
         let (mut sources, mut save_time) =
             (self.sources.list_remotes(region).await?, Instant::now());
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        let mut is_attested = false;
         while height < last_height {
             let result = read_page(&mut sources, &mut is_attested, height + 1, last_height).await;
             let (page, block_count) = self.explain_failure(region, result).await?;
@@ -449,12 +339,6 @@ impl Sources<'_> {
     }
 }
 
-<<<<<<< HEAD
-/// Returns a page and its block count. Drops each of `sources` that fails, except the last. Pages are
-/// not signed, so a source first shows by a statement that its URL leads to this region and ledger.
-||||||| 8c602e51
-/// Returns a page and its block count. Drops each of `sources` that fails, except the last.
-=======
 /// Drops each of `sources` that fails, except the last.
 async fn read_from_any(
     sources: &mut Vec<Remote>,
@@ -472,15 +356,14 @@ fn enable_retries(remote: &Remote) -> Remote {
     Remote { client: remote.client.with_retries(true), ..remote.clone() }
 }
 
-/// Returns a page and its block count.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+/// Returns a page and its block count. Drops each of `sources` that fails, except the last. Pages are
+/// not signed, so a source first shows by a statement that its URL leads to this region and ledger.
 async fn read_page(
     sources: &mut Vec<Remote>,
     is_attested: &mut bool,
     first: u64,
     last: u64,
 ) -> Result<(Vec<u8>, u64), Failure> {
-<<<<<<< HEAD
     let page = loop {
         let read_attested_page = async {
             if !*is_attested {
@@ -495,19 +378,6 @@ async fn read_page(
             result => break result?,
         }
     };
-||||||| 8c602e51
-    let page = loop {
-        match sources[0].read_page(AuditTree::Blocks, first, last).await {
-            Err(_) if sources.len() > 1 => _ = sources.remove(0),
-            result => break result?,
-        }
-    };
-=======
-    let page = read_from_any(sources, async |source| {
-        source.read_page(AuditTree::Blocks, first, last).await
-    })
-    .await?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     // The count follows the tag and the version.
     match postcard::from_bytes(page.get(2..).unwrap_or_default()) {
         Ok(count) if (1..=last - first + 1).contains(&count) => Ok((page, count)),

@@ -41,13 +41,7 @@ pub use commitment::{Challenge, SignedCommitment};
 pub use document::parse_document;
 pub use error::AuditError;
 pub use evidence::{Evidence, EvidenceDocument, Verdict};
-<<<<<<< HEAD
-pub use export::{ExportReport, Manifest, Omission, RegionExport, export_history};
-||||||| 8c602e51
-pub use export::{Manifest, RegionExport, export_history};
-=======
-pub use export::{ExportOptions, Manifest, RegionExport, export_history};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+pub use export::{ExportOptions, ExportReport, Manifest, Omission, RegionExport, export_history};
 pub use finding::{Failure, Finding, FindingKind};
 pub use incident::Incident;
 pub use members::add_member_sets;

@@ -39,17 +39,13 @@ pub struct ProvenTransfer {
     /// Contains the credit account's region if the checkpoint covers its decision, and the server
     /// could not obtain the proof of it.
     pub unavailable_regions: Vec<api::RegionName>,
-<<<<<<< HEAD
     /// Whether the proof does not exclude a release or refund, although it has none: the channel
     /// is stopped, and has ended holds behind an earlier one that stays open.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub may_omit_ending: bool,
-||||||| 8c602e51
-=======
     /// Whether `status` is `held` although the hold may have been cancelled or have expired.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub may_be_cancelled: bool,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// Verifies that `document` proves its readable fields against `root`, which the caller must have
@@ -151,31 +147,25 @@ fn describe_proof(
             &names,
             claimed_unavailable,
         )?,
-<<<<<<< HEAD
         may_omit_ending: may_omit_ending(lifecycle, &checkpoint.cut),
-||||||| 8c602e51
-=======
         may_be_cancelled: can_omit_cancellation(lifecycle, &checkpoint.cut),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     })
 }
 
-<<<<<<< HEAD
 fn may_omit_ending(lifecycle: &Lifecycle, cut: &Cut) -> bool {
     let side = cut.get_channel(lifecycle.get_source(), lifecycle.get_destination());
-    !matches!(lifecycle.get_last_kind(), StepKind::Release | StepKind::Refund)
+    !matches!(lifecycle.get_last_kind(), StepKind::Release | StepKind::Refund | StepKind::Cancellation)
         && side.zip(lifecycle.sequence).is_some_and(|(side, sequence)| {
             side.resolved_count < sequence.min(side.count_endings())
         })
-||||||| 8c602e51
-=======
+}
+
 /// A head has only a tally of its unresolved cancellations, so [`check_completeness`] cannot
 /// determine whether an unresolved hold is among them.
 fn can_omit_cancellation(lifecycle: &Lifecycle, cut: &Cut) -> bool {
     let channel = cut.get_channel(lifecycle.get_source(), lifecycle.get_destination());
     matches!(lifecycle.get_last_kind(), StepKind::Hold | StepKind::Refusal)
         && channel.is_some_and(|channel| !channel.cancelled.is_empty())
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// Uses the channel counters in `cut` to detect omitted steps, so that a final transfer cannot be

@@ -12,27 +12,13 @@ use zledger_client::Client;
 use zledger_merkle::{verify_consistency, verify_inclusion};
 use zledger_types::encoding::Format;
 use zledger_types::{
-<<<<<<< HEAD
-    AlarmError, AuditTree, CertifiedHead, EndorsedMemberSet, Genesis, Hash, HeaderProof,
+    AlarmError, AuditTree, CertifiedHead, CertifiedStateRoot, EndorsedMemberSet, Genesis, Hash, HeaderProof,
     PrefixProof, Receipt, RegionId, SignedTreeHead, TreeHead,
-||||||| 8c602e51
-    AuditTree, CertifiedHead, Genesis, Hash, HeaderProof, PrefixProof, Receipt, RegionId,
-    SignatureError, SignedTreeHead, TreeHead,
-=======
-    AuditTree, CertifiedHead, CertifiedStateRoot, Genesis, Hash, HeaderProof, PrefixProof, Receipt,
-    RegionId, SignatureError, SignedTreeHead, TreeHead,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 };
 
 use crate::evidence::find_shorter_tree;
-<<<<<<< HEAD
-use crate::members::find_fork;
-||||||| 8c602e51
-use crate::members::{add_member_sets, find_fork};
-=======
 use crate::export::verify_state_root;
-use crate::members::{add_member_sets, find_fork};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use crate::members::find_fork;
 use crate::readable::{decode_evidence, get_region_name};
 use crate::{
     AuditError, Challenge, Evidence, EvidenceDocument, Failure, Finding, FindingKind,

@@ -34,19 +34,11 @@ pub use self::cross_checks::ChannelReport;
 use self::cross_checks::CrossChecks;
 pub use self::incidents::IncidentReport;
 use self::region::RegionReplay;
-<<<<<<< HEAD
-use crate::export::{StartStatements, get_blocks_path};
+use crate::export::{StartStatements, get_blocks_path, get_state_path};
 use crate::finding::merge_finding;
 use crate::members::find_fork;
 use crate::readable::get_region_name;
-use crate::record_file::{RecordFile, lock_directory};
-||||||| 8c602e51
-use crate::export::get_blocks_path;
-use crate::record_file::{RecordFile, lock_directory};
-=======
-use crate::export::{get_blocks_path, get_state_path};
 use crate::record_file::{RecordFile, add_path, lock_directory};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use crate::{Failure, Finding, FindingKind, Manifest};
 
 /// The resources of a replay.
@@ -162,30 +154,20 @@ pub fn replay_export(
             &get_blocks_path(directory, genesis, region),
             export.byte_count,
         )?;
-<<<<<<< HEAD
-        let (directory, key) = (work_directory.join(&export.region), options.state_key);
-        let mut replay = RegionReplay::open(genesis, export, signed, &file, directory, key)?;
-||||||| 8c602e51
-        let mut replay =
-            RegionReplay::open(genesis, export, signed, work_directory.join(&export.region))?;
-=======
-        let mut replay =
-            RegionReplay::open(genesis, export, signed, work_directory.join(&export.region))?;
-        if let Some(root) = manifest.get_start_root(genesis, region)? {
+        let (work_directory, key) = (work_directory.join(&export.region), options.state_key);
+        let open_state = |root| {
             let path = get_state_path(directory, genesis, region);
             let length = fs::metadata(&path).map_err(|error| add_path(&path, error))?.len();
-            let pages = RecordFile::open_for_read(&path, length)?;
-            replay
-                .start_at_root(genesis, &root, &pages)
-                .map_err(|fault| convert_fault(genesis, region, fault))?;
-        }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            io::Result::Ok((root, RecordFile::open_for_read(&path, length)?))
+        };
+        let start = manifest.get_start_root(genesis, region)?.map(open_state).transpose()?;
+        let mut replay = RegionReplay::open(genesis, export, signed, (start, &file), work_directory, key)?;
+        replay.load_start_state(genesis).map_err(|fault| convert_fault(genesis, region, fault))?;
         replayed_bytes.fetch_add(replay.state.offset, Ordering::Relaxed);
         resumed_event_count.fetch_add(replay.state.machine.event_count, Ordering::Relaxed);
         let result = replay.run(genesis, &file, options, report_bytes);
         result.map(|()| replay).map_err(|fault| convert_fault(genesis, region, fault))
     };
-<<<<<<< HEAD
     let mut report =
         ReplayReport { ledger: genesis.id(), has_unfinished_extension, ..Default::default() };
     let (mut regions, error) = run_checks(statements.clone(), replay_region, &mut report.findings);
@@ -203,7 +185,7 @@ pub fn replay_export(
     }
     let starts = StartStatements::load(directory, &statements);
     let checks =
-        CrossChecks { genesis, manifest: &manifest, starts, regions: &regions, forked_regions };
+        CrossChecks { genesis, manifest: &manifest, starts, regions: &regions, forked_regions, incidents: &[] };
     // Evidence comes first, because it explains what the other regions have recorded.
     let (proven, unverified): (Vec<_>, Vec<_>) =
         omissions.into_iter().partition(|(_, it)| it.evidence.is_some());
@@ -213,19 +195,6 @@ pub fn replay_export(
         if report.findings.iter().all(|it| it.region.as_ref() != Some(name)) {
             report.findings.push(finding);
         }
-||||||| 8c602e51
-    let mut report = ReplayReport { ledger: genesis.id(), ..Default::default() };
-    let regions = run_checks(statements, replay_region, &mut report.findings)?;
-    if report.findings.is_empty() {
-        check_current_keys(genesis, &regions)?;
-        compare_regions(CrossChecks { genesis, regions: &regions }, &mut report)?;
-=======
-    let mut report = ReplayReport { ledger: genesis.id(), ..Default::default() };
-    let regions = run_checks(statements, replay_region, &mut report.findings)?;
-    if report.findings.is_empty() {
-        check_current_keys(genesis, &regions)?;
-        compare_regions(CrossChecks { genesis, regions: &regions, incidents: &[] }, &mut report)?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
     for RegionReplay { state, .. } in regions {
         let (height, event_count) = (state.machine.headers.size(), state.machine.event_count);
@@ -251,7 +220,6 @@ pub fn replay_export(
     Ok(report)
 }
 
-<<<<<<< HEAD
 /// Returns those of `statements` whose blocks `directory` has. Only an omitted region may lack some.
 fn list_complete_statements(
     directory: &Path,
@@ -281,28 +249,10 @@ fn list_complete_statements(
             path.display()
         );
         complete.push(signed);
-||||||| 8c602e51
-/// Verifies the statements again, with the member sets in the blocks. The manifest is not signed,
-/// so it can omit the set that retires a statement's key.
-fn check_current_keys(genesis: &Genesis, regions: &[RegionReplay]) -> Result<()> {
-    // A resumed replay has not executed the blocks with the earlier sets in this process.
-    for set in regions.iter().flat_map(|it| it.state.machine.membership.history.list_endorsed()) {
-        genesis.add_member_set(set)?;
-=======
-/// Verifies the statements again, with the member sets in the blocks. The manifest is not signed,
-/// so it can omit the set that retires a statement's key.
-fn check_current_keys(genesis: &Genesis, regions: &[RegionReplay]) -> Result<()> {
-    // A resumed replay has not executed the blocks with the earlier sets in this process.
-    for set in
-        regions.iter().flat_map(|region| region.state.machine.membership.history.list_endorsed())
-    {
-        genesis.add_member_set(set)?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
     Ok(complete)
 }
 
-<<<<<<< HEAD
 /// Adds the member sets in the blocks of `regions` to `genesis`, and returns the regions whose sets
 /// have forked. A fork is the fault of the region that endorsed both sets, whoever recorded them.
 fn merge_member_sets(
@@ -320,27 +270,6 @@ fn merge_member_sets(
             merge_finding(findings, fork.ok_or(error)?);
             forked_regions.insert(set.set.region);
         }
-||||||| 8c602e51
-fn compare_regions(checks: CrossChecks, report: &mut ReplayReport) -> Result<()> {
-    let (findings, genesis) = (&mut report.findings, checks.genesis);
-    run_checks(genesis.region_ids(), |region| checks.check_records(region), findings)?;
-    if findings.is_empty() {
-        let list_pairs = |from| genesis.region_ids().map(move |to| (from, to));
-        let pairs = genesis.region_ids().flat_map(list_pairs).filter(|(from, to)| from != to);
-        report.channels = run_checks(pairs, |(from, to)| checks.check_channel(from, to), findings)?;
-=======
-fn compare_regions(checks: CrossChecks, report: &mut ReplayReport) -> Result<()> {
-    let (findings, genesis) = (&mut report.findings, checks.genesis);
-    let incidents =
-        run_checks([()], |()| checks.list_incidents().map_err(Failure::Finding), findings)?;
-    (report.incidents, report.shortfalls) = (incidents.concat(), checks.sum_shortfalls());
-    let checks = CrossChecks { incidents: &report.incidents, ..checks };
-    run_checks(genesis.region_ids(), |region| checks.check_records(region), findings)?;
-    if findings.is_empty() {
-        let list_pairs = |from| genesis.region_ids().map(move |to| (from, to));
-        let pairs = genesis.region_ids().flat_map(list_pairs).filter(|(from, to)| from != to);
-        report.channels = run_checks(pairs, |(from, to)| checks.check_channel(from, to), findings)?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
     Ok(forked_regions)
 }
@@ -365,7 +294,9 @@ fn check_current_key(
 
 /// A fault of one region stops no check of the others, because it stays in the history for good.
 fn compare_regions(checks: CrossChecks, report: &mut ReplayReport) -> Result<()> {
-    let genesis = checks.genesis;
+    let incidents = checks.list_incidents(&mut report.findings);
+    (report.incidents, report.shortfalls) = (incidents.clone(), checks.sum_shortfalls());
+    let (genesis, checks) = (checks.genesis, CrossChecks { incidents: &incidents, ..checks });
     // The heads can show the cause of an alarm without evidence.
     let (unverified, others): (Vec<_>, Vec<_>) = (checks.list_replayed())
         .flat_map(|region| checks.check_alarms(region))
@@ -460,17 +391,7 @@ fn run_checks<Input: Send, Output: Send>(
         for thread in threads {
             match thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)) {
                 Ok(output) => outputs.push(output),
-<<<<<<< HEAD
                 Err(Failure::Finding(new)) => merge_finding(findings, *new),
-||||||| 8c602e51
-                Err(Failure::Finding(new)) if findings.iter().any(|it| it.region == new.region) => {
-                }
-                Err(Failure::Finding(new)) => findings.push(*new),
-=======
-                Err(Failure::Finding(new))
-                    if findings.iter().any(|finding| finding.region == new.region) => {}
-                Err(Failure::Finding(new)) => findings.push(*new),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                 Err(Failure::Incomplete(cause)) => error = Some(cause),
             }
         }

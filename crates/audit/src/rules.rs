@@ -8,15 +8,17 @@
 mod commands;
 mod credentials;
 mod directory;
+mod drain;
 mod members;
 mod readmissions;
 
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Administration, CertifiedHead, Checkpoint, Cut, Genesis, GlobalEntry, ProtocolVersion, Reason,
+    Administration, CertifiedHead, Checkpoint, Cut, Genesis, GlobalEntry, MAX_REGION_COUNT, ProtocolVersion, Reason,
     RegionId, Transfer,
 };
 
+pub use self::drain::count_down_drain_limits;
 pub use self::members::{accept_member_set, find_signing_set};
 pub(crate) use self::readmissions::get_epoch_start;
 pub use self::readmissions::{find_epoch, summarize_readmissions};
@@ -39,11 +41,17 @@ pub struct BlockRules<'a> {
     pub unix_ms: u64,
     /// Whether the region has recorded a global base above 0.
     pub has_global_base: bool,
+    /// For each region, whether a final head of it is recorded.
+    pub has_closure: [bool; MAX_REGION_COUNT],
 }
 
 impl BlockRules<'_> {
     fn is_region(&self, region: RegionId) -> bool {
         usize::from(region.0) < self.genesis.regions().len()
+    }
+
+    fn can_readmit(&self, region: RegionId) -> bool {
+        self.is_peer(region) && !self.has_global_base && !self.has_closure[region.index()]
     }
 
     fn is_peer(&self, region: RegionId) -> bool {

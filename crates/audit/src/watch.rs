@@ -15,13 +15,9 @@ use zledger_types::{AuditTree, CheckpointPage, Hash, RegionId, TreeHead};
 
 use self::region::{Observation, observe_region};
 pub use self::state::WatchState;
-<<<<<<< HEAD
 use crate::checkpoints::{CheckpointChain, HeadFaults};
 use crate::finding::merge_finding;
-||||||| 8c602e51
-=======
 use crate::incident::list_epoch_records;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use crate::readable::get_region_name;
 use crate::{Cluster, Failure, Finding, FindingKind, Incident, SignedCommitment};
 
@@ -43,15 +39,9 @@ pub struct WatchReport {
     pub are_heads_withheld: bool,
     /// Each region by name.
     pub regions: BTreeMap<String, RegionReport>,
-<<<<<<< HEAD
-    /// The faults. If there is one, no new checkpoint was pinned.
-||||||| 8c602e51
-    /// The faults. If there is one, nothing new was pinned.
-=======
     /// Every approved loss of history. Its consequences are no findings.
     pub incidents: Vec<Incident>,
-    /// The faults. If there is one, nothing new was pinned.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    /// The faults. If there is one, no new checkpoint was pinned.
     pub findings: Vec<Finding>,
 }
 
@@ -80,21 +70,10 @@ pub async fn watch_once(
     other_watchers: &[WatchState],
 ) -> WatchReport {
     let genesis = cluster.genesis();
-<<<<<<< HEAD
-    let regions = genesis.region_ids().map(|_| RegionReport::default()).collect();
-    let (findings, alarms, common_tree) = Default::default();
-    let mut round = Round { cluster, next: state.clone(), regions, findings, alarms, common_tree };
-    round.run(other_watchers).await;
-    if round.findings.is_empty() && round.alarms.is_empty() {
-||||||| 8c602e51
-    let regions = genesis.region_ids().map(|_| RegionReport::default()).collect();
-    let mut round = Round { cluster, next: state.clone(), regions, findings: Vec::new() };
-    round.run(other_watchers).await;
-    if round.findings.is_empty() {
-=======
     let run_round = async |next| {
         let regions = genesis.region_ids().map(|_| RegionReport::default()).collect();
-        let mut round = Round { cluster, next, regions, findings: Vec::new() };
+        let (findings, alarms, common_tree) = Default::default();
+        let mut round = Round { cluster, next, regions, findings, alarms, common_tree };
         round.run(other_watchers).await;
         round
     };
@@ -105,8 +84,7 @@ pub async fn watch_once(
             round = run_round(adjusted).await;
         }
     }
-    if round.findings.is_empty() {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    if round.findings.is_empty() && round.alarms.is_empty() {
         *state = round.next;
     } else {
         for region in genesis.region_ids().filter(|it| !round.has_failed_check(*it)) {
@@ -206,7 +184,6 @@ impl<'a> Round<'a> {
                 merge_finding(&mut self.findings, finding);
             }
         }
-<<<<<<< HEAD
         for ((first, second), finding) in disagreements {
             if !self.has_proven_fault(first) && !self.has_proven_fault(second) {
                 self.findings.push(finding);
@@ -242,19 +219,6 @@ impl<'a> Round<'a> {
                 let cause = format!("region {name} did not answer the request for its alarms");
                 report.unavailable.get_or_insert(cause);
             }
-||||||| 8c602e51
-        let source = observations.iter().max_by_key(|it| it.statement.statement.checkpoints.size);
-        if let Some(source) = source.filter(|_| self.findings.is_empty()) {
-            let result = self.follow_checkpoints(source, &observations).await;
-            self.record_result(source.remote.region, result);
-=======
-        let source = observations
-            .iter()
-            .max_by_key(|observation| observation.statement.statement.checkpoints.size);
-        if let Some(source) = source.filter(|_| self.findings.is_empty()) {
-            let result = self.follow_checkpoints(source, &observations).await;
-            self.record_result(source.remote.region, result);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
     }
 
@@ -298,16 +262,8 @@ impl<'a> Round<'a> {
             let result = result.and_then(|result| result.check_current_keys().map(|()| result));
             let Some(observation) = self.record_result(region, result) else { continue };
             let report = &mut self.regions[region.index()];
-<<<<<<< HEAD
             report.replica_count = observation.signer_indexes.len();
             report.certified_height = observation.head.as_ref().map(|it| it.head.height());
-||||||| 8c602e51
-            report.replica_count = observation.replica_count;
-            report.certified_height = observation.head.as_ref().map(|it| it.head.height());
-=======
-            report.replica_count = observation.replica_count;
-            report.certified_height = observation.head.as_ref().map(|head| head.head.height());
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             self.next.commitments[region.index()] = observation.list_pins(observation.statement);
             if let Some(finding) = observation.member_set_fork.clone() {
                 merge_finding(&mut self.findings, finding);
@@ -334,20 +290,8 @@ impl<'a> Round<'a> {
             for other in regions.filter(|other| *other != remote.region) {
                 let claims = &commitments[other.index()];
                 match remote.check_prefixes(AuditTree::Checkpoints, claims, *statement).await {
-<<<<<<< HEAD
                     Err(Failure::Finding(it)) if it.kind == FindingKind::DivergedCheckpoints => {
                         disagreements.entry(order_pair(other, remote.region)).or_insert(*it);
-||||||| 8c602e51
-                    Err(Failure::Finding(it)) if it.kind == FindingKind::DivergedCheckpoints => {
-                        let pair = (other.min(remote.region), other.max(remote.region));
-                        disagreements.entry(pair).or_insert(*it);
-=======
-                    Err(Failure::Finding(finding))
-                        if finding.kind == FindingKind::DivergedCheckpoints =>
-                    {
-                        let pair = (other.min(remote.region), other.max(remote.region));
-                        disagreements.entry(pair).or_insert(*finding);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                     }
                     result => _ = self.record_result(remote.region, result),
                 }
@@ -375,17 +319,8 @@ impl<'a> Round<'a> {
         while self.next.checkpoints.tree.size() < signed_tree.size {
             let heads = self.append_checkpoint_page(source, head_faults).await?;
             for (region, heads) in self.cluster.genesis.region_ids().zip(heads) {
-<<<<<<< HEAD
                 if !heads.is_empty() && !self.has_proven_fault(region) {
                     let observation = observations.iter().find(|it| it.remote.region == region);
-||||||| 8c602e51
-                if !heads.is_empty() {
-                    let observation = observations.iter().find(|it| it.remote.region == region);
-=======
-                if !heads.is_empty() {
-                    let observation =
-                        observations.iter().find(|observation| observation.remote.region == region);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                     self.pin_heads(region, observation, heads).await;
                 }
             }

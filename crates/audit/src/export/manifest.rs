@@ -33,7 +33,10 @@ pub struct Manifest {
     /// The member sets that lead from the trust root to the keys in the export.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub member_sets: Vec<String>,
-<<<<<<< HEAD
+    /// Each region's encoded `CertifiedStateRoot` in base64, if the export starts at those instead
+    /// of the first blocks. `REGION.state` has the pages of that state.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub start_roots: Vec<String>,
     /// The regions that the latest export did not copy, by name. Their rows have what earlier ones
     /// copied, if anything.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -70,13 +73,6 @@ impl Omission {
             false => vec![document.into(), unverified],
         })
     }
-||||||| 8c602e51
-=======
-    /// Each region's encoded `CertifiedStateRoot` in base64, if the export starts at those instead
-    /// of the first blocks. `REGION.state` has the pages of that state.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub start_roots: Vec<String>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// One region's part of an export.
@@ -85,14 +81,8 @@ impl Omission {
 pub struct RegionExport {
     /// The region's name.
     pub region: String,
-<<<<<<< HEAD
-    /// The encoded `SignedStatement` up to which the export goes, in base64. It is empty if the
+    /// The encoded `SignedTreeHead` up to which the export goes, in base64. It is empty if the
     /// region has been omitted from the start.
-||||||| 8c602e51
-    /// The encoded `SignedStatement` up to which the export goes, in base64.
-=======
-    /// The encoded `SignedTreeHead` up to which the export goes, in base64.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub statement: String,
     /// The region's height before any of the statements was requested. Whatever the blocks up to
     /// here know about other regions must therefore be in the export.
@@ -107,9 +97,8 @@ impl Manifest {
     pub(crate) fn new(genesis: &Genesis) -> Self {
         let names = genesis.regions().iter().map(|region| region.name.clone());
         let regions = names.map(|region| RegionExport { region, ..Default::default() }).collect();
-<<<<<<< HEAD
-        let (member_sets, omissions) = Default::default();
-        Self { version: VERSION, ledger: genesis.id(), regions, member_sets, omissions }
+        let (member_sets, start_roots, omissions) = Default::default();
+        Self { version: VERSION, ledger: genesis.id(), regions, member_sets, start_roots, omissions }
     }
 
     /// Records that `finding` has ended the export of `region`.
@@ -123,17 +112,6 @@ impl Manifest {
     /// Returns whether a finding has ended the export of `region`.
     pub(crate) fn is_omitted(&self, region: RegionId) -> bool {
         self.omissions.contains_key(&self.regions[region.index()].region)
-||||||| 8c602e51
-        Self { version: VERSION, ledger: genesis.id(), regions, member_sets: Vec::new() }
-=======
-        Self {
-            version: VERSION,
-            ledger: genesis.id(),
-            regions,
-            member_sets: Vec::new(),
-            start_roots: Vec::new(),
-        }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     pub(crate) fn get_path(directory: &Path) -> PathBuf {
@@ -160,16 +138,6 @@ impl Manifest {
         Ok(zledger_config::write_json(path, self)?)
     }
 
-<<<<<<< HEAD
-    fn verify(&self, genesis: &Genesis) -> Result<Vec<Option<SignedTreeHead>>> {
-        let Self { version, ledger, regions, member_sets, omissions } = self;
-        let expected = if omissions.is_empty() { VERSION } else { OMISSION_VERSION };
-        ensure!(*version == expected, "`version` is {version}; expected {expected}");
-||||||| 8c602e51
-    fn verify(&self, genesis: &Genesis) -> Result<Vec<SignedTreeHead>> {
-        let Self { version, ledger, regions, member_sets } = self;
-        ensure!(*version == VERSION, "`version` is {version}; expected {VERSION}");
-=======
     /// Returns the verified root at which `region`'s blocks start, if they do not start at 1.
     pub(crate) fn get_start_root(
         &self,
@@ -187,10 +155,10 @@ impl Manifest {
         Ok(Some(certified.root))
     }
 
-    fn verify(&self, genesis: &Genesis) -> Result<Vec<SignedTreeHead>> {
-        let Self { version, ledger, regions, member_sets, .. } = self;
-        ensure!(*version == VERSION, "`version` is {version}; expected {VERSION}");
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    fn verify(&self, genesis: &Genesis) -> Result<Vec<Option<SignedTreeHead>>> {
+        let Self { version, ledger, regions, member_sets, omissions, .. } = self;
+        let expected = if omissions.is_empty() { VERSION } else { OMISSION_VERSION };
+        ensure!(*version == expected, "`version` is {version}; expected {expected}");
         ensure!(
             *ledger == genesis.id(),
             "`ledger` is {ledger}; the trust root's id is {}",

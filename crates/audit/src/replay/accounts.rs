@@ -15,7 +15,7 @@ use crate::rules::require;
 /// The most money of one currency that all regions together can have issued.
 const MAX_SUPPLY: u128 = MAX_REGION_COUNT as u128 * Amount::MAX.get() as u128;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Account {
     available: u64,
     held: u64,
@@ -27,7 +27,7 @@ pub struct Account {
 /// A method that returns a [`Reason`] has moved no money.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Accounts {
-    /// Saved separately, in pages.
+    /// Saved separately, in chunks.
     #[serde(skip)]
     table: HashMap<AccountId, Account>,
     /// The keys of `table`, in opening order.
@@ -56,9 +56,19 @@ impl Accounts {
     /// Appends the accounts of `page`, without changing the totals. A repeated id is left out.
     pub fn add_page(&mut self, page: AccountPage) {
         for AccountState { id, currency, status, available, held } in page.0 {
-            if self.table.try_insert(id, Account { available, held, currency, status }).is_ok() {
-                self.ids.push(id);
-            }
+            self.add_account(id, Account { available, held, currency, status });
+        }
+    }
+
+    /// Iterates over all accounts, in opening order.
+    pub fn list_accounts(&self) -> impl ExactSizeIterator<Item = (AccountId, Account)> {
+        self.ids.iter().map(|id| (*id, self.table[id]))
+    }
+
+    /// Like [`Self::add_page`], for one account.
+    pub fn add_account(&mut self, id: AccountId, account: Account) {
+        if self.table.try_insert(id, account).is_ok() {
+            self.ids.push(id);
         }
     }
 

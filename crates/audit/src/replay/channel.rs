@@ -8,26 +8,21 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
+use zledger_types::view::ClosureState;
 use zledger_types::{
-<<<<<<< HEAD
-    ChannelSummary, Currency, Flows, Head, HoldBatch, MAX_CHANNEL_BATCH_SIZE, OutcomeBatch,
-    ProtocolVersion, Reason, Refusal, RegionId, Transfer,
-||||||| 8c602e51
-    ChannelSummary, Currency, Flows, Head, HoldBatch, MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, Reason,
-    Refusal, RegionId, Transfer,
-=======
     CancellationMask, ChannelSummary, Currency, Flows, Hash, Head, HoldBatch,
     MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, ProtocolVersion, Reason, Refusal, RegionId, Stream,
     Tally, Transfer,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 };
 
 use super::spill::ChannelSpill;
 use super::{Fault, require_rule};
+use crate::record_file::RecordFile;
 
 /// A signing point adds at most this many channel batches to the tree of holds.
 const MAX_CHANNEL_BATCHES_PER_SIGNING_POINT: usize = 4096;
 
+/// [`Self::save_extension`] stores the fields that the derived layout skips.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Channel {
     pub sent_count: u64,
@@ -38,44 +33,45 @@ pub struct Channel {
     pub is_stopped: bool,
     /// While the link is autonomous, the number of holds that it may send.
     pub send_limit: Option<u64>,
-<<<<<<< HEAD
     /// The `decided_count` of the peer's final head, if the current block has recorded one.
     #[serde(skip)]
     pub final_count: Option<u64>,
-||||||| 8c602e51
-=======
     /// Whether the region was restored, and the peer has accepted no head since.
+    #[serde(skip)]
     pub needs_confirmation: bool,
-    /// Whether a closed channel batch waits for a signing point, as it does from protocol version 2
+    /// Whether a closed channel batch waits for a signing point, as it does from protocol version 4
     /// on.
+    #[serde(skip)]
     pub defers_leaves: bool,
     /// The closed channel batches that are not in the tree.
+    #[serde(skip)]
     unsent: VecDeque<UnsentChannelBatch>,
     /// The unresolved holds that were cancelled, by the first sequence number of their channel
     /// batch.
+    #[serde(skip)]
     masks: BTreeMap<u64, CancellationMask>,
+    #[serde(skip)]
     cancelled: BTreeMap<Currency, Tally>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    /// What the final heads have recorded.
+    #[serde(skip)]
+    pub closure: ClosureState,
     flows: BTreeMap<Currency, Flows>,
     recorded_head: RecordedHead,
     hold_tree: Frontier,
     outcome_tree: Frontier,
     open_holds: HoldBatch,
     open_decisions: Vec<(Transfer, Option<Reason>)>,
-<<<<<<< HEAD
-    /// The rest of the parcel that contains the hold at the cursor.
-||||||| 8c602e51
-    /// The rest of the parcel that contains the oldest open hold.
-=======
-    /// The rest of the channel batch that contains the oldest open hold.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    /// The rest of the channel batch that contains the hold at the cursor.
     oldest_holds: VecDeque<Transfer>,
     /// The offset of the next channel batch in the file of holds.
     hold_offset: u64,
     /// The hashes of the closed channel batches that have an unresolved hold.
+    #[serde(skip)]
     open_channel_batches: VecDeque<Hash>,
     /// The sequence numbers at which the files of holds and of decisions start.
+    #[serde(skip)]
     pub first_hold: u64,
+    #[serde(skip)]
     pub first_decision: u64,
 }
 
@@ -105,7 +101,22 @@ struct RecordedHead {
 
 impl Channel {
     pub fn new(version: ProtocolVersion) -> Self {
-        Self { defers_leaves: version >= ProtocolVersion::V2, ..Self::default() }
+        Self { defers_leaves: version >= ProtocolVersion::V4, ..Self::default() }
+    }
+
+    /// Appends the fields that the derived layout, which is that of release 0.3, skips.
+    pub fn save_extension(&self, file: &mut RecordFile) -> io::Result<()> {
+        file.append_value(&(self.needs_confirmation, self.defers_leaves, &self.unsent))?;
+        file.append_value(&(&self.masks, &self.cancelled, &self.closure))?;
+        file.append_value(&(&self.open_channel_batches, self.first_hold, self.first_decision))
+    }
+
+    /// Reads the records of [`Self::save_extension`] at `offset`, and advances that.
+    pub fn load_extension(&mut self, file: &RecordFile, offset: &mut u64) -> io::Result<()> {
+        (self.needs_confirmation, self.defers_leaves, self.unsent) = file.read_value(offset)?;
+        (self.masks, self.cancelled, self.closure) = file.read_value(offset)?;
+        (self.open_channel_batches, self.first_hold, self.first_decision) = file.read_value(offset)?;
+        Ok(())
     }
 
     pub fn record_recorded_head(&mut self, head: &Head, own_region: RegionId) {
@@ -133,15 +144,6 @@ impl Channel {
             Stream::Outcomes if !self.open_decisions.is_empty() => self.close_decisions(spill),
             _ => Ok(()),
         }
-    }
-
-    /// Closes the open batch of holds unless it started in the same second as `time_ms`.
-    pub fn close_other_second(&mut self, time_ms: u64, spill: &mut ChannelSpill) -> io::Result<()> {
-        if self.open_holds.transfers.is_empty() || self.open_holds.time_ms / 1000 == time_ms / 1000
-        {
-            return Ok(());
-        }
-        self.close_holds(spill)
     }
 
     /// Returns the hold's sequence number.
@@ -184,12 +186,6 @@ impl Channel {
         Ok(())
     }
 
-<<<<<<< HEAD
-    /// Releases the next hold, or refunds it for `refusal`, and returns its transfer. A final head
-    /// lets it skip holds. Its count bounds the decided ones if the region `has_unique_numbers`.
-||||||| 8c602e51
-    /// Releases the oldest open hold, or refunds it for `refusal`, and returns its transfer.
-=======
     /// Returns whether the hold `sequence` was not in the tree when the export ended.
     pub fn is_unsent(&self, sequence: u64) -> bool {
         sequence >= self.get_sendable_count()
@@ -236,44 +232,32 @@ impl Channel {
         mask.get_reason(sequence - first_sequence)
     }
 
-    /// Resolves the oldest unresolved hold, and returns its transfer.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    /// Resolves the next hold, and returns its transfer. A final head
+    /// lets it skip holds. Its count bounds the decided ones if the region `has_unique_numbers`.
     pub fn end_hold(
         &mut self,
         sequence: u64,
-<<<<<<< HEAD
-        refusal: Option<Reason>,
-        has_unique_numbers: bool,
-||||||| 8c602e51
-        refusal: Option<Reason>,
-=======
         ending: Ending,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        has_unique_numbers: bool,
         spill: &mut ChannelSpill,
     ) -> Result<Transfer, Fault> {
+        if self.final_count.is_some() && self.get_cursor() < sequence {
+            self.closure.skipped.push(self.get_cursor()..sequence);
+        }
         while self.final_count.is_some() && self.get_cursor() < sequence {
             self.take_hold(sequence, spill)?;
             self.skipped.get_or_insert((0, self.resolved_count)).0 += 1;
         }
-<<<<<<< HEAD
         let is_covered = self.final_count.is_some()
             || self.is_anchored(sequence, self.recorded_head.decided_count);
         check_delivery("ending", sequence, self.get_cursor(), is_covered)?;
         let is_undecided = self.final_count.is_some_and(|count| sequence >= count);
-        let is_consistent = is_undecided == (refusal == Some(Reason::ChannelStopped));
+        let is_consistent = ending == Ending::Skip || is_undecided == (ending == Ending::Refund(Reason::ChannelStopped));
         require_rule(is_consistent || !has_unique_numbers, || {
             format!("the ending of hold {sequence} contradicts the peer's count of decided holds")
         })?;
         let transfer = self.take_hold(sequence, spill)?;
-||||||| 8c602e51
-        let transfer = (self.oldest_holds.pop_front())
-            .ok_or_else(|| Fault::Rule(format!("hold {sequence} ends before it was sent")))?;
-=======
-        let transfer =
-            (self.oldest_holds.pop_front().filter(|_| sequence < self.get_sendable_count()))
-                .ok_or_else(|| Fault::Rule(format!("hold {sequence} ends before it was sent")))?;
         let cancellation = self.find_cancellation(sequence);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let flows = self.flows.entry(transfer.currency).or_default();
         match (ending, cancellation) {
             (Ending::Release, None) => flows.released.record(transfer.amount),
@@ -300,7 +284,7 @@ impl Channel {
             }
         }
         self.resolved_count += 1;
-        if self.oldest_holds.is_empty() {
+        if self.oldest_holds.is_empty() && self.skipped.is_none() {
             self.open_channel_batches.pop_front();
             self.masks
                 .first_entry()
@@ -322,8 +306,7 @@ impl Channel {
         if !(self.open_holds.transfers.is_empty() || keeps_unsendable && is_unsendable) {
             self.close_holds(spill)?;
         }
-        // Without `keeps_unsendable`, a channel batch is unsent only at the end of the export.
-        let send_limit = if keeps_unsendable { self.send_limit.unwrap_or(u64::MAX) } else { 0 };
+        let send_limit = self.send_limit.filter(|_| keeps_unsendable).unwrap_or(u64::MAX);
         for _ in 0..MAX_CHANNEL_BATCHES_PER_SIGNING_POINT {
             let Some(channel_batch) =
                 self.unsent.pop_front_if(|batch| batch.first_sequence < send_limit)
@@ -351,38 +334,6 @@ impl Channel {
         }
     }
 
-<<<<<<< HEAD
-    fn get_cursor(&self) -> u64 {
-        self.resolved_count + self.skipped.map_or(0, |(count, _)| count)
-    }
-
-    /// Returns the hold at the cursor, for the ending of the hold `sequence`.
-    fn take_hold(&mut self, sequence: u64, spill: &mut ChannelSpill) -> Result<Transfer, Fault> {
-        if self.oldest_holds.is_empty() && self.hold_offset < spill.holds.get_length() {
-            self.oldest_holds = spill.holds.read_value(&mut self.hold_offset)?;
-        }
-        (self.oldest_holds.pop_front())
-            .ok_or_else(|| Fault::Rule(format!("hold {sequence} ends before it was sent")))
-    }
-
-    fn is_anchored(&self, sequence: u64, anchor_count: u64) -> bool {
-        sequence < anchor_count && !self.is_stopped
-||||||| 8c602e51
-    /// Consuming each number exactly at the cursor is what gives a hold at most one of each step.
-    fn check_delivery(
-        &self,
-        step: &str,
-        sequence: u64,
-        cursor: u64,
-        limit: u64,
-    ) -> Result<(), Fault> {
-        require_rule(sequence == cursor, || {
-            format!("the {step} is for hold {sequence}; expected {cursor}")
-        })?;
-        require_rule(sequence < limit && !self.is_stopped, || {
-            format!("the {step} of hold {sequence} is not covered by a head of a trusted peer")
-        })
-=======
     /// Returns the number of holds in closed channel batches.
     fn get_open_sequence(&self) -> u64 {
         self.sent_count - self.open_holds.transfers.len() as u64
@@ -395,21 +346,21 @@ impl Channel {
             .map_or(self.get_open_sequence(), |channel_batch| channel_batch.first_sequence)
     }
 
-    /// Consuming each number exactly at the cursor is what gives a hold at most one of each step.
-    fn check_delivery(
-        &self,
-        step: &str,
-        sequence: u64,
-        cursor: u64,
-        limit: u64,
-    ) -> Result<(), Fault> {
-        require_rule(sequence == cursor, || {
-            format!("the {step} is for hold {sequence}; expected {cursor}")
-        })?;
-        require_rule(sequence < limit && !self.is_stopped, || {
-            format!("the {step} of hold {sequence} is not covered by a head of a trusted peer")
-        })
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    fn get_cursor(&self) -> u64 {
+        self.resolved_count + self.skipped.map_or(0, |(count, _)| count)
+    }
+
+    /// Returns the hold at the cursor, for the ending of the hold `sequence`.
+    fn take_hold(&mut self, sequence: u64, spill: &mut ChannelSpill) -> Result<Transfer, Fault> {
+        if self.oldest_holds.is_empty() && self.hold_offset < spill.holds.get_length() {
+            self.oldest_holds = spill.holds.read_value(&mut self.hold_offset)?;
+        }
+        (self.oldest_holds.pop_front().filter(|_| sequence < self.get_sendable_count()))
+            .ok_or_else(|| Fault::Rule(format!("hold {sequence} ends before it was sent")))
+    }
+
+    fn is_anchored(&self, sequence: u64, anchor_count: u64) -> bool {
+        sequence < anchor_count && !self.is_stopped
     }
 
     fn close_holds(&mut self, spill: &mut ChannelSpill) -> io::Result<()> {

@@ -8,7 +8,6 @@ use std::io;
 use std::sync::Arc;
 
 use serde::Serialize;
-use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::{
     AuditTree, CertifiedHead, Checkpoint, Genesis, Reason, RegionId, Transfer, TreeHead,
@@ -49,13 +48,9 @@ pub struct CrossChecks<'a> {
     pub starts: StartStatements,
     /// The regions whose blocks have passed by themselves.
     pub regions: &'a [RegionReplay],
-<<<<<<< HEAD
     /// The regions with two chains of member sets, of which `genesis` has one.
     pub forked_regions: BTreeSet<RegionId>,
-||||||| 8c602e51
-=======
     pub incidents: &'a [IncidentReport],
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 impl CrossChecks<'_> {
@@ -185,8 +180,9 @@ impl CrossChecks<'_> {
         if origin.statement.statement.nonce != self.starts.create_challenge().compute_hash() {
             return Ok(false);
         }
-        let mut headers = Frontier::default();
-        for index in 0..state.export.start_height.min(state.export.height) {
+        let mut headers = state.machine.roots.start_headers.clone();
+        let last_height = state.export.start_height.min(state.export.height);
+        for index in 0..last_height.saturating_sub(headers.size()) {
             headers.push(spill.read_block_hashes(index)?.header);
         }
         Ok(self.starts.contains_tree(headers.head()))
@@ -204,7 +200,7 @@ impl CrossChecks<'_> {
         self.regions.iter().find(|it| it.state.machine.region == region)
     }
 
-    fn get_replay(&self, region: RegionId) -> &RegionReplay {
+    pub(super) fn get_replay(&self, region: RegionId) -> &RegionReplay {
         self.find_replay(region).expect("only a replayed region is checked")
     }
 
@@ -218,21 +214,11 @@ impl CrossChecks<'_> {
         let mut readers: Vec<_> =
             files.map(|file| file.read_values::<(u64, Checkpoint)>()).collect();
         let starts =
-            self.regions.iter().map(|replay| &replay.state.machine.roots.start_checkpoints);
+            regions.iter().map(|region| &self.get_replay(*region).state.machine.roots.start_checkpoints);
         let starts: Vec<_> = starts.collect();
         let earliest = starts.iter().min_by_key(|start| start.tree.size());
-        let mut chain = CheckpointChain::clone(earliest.expect("there is a region"));
+        let mut chain = earliest.map(|&start| start.clone()).unwrap_or_default();
         loop {
-<<<<<<< HEAD
-            let copies = regions.iter().zip(&mut readers).filter_map(|(&region, reader)| {
-                Some(reader.next()?.map(|(height, checkpoint)| (region, height, checkpoint)))
-            });
-||||||| 8c602e51
-            let copies =
-                self.genesis.region_ids().zip(&mut readers).filter_map(|(region, reader)| {
-                    Some(reader.next()?.map(|(height, checkpoint)| (region, height, checkpoint)))
-                });
-=======
             let size = chain.tree.size();
             let is_other = |checkpoint_chain: &&CheckpointChain| {
                 checkpoint_chain.tree.size() == size
@@ -242,12 +228,11 @@ impl CrossChecks<'_> {
                 let detail = format!("the regions' checkpoints up to {size} differ");
                 return Err(Finding::unattributed(FindingKind::DivergedCheckpoints, detail).into());
             }
-            let copies =
-                self.genesis.region_ids().zip(&mut readers).filter_map(|(region, reader)| {
-                    (starts[region.index()].tree.size() <= size).then_some(())?;
-                    Some(reader.next()?.map(|(height, checkpoint)| (region, height, checkpoint)))
-                });
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            let copies = regions.iter().zip(&starts).zip(&mut readers);
+            let copies = copies.filter_map(|((&region, start), reader)| {
+                (start.tree.size() <= size).then_some(())?;
+                Some(reader.next()?.map(|(height, checkpoint)| (region, height, checkpoint)))
+            });
             let copies = copies.collect::<io::Result<Vec<_>>>()?;
             let count_equal = |checkpoint: &Checkpoint| {
                 copies.iter().filter(|copy| copy.2 == *checkpoint).count()
@@ -273,15 +258,9 @@ impl CrossChecks<'_> {
             }
             let new_heads = chain.append(self.genesis, *source, checkpoint.clone(), head_faults);
             for certified in new_heads.map_err(Failure::Finding)? {
-<<<<<<< HEAD
                 copies
                     .iter()
                     .try_for_each(|it| self.check_new_head(it.0, it.1, &certified, findings))?;
-||||||| 8c602e51
-                copies.iter().try_for_each(|it| self.check_head(it.0, it.1, &certified))?;
-=======
-                copies.iter().try_for_each(|copy| self.check_head(copy.0, copy.1, &certified))?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             }
         }
     }
@@ -399,31 +378,16 @@ impl CrossChecks<'_> {
         certified: &Arc<CertifiedHead>,
     ) -> io::Result<Option<Finding>> {
         let (origin, height) = (certified.head.region, certified.head.height());
-<<<<<<< HEAD
-        let has_head = match self.find_replay(origin) {
-            Some(replay) => replay.spill.has_head(&certified.head)?,
+        let replay = self.find_replay(origin);
+        let start_height = replay.map_or(0, |replay| replay.state.machine.roots.start_height);
+        let has_head = match replay {
+            Some(replay) => replay.spill.has_head(&certified.head, start_height)?,
             None => None,
         };
         // The export lacks the later blocks of such a region, and may lack its keys.
         let is_partial = self.is_known(origin) && !self.is_current(origin);
         if has_head == Some(true) || (is_partial && has_head.is_none()) {
             return Ok(None);
-||||||| 8c602e51
-        let has_head = match self.regions.get(origin.index()) {
-            Some(replay) => replay.spill.has_head(&certified.head)?,
-            None => Some(false),
-        };
-        if has_head == Some(true) {
-            return Ok(());
-=======
-        let replay = self.regions.get(origin.index());
-        let start_height = replay.map_or(0, |replay| replay.state.machine.roots.start_height);
-        let has_head = replay.map_or(Ok(Some(false)), |replay| {
-            replay.spill.has_head(&certified.head, start_height)
-        })?;
-        if has_head == Some(true) {
-            return Ok(());
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
         // An honest `recorder` accepts retired keys until it knows the set that retires them.
         if let Err(cause) = certified.verify_as_evidence(self.genesis) {
@@ -444,7 +408,7 @@ impl CrossChecks<'_> {
             .iter()
             .any(|incident| incident.incident.may_have_lost(self.genesis, &commitment));
         let (kind, cause) = match has_head {
-            _ if is_lost || (1..=start_height).contains(&height) => return Ok(()),
+            _ if is_lost || (1..=start_height).contains(&height) => return Ok(None),
             Some(_) => (FindingKind::Fork, "its exported blocks produce another"),
             None if recorded_at > self.get_replay(recorder).state.export.start_height => {
                 return Ok(None);
@@ -456,15 +420,7 @@ impl CrossChecks<'_> {
             "block {recorded_at} of {recorder} has its certified head at height {height}, but {cause}"
         );
         // A rollback has no evidence, because the export's statement is not bound to the head.
-<<<<<<< HEAD
-        let (replay, commitment) =
-            (self.get_replay(origin), SignedCommitment::Head(certified.clone()));
-||||||| 8c602e51
-        let (replay, commitment) =
-            (&self.regions[origin.index()], SignedCommitment::Head(certified.clone()));
-=======
-        let replay = &self.regions[origin.index()];
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        let replay = self.get_replay(origin);
         let evidence = prove_fork(self.genesis, replay, AuditTree::Blocks, commitment)?;
         Ok(Some(Finding { evidence, ..Finding::new(self.genesis, origin, kind, detail) }))
     }

@@ -6,6 +6,7 @@ use serde::Serialize;
 use zledger_types::{EpochStart, LostWrite};
 
 use super::cross_checks::CrossChecks;
+use crate::finding::merge_finding;
 use crate::incident::find_unapproved_epoch;
 use crate::readable::get_region_name;
 use crate::rules::get_epoch_start;
@@ -33,8 +34,9 @@ pub struct IncidentReport {
 }
 
 impl CrossChecks<'_> {
-    /// Returns the epochs that the regions have started.
-    pub fn list_incidents(&self) -> Result<Vec<IncidentReport>, Box<Finding>> {
+    /// Returns the approved epochs that the regions have started. Any other epoch goes to
+    /// `findings`, unless the export lacks blocks that can have its approval.
+    pub fn list_incidents(&self, findings: &mut Vec<Finding>) -> Vec<IncidentReport> {
         let (mut starts, mut records) = (Vec::new(), Vec::new());
         for machine in self.regions.iter().map(|replay| &replay.state.machine) {
             let readmissions = &machine.administration.readmissions;
@@ -42,13 +44,16 @@ impl CrossChecks<'_> {
             starts.extend(epochs.map(|start| (machine.region, start)));
             records.extend(&readmissions.records);
         }
-        if let Some(start) = find_unapproved_epoch(self.genesis, &starts) {
+        if let Some(start) = find_unapproved_epoch(self.genesis, &starts)
+ && self.genesis.region_ids().all(|region| self.is_current(region)) {
             let detail = format!("no majority of the others approved its epoch {}", start.epoch);
             let kind = FindingKind::RuleViolation;
-            return Err(Box::new(Finding::new(self.genesis, start.region, kind, detail)));
+            merge_finding(findings, Finding::new(self.genesis, start.region, kind, detail));
         }
-        let own =
-            starts.iter().zip(&records).filter(|((region, start), _)| *region == start.region);
+        let approved = Incident::list_approved(self.genesis, starts.iter().copied());
+        let own = starts.iter().zip(&records).filter(|((region, start), _)| {
+            *region == start.region && approved.contains(&Incident::new(self.genesis, start))
+        });
         let reports = own.map(|((_, start), record)| {
             let approval = EpochStart { start_height: 0, ..*start };
             let list_recorders = |is_adopted: bool| {
@@ -62,7 +67,7 @@ impl CrossChecks<'_> {
                     .map(|(recorder, _)| get_region_name(self.genesis, recorder.0).into())
                     .collect()
             };
-            let machine = &self.regions[start.region.index()].state.machine;
+            let machine = &self.get_replay(start.region).state.machine;
             let ranges = record.decisions.iter().map(|decision| &decision.sequences);
             IncidentReport {
                 incident: Incident::new(self.genesis, start),
@@ -76,7 +81,7 @@ impl CrossChecks<'_> {
                 }),
             }
         });
-        Ok(reports.collect())
+        reports.collect()
     }
 
     /// Returns the sums of all regions' shortfalls that are not cleared, by currency.

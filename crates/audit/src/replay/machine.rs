@@ -3,13 +3,16 @@
 mod rebuild;
 mod state_roots;
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
+use zledger_types::view::ClosureState;
 use zledger_types::{
-    AdminAction, AdminRequest, Administration, Alarm, BlockHeader, Control, Event, ExportedBlock,
+    AdminAction, AdminRequest, Administration, Alarm, BlockHeader, CertifiedHead, Control, Event, ExportedBlock,
     Genesis, Hash, Head, LedgerTime, LinkMode, Membership, Outcome, ProtocolVersion, Reason,
-    RegionId, Request, Transfer, get_unix_ms,
+    RegionId, Request, Stream, Transfer, get_unix_ms,
 };
 
 use self::state_roots::StateRoots;
@@ -19,9 +22,11 @@ use super::global_log::GlobalLog;
 use super::keys::KeyRuns;
 use super::spill::{BlockHashes, Spill};
 use super::{Fault, require_rule};
+use crate::record_file::RecordFile;
 use crate::rules::{self, BlockRules};
 
-/// The state of one region. Only `accounts` is large.
+/// The state of one region. Only `accounts` is large. [`Self::save_extension`] stores the fields
+/// that the derived layout skips.
 #[derive(Serialize, Deserialize)]
 pub struct Machine {
     pub region: RegionId,
@@ -35,13 +40,17 @@ pub struct Machine {
     /// The first alarm about each region, unless a readmission has resolved it.
     pub alarms: Vec<Alarm>,
     /// Whether the region has left diverged checkpoints, after which it approves no readmission.
+    #[serde(skip)]
     has_global_base: bool,
     pub administration: Administration,
     pub membership: Membership,
+    #[serde(skip)]
     pub roots: StateRoots,
     /// In a rebuild, [`Self::compute_backed_supply`] at its start.
+    #[serde(skip)]
     backed_supply: rebuild::Supply,
     /// What each replayed rebuild has listed, by epoch.
+    #[serde(skip)]
     pub lost_writes: std::collections::BTreeMap<u32, Vec<zledger_types::LostWrite>>,
     last_hash: Hash,
     time_ms: u64,
@@ -75,6 +84,18 @@ impl Machine {
         }
     }
 
+    /// Appends the fields that the derived layout, which is that of release 0.3, skips.
+    pub fn save_extension(&self, file: &mut RecordFile) -> std::io::Result<()> {
+        file.append_value(&(self.has_global_base, &self.roots, &self.backed_supply, &self.lost_writes))?;
+        self.channels.iter().try_for_each(|channel| channel.save_extension(file))
+    }
+
+    /// Reads the records of [`Self::save_extension`] at `offset`, and advances that.
+    pub fn load_extension(&mut self, file: &RecordFile, offset: &mut u64) -> std::io::Result<()> {
+        (self.has_global_base, self.roots, self.backed_supply, self.lost_writes) = file.read_value(offset)?;
+        self.channels.iter_mut().try_for_each(|channel| channel.load_extension(file, offset))
+    }
+
     /// The events of `block` must be known to match its header.
     pub fn apply_block(
         &mut self,
@@ -104,6 +125,11 @@ impl Machine {
                 }
                 fault => fault,
             })?;
+            if let Event::Control(control) = event
+                && let Control::RecordFinalHead(certified) = &**control
+            {
+                self.record_closure(certified, block.events.get(index + 1));
+            }
         }
         self.channels.iter_mut().for_each(|channel| channel.final_count = None);
         self.event_count += block.events.len() as u64;
@@ -114,15 +140,22 @@ impl Machine {
         Ok(spill.heads.append_value(&BlockHashes { header: self.last_hash, head })?)
     }
 
-    pub fn close_channel_batches(
+    fn close_channel_batches(
         &mut self,
         keeps_unsendable: bool,
         spill: &mut Spill,
     ) -> std::io::Result<()> {
-<<<<<<< HEAD
         spill.channels.iter_mut().enumerate().try_for_each(|(peer, files)| {
             let keeps_unsendable = keeps_unsendable && !self.is_channel_final(peer);
             self.channels[peer].close_channel_batches(keeps_unsendable, files)
+        })
+    }
+
+    /// Writes the holds and decisions that are in no closed channel batch at the end of the export.
+    pub fn spill_open_channel_batches(&mut self, spill: &mut Spill) -> std::io::Result<()> {
+        self.channels.iter_mut().zip(&mut spill.channels).try_for_each(|(channel, files)| {
+            channel.close_channel_batch(Stream::Holds, files)?;
+            channel.close_channel_batch(Stream::Outcomes, files)
         })
     }
 
@@ -130,17 +163,21 @@ impl Machine {
     fn is_channel_final(&self, peer: usize) -> bool {
         self.administration.protocol_version >= ProtocolVersion::V3
             && (self.channels[peer].is_stopped || self.channels[self.region.index()].is_stopped)
-||||||| 8c602e51
-        self.channels
-            .iter_mut()
-            .zip(&mut spill.channels)
-            .try_for_each(|(it, files)| it.close_channel_batches(keeps_unsendable, files))
-=======
-        self.channels
-            .iter_mut()
-            .zip(&mut spill.channels)
-            .try_for_each(|(channel, files)| channel.close_channel_batches(keeps_unsendable, files))
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    }
+
+    /// A final head either starts a delivery of final outcomes, whose first ending is `next_event`,
+    /// or states that the peer has closed the channel.
+    fn record_closure(&mut self, certified: &Arc<CertifiedHead>, next_event: Option<&Event>) {
+        let destination = match next_event {
+            Some(Event::Release { destination, .. } | Event::Skip { destination, .. }) => Some(*destination),
+            Some(Event::Refund { transfer, .. }) => Some(transfer.credit_account.region()),
+            _ => None,
+        };
+        let closure = &mut self.channels[certified.head.region.index()].closure;
+        match destination == Some(certified.head.region) {
+            true => closure.final_head = Some(certified.clone()),
+            false => closure.has_peer_closed = true,
+        }
     }
 
     fn append_header(&mut self, header: &BlockHeader) -> Result<(), Fault> {
@@ -336,7 +373,7 @@ impl Machine {
         {
             self.resolve_alarm(approved.region);
         }
-        let defers_leaves = self.administration.protocol_version >= ProtocolVersion::V2;
+        let defers_leaves = self.administration.protocol_version >= ProtocolVersion::V4;
         self.channels.iter_mut().for_each(|channel| channel.defers_leaves = defers_leaves);
         Ok(())
     }
@@ -348,6 +385,9 @@ impl Machine {
             height: self.headers.size(),
             unix_ms: get_unix_ms(self.time_ms),
             has_global_base: self.has_global_base,
+            has_closure: std::array::from_fn(|index| {
+                self.channels.get(index).is_some_and(|it| it.closure != ClosureState::default())
+            }),
         }
     }
 
@@ -359,7 +399,6 @@ impl Machine {
         if let Err(reason) = self.accounts.hold_transfer(transfer, &self.administration) {
             return Ok(Outcome::Rejected(reason));
         }
-<<<<<<< HEAD
         Ok(Outcome::Held {
             sequence: channel.add_hold(
                 transfer,
@@ -368,28 +407,13 @@ impl Machine {
                 &mut spill.channels[peer],
             )?,
         })
-||||||| 8c602e51
-        Ok(Outcome::Held {
-            sequence: channel.add_hold(
-                transfer,
-                get_unix_ms(self.time_ms),
-                &mut spill.channels[peer],
-            )?,
-        })
-=======
-        let (time_ms, files) = (get_unix_ms(self.time_ms), &mut spill.channels[peer]);
-        if self.administration.protocol_version >= ProtocolVersion::V2 {
-            channel.close_other_second(time_ms, files)?;
-        }
-        Ok(Outcome::Held { sequence: channel.add_hold(transfer, time_ms, files)? })
     }
 
     fn can_cancel(&self, sequence: u64, transfer: &Transfer) -> bool {
         let channel = self.channels.get(transfer.credit_account.region().index());
-        self.administration.protocol_version >= ProtocolVersion::V2
+        self.administration.protocol_version >= ProtocolVersion::V4
             && !self.channels[self.region.index()].is_stopped
             && channel.is_some_and(|channel| channel.can_cancel(sequence))
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     fn end_hold(
@@ -400,7 +424,6 @@ impl Machine {
         spill: &mut Spill,
     ) -> Result<Transfer, Fault> {
         let peer = self.require_peer(destination)?;
-<<<<<<< HEAD
         let has_final_head = self.channels[peer].final_count.is_some();
         require_rule(has_final_head || !self.is_channel_final(peer), || {
             "the channel is stopped, and the block has no final head".into()
@@ -408,18 +431,10 @@ impl Machine {
         let has_unique_numbers = !(has_final_head && self.channels[self.region.index()].is_stopped);
         let spill = &mut spill.channels[peer];
         let transfer =
-            self.channels[peer].end_hold(sequence, refusal, has_unique_numbers, spill)?;
-        self.accounts.end_hold(&transfer, refusal.is_some());
-||||||| 8c602e51
-        let transfer =
-            self.channels[peer].end_hold(sequence, refusal, &mut spill.channels[peer])?;
-        self.accounts.end_hold(&transfer, refusal.is_some());
-=======
-        let transfer = self.channels[peer].end_hold(sequence, ending, &mut spill.channels[peer])?;
+            self.channels[peer].end_hold(sequence, ending, has_unique_numbers, spill)?;
         if ending != Ending::Skip {
             self.accounts.end_hold(&transfer, ending != Ending::Release);
         }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         Ok(transfer)
     }
 
@@ -494,15 +509,10 @@ impl Machine {
                 let is_autonomous = state.mode == LinkMode::Autonomous;
                 self.channels[peer].send_limit = is_autonomous.then_some(state.target_count);
             }
-<<<<<<< HEAD
             &Control::CountDownDrainLimits(elapsed_ms) => {
                 let get_count = |source: RegionId| self.channels[source.index()].decided_count;
-                self.administration.count_down_drain_limits(elapsed_ms, get_count);
+                rules::count_down_drain_limits(&mut self.administration, elapsed_ms, get_count);
             }
-            Control::SetGlobalBase(_) | Control::SetReadableCheckpoint(_) => {}
-||||||| 8c602e51
-            Control::SetGlobalBase(_) | Control::SetReadableCheckpoint(_) => {}
-=======
             Control::RecordStateRoot(certified) => {
                 let set = rules::find_signing_set(&self.membership, certified.root.height);
                 certified
@@ -517,7 +527,6 @@ impl Machine {
             }
             Control::SetGlobalBase(base) => self.has_global_base |= base.number > 0,
             Control::SetReadableCheckpoint(_) => {}
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
         Ok(())
     }

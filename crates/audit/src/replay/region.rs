@@ -8,52 +8,24 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::encoding::{Format, Tag};
-<<<<<<< HEAD
-use zledger_types::{AccountId, Genesis, ProtocolVersion, SignedTreeHead};
-||||||| 8c602e51
-use zledger_types::{AccountId, Genesis, ProtocolVersion, SignedTreeHead, Statement};
-=======
-use zledger_types::{Genesis, ProtocolVersion, SignedTreeHead, StateRoot, TreeHeadClaim};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use zledger_types::{AccountId, Genesis, ProtocolVersion, SignedTreeHead, StateRoot};
 
-<<<<<<< HEAD
 use super::accounts::Account;
 use super::authenticator::{Authenticator, StateKey};
-||||||| 8c602e51
-use super::accounts::Account;
-=======
 use super::links::{check_links, record_links, record_page};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use super::machine::Machine;
 use super::pages::read_pages;
 use super::spill::Spill;
 use super::{Fault, ReplayOptions, require_rule};
 use crate::RegionExport;
-<<<<<<< HEAD
 use crate::record_file::{PREFIX_BYTES, RecordFile, add_path, flatten_lists};
-||||||| 8c602e51
-use crate::record_file::{RecordFile, add_path, flatten_lists};
-=======
-use crate::record_file::{RecordFile, add_path};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 const STATE_FILE_NAME: &str = "state";
-<<<<<<< HEAD
 const CHUNK_ACCOUNT_COUNT: usize = 16_384;
 const CODE_RECORD_BYTES: u64 = PREFIX_BYTES + 16;
-||||||| 8c602e51
-const CHUNK_ACCOUNT_COUNT: usize = 16_384;
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
-<<<<<<< HEAD
-/// The first record of the state file. Chunks of accounts follow it, and then the file's
-/// authentication code.
-||||||| 8c602e51
-/// The first record of the state file. Chunks of accounts follow it.
-=======
-/// The first record of the state file. Pages of accounts follow it.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+/// The first record of the state file. The records of [`Machine::save_extension`] follow it, then
+/// chunks of accounts, and then the file's authentication code.
 #[derive(Serialize, Deserialize)]
 pub struct RegionState {
     /// A saved state applies only to the export that it was computed from.
@@ -81,6 +53,8 @@ pub struct RegionReplay {
     pub state: RegionState,
     pub spill: Spill,
     pub statement: SignedTreeHead,
+    /// The root at which the export starts, and the pages of its state.
+    start: Option<(StateRoot, RecordFile)>,
     directory: PathBuf,
     key: StateKey,
     /// One for each item of `state.file_codes`.
@@ -88,33 +62,36 @@ pub struct RegionReplay {
 }
 
 impl RegionReplay {
-    /// Resumes from the state in `directory` if it was saved with `key`, from the same `blocks`,
-    /// and is intact. Otherwise it starts at the first block.
+    /// Resumes from the state in `directory` if it was saved with `key`, from the same `start` and
+    /// `blocks`, and is intact. Otherwise it starts at the first exported block.
     pub fn open(
         genesis: &Genesis,
         export: &RegionExport,
         statement: SignedTreeHead,
-        blocks: &RecordFile,
+        (mut start, blocks): (Option<(StateRoot, RecordFile)>, &RecordFile),
         directory: PathBuf,
         key: StateKey,
     ) -> io::Result<Self> {
         let open_files = |state: RegionState| -> io::Result<Self> {
             let mut spill = Spill::open(&directory, genesis.regions().len(), &state.spill_lengths)?;
-            let authenticators = vec![Authenticator::new(&key); spill.list_files().count() + 1];
-            Ok(Self { state, spill, statement, directory: directory.clone(), key, authenticators })
+            let authenticators = vec![Authenticator::new(&key); spill.list_files().count() + 2];
+            Ok(Self { state, spill, statement, start: None, directory: directory.clone(), key, authenticators })
         };
         if let Ok(Some(state)) = load_state(&directory.join(STATE_FILE_NAME), &key)
             && state.export == *export
             && has_only_regular_files(&directory)?
             && let Ok(mut replay) = open_files(state)
-            && replay.compute_file_codes(blocks)? == replay.state.file_codes
         {
-            return Ok(replay);
+            replay.start = start.take();
+            if replay.compute_file_codes(blocks)? == replay.state.file_codes {
+                return Ok(replay);
+            }
+            start = replay.start;
         }
         let removal =
             fs::symlink_metadata(&directory).map_or(Ok(()), |_| fs::remove_dir_all(&directory));
         removal.and_then(|()| fs::create_dir(&directory)).map_err(|it| add_path(&directory, it))?;
-        open_files(RegionState {
+        let replay = open_files(RegionState {
             export: export.clone(),
             machine: Machine::new(genesis, statement.statement.region),
             account_count: 0,
@@ -122,30 +99,22 @@ impl RegionReplay {
             is_complete: false,
             spill_lengths: Vec::new(),
             file_codes: Vec::new(),
-        })
+        })?;
+        Ok(Self { start, ..replay })
     }
 
-<<<<<<< HEAD
-    /// Calls `report_bytes` with the size of each page, and stops if that breaks. A [`Fault::Rule`]
-    /// is always in blocks that the statement covers.
-||||||| 8c602e51
-    /// Calls `report_bytes` with the size of each page, and stops if that breaks.
-=======
-    /// Loads the state of `root` from the pages in `file`, unless this replay is a resumed one.
-    pub fn start_at_root(
-        &mut self,
-        genesis: &Genesis,
-        root: &StateRoot,
-        file: &RecordFile,
-    ) -> Result<(), Fault> {
-        if self.state.spill_lengths.is_empty() {
+    /// Loads the state at which the export starts, if it has one, unless this replay is resumed.
+    pub fn load_start_state(&mut self, genesis: &Genesis) -> Result<(), Fault> {
+        if let Some((root, file)) = &self.start
+            && self.state.spill_lengths.is_empty()
+        {
             self.state.machine = Machine::load(genesis, root, file, &mut self.spill)?;
         }
         Ok(())
     }
 
-    /// Calls `report_bytes` with the size of each page, and stops if that breaks.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    /// Calls `report_bytes` with the size of each page, and stops if that breaks. A [`Fault::Rule`]
+    /// is always in blocks that the statement covers.
     pub fn run(
         &mut self,
         genesis: &Genesis,
@@ -155,7 +124,8 @@ impl RegionReplay {
     ) -> Result<(), Fault> {
         let result = self.apply_pages(genesis, file, options, &report_bytes);
         if let Err(Fault::Rule(_)) = result {
-            self.require_signed(&hash_headers(file, options, || report_bytes(0))?)?;
+            let headers = self.state.machine.roots.start_headers.clone();
+            self.require_signed(&hash_headers(headers, file, options, || report_bytes(0))?)?;
         }
         result?;
         if self.state.is_complete { Ok(()) } else { self.check_end(file) }
@@ -189,43 +159,13 @@ impl RegionReplay {
                 }
             }
             Ok(())
-<<<<<<< HEAD
         })
-||||||| 8c602e51
-        })?;
-        if self.state.is_complete { Ok(()) } else { self.check_end() }
-=======
-        })?;
-        if self.state.is_complete { Ok(()) } else { self.check_end(file) }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
-<<<<<<< HEAD
     fn require_signed(&self, headers: &Frontier) -> Result<(), Fault> {
         let (actual, expected) = (headers.head(), self.statement.statement.blocks);
         if actual == expected {
             return Ok(());
-||||||| 8c602e51
-    fn check_end(&mut self) -> Result<(), Fault> {
-        let (machine, Statement { blocks, checkpoints, .. }) =
-            (&mut self.state.machine, self.statement.statement);
-        if machine.headers.head() != blocks {
-            return Err(Fault::Hash(format!(
-                "the {} exported blocks are not the {} that the region signed",
-                machine.headers.size(),
-                blocks.size
-            )));
-=======
-    fn check_end(&mut self, file: &RecordFile) -> Result<(), Fault> {
-        let (machine, TreeHeadClaim { blocks, checkpoints, .. }) =
-            (&mut self.state.machine, self.statement.statement);
-        if machine.headers.head() != blocks {
-            return Err(Fault::Hash(format!(
-                "the {} exported blocks are not the {} that the region signed",
-                machine.headers.size(),
-                blocks.size
-            )));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
         Err(Fault::Hash(format!(
             "the {} exported blocks are not the {} that the region signed",
@@ -251,15 +191,17 @@ impl RegionReplay {
             )));
         }
         check_links(file, &self.spill, machine.roots.start_height)?;
-        machine.close_channel_batches(false, &mut self.spill)?;
+        machine.spill_open_channel_batches(&mut self.spill)?;
         self.state.is_complete = true;
         Ok(self.save_state(file)?)
     }
 
-    /// Returns the codes of the spill files, which must be synced, and of the replayed `blocks`.
+    /// Returns the codes of the spill files, which must be synced, of the replayed `blocks`, and
+    /// of the start state.
     fn compute_file_codes(&mut self, blocks: &RecordFile) -> io::Result<Vec<[u8; 16]>> {
         let files = self.spill.list_files().map(|file| (&*file, file.get_length()));
-        (files.chain([(blocks, self.state.offset)]).zip(&mut self.authenticators))
+        let start = self.start.as_ref().map(|(_, file)| (file, file.get_length()));
+        (files.chain([(blocks, self.state.offset)]).chain(start).zip(&mut self.authenticators))
             .map(|((file, length), authenticator)| authenticator.compute_code(file, length))
             .collect()
     }
@@ -272,34 +214,26 @@ impl RegionReplay {
         let temporary_path = path.with_extension("new");
         let mut file = RecordFile::open_for_append(&temporary_path, 0)?;
         file.append(&self.state.encode())?;
-<<<<<<< HEAD
-        let mut accounts = self.state.machine.accounts.table.iter();
+        self.state.machine.save_extension(&mut file)?;
+        let mut accounts = self.state.machine.accounts.list_accounts();
         while accounts.len() > 0 {
             file.append_value(&accounts.by_ref().take(CHUNK_ACCOUNT_COUNT).collect::<Vec<_>>())?;
         }
         let length = file.sync()?;
         file.append(&Authenticator::new(&self.key).compute_code(&file, length)?)?;
-||||||| 8c602e51
-        let mut accounts = self.state.machine.accounts.table.iter();
-        while accounts.len() > 0 {
-            file.append_value(&accounts.by_ref().take(CHUNK_ACCOUNT_COUNT).collect::<Vec<_>>())?;
-        }
-=======
-        self.state.machine.accounts.list_pages().try_for_each(|page| file.append_value(&page))?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         file.sync()?;
         fs::rename(&temporary_path, &path).map_err(|error| add_path(&path, error))
     }
 }
 
-/// Returns the tree of all headers in `file`, and verifies their events. Stops if `poll` breaks.
+/// Appends all headers in `file` to `headers`, and verifies their events. Stops if `poll` breaks.
 fn hash_headers(
+    mut headers: Frontier,
     file: &RecordFile,
     options: &ReplayOptions,
     poll: impl Fn() -> ControlFlow<()>,
 ) -> Result<Frontier, Fault> {
     std::thread::scope(|scope| {
-        let mut headers = Frontier::default();
         for page in read_pages(scope, file, 0, options.hash_thread_count.get()) {
             page?.blocks.iter().for_each(|it| headers.push(it.header.compute_hash()));
             if poll().is_break() {
@@ -326,18 +260,11 @@ fn load_state(path: &Path, key: &StateKey) -> io::Result<Option<RegionState>> {
     }
     let record = file.read_record(&mut offset)?;
     let mut state = RegionState::decode(&record).map_err(|error| add_path(path, error.into()))?;
-<<<<<<< HEAD
-    let accounts = flatten_lists::<(AccountId, Account)>(file.read_range(offset, end));
-    state.machine.accounts.table = accounts.collect::<io::Result<_>>()?;
-||||||| 8c602e51
-    let accounts =
-        flatten_lists::<(AccountId, Account)>(file.read_range(offset, file.get_length()));
-    state.machine.accounts.table = accounts.collect::<io::Result<_>>()?;
-=======
-    for page in file.read_range(offset, file.get_length()) {
-        state.machine.accounts.add_page(page?);
+    state.machine.load_extension(&file, &mut offset)?;
+    for entry in flatten_lists::<(AccountId, Account)>(file.read_range(offset, end)) {
+        let (id, account) = entry?;
+        state.machine.accounts.add_account(id, account);
     }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     Ok(Some(state))
 }
 

@@ -19,7 +19,7 @@ pub struct Spill {
     pub checkpoints: RecordFile,
     /// `Vec<RequestKey>`: the chunks of sorted runs.
     pub keys: RecordFile,
-    /// `(Position, LinkedEvent)`: each event that moved the money of a return or a later attempt.
+    /// `(Position, LinkedEvent)`: each event that moved the money of a return.
     pub links: RecordFile,
     /// `(u64, u64)`: the last height and the offset of each page of the export.
     pub pages: RecordFile,
@@ -92,26 +92,11 @@ impl Spill {
 
     /// Returns the lengths of the files.
     pub fn sync(&mut self) -> io::Result<Vec<u64>> {
-<<<<<<< HEAD
         self.list_files().map(RecordFile::sync).collect()
     }
 
     /// Iterates over the files, in the order in which [`Self::open`] opens them.
     pub fn list_files(&mut self) -> impl Iterator<Item = &mut RecordFile> {
-        let Self { heads, recorded_heads, checkpoints, keys, channels } = self;
-        let channels =
-            channels.iter_mut().flat_map(|it| [&mut it.holds, &mut it.refunds, &mut it.decisions]);
-        [heads, recorded_heads, checkpoints, keys].into_iter().chain(channels)
-||||||| 8c602e51
-        let Self { heads, recorded_heads, checkpoints, keys, channels } = self;
-        let channels =
-            channels.iter_mut().flat_map(|it| [&mut it.holds, &mut it.refunds, &mut it.decisions]);
-        [heads, recorded_heads, checkpoints, keys]
-            .into_iter()
-            .chain(channels)
-            .map(RecordFile::sync)
-            .collect()
-=======
         let Self { heads, recorded_heads, checkpoints, keys, links, pages, channels } = self;
         let channels = channels.iter_mut().flat_map(|channel| {
             [&mut channel.holds, &mut channel.refunds, &mut channel.decisions, &mut channel.masked]
@@ -119,9 +104,6 @@ impl Spill {
         [heads, recorded_heads, checkpoints, keys, links, pages]
             .into_iter()
             .chain(channels)
-            .map(RecordFile::sync)
-            .collect()
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     /// Returns whether replay computed `head` at its height, or `None` if that was not exported.

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use zledger_types::{
-    AdminAction, AdminRequest, Administration, DrainLimit, Limit, LimitChange, LinkSettings,
+    AdminAction, AdminRequest, Administration, DirectoryChange, DrainLimit, Limit, LimitChange, LinkSettings,
     Membership, Reason, RegionId,
 };
 
 use super::{
-    BlockRules, DAY_MS, MAX_BANK_NUMBER, credentials, members, readmissions, require, require_valid,
+    BlockRules, DAY_MS, MAX_BANK_NUMBER, credentials, drain, members, readmissions, require, require_valid,
 };
 
 const MAX_TIME_RESET_COUNT: u16 = 8191;
@@ -30,6 +30,7 @@ impl BlockRules<'_> {
             _ => action.get_version() <= settings.protocol_version,
         })?;
         self.execute_action(settings, membership, request)?;
+        drain::convert_drain_limits(settings, self.unix_ms);
         settings.changed_height = self.height;
         Ok(())
     }
@@ -58,6 +59,7 @@ impl BlockRules<'_> {
             AdminAction::ResumeDrain(source) => {
                 for peer in self.select_peers(source)? {
                     settings.drain_limits.remove(&peer);
+settings.drain_countdowns.remove(&peer);
                 }
             }
             AdminAction::IssueCredential { credential, ref record, replaces } => {
@@ -74,6 +76,10 @@ impl BlockRules<'_> {
             }
             AdminAction::ChangeDirectory(ref changes) => {
                 settings.directory = Some(Arc::new(self.derive_directory(settings, changes)?));
+                settings.debit_scopes.extend(changes.iter().filter_map(|change| match *change {
+                    DirectoryChange::SetDebitScope(bank, scope) => Some((bank, scope)),
+                    _ => None,
+                }));
             }
             AdminAction::ChangeMembers(ref change) => {
                 let successor = members::derive_set(membership, change, height);
@@ -88,6 +94,7 @@ impl BlockRules<'_> {
             AdminAction::ResetTime => {
                 require_valid(settings.time_epoch < MAX_TIME_RESET_COUNT)?;
                 (settings.time_epoch, settings.drain_limits) = (settings.time_epoch + 1, [].into());
+settings.drain_countdowns.clear();
             }
             AdminAction::RecordInitialCredentials(ref listed) => {
                 credentials::judge_listing(&settings.credentials, sender, listed)?;
@@ -107,7 +114,7 @@ impl BlockRules<'_> {
                 settings.suspended_banks.extend(is_suspended.then_some(bank));
             }
             AdminAction::ApproveReadmission(ref approved) => {
-                require_valid(self.is_peer(approved.region) && !self.has_global_base)?;
+                require_valid(self.can_readmit(approved.region))?;
                 require_valid(self.accept_readmission(
                     &mut settings.readmissions,
                     approved,

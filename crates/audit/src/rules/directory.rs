@@ -35,6 +35,7 @@ impl BlockRules<'_> {
                 DirectoryChange::RemoveSettlementAccount(bank, currency) => {
                     settlement_numbers.remove(&(bank, currency));
                 }
+                DirectoryChange::SetDebitScope(..) => {}
             }
             require_valid(identifiers.len().max(settlement_numbers.len()) <= MAX_TABLE_SIZE)?;
         }
@@ -76,7 +77,7 @@ impl BlockRules<'_> {
             DirectoryChange::SetSettlementAccount(account, _) => {
                 require(find_home(account.bank())? == account.region(), Reason::HomeRegionMismatch)
             }
-            DirectoryChange::RemoveSettlementAccount(bank, _) => find_home(bank).map(drop),
+            DirectoryChange::RemoveSettlementAccount(bank, _) | DirectoryChange::SetDebitScope(bank, _) => find_home(bank).map(drop),
         }
     }
 }

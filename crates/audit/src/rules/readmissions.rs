@@ -21,7 +21,7 @@ impl BlockRules<'_> {
         let state = &mut settings.readmissions;
         match (step, state.records.last_mut().filter(|_| state.is_rebuilding)) {
             (RebuildStep::Begin(request, operator), None) => {
-                state.is_rebuilding = settings.protocol_version >= ProtocolVersion::V2
+                state.is_rebuilding = settings.protocol_version >= ProtocolVersion::V4
                     && (request.region, request.base.size) == (self.region, self.height - 1)
                     && self.accept_readmission(state, request, *operator);
                 settings.has_resumed_local_writes &= !state.is_rebuilding;
@@ -71,9 +71,8 @@ impl BlockRules<'_> {
             })
             .count();
         let state = &mut settings.readmissions;
-        let is_valid = settings.protocol_version >= ProtocolVersion::V2
-            && self.is_peer(region)
-            && !self.has_global_base
+        let is_valid = settings.protocol_version >= ProtocolVersion::V4
+            && self.can_readmit(region)
             && approval_count == adoption.heads.len()
             && approval_count > (self.genesis.regions().len() - 1) / 2
             && (find_epoch(state, region) < epoch && base.size != 0 && start_height == 0);

@@ -61,16 +61,8 @@ pub(super) async fn observe_region<'a>(
         observations.iter().map(|observation| SignedCommitment::Statement(observation.statement));
     let shown: Vec<_> =
         statements.chain(heads.iter().cloned().map(SignedCommitment::Head)).collect();
-<<<<<<< HEAD
     let signers: Vec<_> = observations.iter().map(|it| it.remote).collect();
     let signer_indexes = observations.iter().map(|it| it.statement.signature.replica).collect();
-||||||| 8c602e51
-    let signers: Vec<_> = observations.iter().map(|it| it.remote).collect();
-    let replica_count = signers.len();
-=======
-    let signers: Vec<_> = observations.iter().map(|observation| observation.remote).collect();
-    let replica_count = signers.len();
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     for observation in observations {
         match observation.remote.attest(&shown).await {
             Ok(statement) => {

@@ -19,16 +19,10 @@ const VERSION: u8 = 2;
 #[derive(Clone, Debug)]
 pub struct WatchState {
     pub(super) checkpoints: CheckpointChain,
-<<<<<<< HEAD
     /// The latest value of `checkpoints` whose tree a statement has. Only that can be verified when
     /// it is loaded, so only that is saved.
     pub(super) signed_checkpoints: Option<(CheckpointChain, SignedTreeHead)>,
-    /// The verified witnesses of each region.
-||||||| 8c602e51
-    /// The verified witnesses of each region.
-=======
     /// The verified signed commitments of each region.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub(super) commitments: Vec<Vec<SignedCommitment>>,
     /// The incidents whose lost blocks were removed from `commitments`.
     pub(super) incidents: Vec<Incident>,
@@ -43,14 +37,10 @@ struct StateDocument {
     ledger: Hash,
     checkpoint_tree: Frontier,
     last_checkpoint: Option<String>,
-<<<<<<< HEAD
     /// `checkpoint_tree` without `last_checkpoint`. Version 1 lacks it.
     #[serde(default)]
     previous_checkpoint_tree: Frontier,
-||||||| 8c602e51
-=======
     #[serde(rename = "witnesses")]
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     commitments: BTreeMap<String, Vec<String>>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     member_sets: Vec<String>,
@@ -64,14 +54,7 @@ impl WatchState {
         let commitments = vec![Vec::new(); genesis.regions().len()];
         Self {
             checkpoints: CheckpointChain::default(),
-<<<<<<< HEAD
             signed_checkpoints: None,
-            commitments,
-            fork: None,
-        }
-||||||| 8c602e51
-        Self { checkpoints: CheckpointChain::default(), commitments, fork: None }
-=======
             commitments,
             incidents: Vec::new(),
             fork: None,
@@ -86,11 +69,11 @@ impl WatchState {
                 let is_kept =
                     |commitment: &SignedCommitment| !incident.may_have_lost(genesis, commitment);
                 self.commitments.iter_mut().for_each(|pins| pins.retain(is_kept));
+                self.signed_checkpoints.take_if(|(_, signed)| !is_kept(&SignedCommitment::Statement(*signed)));
                 self.incidents.push(incident.clone());
             }
         }
         self.incidents.len() > known_count
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     /// Reads the file at `path` and verifies its signatures, so it may be another party's.
@@ -147,32 +130,7 @@ impl WatchState {
             let fork = Finding::from_evidence(genesis, &find_fork(&error).ok_or(error)?);
             return Ok(Self { fork, ..Self::new(genesis) });
         }
-<<<<<<< HEAD
-        let mut state = Self::new(genesis);
-||||||| 8c602e51
-        let last =
-            document.last_checkpoint.as_deref().map(decode_evidence::<Checkpoint>).transpose()?;
-        let is_last = |last: &Checkpoint| {
-            (last.number, last.cut.0.len()) == (tree.size(), genesis.regions().len())
-        };
-        ensure!(
-            last.as_ref().map_or(tree.size() == 0, is_last),
-            "`last_checkpoint` is not the last leaf of `checkpoint_tree`"
-        );
-        let mut state = Self { checkpoints: CheckpointChain { tree, last }, ..Self::new(genesis) };
-=======
-        let last =
-            document.last_checkpoint.as_deref().map(decode_evidence::<Checkpoint>).transpose()?;
-        let is_last = |last: &Checkpoint| {
-            (last.number, last.cut.0.len()) == (tree.size(), genesis.regions().len())
-        };
-        ensure!(
-            last.as_ref().map_or(tree.size() == 0, is_last),
-            "`last_checkpoint` is not the last leaf of `checkpoint_tree`"
-        );
-        let checkpoints = CheckpointChain { tree, last };
-        let mut state = Self { checkpoints, incidents: document.incidents, ..Self::new(genesis) };
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        let mut state = Self { incidents: document.incidents.clone(), ..Self::new(genesis) };
         for base64 in document.commitments.values().flatten() {
             let commitment: SignedCommitment = decode_evidence(base64)?;
             commitment.verify_as_evidence(genesis)?;

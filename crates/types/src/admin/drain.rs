@@ -28,13 +28,14 @@ impl DrainLimit {
 /// A [`DrainLimit`] from protocol version 4 on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DrainCountdown {
-    transfers_per_second: u32,
+    /// 0 if the drain is paused.
+    pub transfers_per_second: u32,
     /// At least 1.
-    remaining_ms: u64,
+    pub remaining_ms: u64,
     /// The number of decided holds at the last count.
-    decided_count: u64,
+    pub decided_count: u64,
     /// The counted time since `decided_count` last changed.
-    idle_ms: u64,
+    pub idle_ms: u64,
 }
 
 impl Administration {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AuditState, CHANNEL_BATCHES_PER_PAGE, ChannelBatchPage, Control, Event, ExportedBlock, Genesis,
+    Administration, AuditState, CHANNEL_BATCHES_PER_PAGE, ChannelBatchPage, Control, Event, ExportedBlock, Genesis,
     Hash, Head, IdFingerprint, IdLink, RequestKey, StateRoot, TreeHead,
 };
 
@@ -38,6 +38,8 @@ impl From<&StateRoot> for Digests {
 pub struct StateRoots {
     /// The height of the state at which the replay started, or 0.
     pub start_height: u64,
+    /// The tree of the headers up to that state.
+    pub start_headers: Frontier,
     /// The checkpoints that the region knew then.
     pub start_checkpoints: CheckpointChain,
     /// The number of later roots that were recorded and recomputed, and the height of the last.
@@ -80,6 +82,14 @@ impl Machine {
         if state.compute_hash() != root.state || counts != [genesis.regions().len(); 2] {
             return Err(reject());
         }
+        // The state lacks the alarm, which is a finding, and the holds that final heads have ended.
+        if head.channels.iter().any(|summary| summary.is_stopped) {
+            let message = format!(
+                "an alarm has stopped a channel in the state of block {}; export from the first block",
+                root.height
+            );
+            return Err(std::io::Error::other(message).into());
+        }
         for _ in 0..root.accounts.size {
             machine.accounts.add_page(pages.read_next()?);
         }
@@ -102,7 +112,7 @@ impl Machine {
         (machine.headers, machine.last_hash) = (state.headers, state.last_header);
         (machine.administration, machine.membership) = (state.administration, state.membership);
         let start_checkpoints =
-            CheckpointChain { tree: state.checkpoints, last: state.latest_checkpoint };
+            CheckpointChain { tree: state.checkpoints, last: state.latest_checkpoint, ..Default::default() };
         machine.global_log = GlobalLog {
             tree: start_checkpoints.tree.clone(),
             latest: start_checkpoints.last.clone(),
@@ -110,6 +120,7 @@ impl Machine {
         };
         machine.roots = StateRoots {
             start_height: root.height,
+            start_headers: machine.headers.clone(),
             start_checkpoints,
             ids: root.ids,
             captures: [(root.height, root.into())].into(),
@@ -161,7 +172,7 @@ impl Machine {
             checkpoints: self.global_log.tree.clone(),
             latest_checkpoint: self.global_log.latest.clone(),
             uncommitted: self.global_log.uncommitted.clone(),
-            administration: self.administration.clone(),
+            administration: Administration { has_resumed_local_writes: false, ..self.administration.clone() },
             membership: self.membership.clone(),
             channels: self.channels.iter().map(Channel::describe_state).collect(),
         };
