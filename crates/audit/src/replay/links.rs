@@ -1,4 +1,4 @@
-//! Checks returns and attempts against the earlier event that each names.
+//! Checks returns against the earlier event that each names.
 //!
 //! It sums what the events moved, and relies on no derived id or stated total. The originals are
 //! read from the export again, so no other transfer needs a record.
@@ -9,7 +9,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AccountId, BlockPage, Event, ExportedBlock, Outcome, Position, Reason, Transfer, TransferId,
+    AccountId, BlockPage, Event, ExportedBlock, Outcome, Position, Transfer, TransferId,
 };
 
 use super::spill::Spill;
@@ -19,7 +19,7 @@ use crate::record_file::RecordFile;
 /// About this much of [`Spill::links`] is in memory at once.
 const PARTITION_BYTES: u64 = 32 << 20;
 
-/// What one event did to a return or a later attempt.
+/// What one event did to a return.
 #[derive(Serialize, Deserialize)]
 struct LinkedEvent {
     transfer: Transfer,
@@ -50,7 +50,7 @@ impl LinkedEvent {
     }
 }
 
-/// Records the returns and later attempts of `block`, and the credits of a rebuild.
+/// Records the returns of `block`, and the credits of a rebuild.
 pub fn record_links(block: &ExportedBlock, is_rebuilt: bool, spill: &mut Spill) -> io::Result<()> {
     for (index, event) in (0..).zip(&block.events) {
         let is_refund = match event {
@@ -65,9 +65,7 @@ pub fn record_links(block: &ExportedBlock, is_rebuilt: bool, spill: &mut Spill) 
             _ => continue,
         };
         let Some(transfer) = event.get_transfer() else { continue };
-        let position = transfer.get_return().map(|details| details.original_position);
-        if let Some(position) =
-            position.or(transfer.get_attempt().map(|attempt| attempt.first_position))
+        if let Some(position) = transfer.get_return().map(|details| details.original_position)
         {
             let event = LinkedEvent { transfer: transfer.clone(), is_refund, is_rebuilt };
             spill.links.append_value(&LinkRecord::Link(position, event))?;
@@ -132,41 +130,28 @@ pub fn check_links(export: &RecordFile, spill: &Spill, start_height: u64) -> Res
 
 /// Checks the `events`, in the order of the chain, that name the event `target`.
 fn check_group(target: Option<&Event>, events: &[LinkedEvent]) -> Result<(), Fault> {
-    let (is_credit, lacked_funds) = match target {
-        Some(Event::Request { outcome, .. }) => {
-            (*outcome == Outcome::Settled, *outcome == Outcome::Rejected(Reason::InsufficientFunds))
-        }
-        target => (matches!(target, Some(Event::Decision { refusal: None, .. })), false),
-    };
-    let (mut returned_amount, mut has_attempt) = (0_i128, false);
+    let is_credit = matches!(
+        target,
+        Some(Event::Request { outcome: Outcome::Settled, .. } | Event::Decision { refusal: None, .. })
+    );
+    let mut returned_amount = 0_i128;
     for (index, LinkedEvent { transfer, is_refund, is_rebuilt }) in events.iter().enumerate() {
         let id = transfer.id;
         let original = target.and_then(Event::get_transfer).filter(|original| {
-            original.currency == transfer.currency
-                && match transfer.get_return() {
-                    Some(details) => {
-                        is_credit
-                            && original.id == details.original_id
-                            && original.credit_account == transfer.debit_account
-                            && original.debit_account == transfer.credit_account
-                    }
-                    None => {
-                        lacked_funds
-                            && original.id == transfer.get_first_id()
-                            && original.debit_account.bank() == transfer.debit_account.bank()
-                            && original.amount == transfer.amount
-                    }
-                }
+            is_credit
+                && original.currency == transfer.currency
+                && transfer.get_return().is_some_and(|details| original.id == details.original_id)
+                && original.credit_account == transfer.debit_account
+                && original.debit_account == transfer.credit_account
         });
-        // A refund repeats its hold, whose link was checked. A rebuild repeats no rejected attempt.
-        if original.is_none() && (*is_refund || *is_rebuilt && transfer.get_return().is_none()) {
+        // A refund repeats its hold, whose link was checked.
+        if original.is_none() && *is_refund {
             continue;
         }
         let original = original.ok_or_else(|| {
             Fault::Rule(format!("the event that transfer {id} names is not its original"))
         })?;
         let amount = i128::from(transfer.amount.get());
-        if is_credit {
             returned_amount += if *is_refund { -amount } else { amount };
             // A rebuild repeats all holds before any refund.
             let is_interim =
@@ -174,11 +159,6 @@ fn check_group(target: Option<&Event>, events: &[LinkedEvent]) -> Result<(), Fau
             require_rule(is_interim || returned_amount <= original.amount.get().into(), || {
                 format!("with return {id}, the returns of transfer {} exceed it", original.id)
             })?;
-        } else if !is_refund {
-            require_rule(!std::mem::replace(&mut has_attempt, true), || {
-                format!("attempt {id} is the second of payment {} that moved money", original.id)
-            })?;
-        }
     }
     Ok(())
 }

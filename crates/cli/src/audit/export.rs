@@ -5,14 +5,8 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
-<<<<<<< HEAD
 use serde_json::json;
-use zledger_audit::{ExportReport, Finding, Manifest, RegionExport, export_history};
-||||||| 8c602e51
-use zledger_audit::{Finding, export_history};
-=======
-use zledger_audit::{ExportOptions, Finding, export_history};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use zledger_audit::{ExportOptions, ExportReport, Finding, Manifest, RegionExport, export_history};
 
 use super::{ClusterOptions, create_progress_bar, create_runtime, save_evidence};
 use crate::escape::escape_value;
@@ -42,17 +36,9 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
         bar.set_length(total_count);
         bar.set_position(block_count);
     };
-<<<<<<< HEAD
-    let export = export_history(&cluster, &arguments.output, arguments.replica, report_progress);
-    let ExportReport { manifest, findings } = create_runtime()?.block_on(export);
-||||||| 8c602e51
-    let export = export_history(&cluster, &arguments.output, arguments.replica, report_progress);
-    let result = create_runtime()?.block_on(export);
-=======
     let options = ExportOptions { replica: arguments.replica, is_from_state: arguments.from_state };
     let export = export_history(&cluster, &arguments.output, options, report_progress);
-    let result = create_runtime()?.block_on(export);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    let ExportReport { manifest, findings } = create_runtime()?.block_on(export);
     bar.finish_and_clear();
     save_evidence(&findings, &arguments.output.join("evidence.json"));
     let manifest = match manifest {
@@ -61,7 +47,6 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
             eprintln!("error: {}", escape_value(&format!("{error:#}")));
             None
         }
-<<<<<<< HEAD
         Ok(manifest) => Some(manifest),
     };
     if arguments.json {
@@ -74,27 +59,6 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
         for RegionExport { region, height, byte_count, .. } in regions {
             let note = omissions.get(&region).map_or("", |_| "; a finding has ended its export");
             writeln!(output, "{region}: {height} blocks, {byte_count} bytes{note}")?;
-||||||| 8c602e51
-        Ok(manifest) => manifest.regions.iter().try_for_each(|it| {
-            writeln!(output, "{}: {} blocks, {} bytes", it.region, it.height, it.byte_count)
-        })?,
-        Err(failure) => {
-            let findings = report_failure(failure, arguments.json, output)?;
-            save_evidence(&findings, &arguments.output.join("evidence.json"));
-            return Ok(findings);
-=======
-        Ok(manifest) => manifest.regions.iter().try_for_each(|region| {
-            writeln!(
-                output,
-                "{}: {} blocks, {} bytes",
-                region.region, region.height, region.byte_count
-            )
-        })?,
-        Err(failure) => {
-            let findings = report_failure(failure, arguments.json, output)?;
-            save_evidence(&findings, &arguments.output.join("evidence.json"));
-            return Ok(findings);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
     }
     Ok(findings)

@@ -1,29 +1,15 @@
 //! `zledger audit verify-proof`.
 
-<<<<<<< HEAD
-use std::io::{self, Write};
-||||||| 8c602e51
-use std::io::{self, Read, Write};
-=======
 use std::collections::BTreeMap;
-use std::io::{self, Read, Write};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-<<<<<<< HEAD
 use serde::Serialize;
-use zledger_audit::{ProvenTransfer, parse_document, verify_proof_document};
-use zledger_client::api::Uuid;
-||||||| 8c602e51
-use zledger_audit::{ProvenTransfer, verify_proof_document};
-use zledger_client::api::Uuid;
-=======
 use serde::de::IgnoredAny;
-use zledger_audit::{ProvenTransfer, verify_proof_document, verify_supply_proof};
+use zledger_audit::{ProvenTransfer, parse_document, verify_proof_document, verify_supply_proof};
 use zledger_client::api::{SupplyProof, Uuid};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use zledger_types::Hash;
 
 use super::{open_input, read_document};
@@ -60,25 +46,15 @@ fn parse_root(text: &str) -> Result<Hash, &'static str> {
 
 pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<()> {
     let name = arguments.file.display();
-<<<<<<< HEAD
-    let document = parse_document(&read_document(open_input(&arguments.file)?)?)
-||||||| 8c602e51
-    let document = serde_json::from_reader(open_input(&arguments.file)?.take(MAX_DOCUMENT_BYTES))
-=======
-    let mut bytes = Vec::new();
-    open_input(&arguments.file)?
-        .take(MAX_DOCUMENT_BYTES)
-        .read_to_end(&mut bytes)
-        .with_context(|| format!("{name} is not a proof document"))?;
+    let bytes = read_document(open_input(&arguments.file)?)?;
     // A transfer beside a valid `record` must not pass as verified.
-    let fields: BTreeMap<String, IgnoredAny> = serde_json::from_slice(&bytes).unwrap_or_default();
+    let fields: BTreeMap<String, IgnoredAny> = parse_document(&bytes).unwrap_or_default();
     let has_record = fields.contains_key("record") && !fields.contains_key("transfer");
     if arguments.record.is_some() || has_record && arguments.transfer.is_none() {
         return check_supply_proof(arguments, &bytes, output);
     }
     ensure!(!has_record, "{name} is about an issuance or redemption; use --record, not --transfer");
-    let document = serde_json::from_slice(&bytes)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    let document = parse_document(&bytes)
         .with_context(|| format!("{name} is not a proof document"))?;
     let proven = verify_proof_document(&document, arguments.root)
         .with_context(|| format!("the proof in {name} is invalid"))?;

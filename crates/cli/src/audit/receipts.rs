@@ -265,38 +265,12 @@ fn get_root_cause(error: &AuditError) -> &AuditError {
     }
 }
 
-<<<<<<< HEAD
 fn find_offline_hint(error: &AuditError) -> Option<&'static str> {
     match get_root_cause(error) {
         AuditError::Receipt(ReceiptError::Signature(_)) => Some(MEMBER_SETS_HINT),
         AuditError::RetiredKey(_) => Some(RETIRED_KEY_HINT),
         _ => None,
-||||||| 8c602e51
-/// Returns the JSON replies in the file at `path`. A pacs.002 becomes the reply to a batch.
-fn open_replies(path: &Path) -> Result<Box<dyn BufRead>> {
-    let mut input = open_input(path)?;
-    if !input.fill_buf()?.starts_with(b"<") {
-        return Ok(input);
-=======
-/// Returns the JSON replies in the file at `path`. An XML report becomes the reply to a batch.
-fn open_replies(path: &Path) -> Result<Box<dyn BufRead>> {
-    let mut input = open_input(path)?;
-    if !input.fill_buf()?.starts_with(b"<") {
-        return Ok(input);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
-<<<<<<< HEAD
-||||||| 8c602e51
-    let mut report = Vec::new();
-    input.take(MAX_DOCUMENT_BYTES).read_to_end(&mut report)?;
-    let summary = ReportSummary::parse(&report).context("expected a pacs.002")?;
-    Ok(Box::new(io::Cursor::new(serde_json::to_vec(&summary.to_batch_reply()?)?)))
-=======
-    let mut report = Vec::new();
-    input.take(MAX_DOCUMENT_BYTES).read_to_end(&mut report)?;
-    let summary = ReportSummary::parse(&report).context("expected a pacs.002 or camt.029")?;
-    Ok(Box::new(io::Cursor::new(serde_json::to_vec(&summary.to_batch_reply()?)?)))
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// Returns the next other byte without consuming it, or `None` at the end of `input`.

@@ -122,14 +122,6 @@ fn write_report(output: &mut impl Write, report: &ReplayReport, seconds: f64) ->
             channel.unmatched_count
         )?;
     }
-<<<<<<< HEAD
-    if report.has_unfinished_extension {
-        writeln!(output, "not verified: the later blocks of an unfinished `audit export`")?;
-    }
-    if !report.findings.is_empty() {
-        return report.unchecked.iter().try_for_each(|it| writeln!(output, "not checked: {it}"));
-||||||| 8c602e51
-=======
     for incident in &report.incidents {
         writeln!(
             output,
@@ -145,7 +137,12 @@ fn write_report(output: &mut impl Write, report: &ReplayReport, seconds: f64) ->
     }
     for (currency, amount) in &report.shortfalls {
         writeln!(output, "shortfall: {amount} {currency}")?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    }
+    if report.has_unfinished_extension {
+        writeln!(output, "not verified: the later blocks of an unfinished `audit export`")?;
+    }
+    if !report.findings.is_empty() {
+        return report.unchecked.iter().try_for_each(|it| writeln!(output, "not checked: {it}"));
     }
     writeln!(output, "checkpoint {}, root {}", report.checkpoint, report.root)?;
     let rate = (report.event_count - report.resumed_event_count) as f64 / seconds;

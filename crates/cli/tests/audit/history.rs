@@ -64,21 +64,8 @@ impl Chain {
     fn endorse_set(&self, height: u64, edit: impl Fn(&mut MemberSet)) -> Arc<EndorsedMemberSet> {
         let first = self.genesis.get_member_history().get_chain(self.region)[0].set.clone();
         let mut set = MemberSet { number: 1, height, ..first };
-<<<<<<< HEAD
         edit(&mut set);
         let signatures = (0..2).map(|it| self.create_signer(it).sign(set.compute_hash())).collect();
-||||||| 8c602e51
-        for (replica, member) in &mut set.members {
-            member.key = (&SigningKey::from_bytes(&[200 + replica; 32])).into();
-        }
-        let signatures = (0..2).map(|it| self.create_signer(it).sign(set.compute_hash())).collect();
-=======
-        for (replica, member) in &mut set.members {
-            member.key = (&SigningKey::from_bytes(&[200 + replica; 32])).into();
-        }
-        let signatures =
-            (0..2).map(|replica| self.create_signer(replica).sign(set.compute_hash())).collect();
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         Arc::new(EndorsedMemberSet { set, signatures })
     }
 

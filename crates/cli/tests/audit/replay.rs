@@ -350,7 +350,6 @@ fn truncated_export_and_other_trust_root_are_errors() {
 }
 
 #[test]
-<<<<<<< HEAD
 fn bytes_after_the_end_of_an_export_are_an_error() {
     let servers = Servers::start(execute_rounds(2));
     servers.run_audit(EXPORT).expect_success();
@@ -807,8 +806,9 @@ fn part_of_a_later_export_does_not_accuse_another_region_of_a_rollback() {
     zledger_config::write_json(&servers.get_path("export/manifest.json"), &manifest).unwrap();
     let run = servers.run_audit(REPLAY);
     run.expect_mixed_findings(&["null rollback", "null rollback"]);
-||||||| 8c602e51
-=======
+}
+
+#[test]
 fn certified_state_root_that_the_blocks_do_not_produce_is_detected() {
     let chain = execute_rounds(1).remove(FRA.index());
     let (state, ids, tree) = (Hash::default(), Hash::default(), TreeHead::default());
@@ -836,5 +836,4 @@ fn certified_state_root_that_the_blocks_do_not_produce_is_detected() {
         _ => {}
     });
     run.expect_findings(&["fra"], "rule_violation", "the state root of block 1 has");
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }

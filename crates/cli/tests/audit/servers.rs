@@ -127,14 +127,12 @@ impl Backend for ChainBackend {
         refuse_request()
     }
 
-<<<<<<< HEAD
     async fn read_command(&self, _: TransferId) -> Answer<Option<zledger_types::AdminAction>> {
         refuse_request()
-||||||| 8c602e51
-=======
+    }
+
     async fn read_retained_state(&self, _: zledger_types::service::StateQuery) -> Answer<Vec<u8>> {
         Err(ServiceError::NotFound("this server retains no state".into()))
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     async fn read_log(&self, _: RangeInclusive<u64>) -> Answer<Vec<u8>> {
@@ -166,7 +164,6 @@ impl Backend for ChainBackend {
         refuse_request()
     }
 
-<<<<<<< HEAD
     async fn submit_conditionally(
         &self,
         _: zledger_types::CredentialId,
@@ -189,8 +186,9 @@ impl Backend for ChainBackend {
         _: BankId,
         _: Vec<TransferId>,
     ) -> Result<Vec<TransferId>, ServiceError> {
-||||||| 8c602e51
-=======
+        refuse_request()
+    }
+
     async fn cancel_transfers(
         &self,
         _: zledger_types::CredentialId,
@@ -198,7 +196,6 @@ impl Backend for ChainBackend {
         _: Vec<TransferId>,
         _: ReceiptMode,
     ) -> Answer<Acknowledgement> {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         refuse_request()
     }
 

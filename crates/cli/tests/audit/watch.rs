@@ -9,12 +9,8 @@ use serde_json::{Value, json};
 use zledger_audit::{SignedCommitment, WatchState, decode_evidence};
 use zledger_client::api::Uuid;
 use zledger_config::{ClusterFile, write_json};
-<<<<<<< HEAD
 use zledger_merkle::compute_tree_head;
-||||||| 8c602e51
-=======
 use zledger_state::rules::derive_successor;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use zledger_types::encoding::Format;
 use zledger_types::*;
 

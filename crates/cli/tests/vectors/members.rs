@@ -6,14 +6,8 @@
 use std::sync::Arc;
 
 use serde_json::{Value, json};
-<<<<<<< HEAD
 use zledger_audit::{Challenge, Evidence, SignedCommitment, add_member_sets, decode_evidence};
-||||||| 8c602e51
-use zledger_audit::{Evidence, add_member_sets, decode_evidence};
-=======
-use zledger_audit::{Evidence, add_member_sets, decode_evidence};
 use zledger_state::rules::{execute_member_action, record_member_set};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use zledger_types::encoding::Format;
 use zledger_types::*;
 

@@ -46,7 +46,6 @@ pub fn list_values(history: &History) -> Vec<Value> {
     vectors.extend(list_malformed_values(history));
     vectors.extend(list_reference_events(&holds.transfers[0]));
     vectors.extend(list_time_reset_values(&history.regions[0].headers[0]));
-<<<<<<< HEAD
     vectors.push(describe_timed_holds(&holds));
     let (transfer, reason) = (Cow::Borrowed(&holds.transfers[0]), Reason::ChannelStopped);
     let final_head = Control::RecordFinalHead(checkpoint.cut.0[FRA.index()].clone().unwrap());
@@ -61,14 +60,10 @@ pub fn list_values(history: &History) -> Vec<Value> {
             &Event::Control(Cow::Owned(Control::CountDownDrainLimits(250))),
         ),
     ]);
-||||||| 8c602e51
-=======
     vectors.extend(list_state_root_events(checkpoint.cut.iter().next().unwrap()));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     vectors
 }
 
-<<<<<<< HEAD
 fn describe_timed_holds(holds: &HoldBatch) -> Value {
     let mut channel_batch = HoldBatch { first_sequence: 300, ..HoldBatch::default() };
     for offset_ms in [0, 0, 30_000, -5] {
@@ -76,8 +71,8 @@ fn describe_timed_holds(holds: &HoldBatch) -> Value {
         channel_batch.push_hold(&holds.transfers[0], time_ms, ProtocolVersion::V3);
     }
     describe_value("holds with time changes", &channel_batch)
-||||||| 8c602e51
-=======
+}
+
 /// The last commands of version 1 are included, because they determine the variants' numbers.
 fn list_state_root_events(CertifiedHead { head, signatures }: &CertifiedHead) -> [Value; 3] {
     let create_tree = |size: u8| TreeHead { size: size.into(), root: hash_leaf(&[size]) };
@@ -97,7 +92,6 @@ fn list_state_root_events(CertifiedHead { head, signatures }: &CertifiedHead) ->
         ("record state root", Control::RecordStateRoot(certified.into())),
     ];
     controls.map(|(name, control)| describe_value(name, &Event::Control(Cow::Owned(control))))
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 fn list_time_reset_values(header: &BlockHeader) -> [Value; 2] {
@@ -130,7 +124,6 @@ fn list_reference_events(transfer: &Transfer) -> Vec<Value> {
         describe_value(name, &Event::Request { request, outcome: Outcome::Settled })
     };
     let literal = Reference::Literal("E [pacs.009 digest=d1d1d1d1d1d1d1d1]".into());
-<<<<<<< HEAD
     let origin = PaymentOrigin {
         message_digest: [0xf1; 8],
         content_digest: [0xf2; 8],
@@ -139,23 +132,7 @@ fn list_reference_events(transfer: &Transfer) -> Vec<Value> {
         sibling_count: 300,
     };
     let with_origin = PaymentDetails { origin: Some(origin), ..payment.clone() };
-    let references = [
-        ("payment", Reference::Payment(payment.into())),
-        ("literal", literal),
-        ("payment with origin", Reference::Payment(with_origin.into())),
-    ];
-    references.map(describe_reference).into()
-||||||| 8c602e51
-    let references = [("payment", Reference::Payment(payment.into())), ("literal", literal)];
-    references.map(describe_reference).into()
-=======
     let position = Position { height: 300, index: 200 };
-    let attempt = AttemptDetails {
-        first_id: transfer.id,
-        first_position: position,
-        number: 2,
-        payment: payment.clone(),
-    };
     let content = ReturnContent {
         return_id: "R-1".to_owned(),
         reason_code: Some("AC04".to_owned()),
@@ -172,7 +149,7 @@ fn list_reference_events(transfer: &Transfer) -> Vec<Value> {
     let references = [
         ("payment", Reference::Payment(payment.into())),
         ("literal", literal),
-        ("attempt", Reference::Attempt(attempt.into())),
+        ("payment with origin", Reference::Payment(with_origin.into())),
         ("return", Reference::Return(details.into())),
     ];
     let Transfer { id, debit_account: account, amount, currency, .. } = *transfer;
@@ -182,7 +159,6 @@ fn list_reference_events(transfer: &Transfer) -> Vec<Value> {
     let event = Event::Request { request, outcome: Outcome::Settled };
     let values = references.map(describe_reference).into_iter();
     values.chain([describe_value("attributed issuance", &event)]).collect()
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 fn list_admin_events() -> Vec<Value> {

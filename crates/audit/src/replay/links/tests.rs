@@ -1,7 +1,7 @@
 use std::borrow::Cow;
 
 use zledger_types::{
-    AccountId, Amount, AttemptDetails, BankId, BlockHeader, PaymentDetails, PaymentType, Reference,
+    AccountId, Amount, BankId, BlockHeader, Reason, Reference,
     RegionId, Request, ReturnContent, ReturnDetails, TransferId,
 };
 
@@ -47,22 +47,6 @@ fn create_return(amount: u64, original_position: Position) -> Transfer {
         reference: Some(Reference::Return(details.into()).into()),
         ..create_original()
     }
-}
-
-fn create_attempt(number: u8) -> Transfer {
-    let payment = PaymentDetails {
-        payment_type: PaymentType::Customer,
-        end_to_end_id: "E".into(),
-        instruction_id: None,
-        transaction_id: None,
-        uetr: None,
-        digest: [0; 8],
-        rejection_code: None,
-    };
-    let first_id = create_original().id;
-    let details = AttemptDetails { first_id, first_position: ORIGINAL_POSITION, number, payment };
-    let reference = Some(Reference::Attempt(details.into()).into());
-    Transfer { id: first_id.derive_attempt_id(number), reference, ..create_original() }
 }
 
 fn create_request(transfer: Transfer, outcome: Outcome) -> Event<'static> {
@@ -136,16 +120,6 @@ fn return_must_reverse_the_credit_that_it_names() {
         let violation = find_violation(outcome, &[create_request(transfer, Outcome::Settled)]);
         assert!(violation.unwrap().contains("is not its original"));
     }
-}
-
-#[test]
-fn only_one_attempt_of_an_unfunded_payment_may_move_money() {
-    let attempt = |number, outcome| create_request(create_attempt(number), outcome);
-    assert_eq!(find_violation(UNFUNDED, &[attempt(2, UNFUNDED), attempt(3, HELD)]), None);
-    let violation = find_violation(UNFUNDED, &[attempt(2, HELD), attempt(3, HELD)]);
-    assert!(violation.unwrap().contains("is the second"));
-    let violation = find_violation(Outcome::Settled, &[attempt(2, HELD)]);
-    assert!(violation.unwrap().contains("is not its original"));
 }
 
 #[test]
