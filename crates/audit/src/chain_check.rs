@@ -152,7 +152,8 @@ impl<'a> ChainCheck<'a> {
         if self.branches.list_findings().contains_key(&region) {
             remote.other_keys = Some(genesis.clone());
         }
-        let result = self.cluster.explain_by_incidents(commitments, remote.attest(commitments).await);
+        let result =
+            self.cluster.explain_by_incidents(commitments, remote.attest(commitments).await);
         let signed = self.cluster.explain_failure(region, result.await).await?;
         self.branches.check_signature(genesis, region, |it| signed.verify(it).is_ok());
         Ok(())

@@ -17,8 +17,8 @@ use futures_util::future::join_all;
 use zledger_types::encoding::Format;
 use zledger_types::{AuditState, AuditTree, CertifiedStateRoot, RegionId, SignedTreeHead};
 
-pub(crate) use self::manifest::{get_blocks_path, get_state_path, verify_state_root};
 pub use self::manifest::{Manifest, Omission, RegionExport};
+pub(crate) use self::manifest::{get_blocks_path, get_state_path, verify_state_root};
 pub(crate) use self::start_statements::StartStatements;
 use crate::finding::merge_finding;
 use crate::readable::encode_base64;
@@ -71,7 +71,11 @@ struct Exporter<'a> {
 }
 
 impl Exporter<'_> {
-    async fn export_regions(&self, is_from_state: bool, report_progress: impl Fn(u64, u64)) -> Result<Manifest> {
+    async fn export_regions(
+        &self,
+        is_from_state: bool,
+        report_progress: impl Fn(u64, u64),
+    ) -> Result<Manifest> {
         let (genesis, _lock) = (self.cluster.genesis(), lock_directory(self.directory)?);
         let (path, extension_path) =
             (Manifest::get_path(self.directory), Manifest::get_extension_path(self.directory));
@@ -99,7 +103,10 @@ impl Exporter<'_> {
         }
         if is_from_state && self.manifest.borrow().start_roots.is_empty() {
             let directory = self.directory.display();
-            ensure!(*progress_path == path, "{directory} has an export that starts at the first blocks");
+            ensure!(
+                *progress_path == path,
+                "{directory} has an export that starts at the first blocks"
+            );
             self.export_states().await?;
         }
         let (starts, statements) = self.attest_regions(&previous).await?;
@@ -155,7 +162,8 @@ impl Exporter<'_> {
         let roots = self.run_step(export_state).await?;
         let Manifest { regions, start_roots, .. } = &mut *self.manifest.borrow_mut();
         for (export, certified) in regions.iter_mut().zip(roots) {
-            let certified = certified.ok_or_else(|| anyhow!("the state of {} was not exported", export.region))?;
+            let certified = certified
+                .ok_or_else(|| anyhow!("the state of {} was not exported", export.region))?;
             export.height = certified.root.height;
             start_roots.push(encode_base64(&certified));
         }

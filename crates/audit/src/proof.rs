@@ -154,10 +154,12 @@ fn describe_proof(
 
 fn may_omit_ending(lifecycle: &Lifecycle, cut: &Cut) -> bool {
     let side = cut.get_channel(lifecycle.get_source(), lifecycle.get_destination());
-    !matches!(lifecycle.get_last_kind(), StepKind::Release | StepKind::Refund | StepKind::Cancellation)
-        && side.zip(lifecycle.sequence).is_some_and(|(side, sequence)| {
-            side.resolved_count < sequence.min(side.count_endings())
-        })
+    !matches!(
+        lifecycle.get_last_kind(),
+        StepKind::Release | StepKind::Refund | StepKind::Cancellation
+    ) && side
+        .zip(lifecycle.sequence)
+        .is_some_and(|(side, sequence)| side.resolved_count < sequence.min(side.count_endings()))
 }
 
 /// A head has only a tally of its unresolved cancellations, so [`check_completeness`] cannot

@@ -12,8 +12,8 @@ use zledger_client::Client;
 use zledger_merkle::{verify_consistency, verify_inclusion};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AlarmError, AuditTree, CertifiedHead, CertifiedStateRoot, EndorsedMemberSet, Genesis, Hash, HeaderProof,
-    PrefixProof, Receipt, RegionId, SignedTreeHead, TreeHead,
+    AlarmError, AuditTree, CertifiedHead, CertifiedStateRoot, EndorsedMemberSet, Genesis, Hash,
+    HeaderProof, PrefixProof, Receipt, RegionId, SignedTreeHead, TreeHead,
 };
 
 use crate::evidence::find_shorter_tree;

@@ -161,7 +161,8 @@ pub fn replay_export(
             io::Result::Ok((root, RecordFile::open_for_read(&path, length)?))
         };
         let start = manifest.get_start_root(genesis, region)?.map(open_state).transpose()?;
-        let mut replay = RegionReplay::open(genesis, export, signed, (start, &file), work_directory, key)?;
+        let mut replay =
+            RegionReplay::open(genesis, export, signed, (start, &file), work_directory, key)?;
         replay.load_start_state(genesis).map_err(|fault| convert_fault(genesis, region, fault))?;
         replayed_bytes.fetch_add(replay.state.offset, Ordering::Relaxed);
         resumed_event_count.fetch_add(replay.state.machine.event_count, Ordering::Relaxed);
@@ -184,8 +185,14 @@ pub fn replay_export(
         });
     }
     let starts = StartStatements::load(directory, &statements);
-    let checks =
-        CrossChecks { genesis, manifest: &manifest, starts, regions: &regions, forked_regions, incidents: &[] };
+    let checks = CrossChecks {
+        genesis,
+        manifest: &manifest,
+        starts,
+        regions: &regions,
+        forked_regions,
+        incidents: &[],
+    };
     // Evidence comes first, because it explains what the other regions have recorded.
     let (proven, unverified): (Vec<_>, Vec<_>) =
         omissions.into_iter().partition(|(_, it)| it.evidence.is_some());

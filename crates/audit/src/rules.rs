@@ -14,8 +14,8 @@ mod readmissions;
 
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Administration, CertifiedHead, Checkpoint, Cut, Genesis, GlobalEntry, MAX_REGION_COUNT, ProtocolVersion, Reason,
-    RegionId, Transfer,
+    Administration, CertifiedHead, Checkpoint, Cut, Genesis, GlobalEntry, MAX_REGION_COUNT,
+    ProtocolVersion, Reason, RegionId, Transfer,
 };
 
 pub use self::drain::count_down_drain_limits;

@@ -98,7 +98,14 @@ impl Manifest {
         let names = genesis.regions().iter().map(|region| region.name.clone());
         let regions = names.map(|region| RegionExport { region, ..Default::default() }).collect();
         let (member_sets, start_roots, omissions) = Default::default();
-        Self { version: VERSION, ledger: genesis.id(), regions, member_sets, start_roots, omissions }
+        Self {
+            version: VERSION,
+            ledger: genesis.id(),
+            regions,
+            member_sets,
+            start_roots,
+            omissions,
+        }
     }
 
     /// Records that `finding` has ended the export of `region`.

@@ -115,7 +115,8 @@ impl Channel {
     pub fn load_extension(&mut self, file: &RecordFile, offset: &mut u64) -> io::Result<()> {
         (self.needs_confirmation, self.defers_leaves, self.unsent) = file.read_value(offset)?;
         (self.masks, self.cancelled, self.closure) = file.read_value(offset)?;
-        (self.open_channel_batches, self.first_hold, self.first_decision) = file.read_value(offset)?;
+        (self.open_channel_batches, self.first_hold, self.first_decision) =
+            file.read_value(offset)?;
         Ok(())
     }
 
@@ -252,7 +253,8 @@ impl Channel {
             || self.is_anchored(sequence, self.recorded_head.decided_count);
         check_delivery("ending", sequence, self.get_cursor(), is_covered)?;
         let is_undecided = self.final_count.is_some_and(|count| sequence >= count);
-        let is_consistent = ending == Ending::Skip || is_undecided == (ending == Ending::Refund(Reason::ChannelStopped));
+        let is_consistent = ending == Ending::Skip
+            || is_undecided == (ending == Ending::Refund(Reason::ChannelStopped));
         require_rule(is_consistent || !has_unique_numbers, || {
             format!("the ending of hold {sequence} contradicts the peer's count of decided holds")
         })?;

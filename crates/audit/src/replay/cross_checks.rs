@@ -213,8 +213,9 @@ impl CrossChecks<'_> {
         let files = regions.iter().map(|region| &self.get_replay(*region).spill.checkpoints);
         let mut readers: Vec<_> =
             files.map(|file| file.read_values::<(u64, Checkpoint)>()).collect();
-        let starts =
-            regions.iter().map(|region| &self.get_replay(*region).state.machine.roots.start_checkpoints);
+        let starts = regions
+            .iter()
+            .map(|region| &self.get_replay(*region).state.machine.roots.start_checkpoints);
         let starts: Vec<_> = starts.collect();
         let earliest = starts.iter().min_by_key(|start| start.tree.size());
         let mut chain = earliest.map(|&start| start.clone()).unwrap_or_default();

@@ -45,7 +45,8 @@ impl CrossChecks<'_> {
             records.extend(&readmissions.records);
         }
         if let Some(start) = find_unapproved_epoch(self.genesis, &starts)
- && self.genesis.region_ids().all(|region| self.is_current(region)) {
+            && self.genesis.region_ids().all(|region| self.is_current(region))
+        {
             let detail = format!("no majority of the others approved its epoch {}", start.epoch);
             let kind = FindingKind::RuleViolation;
             merge_finding(findings, Finding::new(self.genesis, start.region, kind, detail));

@@ -65,8 +65,7 @@ pub fn record_links(block: &ExportedBlock, is_rebuilt: bool, spill: &mut Spill) 
             _ => continue,
         };
         let Some(transfer) = event.get_transfer() else { continue };
-        if let Some(position) = transfer.get_return().map(|details| details.original_position)
-        {
+        if let Some(position) = transfer.get_return().map(|details| details.original_position) {
             let event = LinkedEvent { transfer: transfer.clone(), is_refund, is_rebuilt };
             spill.links.append_value(&LinkRecord::Link(position, event))?;
         }
@@ -132,7 +131,10 @@ pub fn check_links(export: &RecordFile, spill: &Spill, start_height: u64) -> Res
 fn check_group(target: Option<&Event>, events: &[LinkedEvent]) -> Result<(), Fault> {
     let is_credit = matches!(
         target,
-        Some(Event::Request { outcome: Outcome::Settled, .. } | Event::Decision { refusal: None, .. })
+        Some(
+            Event::Request { outcome: Outcome::Settled, .. }
+                | Event::Decision { refusal: None, .. }
+        )
     );
     let mut returned_amount = 0_i128;
     for (index, LinkedEvent { transfer, is_refund, is_rebuilt }) in events.iter().enumerate() {
@@ -152,13 +154,12 @@ fn check_group(target: Option<&Event>, events: &[LinkedEvent]) -> Result<(), Fau
             Fault::Rule(format!("the event that transfer {id} names is not its original"))
         })?;
         let amount = i128::from(transfer.amount.get());
-            returned_amount += if *is_refund { -amount } else { amount };
-            // A rebuild repeats all holds before any refund.
-            let is_interim =
-                *is_rebuilt && events.get(index + 1).is_some_and(|event| event.is_rebuilt);
-            require_rule(is_interim || returned_amount <= original.amount.get().into(), || {
-                format!("with return {id}, the returns of transfer {} exceed it", original.id)
-            })?;
+        returned_amount += if *is_refund { -amount } else { amount };
+        // A rebuild repeats all holds before any refund.
+        let is_interim = *is_rebuilt && events.get(index + 1).is_some_and(|event| event.is_rebuilt);
+        require_rule(is_interim || returned_amount <= original.amount.get().into(), || {
+            format!("with return {id}, the returns of transfer {} exceed it", original.id)
+        })?;
     }
     Ok(())
 }

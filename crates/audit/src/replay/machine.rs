@@ -10,9 +10,9 @@ use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::view::ClosureState;
 use zledger_types::{
-    AdminAction, AdminRequest, Administration, Alarm, BlockHeader, CertifiedHead, Control, Event, ExportedBlock,
-    Genesis, Hash, Head, LedgerTime, LinkMode, Membership, Outcome, ProtocolVersion, Reason,
-    RegionId, Request, Stream, Transfer, get_unix_ms,
+    AdminAction, AdminRequest, Administration, Alarm, BlockHeader, CertifiedHead, Control, Event,
+    ExportedBlock, Genesis, Hash, Head, LedgerTime, LinkMode, Membership, Outcome, ProtocolVersion,
+    Reason, RegionId, Request, Stream, Transfer, get_unix_ms,
 };
 
 use self::state_roots::StateRoots;
@@ -86,13 +86,19 @@ impl Machine {
 
     /// Appends the fields that the derived layout, which is that of release 0.3, skips.
     pub fn save_extension(&self, file: &mut RecordFile) -> std::io::Result<()> {
-        file.append_value(&(self.has_global_base, &self.roots, &self.backed_supply, &self.lost_writes))?;
+        file.append_value(&(
+            self.has_global_base,
+            &self.roots,
+            &self.backed_supply,
+            &self.lost_writes,
+        ))?;
         self.channels.iter().try_for_each(|channel| channel.save_extension(file))
     }
 
     /// Reads the records of [`Self::save_extension`] at `offset`, and advances that.
     pub fn load_extension(&mut self, file: &RecordFile, offset: &mut u64) -> std::io::Result<()> {
-        (self.has_global_base, self.roots, self.backed_supply, self.lost_writes) = file.read_value(offset)?;
+        (self.has_global_base, self.roots, self.backed_supply, self.lost_writes) =
+            file.read_value(offset)?;
         self.channels.iter_mut().try_for_each(|channel| channel.load_extension(file, offset))
     }
 
@@ -169,7 +175,9 @@ impl Machine {
     /// or states that the peer has closed the channel.
     fn record_closure(&mut self, certified: &Arc<CertifiedHead>, next_event: Option<&Event>) {
         let destination = match next_event {
-            Some(Event::Release { destination, .. } | Event::Skip { destination, .. }) => Some(*destination),
+            Some(Event::Release { destination, .. } | Event::Skip { destination, .. }) => {
+                Some(*destination)
+            }
             Some(Event::Refund { transfer, .. }) => Some(transfer.credit_account.region()),
             _ => None,
         };
@@ -430,8 +438,7 @@ impl Machine {
         })?;
         let has_unique_numbers = !(has_final_head && self.channels[self.region.index()].is_stopped);
         let spill = &mut spill.channels[peer];
-        let transfer =
-            self.channels[peer].end_hold(sequence, ending, has_unique_numbers, spill)?;
+        let transfer = self.channels[peer].end_hold(sequence, ending, has_unique_numbers, spill)?;
         if ending != Ending::Skip {
             self.accounts.end_hold(&transfer, ending != Ending::Release);
         }

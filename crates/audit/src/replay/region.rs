@@ -75,7 +75,15 @@ impl RegionReplay {
         let open_files = |state: RegionState| -> io::Result<Self> {
             let mut spill = Spill::open(&directory, genesis.regions().len(), &state.spill_lengths)?;
             let authenticators = vec![Authenticator::new(&key); spill.list_files().count() + 2];
-            Ok(Self { state, spill, statement, start: None, directory: directory.clone(), key, authenticators })
+            Ok(Self {
+                state,
+                spill,
+                statement,
+                start: None,
+                directory: directory.clone(),
+                key,
+                authenticators,
+            })
         };
         if let Ok(Some(state)) = load_state(&directory.join(STATE_FILE_NAME), &key)
             && state.export == *export

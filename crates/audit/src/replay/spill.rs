@@ -101,9 +101,7 @@ impl Spill {
         let channels = channels.iter_mut().flat_map(|channel| {
             [&mut channel.holds, &mut channel.refunds, &mut channel.decisions, &mut channel.masked]
         });
-        [heads, recorded_heads, checkpoints, keys, links, pages]
-            .into_iter()
-            .chain(channels)
+        [heads, recorded_heads, checkpoints, keys, links, pages].into_iter().chain(channels)
     }
 
     /// Returns whether replay computed `head` at its height, or `None` if that was not exported.

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use zledger_types::{
-    AdminAction, AdminRequest, Administration, DirectoryChange, DrainLimit, Limit, LimitChange, LinkSettings,
-    Membership, Reason, RegionId,
+    AdminAction, AdminRequest, Administration, DirectoryChange, DrainLimit, Limit, LimitChange,
+    LinkSettings, Membership, Reason, RegionId,
 };
 
 use super::{
-    BlockRules, DAY_MS, MAX_BANK_NUMBER, credentials, drain, members, readmissions, require, require_valid,
+    BlockRules, DAY_MS, MAX_BANK_NUMBER, credentials, drain, members, readmissions, require,
+    require_valid,
 };
 
 const MAX_TIME_RESET_COUNT: u16 = 8191;
@@ -59,7 +60,7 @@ impl BlockRules<'_> {
             AdminAction::ResumeDrain(source) => {
                 for peer in self.select_peers(source)? {
                     settings.drain_limits.remove(&peer);
-settings.drain_countdowns.remove(&peer);
+                    settings.drain_countdowns.remove(&peer);
                 }
             }
             AdminAction::IssueCredential { credential, ref record, replaces } => {
@@ -94,7 +95,7 @@ settings.drain_countdowns.remove(&peer);
             AdminAction::ResetTime => {
                 require_valid(settings.time_epoch < MAX_TIME_RESET_COUNT)?;
                 (settings.time_epoch, settings.drain_limits) = (settings.time_epoch + 1, [].into());
-settings.drain_countdowns.clear();
+                settings.drain_countdowns.clear();
             }
             AdminAction::RecordInitialCredentials(ref listed) => {
                 credentials::judge_listing(&settings.credentials, sender, listed)?;

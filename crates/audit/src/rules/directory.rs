@@ -77,7 +77,8 @@ impl BlockRules<'_> {
             DirectoryChange::SetSettlementAccount(account, _) => {
                 require(find_home(account.bank())? == account.region(), Reason::HomeRegionMismatch)
             }
-            DirectoryChange::RemoveSettlementAccount(bank, _) | DirectoryChange::SetDebitScope(bank, _) => find_home(bank).map(drop),
+            DirectoryChange::RemoveSettlementAccount(bank, _)
+            | DirectoryChange::SetDebitScope(bank, _) => find_home(bank).map(drop),
         }
     }
 }

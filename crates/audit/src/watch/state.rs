@@ -69,7 +69,8 @@ impl WatchState {
                 let is_kept =
                     |commitment: &SignedCommitment| !incident.may_have_lost(genesis, commitment);
                 self.commitments.iter_mut().for_each(|pins| pins.retain(is_kept));
-                self.signed_checkpoints.take_if(|(_, signed)| !is_kept(&SignedCommitment::Statement(*signed)));
+                self.signed_checkpoints
+                    .take_if(|(_, signed)| !is_kept(&SignedCommitment::Statement(*signed)));
                 self.incidents.push(incident.clone());
             }
         }

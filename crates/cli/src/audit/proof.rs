@@ -48,7 +48,7 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<()> {
     let name = arguments.file.display();
     let bytes = read_document(open_input(&arguments.file)?)?;
     // A transfer beside a valid `record` must not pass as verified.
-    let fields: BTreeMap<String, IgnoredAny> = parse_document(&bytes).unwrap_or_default();
+    let fields: BTreeMap<String, IgnoredAny> = serde_json::from_slice(&bytes).unwrap_or_default();
     let has_record = fields.contains_key("record") && !fields.contains_key("transfer");
     if arguments.record.is_some() || has_record && arguments.transfer.is_none() {
         return check_supply_proof(arguments, &bytes, output);
@@ -71,7 +71,7 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<()> {
 fn check_supply_proof(arguments: &Arguments, bytes: &[u8], output: &mut impl Write) -> Result<()> {
     let name = arguments.file.display();
     let document =
-        serde_json::from_slice(bytes).with_context(|| format!("{name} is not a proof document"))?;
+        parse_document(bytes).with_context(|| format!("{name} is not a proof document"))?;
     verify_supply_proof(&document, arguments.root)
         .with_context(|| format!("the proof in {name} is invalid"))?;
     let SupplyProof { checkpoint, root, record, .. } = document;
@@ -79,7 +79,7 @@ fn check_supply_proof(arguments: &Arguments, bytes: &[u8], output: &mut impl Wri
         (&record.operation, record.id, arguments.record.unwrap_or(record.id));
     ensure!(id == expected, "the proof in {name} is of {operation} {id}; expected {expected}");
     if arguments.json {
-        let proven = serde_json::json!({"checkpoint": checkpoint, "root": root, "record": record});
+        let proven = serde_json::json!({"checkpoint": checkpoint, "root": root, "record": record, "unchecked": ["signatures"]});
         return Ok(writeln!(output, "{proven:#}")?);
     }
     let rows = [
@@ -96,6 +96,7 @@ fn check_supply_proof(arguments: &Arguments, bytes: &[u8], output: &mut impl Wri
         ("time", Some(record.time.to_string())),
         ("checkpoint", Some(checkpoint.to_string())),
         ("root", Some(root)),
+        ("unchecked", Some("signatures: all of this holds only if you trust that root".into())),
     ];
     let mut rows = rows.into_iter().filter_map(|(label, value)| Some((label, value?)));
     Ok(rows.try_for_each(|(label, value)| writeln!(output, "{label:<12}{value}"))?)

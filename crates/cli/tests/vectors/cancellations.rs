@@ -61,7 +61,7 @@ fn create_history() -> (History, CancellationMask) {
         Command::Control(Control::SetLinkState(FRA, LinkState { mode, ..LinkState::default() }))
     };
     let record = |head| Command::Control(Control::RecordHeads { head, dependencies: vec![] });
-    let action = AdminAction::ActivateProtocolVersion(ProtocolVersion::V2);
+    let action = AdminAction::ActivateProtocolVersion(ProtocolVersion::V4);
     let activation =
         AdminRequest { id: TransferId([0xb1; 16]), operator: CredentialId([1; 32]), action };
     let setup = [list_setup_requests(), vec![Request::Administer(Box::new(activation))]].concat();

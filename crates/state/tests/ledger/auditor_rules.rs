@@ -223,7 +223,7 @@ fn random_commands_have_the_same_results_and_effects() {
 
 #[test]
 fn tables_are_full_at_the_same_size() {
-    let mut comparison = Comparison::new(ProtocolVersion::V2);
+    let mut comparison = Comparison::new(ProtocolVersion::V4);
     let invalid = Outcome::Rejected(Reason::InvalidCommand);
     let create_credential = |index: usize| {
         let id = Hash(std::array::from_fn(|position| index.to_le_bytes()[position % 8]));
@@ -253,7 +253,7 @@ fn tables_are_full_at_the_same_size() {
 
 #[test]
 fn time_resets_end_at_the_same_count() {
-    let mut comparison = Comparison::new(ProtocolVersion::V2);
+    let mut comparison = Comparison::new(ProtocolVersion::V4);
     while comparison.compare_command(OPERATOR, AdminAction::ResetTime) == Outcome::Settled {}
     assert_eq!(comparison.settings.time_epoch, LedgerTime::MAX_REGION_EPOCH);
 }

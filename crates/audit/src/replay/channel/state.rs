@@ -28,8 +28,10 @@ impl Channel {
             unsent_channel_batch_count: self.unsent.len() as u64,
             unclosed_channel_batch: Some(self.open_holds.clone())
                 .filter(|batch| !batch.transfers.is_empty()),
-            cancellations: CancellationSet::from_masks(self.masks.iter(), |sequence| !self.closure.is_resolved(sequence, self.resolved_count)),
- closure: self.closure.clone(),
+            cancellations: CancellationSet::from_masks(self.masks.iter(), |sequence| {
+                !self.closure.is_resolved(sequence, self.resolved_count)
+            }),
+            closure: self.closure.clone(),
         }
     }
 

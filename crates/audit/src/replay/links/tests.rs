@@ -1,8 +1,8 @@
 use std::borrow::Cow;
 
 use zledger_types::{
-    AccountId, Amount, BankId, BlockHeader, Reason, Reference,
-    RegionId, Request, ReturnContent, ReturnDetails, TransferId,
+    AccountId, Amount, BankId, BlockHeader, Reason, Reference, RegionId, Request, ReturnContent,
+    ReturnDetails, TransferId,
 };
 
 use super::*;

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Administration, AuditState, CHANNEL_BATCHES_PER_PAGE, ChannelBatchPage, Control, Event, ExportedBlock, Genesis,
-    Hash, Head, IdFingerprint, IdLink, RequestKey, StateRoot, TreeHead,
+    Administration, AuditState, CHANNEL_BATCHES_PER_PAGE, ChannelBatchPage, Control, Event,
+    ExportedBlock, Genesis, Hash, Head, IdFingerprint, IdLink, RequestKey, StateRoot, TreeHead,
 };
 
 use super::Machine;
@@ -111,8 +111,11 @@ impl Machine {
         (machine.time_ms, machine.accounts_height) = (head.time_ms, head.accounts_height);
         (machine.headers, machine.last_hash) = (state.headers, state.last_header);
         (machine.administration, machine.membership) = (state.administration, state.membership);
-        let start_checkpoints =
-            CheckpointChain { tree: state.checkpoints, last: state.latest_checkpoint, ..Default::default() };
+        let start_checkpoints = CheckpointChain {
+            tree: state.checkpoints,
+            last: state.latest_checkpoint,
+            ..Default::default()
+        };
         machine.global_log = GlobalLog {
             tree: start_checkpoints.tree.clone(),
             latest: start_checkpoints.last.clone(),
@@ -172,7 +175,10 @@ impl Machine {
             checkpoints: self.global_log.tree.clone(),
             latest_checkpoint: self.global_log.latest.clone(),
             uncommitted: self.global_log.uncommitted.clone(),
-            administration: Administration { has_resumed_local_writes: false, ..self.administration.clone() },
+            administration: Administration {
+                has_resumed_local_writes: false,
+                ..self.administration.clone()
+            },
             membership: self.membership.clone(),
             channels: self.channels.iter().map(Channel::describe_state).collect(),
         };
