@@ -93,6 +93,9 @@ func (proof *transferProof) isBehindSkippedHold() bool {
 	for _, own := range side.Flows {
 		endingCount += own.Released.Count + own.Refunded.Count
 	}
+	for _, cancelled := range side.getCancelled() {
+		endingCount -= cancelled.Count
+	}
 	return side.ResolvedCount < result.Held.Sequence && side.ResolvedCount < endingCount
 }
 

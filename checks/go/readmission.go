@@ -29,7 +29,7 @@ type adoption struct {
 	Heads []certifiedHead
 }
 
-func (readmissionSummary) getVersion() byte { return 2 }
+func (readmissionSummary) getVersion() byte { return 4 }
 
 type readmissionRequest struct {
 	Region      region

@@ -58,32 +58,11 @@ type event struct {
 		Transfer transfer
 		Refusal  *reason
 	}
-<<<<<<< HEAD
-	Release *struct {
-		Destination   region
-		FirstSequence uint64
-		Count         uint32
-	}
-	Refund  *refund
-	Control *control
-||||||| 8c602e51
-	Release *struct {
-		Destination   region
-		FirstSequence uint64
-		Count         uint32
-	}
-	Refund *struct {
-		Sequence uint64
-		Transfer transfer
-		Reason   reason
-	}
-	Control *control
-=======
 	Release      *holdRange
 	Refund       *refund
 	Control      *control
-	Cancellation *refund    `version:"2"`
-	Skip         *holdRange `version:"2"`
+	Cancellation *refund    `version:"4"`
+	Skip         *holdRange `version:"4"`
 }
 
 type holdRange struct {
@@ -96,22 +75,6 @@ type refund struct {
 	Sequence uint64
 	Transfer transfer
 	Reason   reason
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
-}
-
-const channelStopped reason = 15
-
-type refund struct {
-	Sequence uint64
-	Transfer transfer
-	Reason   reason
-}
-
-func (value refund) getVersion() byte {
-	if value.Reason == channelStopped {
-		return 3
-	}
-	return formatVersion
 }
 
 type request struct {
@@ -132,8 +95,8 @@ type request struct {
 	Cancel *struct {
 		Sequence uint64
 		Transfer transfer
-	} `version:"2"`
-	Attributed *attributedRequest `version:"2"`
+	} `version:"4"`
+	Attributed *attributedRequest `version:"4"`
 }
 
 type attributedRequest struct {
@@ -210,11 +173,11 @@ type adminAction struct {
 	RecordInitialCredentials *[]initialCredential `version:"2"`
 	SetLimits                *limitChange         `version:"2"`
 	ResumeLocalWrites        *struct{}            `version:"2"`
-	SetDetour                *detourChange        `version:"2"`
-	SetSuspension            *suspensionChange    `version:"2"`
+	SetDetour                *detourChange        `version:"4"`
+	SetSuspension            *suspensionChange    `version:"4"`
 
-	ApproveReadmission *readmissionRequest `version:"2"`
-	ClearShortfalls    *shortfallClearance `version:"2"`
+	ApproveReadmission *readmissionRequest `version:"4"`
+	ClearShortfalls    *shortfallClearance `version:"4"`
 }
 
 type suspensionChange struct {
@@ -293,11 +256,11 @@ type reference struct {
 	enum
 	None    *struct{}
 	Text    *string
-<<<<<<< HEAD
 	Payment *payment `version:"2"`
 	Literal *string  `version:"2"`
 
 	PaymentWithOrigin *paymentWithOrigin `version:"3"`
+	Return            *returnDetails     `version:"4"`
 }
 
 type paymentWithOrigin struct {
@@ -307,14 +270,6 @@ type paymentWithOrigin struct {
 	SettlementDay *uint32
 	IsFlagged     bool
 	SiblingCount  uint16
-||||||| 8c602e51
-	Payment *payment `version:"2"`
-	Literal *string  `version:"2"`
-=======
-	Payment *payment       `version:"2"`
-	Literal *string        `version:"2"`
-	Attempt *attempt       `version:"2"`
-	Return  *returnDetails `version:"2"`
 }
 
 // link names an earlier transfer and its event, and numbers the transfers that name it.
@@ -325,24 +280,19 @@ type link struct {
 	Number uint8
 }
 
-type attempt struct {
-	First   link
-	Payment payment
-}
-
 type returnDetails struct {
 	Original         link
 	ReturnableAmount uint64
 	ReturnID         string
 	ReasonCode, Text *string
 	Payment          *payment
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 type payment struct {
 	Type struct {
 		enum
-		Customer, Institution, Return *struct{}
+		Customer, Institution *struct{}
+		Return                *struct{} `version:"4"`
 	}
 	EndToEndID                   string
 	InstructionID, TransactionID *string
@@ -356,16 +306,10 @@ func (r reference) getText() *string {
 	switch {
 	case r.Payment != nil:
 		return &r.Payment.EndToEndID
-<<<<<<< HEAD
 	case r.PaymentWithOrigin != nil:
 		return &r.PaymentWithOrigin.Payment.EndToEndID
-||||||| 8c602e51
-=======
-	case r.Attempt != nil:
-		return &r.Attempt.Payment.EndToEndID
 	case r.Return != nil:
 		return r.Return.Text
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 	case r.Literal != nil:
 		return r.Literal
 	default:
@@ -407,24 +351,18 @@ type control struct {
 		Reason              string
 		Signature           signature
 	}
-<<<<<<< HEAD
 	SetGlobalBase        *struct{ Number, Term uint64 }
 	RecordMemberSet      *endorsedMemberSet
-	RecordFinalHead      *certifiedHead `version:"3"`
-	CountDownDrainLimits *uint32        `version:"4"`
-||||||| 8c602e51
-	RecordMemberSet *endorsedMemberSet
-=======
-	SetGlobalBase    *struct{ Number, Term uint64 }
-	RecordMemberSet  *endorsedMemberSet
-	CaptureState     *struct{ IsRetained bool } `version:"2"`
-	RecordStateRoot  *certifiedStateRoot        `version:"2"`
-	SetHeadConfirmed *struct {
+	RecordFinalHead      *certifiedHead             `version:"3"`
+	CountDownDrainLimits *uint32                    `version:"4"`
+	CaptureState         *struct{ IsRetained bool } `version:"4"`
+	RecordStateRoot      *certifiedStateRoot        `version:"4"`
+	SetHeadConfirmed     *struct {
 		Peer        region
 		IsConfirmed bool
-	} `version:"2"`
-	Rebuild          *rebuildStep `version:"2"`
-	AdoptReadmission *adoption    `version:"2"`
+	} `version:"4"`
+	Rebuild          *rebuildStep `version:"4"`
+	AdoptReadmission *adoption    `version:"4"`
 }
 
 type certifiedStateRoot struct {
@@ -435,7 +373,6 @@ type certifiedStateRoot struct {
 	IDs               tlog.Hash
 	Summary, Sections treeHead
 	Signatures        []signature
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 type globalEntry struct {
@@ -482,7 +419,7 @@ type channel struct {
 type condition struct {
 	enum
 	Running, Stopped  *struct{}
-	WithCancellations *cancellations `version:"2"`
+	WithCancellations *cancellations `version:"4"`
 }
 
 type cancellations struct {
@@ -696,13 +633,7 @@ func (evidence) getTag() byte      { return 37 }
 func (a account) isInRange() bool   { return a.getBank() < 16384 && a.Number < 1e14 }
 func (a amount) isInRange() bool    { return 1 <= a && a <= 1e18 }
 func (a action) isInRange() bool    { return a <= 2 }
-<<<<<<< HEAD
-func (r reason) isInRange() bool    { return r <= channelStopped }
-||||||| 8c602e51
-func (r reason) isInRange() bool    { return r <= 14 }
-=======
 func (r reason) isInRange() bool    { return r <= reasonExceedsOriginal }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 func (m linkMode) isInRange() bool  { return m <= 2 }
 func (s stream) isInRange() bool    { return s <= 1 }
 func (t auditTree) isInRange() bool { return t <= 1 }
@@ -712,19 +643,23 @@ func (c cancellations) isInRange() bool { return len(c.Cancelled) > 0 }
 
 const (
 	reasonDeadlineExpired reason = 5
-	reasonCancelled       reason = 15
-	reasonExceedsOriginal reason = 18
+	reasonChannelStopped  reason = 15
+	reasonCancelled       reason = 16
+	reasonExceedsOriginal reason = 19
 )
 
 func (r reason) getVersion() byte {
 	if r >= reasonCancelled {
-		return 2
+		return 4
 	}
-	return 1
+	if r == reasonChannelStopped {
+		return 3
+	}
+	return formatVersion
 }
 
 func (cancellationMask) getTag() byte     { return 25 }
-func (cancellationMask) getVersion() byte { return 2 }
+func (cancellationMask) getVersion() byte { return 4 }
 
 func (a account) getRegion() region { return region(a.Prefix % 8) }
 func (a account) getBank() uint32   { return a.Prefix / 8 }

@@ -14,34 +14,7 @@ const vectorDirectory = "../../test-vectors"
 
 // vector has the fields of every file.
 type vector struct {
-<<<<<<< HEAD
-	MayOmitEnding                                 bool `json:"may_omit_ending"`
-	Name, Type, Bytes, Note, Status, Region, Kind string
-	Valid                                         bool
-	Hash, Root                                    hexHash
-	Tree                                          readableTree
-	OldTree                                       readableTree `json:"old_tree"`
-	NewTree                                       readableTree `json:"new_tree"`
-	FirstIndex                                    uint64       `json:"first_index"`
-	Leaves, Proof                                 []hexHash
-	Receipt, Checkpoint, Evidence                 []byte
-	Head                                          []byte
-	Sets                                          [][]byte
-	Document                                      proofDocument
-||||||| 8c602e51
-	Name, Type, Bytes, Note, Status, Region, Kind string
-	Valid                                         bool
-	Hash, Root                                    hexHash
-	Tree                                          readableTree
-	OldTree                                       readableTree `json:"old_tree"`
-	NewTree                                       readableTree `json:"new_tree"`
-	FirstIndex                                    uint64       `json:"first_index"`
-	Leaves, Proof                                 []hexHash
-	Receipt, Checkpoint, Evidence                 []byte
-	Head                                          []byte
-	Sets                                          [][]byte
-	Document                                      proofDocument
-=======
+	MayOmitEnding                                       bool `json:"may_omit_ending"`
 	File, Name, Type, Bytes, Note, Status, Region, Kind string
 	Valid                                               bool
 	Hash, Root                                          hexHash
@@ -54,7 +27,6 @@ type vector struct {
 	Head                                                []byte
 	Sets                                                [][]byte
 	Document                                            proofDocument
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 type readableTree struct {
