@@ -102,8 +102,10 @@ fn deserialize_operation<'de, D: Deserializer<'de>>(deserializer: D) -> Result<R
 
 #[cfg(test)]
 mod tests {
+    use std::borrow::Cow;
+
     use super::*;
-    use crate::{AccountId, Amount, TransferId};
+    use crate::{AccountId, Amount, Event, Outcome, RegionId, TransferId};
 
     const CREDENTIAL: CredentialId = CredentialId([1; 32]);
 
@@ -119,6 +121,13 @@ mod tests {
         assert!(create_issuance().with_credential(CredentialId([2; 32])).is_resend_of(&recorded));
         assert!(recorded.is_resend_of(&create_issuance()));
         assert!(!create_issuance().with_reference(Some("a".into())).is_resend_of(&recorded));
+    }
+
+    #[test]
+    fn attributed_request_is_foreign_to_any_region_but_that_of_its_account() {
+        let request = Cow::Owned(create_issuance().with_credential(CREDENTIAL));
+        let event = Event::Request { request, outcome: Outcome::Settled };
+        assert_eq!([0, 1].map(|index| event.is_foreign_to(RegionId(index))), [false, true]);
     }
 
     #[test]

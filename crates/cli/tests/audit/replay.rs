@@ -837,3 +837,43 @@ fn certified_state_root_that_the_blocks_do_not_produce_is_detected() {
     });
     run.expect_findings(&["fra"], "rule_violation", "the state root of block 1 has");
 }
+
+/// `va` cancels two of its holds for `sg`, and a final head then passes over one and ends the rest.
+#[test]
+fn cancelled_holds_of_a_stopped_channel_end_once() {
+    const FIRST_SEQUENCE: u64 = 624;
+    let mut final_head = execute_rounds(7).remove(0).head.unwrap().head.clone();
+    final_head.channels[SG.index()].is_stopped = true;
+    let final_head = execute_rounds(1)[0].certify_head(final_head);
+    let alarm = create_fork_alarm();
+    let mut chains = execute_edited_rounds(create_genesis(1), 9, |region, round, block| {
+        if region != VA || block.requests.is_empty() {
+            return;
+        }
+        if round == 8 {
+            let cancel = |offset: usize| {
+                let Request::Transfer(transfer) = block.requests[3 + offset].clone() else { panic!() };
+                Request::Cancel(NumberedHold { sequence: FIRST_SEQUENCE + offset as u64, transfer }.into())
+            };
+            block.requests.extend([0, 2].map(cancel));
+            block.commands.push(Command::Control(Control::RaiseAlarm(alarm.clone())));
+        } else if round == 9 {
+            let outcomes = OutcomeBatch::refuse_undecided(FIRST_SEQUENCE + 1, 3);
+            let (decided, cursor) = (FIRST_SEQUENCE - 4, FIRST_SEQUENCE + 1);
+            block.commands.push(Command::DeliverFinalOutcomes(final_head.clone(), outcomes, cursor - decided));
+        }
+    });
+    let events = Vec::from_iter(chains[2].blocks.iter().flat_map(|block| &block.events));
+    let count_matches = |is_match: fn(&Event) -> bool| events.iter().filter(|it| is_match(it)).count();
+    assert_eq!(count_matches(|event| matches!(event, Event::Cancellation { .. })), 2);
+    assert_eq!(count_matches(|event| matches!(event, Event::Skip { .. })), 1);
+    export_and_replay(chains.clone()).expect_mixed_findings(&["sg fork"]);
+
+    let events = &mut chains[2].blocks[4 * 8].events;
+    let index = events.iter().position(|event| matches!(event, Event::Skip { .. })).unwrap();
+    let Event::Refund { transfer, reason, .. } = events[index - 1].clone() else { panic!() };
+    events[index] = Event::Refund { sequence: FIRST_SEQUENCE + 2, transfer, reason };
+    chains[2].rehash_blocks();
+    let run = export_and_replay(chains);
+    assert!(run.stdout.contains("ends again after its cancellation"), "{run:?}");
+}

@@ -12,7 +12,7 @@ use zledger_types::*;
 use self::generator::{Generator, create_genesis};
 use crate::region::{A, TestRegion};
 
-const SEED_COUNT: u64 = 300;
+const SEED_COUNT: u64 = 360;
 const STEP_COUNT: usize = 300;
 const OPERATOR: CredentialId = CredentialId([0; 32]);
 
@@ -46,7 +46,14 @@ impl Comparison {
     /// Returns the rules of the last block.
     fn create_rules<'a>(&self, genesis: &'a Genesis) -> BlockRules<'a> {
         let (height, unix_ms) = (self.region.ledger.height(), self.region.time_ms);
-        BlockRules { genesis, region: A, height, unix_ms, has_global_base: self.has_global_base }
+        BlockRules {
+            genesis,
+            region: A,
+            height,
+            unix_ms,
+            has_global_base: self.has_global_base,
+            has_closure: Default::default(),
+        }
     }
 
     fn compare_command(&mut self, operator: CredentialId, action: AdminAction) -> Outcome {
@@ -83,6 +90,10 @@ impl Comparison {
             Control::AdoptReadmission(adoption) => {
                 let rules = self.create_rules(&self.genesis);
                 (get_variant_name(&control), rules.accept_adoption(&mut self.settings, adoption))
+            }
+            &Control::CountDownDrainLimits(elapsed_ms) => {
+                rules::count_down_drain_limits(&mut self.settings, elapsed_ms, |_| 0);
+                (get_variant_name(&control), true)
             }
             _ => unreachable!("{control:?} has no rule in the auditor's `rules`"),
         };
@@ -164,6 +175,10 @@ impl Comparison {
                 let adoption = generator.create_adoption(self.region.add_signing_point());
                 self.compare_control(Control::AdoptReadmission(adoption.into()));
             }
+            320..350 => {
+                let elapsed_ms = 100 * generator.draw_below(6) as u32;
+                self.compare_control(Control::CountDownDrainLimits(elapsed_ms));
+            }
             _ => {
                 _ = self.compare_command(
                     generator.draw_sender(),
@@ -183,7 +198,8 @@ fn random_commands_have_the_same_results_and_effects() {
     let mut coverage = BTreeSet::new();
     for seed in 0..SEED_COUNT {
         println!("seed {seed}");
-        let mut comparison = Comparison::new(ProtocolVersion(1 + (seed % 2) as u8));
+        let mut comparison =
+            Comparison::new(ProtocolVersion([1, 2, 3, 4, 4, 4][seed as usize % 6]));
         let mut generator = Generator::new(seed);
         (0..STEP_COUNT).for_each(|_| comparison.compare_random_step(&mut generator));
         comparison.compare_derived_values();

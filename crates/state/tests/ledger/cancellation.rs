@@ -31,6 +31,23 @@ fn cancel(region: &mut TestRegion, hold: &NumberedHold) -> Outcome {
     region.submit(Request::Cancel(Box::new(hold.clone())))
 }
 
+fn stop_channel(regions: [&mut TestRegion; 2]) {
+    for region in regions {
+        let alarm =
+            Alarm { region: B, kind: AlarmKind::Rollback, evidence: Vec::new(), proof: None };
+        region.apply(Command::Control(Control::RaiseAlarm(Arc::new(alarm))));
+    }
+}
+
+fn create_region(version: ProtocolVersion) -> TestRegion {
+    let genesis = Genesis::with_protocol_version(create_genesis().regions().to_vec(), version);
+    let ledger = Ledger::new(genesis.unwrap().into(), A);
+    let mut region = TestRegion { ledger, ..TestRegion::new(A, &[]) };
+    region.submit(Request::OpenAccount(create_id(A, 0), get_euro()));
+    region.submit(Request::Issue(create_supply_change(create_id(A, 0), 1000)));
+    region
+}
+
 /// Delivers the holds of `source` with their masks, as its gateway would.
 fn receive_holds(destination: &mut TestRegion, source: &mut TestRegion) {
     destination.record_head(source);
@@ -125,13 +142,16 @@ fn outcome_that_credits_a_cancelled_hold_is_ignored() {
 
 #[test]
 fn heal_adds_a_long_backlog_to_the_tree_over_several_signing_points_and_a_restart() {
-    let mut a = start_outage(5000);
+    let mut a = start_outage(5000 * 256);
+    // The last hold of each of 5000 channel batches.
     let holds = Vec::from_iter((0..5000).map(|_| {
-        a.time_ms += 1000;
+        let transfer = create_transfer(create_id(A, 0), create_id(B, 0), 1);
+        let block = Block { requests: vec![Request::Transfer(transfer); 255], ..Block::default() };
+        a.ledger.execute(&block, &mut a.outbox).unwrap();
         hold(&mut a, None)
     }));
     cancel(&mut a, &holds[4998]);
-    set_link(&mut a, LinkMode::Reconciling, 5000);
+    set_link(&mut a, LinkMode::Reconciling, 5000 * 256);
     assert_eq!(a.add_signing_point().head.channels[B.index()].holds.size, 4096);
 
     let chunks = a.ledger.create_snapshot().encode_chunks(0).into_iter().map(Ok);
@@ -166,11 +186,7 @@ fn final_outcomes_do_not_refund_a_cancelled_hold_again() {
     let (mut a, mut b) = (start_outage(10), TestRegion::new(B, &[0]));
     let holds = [(); 3].map(|()| hold(&mut a, None));
     assert_eq!(cancel(&mut a, &holds[0]), Outcome::Settled);
-    for region in [&mut a, &mut b] {
-        let alarm =
-            Alarm { region: B, kind: AlarmKind::Rollback, evidence: Vec::new(), proof: None };
-        region.apply(Command::Control(Control::RaiseAlarm(Arc::new(alarm))));
-    }
+    stop_channel([&mut a, &mut b]);
     a.add_signing_point();
     a.apply(Command::DeliverFinalOutcomes(
         b.add_signing_point(),
@@ -178,4 +194,107 @@ fn final_outcomes_do_not_refund_a_cancelled_hold_again() {
         0,
     ));
     assert_eq!(a.get_balance(0), (9, 1), "hold 2 is still open");
+}
+
+#[test]
+fn final_outcomes_behind_a_skipped_hold_do_not_refund_a_cancelled_hold_again() {
+    let (mut a, mut b) = (start_outage(10), TestRegion::new(B, &[0]));
+    let holds = [(); 5].map(|()| hold(&mut a, None));
+    for index in [0, 2, 4] {
+        assert_eq!(cancel(&mut a, &holds[index]), Outcome::Settled);
+    }
+    stop_channel([&mut a, &mut b]);
+    a.add_signing_point();
+    let final_head = b.add_signing_point();
+    for (first_sequence, count, skipped_count) in [(2, 2, 2), (4, 1, 0)] {
+        let outcomes = OutcomeBatch::refuse_undecided(first_sequence, count);
+        let command = Command::DeliverFinalOutcomes(final_head.clone(), outcomes, skipped_count);
+        let result = a.apply(command).results.commands.remove(0);
+        assert_eq!(result.get_resolution().unwrap().1, [0]);
+        a.add_signing_point();
+        let chunks = a.ledger.create_snapshot().encode_chunks(0).into_iter().map(Ok);
+        a.ledger = Ledger::load_snapshot(create_genesis(), chunks, None).unwrap();
+    }
+    assert_eq!(a.get_balance(0), (9, 1), "only hold 1 is open");
+    let head = &a.add_signing_point().head;
+    let channel = &head.channels[B.index()];
+    assert_eq!((channel.resolved_count, channel.count_endings()), (0, 3));
+    assert_eq!(channel.cancelled[&get_euro()].count, 1);
+    let report = a.ledger.draft_bank_report(None).complete(&a.outbox).unwrap();
+    assert!(report.is_covered_by(Some(head)) && report.rows[0].oldest_hold.is_some());
+}
+
+#[test]
+fn final_outcomes_neither_release_a_cancelled_hold_nor_end_a_cancellable_one() {
+    let (mut a, mut b) = (start_outage(1000), TestRegion::new(B, &[0]));
+    let holds = Vec::from_iter((0..256).map(|_| hold(&mut a, None)));
+    stop_channel([&mut a, &mut b]);
+    let mut final_head = b.add_signing_point();
+    let refund = OutcomeBatch::refuse_undecided(0, 1);
+    let execution = a.apply(Command::DeliverFinalOutcomes(final_head.clone(), refund, 0));
+    assert_eq!(execution.results.commands, [CommandResult::Ignored]);
+    assert_eq!(cancel(&mut a, &holds[0]), Outcome::Settled);
+
+    a.add_signing_point();
+    assert_eq!(cancel(&mut a, &holds[1]), TOO_LATE);
+    Arc::make_mut(&mut final_head).head.channels[A.index()].decided_count = 1;
+    let release = OutcomeBatch { first_sequence: 0, count: 1, refusals: Vec::new() };
+    let execution = a.apply(Command::DeliverFinalOutcomes(final_head, release, 0));
+    assert_eq!(execution.results.commands, [CommandResult::Ignored]);
+    assert_eq!(a.get_balance(0), (745, 255));
+}
+
+#[test]
+fn released_versions_add_a_full_channel_batch_to_the_tree_and_cancel_nothing() {
+    for (version, expected) in
+        [(1, (2, TOO_LATE)), (2, (1, TOO_LATE)), (3, (1, TOO_LATE)), (4, (0, Outcome::Settled))]
+    {
+        let mut a = create_region(ProtocolVersion(version));
+        set_link(&mut a, LinkMode::Autonomous, 0);
+        let holds = Vec::from_iter((0..257).map(|_| {
+            a.time_ms += 1000;
+            hold(&mut a, Some(u64::MAX))
+        }));
+        let tree_size = a.add_signing_point().head.channels[B.index()].holds.size;
+        assert_eq!((tree_size, cancel(&mut a, &holds[256])), expected, "version {version}");
+    }
+}
+
+#[test]
+fn state_digest_covers_the_unsent_holds_only_from_version_4() {
+    for (version, is_covered) in [(ProtocolVersion::V3, false), (ProtocolVersion::V4, true)] {
+        let [first, second] = [false, true].map(|is_confirmed| {
+            let mut a = create_region(version);
+            a.apply(Command::Control(Control::SetHeadConfirmed(B, is_confirmed)));
+            a.add_signing_point();
+            a.ledger.compute_state_digest()
+        });
+        assert_eq!(first != second, is_covered, "version {version}");
+    }
+}
+
+#[test]
+fn readmission_is_refused_once_a_final_head_has_ended_a_hold() {
+    for (has_ending, expected) in
+        [(false, Outcome::Settled), (true, Outcome::Rejected(Reason::InvalidCommand))]
+    {
+        let (mut a, mut b) = (TestRegion::new(A, &[10]), TestRegion::new(B, &[0]));
+        hold(&mut a, None);
+        stop_channel([&mut a, &mut b]);
+        a.add_signing_point();
+        if has_ending {
+            let outcomes = OutcomeBatch::refuse_undecided(0, 1);
+            a.apply(Command::DeliverFinalOutcomes(b.add_signing_point(), outcomes, 0));
+        }
+        let (base, attestation) = (b.ledger.get_block_tree(), "stopped".to_owned());
+        let action = AdminAction::ApproveReadmission(ReadmissionRequest {
+            region: B,
+            epoch: 1,
+            base,
+            attestation,
+        });
+        let request =
+            AdminRequest { id: TransferId([0; 16]), operator: CredentialId([0; 32]), action };
+        assert_eq!(a.submit(Request::Administer(request.into())), expected);
+    }
 }

@@ -79,12 +79,6 @@ fn outage_stores_full_channel_batches_at_any_rate_of_signing_points() {
     send(&mut a, 0, 1);
     set_link(&mut a, LinkMode::Reconciling, 601);
     assert_eq!(list_sizes(&a), [256, 256, 88, 1]);
-    set_link(&mut a, LinkMode::Autonomous, 601);
-    for time_ms in [5000, 5999, 6000, 8500] {
-        a.time_ms = time_ms;
-        send(&mut a, 0, 1);
-    }
-    assert_eq!(list_sizes(&a)[4..], [2, 1], "no channel batch spans two seconds");
 }
 
 #[test]
@@ -146,12 +140,12 @@ fn hold_during_outage(source: &mut TestRegion, times_ms: &[u64]) -> Vec<u8> {
     for &time_ms in times_ms {
         source.time_ms = time_ms;
         send(source, 0, 1);
-        source.signing_point();
+        source.add_signing_point();
         let chunks = source.ledger.create_snapshot().encode_chunks(0).into_iter().map(Ok);
         source.ledger = Ledger::load_snapshot(create_genesis(), chunks, None).unwrap();
     }
     source.apply(Command::Control(Control::SetLinkState(B, LinkState::default())));
-    source.signing_point();
+    source.add_signing_point();
     source.outbox.get_channel_batches(B, Stream::Holds)[0].to_vec()
 }
 
@@ -190,12 +184,12 @@ fn stopped_channel_ends_holds_only_as_a_final_head_allows() {
     send(&mut a, 0, 1);
     b.receive(&mut a, Stream::Holds);
     send(&mut a, 0, 10);
-    let open_head = b.signing_point();
+    let open_head = b.add_signing_point();
     raise_alarm(&mut b, B);
     b.receive(&mut a, Stream::Holds);
     assert_eq!(b.get_balance(0), (1, 0), "a delivery followed the region's own alarm");
 
-    let final_head = b.signing_point();
+    let final_head = b.add_signing_point();
     let release = |first_sequence, count| OutcomeBatch { first_sequence, count, refusals: vec![] };
     let deliver =
         |channel_batch| Command::DeliverFinalOutcomes(final_head.clone(), channel_batch, 0);
@@ -217,10 +211,10 @@ fn skipped_holds_stay_open_in_heads_reports_and_snapshots() {
     let (mut a, mut b) = (TestRegion::new(A, &[500]), TestRegion::new(B, &[0]));
     for amount in [1, 2, 4, 8, 16, 32] {
         send(&mut a, 0, amount);
-        a.signing_point();
+        a.add_signing_point();
     }
     [&mut a, &mut b].into_iter().for_each(|region| raise_alarm(region, B));
-    let final_head = b.signing_point();
+    let final_head = b.add_signing_point();
     let refund = |first_sequence, count, skipped_count| {
         let channel_batch = OutcomeBatch::refuse_undecided(first_sequence, count);
         Command::DeliverFinalOutcomes(final_head.clone(), channel_batch, skipped_count)
@@ -228,7 +222,7 @@ fn skipped_holds_stay_open_in_heads_reports_and_snapshots() {
     assert!(is_ignored(&mut a, &refund(2, 1, 1)), "the refund of hold 0 is missing");
     for command in [refund(0, 1, 0), refund(2, 2, 1), refund(5, 1, 1)] {
         assert!(!is_ignored(&mut a, &command));
-        a.signing_point();
+        a.add_signing_point();
         let chunks = a.ledger.create_snapshot().encode_chunks(0).into_iter().map(Ok);
         a.ledger = zledger_state::Ledger::load_snapshot(create_genesis(), chunks, None).unwrap();
         assert!(is_ignored(&mut a, &command));
@@ -237,7 +231,7 @@ fn skipped_holds_stay_open_in_heads_reports_and_snapshots() {
     assert_eq!(a.get_balance(0), (482, 18));
     let view = a.ledger.get_view();
     assert_eq!(Vec::from_iter((0..6).filter(|&it| !view.is_resolved(B, it))), [1, 4]);
-    let head = &a.signing_point().head;
+    let head = &a.add_signing_point().head;
     assert_eq!((head.channels[1].resolved_count, head.channels[1].count_endings()), (1, 4));
     let report = a.ledger.draft_bank_report(None).complete(&a.outbox).unwrap();
     assert!(head.is_valid(2) && report.is_covered_by(Some(head)));
@@ -255,10 +249,10 @@ fn bank_report_omits_the_holds_that_ended_behind_a_skipped_one() {
     for (payer, amount) in [(create_id(A, 0), 1), (second, 2), (third, 4), (third, 8)] {
         a.submit(Request::Transfer(create_transfer(payer, create_id(B, 0), amount)));
     }
-    a.signing_point();
+    a.add_signing_point();
     [&mut a, &mut b].into_iter().for_each(|region| raise_alarm(region, B));
     a.apply(Command::DeliverFinalOutcomes(
-        b.signing_point(),
+        b.add_signing_point(),
         OutcomeBatch::refuse_undecided(1, 2),
         1,
     ));

@@ -17,7 +17,7 @@ static KEYS: std::sync::LazyLock<Vec<SigningKey>> = std::sync::LazyLock::new(|| 
     (0..KEY_COUNT).map(|byte| SigningKey::from_bytes(&[byte; 32])).collect()
 });
 
-/// Region `a` has 1 replica at version 1, and 8 at version 2, so that both limits of voters are near.
+/// Region `a` has 1 replica at version 1, and 8 at later ones, so that both limits of voters are near.
 pub fn create_genesis(version: ProtocolVersion) -> Genesis {
     let replica_count = if version == ProtocolVersion::V1 { 1 } else { 8 };
     let regions = [("a", 1, replica_count), ("b", 2, 1), ("c", 3, 1), ("d", 9, 1)].map(
@@ -31,7 +31,10 @@ pub fn create_genesis(version: ProtocolVersion) -> Genesis {
         InitialCredential { id: Hash([0; 32]), principal: Principal::Operator, expires_at_ms: 5 };
     match version {
         ProtocolVersion::V1 => Genesis::with_protocol_version(regions.into(), version).unwrap(),
-        _ => Genesis::new(regions.into()).unwrap().with_credentials(vec![initial]).unwrap(),
+        _ => Genesis::with_protocol_version(regions.into(), version)
+            .unwrap()
+            .with_credentials(vec![initial])
+            .unwrap(),
     }
 }
 
@@ -110,7 +113,7 @@ impl Generator {
             5 => AdminAction::RevokeCredential(self.draw_credential()),
             6 | 7 => AdminAction::ChangeDirectory(self.draw_list(Self::create_directory_change)),
             8 => AdminAction::TransferLeadership(self.draw_option(Self::draw_replica)),
-            9 => AdminAction::ActivateProtocolVersion(ProtocolVersion(self.draw_below(3) as u8)),
+            9 => AdminAction::ActivateProtocolVersion(ProtocolVersion(self.draw_below(5) as u8)),
             10 => self.draw_from(&[AdminAction::ResetTime, AdminAction::ResumeLocalWrites]),
             11 => AdminAction::RecordInitialCredentials(self.draw_list(|this| InitialCredential {
                 id: Hash(this.draw_credential().0),
@@ -174,6 +177,8 @@ impl Generator {
             DirectoryChange::RemoveIdentifier(bank, identifier),
             DirectoryChange::SetSettlementAccount(account, get_euro()),
             DirectoryChange::RemoveSettlementAccount(bank, get_euro()),
+            DirectoryChange::SetDebitScope(bank, DebitScope::Home),
+            DirectoryChange::SetDebitScope(bank, DebitScope::Any),
         ])
     }
 
