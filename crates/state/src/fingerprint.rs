@@ -12,7 +12,7 @@ use zledger_types::{
 
 use crate::Ledger;
 use crate::channel::Channel;
-use crate::unsent::UnsentHolds;
+use crate::unsent::UnsentSummary;
 
 /// The heads of the trees whose leaves execution has appended to files.
 pub struct TreeHeads {
@@ -44,7 +44,7 @@ impl Format for UncertifiedState<'_> {
 
 /// What the digest also covers from protocol version 4 on, for each channel.
 #[derive(Serialize)]
-struct ChannelExtensions<'a>(Vec<(&'a UnsentHolds, &'a ClosureState)>);
+struct ChannelExtensions<'a>(Vec<(UnsentSummary<'a>, &'a ClosureState)>);
 
 impl Format for ChannelExtensions<'_> {
     const TAG: Tag = Tag::Snapshot;
@@ -80,7 +80,7 @@ impl Ledger {
         let mut bytes = state.encode();
         if cross_region.administration.protocol_version >= ProtocolVersion::V4 {
             let channels = cross_region.channels.iter();
-            let extensions = channels.map(|channel| (&channel.unsent, &channel.closure));
+            let extensions = channels.map(|channel| (channel.unsent.summarize(), &channel.closure));
             bytes.extend(ChannelExtensions(extensions.collect()).encode());
         }
         self.get_accounts_digest().wrapping_add(SipHasher13::new().hash(&bytes).as_u128())

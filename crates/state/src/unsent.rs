@@ -22,7 +22,28 @@ pub(crate) struct UnsentHolds {
     pub bank_counts: BTreeMap<BankId, u64>,
 }
 
+/// The part of [`UnsentHolds`] in the state digest, which every signing point computes. Its size
+/// does not grow with the backlog. A head covers each hash and mask once its leaf is in the tree.
+#[derive(Serialize)]
+pub(crate) struct UnsentSummary<'a> {
+    channel_batch_count: usize,
+    first_and_last: [Option<&'a (u64, Hash)>; 2],
+    last_deadline_sequence: Option<u64>,
+    needs_confirmation: bool,
+    bank_counts: &'a BTreeMap<BankId, u64>,
+}
+
 impl UnsentHolds {
+    pub fn summarize(&self) -> UnsentSummary<'_> {
+        UnsentSummary {
+            channel_batch_count: self.channel_batches.len(),
+            first_and_last: [self.channel_batches.front(), self.channel_batches.back()],
+            last_deadline_sequence: self.last_deadline_sequence,
+            needs_confirmation: self.needs_confirmation,
+            bank_counts: &self.bank_counts,
+        }
+    }
+
     /// Returns the first sequence number of the last channel batch that starts at or below
     /// `sequence`.
     pub fn find_channel_batch(&self, sequence: u64) -> Option<u64> {

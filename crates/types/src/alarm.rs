@@ -64,6 +64,7 @@ pub enum AlarmProof {
     /// At the size of the first head's tree, the second head's tree has another root.
     Prefix(Tree, PrefixProof),
     /// The head commits to a channel batch that no honest region creates.
+    #[serde(rename = "Parcels")]
     ChannelBatches(ChannelBatchProof),
     /// The region endorsed two successors of one member set. The alarm has no head.
     MemberSets([Arc<EndorsedMemberSet>; 2]),

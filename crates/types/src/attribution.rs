@@ -83,8 +83,8 @@ enum Excluded {}
 /// The first variants of [`Request`]. Decoding a `Request` instead would allow unbounded recursion.
 #[derive(Deserialize)]
 enum Operation {
-    Transfer(Excluded),
-    OpenAccount(Excluded),
+    ExcludedTransfer(Excluded),
+    ExcludedOpenAccount(Excluded),
     ChangeAccount(StatusChange),
     Issue(SupplyChange),
     Redeem(SupplyChange),

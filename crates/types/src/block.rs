@@ -85,7 +85,9 @@ impl Command {
             Self::DeliverHolds(_, channel_batch) => channel_batch.get_version(),
             Self::DeliverOutcomes(_, channel_batch) => channel_batch.get_version(),
             Self::Control(control) => control.get_version(),
-            Self::DeliverFinalOutcomes(..) => ProtocolVersion::V3,
+            Self::DeliverFinalOutcomes(certified, channel_batch, _) => {
+                ProtocolVersion::V3.max(certified.get_version()).max(channel_batch.get_version())
+            }
             Self::ExpireHolds(_) => ProtocolVersion::V4,
         }
     }
@@ -184,7 +186,7 @@ impl Control {
             | Self::RecordAttestation(_)
             | Self::SetGlobalBase(_)
             | Self::RecordMemberSet(_) => ProtocolVersion::V1,
-            Self::RecordFinalHead(_) => ProtocolVersion::V3,
+            Self::RecordFinalHead(certified) => ProtocolVersion::V3.max(certified.get_version()),
             Self::CountDownDrainLimits(_) => ProtocolVersion::V4,
             Self::CaptureState { .. } | Self::RecordStateRoot(_) => ProtocolVersion::V4,
         }

@@ -350,7 +350,7 @@ mod tests {
             return_id: "R".repeat(MAX_RETURN_ID_BYTES),
             reason_code: Some("AC04".to_owned()),
             text: None,
-            payment: Some(PaymentDetails { instruction_id: None, ..payment.clone() }),
+            payment: Some(PaymentDetails { instruction_id: None, origin: None, ..payment.clone() }),
         };
         let details = ReturnDetails {
             original_id: id,
