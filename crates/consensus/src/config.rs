@@ -40,21 +40,12 @@ pub struct RejoinConfig {
     pub watermark: Option<Watermark>,
     /// Number of simultaneous undetected rollbacks to survive. All members must use one value.
     pub tolerated_rollbacks: u8,
-<<<<<<< HEAD
     /// The last voters that the caller recorded outside the data directory.
     pub recorded_voters: Option<RecordedVoters>,
-||||||| 8c602e51
-    /// How long an election without a proven quorum waits for the voters outside its quorum.
-    pub voter_wait_ticks: u32,
-=======
-    /// How long an election without a recovered quorum waits for the voters outside its quorum.
-    pub voter_wait_ticks: u32,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     /// Why the data directory was formatted.
     pub disk: DiskOrigin,
 }
 
-<<<<<<< HEAD
 /// The voters of a committed configuration.
 #[derive(Clone, Copy, Debug)]
 pub struct RecordedVoters {
@@ -64,12 +55,7 @@ pub struct RecordedVoters {
     pub voters: MemberMask,
 }
 
-/// What is known about a data directory, apart from the marker.
-||||||| 8c602e51
-/// What is known about a data directory, apart from the marker.
-=======
 /// What is known about a data directory, apart from the watermark.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum DiskOrigin {
     /// It was formatted when the group was created.

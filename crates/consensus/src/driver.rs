@@ -11,12 +11,8 @@ mod membership;
 mod peer_liveness;
 mod persistence;
 mod read;
-<<<<<<< HEAD
 mod restore_conflict;
-||||||| 8c602e51
-=======
 mod silence;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 mod translation;
 mod voter_wait;
 
@@ -28,7 +24,7 @@ use raft::{Raft, RaftState, StateRole, eraftpb};
 use self::election::{Election, FailoverCause};
 use self::follower::FollowerState;
 use self::fork::ReportedCommits;
-use self::leader::Leadership;
+use self::leader::{CatchUpLimit, Leadership};
 use self::peer_liveness::PeerLiveness;
 use self::read::Reader;
 use self::silence::SilenceDetector;
@@ -66,23 +62,17 @@ pub struct Consensus<L: LogSource> {
     leadership: Option<Leadership>,
     reader: Reader,
     peer_liveness: PeerLiveness,
-<<<<<<< HEAD
+    silence_detector: Option<SilenceDetector>,
     /// The members to which the transport has a connection.
     connected_members: MemberMask,
     /// The initial and recorded voters that have not announced term 0 to this incarnation.
-||||||| 8c602e51
-    /// The initial members that have not announced term 0 to this incarnation.
-=======
-    silence_detector: Option<SilenceDetector>,
-    /// The initial members that have not announced term 0 to this incarnation.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     unannounced_members: MemberMask,
     /// The durable index as of the last output, which the stored watermark covers.
     marked_index: u64,
     /// Index of the last entry that `take_committed` returned.
     delivered_index: u64,
     tick_count: u64,
-    catch_up_bytes_per_tick: u64,
+    catch_up_limit: CatchUpLimit,
 }
 
 /// The identity that a message's sender claims.
@@ -117,19 +107,13 @@ impl<L: LogSource> Consensus<L> {
             leadership: None,
             reader: Reader::default(),
             peer_liveness: PeerLiveness::default(),
-<<<<<<< HEAD
+            silence_detector: None,
             connected_members: MemberMask::default(),
             unannounced_members: (0..config.member_count).chain(recorded_voters.iter()).collect(),
-||||||| 8c602e51
-            unannounced_members: (0..config.member_count).collect(),
-=======
-            silence_detector: None,
-            unannounced_members: (0..config.member_count).collect(),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             marked_index: 0,
             delivered_index: recovered.applied_index,
             tick_count: 0,
-            catch_up_bytes_per_tick: MAX_CATCH_UP_BYTES_PER_TICK,
+            catch_up_limit: CatchUpLimit::ReadBytes(MAX_CATCH_UP_BYTES_PER_TICK),
             config,
         };
         consensus.apply_active_configuration();
@@ -143,31 +127,19 @@ impl<L: LogSource> Consensus<L> {
     /// Advances logical time by one tick.
     pub fn tick(&mut self) {
         self.tick_count += 1;
-<<<<<<< HEAD
-        self.raft.mut_store().set_catch_up_budget(self.catch_up_bytes_per_tick);
+        self.refill_catch_up_budget();
         // A leader may replace the end of a backup, which its member has reported as committed.
         if self.get_leader().is_some() {
             self.election.reported_commits = ReportedCommits::default();
         }
-||||||| 8c602e51
-        self.raft.mut_store().set_catch_up_budget(self.catch_up_bytes_per_tick);
-=======
-        self.refill_catch_up_budget();
         self.detect_silent_leader();
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         if self.leadership.is_some() {
             self.tick_leader();
         } else {
             self.tick_election();
         }
-<<<<<<< HEAD
         self.expire_attestation();
-        self.announce_presence();
-||||||| 8c602e51
-        self.announce_presence();
-=======
         self.tick_peer_liveness();
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     /// Processes a message from member `from`. A malformed message is ignored.
@@ -262,46 +234,33 @@ impl<L: LogSource> Consensus<L> {
     }
 
     /// Records an operator's statement that this member's disk holds all that it ever acknowledged.
-<<<<<<< HEAD
-    /// The member is proven at once, but a restart undoes that until it has seen a leader commit. A
+    /// The member is recovered at once, but a restart undoes that until it has seen a leader commit. A
     /// leader that it has not voted for since then counts it only after its rejoin, and steps down if
     /// that cannot commit. A false statement can lose committed entries.
-||||||| 8c602e51
-    /// The member is proven at once. A false statement can lose committed entries.
-=======
-    /// The member is recovered at once. A false statement can lose committed entries.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub fn attest_disk(&mut self) {
         self.rejoin.mark_attested();
         self.handle_attestation_notice(self.raft.term);
     }
 
-<<<<<<< HEAD
     /// Limits the bytes read from the [`LogSource`] per tick, for all lagging followers together.
     /// The last read of a tick may exceed the limit by one message. The default is 1 MiB, and 0
     /// pauses these reads.
-||||||| 8c602e51
-    /// Limits the bytes read from the [`LogSource`] per tick, for all lagging followers together.
-    /// The last read of a tick may exceed the limit by one message. The default is 1 MiB.
-=======
-    /// Limits the bytes per tick by which all lagging followers together gain on the log.
-    /// A tick may exceed the limit by one entry. The default is the maximum, 1 MiB, which also applies
-    /// while a quorum needs a lagging follower.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub fn set_catch_up_bytes_per_tick(&mut self, byte_count: u64) {
-<<<<<<< HEAD
-        self.catch_up_bytes_per_tick = byte_count;
-||||||| 8c602e51
-        self.catch_up_bytes_per_tick = byte_count.max(1);
-=======
-        self.catch_up_bytes_per_tick = byte_count.clamp(1, MAX_CATCH_UP_BYTES_PER_TICK);
+        self.catch_up_limit = CatchUpLimit::ReadBytes(byte_count);
     }
 
-    /// Returns whether a higher limit would have let lagging followers gain more in this tick.
+    /// Replaces that limit with one on the bytes per tick by which all lagging followers together
+    /// gain on the log, cached entries included. A tick may exceed it by one entry. Its maximum is
+    /// 1 MiB, which also applies while a quorum needs a lagging follower.
+    pub fn set_catch_up_gain_per_tick(&mut self, byte_count: u64) {
+        self.catch_up_limit =
+            CatchUpLimit::GainedBytes(byte_count.clamp(1, MAX_CATCH_UP_BYTES_PER_TICK));
+    }
+
+    /// Returns whether a higher gain would have let lagging followers receive more in this tick.
     pub fn is_catch_up_limited(&self) -> bool {
-        self.catch_up_bytes_per_tick < MAX_CATCH_UP_BYTES_PER_TICK
+        matches!(self.catch_up_limit, CatchUpLimit::GainedBytes(..MAX_CATCH_UP_BYTES_PER_TICK))
             && self.raft.store().is_catch_up_budget_spent()
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     /// Returns the effects of all inputs so far. An error from the [`LogSource`] is permanent.
@@ -415,11 +374,10 @@ impl<L: LogSource> Consensus<L> {
             writes.get_issued_number(),
             writes.get_durable_number(),
         );
-<<<<<<< HEAD
         let incarnation = self.rejoin.get_incarnation();
         let mut messages = Vec::new();
         for Outgoing { recipient, term, body } in self.send_queue.take_ready() {
-            // A message of an earlier term must not carry the trust gained in a later one.
+            // A message of an earlier term must not carry the recovery state gained in a later one.
             if term < self.raft.term {
                 continue;
             }
@@ -430,7 +388,7 @@ impl<L: LogSource> Consensus<L> {
                 | Body::UncountedAttestation => self.rejoin.get_trust_for_leader(term, recipient),
                 _ => self.rejoin.get_recovery_state(),
             };
-            // The notice is added with the trust, because an attestation can follow the request.
+            // The notice is added with the recovery state, because an attestation can follow the request.
             if let Body::VoteReply { is_pre_vote, is_granted: true, .. } = body
                 && self.election.is_attested
             {
@@ -442,19 +400,6 @@ impl<L: LogSource> Consensus<L> {
             }
             messages.push((recipient, Message { term, incarnation, recovery_state, body }));
         }
-||||||| 8c602e51
-        let (incarnation, recovery_state) =
-            (self.rejoin.get_incarnation(), self.rejoin.get_recovery_state());
-        let current_term = self.raft.term;
-        // A message of an earlier term must not carry the trust gained in a later one.
-        let messages = self.send_queue.take_ready().into_iter();
-=======
-        let (incarnation, recovery_state) =
-            (self.rejoin.get_incarnation(), self.rejoin.get_recovery_state());
-        let current_term = self.raft.term;
-        // A message of an earlier term must not carry the recovery state gained in a later one.
-        let messages = self.send_queue.take_ready().into_iter();
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         messages
     }
 }

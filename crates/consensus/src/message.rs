@@ -133,7 +133,6 @@ impl Promise {
 }
 
 impl Message {
-<<<<<<< HEAD
     /// Returns the reply of a member that cannot vote, because its log is under repair. It tells a
     /// candidate not to wait, unless that one lacks entries up to the member's `commit_index`.
     pub fn create_abstention(&self, incarnation: u64, commit_index: u64) -> Option<Self> {
@@ -141,14 +140,13 @@ impl Message {
         let (term, recovery_state, body) =
             (self.term.max(1), RecoveryState::DataLost, Body::Announcement);
         (last.index >= commit_index).then_some(Self { term, incarnation, recovery_state, body })
-||||||| 8c602e51
-=======
+    }
+
     /// Returns an append of `entries`, for the tests of a caller's transport.
     #[doc(hidden)]
     pub fn create_append(entries: Vec<Entry>) -> Self {
         let body = Body::Append { previous: Position::default(), entries, commit_index: 0 };
         Self { term: 1, incarnation: 0, recovery_state: RecoveryState::Recovered, body }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     /// Tells a caller that batches messages which ones it can delay.

@@ -35,7 +35,7 @@ impl std::fmt::Display for Tally {
         let Self { recovered_count, unverified_count, data_lost_count } = self;
         write!(
             formatter,
-            "{proven_count} proven, {unverified_count} unverified, {behind_count} behind"
+            "{recovered_count} proven, {unverified_count} unverified, {data_lost_count} behind"
         )
     }
 }

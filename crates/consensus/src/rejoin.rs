@@ -42,8 +42,7 @@ pub struct Watermark {
 }
 
 impl Watermark {
-<<<<<<< HEAD
-    /// Returns whether a disk holds the vote and the entries that the marker records. `find_term`
+    /// Returns whether a disk holds the vote and the entries that the watermark records. `find_term`
     /// returns the term of its entry at an index above 0, if it has one.
     pub fn is_covered_by(
         &self,
@@ -51,15 +50,6 @@ impl Watermark {
         find_term: impl FnOnce(u64) -> io::Result<Option<u64>>,
     ) -> io::Result<bool> {
         let HardState { term, vote, .. } = hard_state;
-||||||| 8c602e51
-    /// Returns whether the disk holds the vote and the entries that the marker records.
-    fn is_covered(&self, recovered: &Recovered, log: &impl LogSource) -> io::Result<bool> {
-        let HardState { term, vote, .. } = recovered.hard_state;
-=======
-    /// Returns whether the disk holds the vote and the entries that the watermark records.
-    fn is_covered(&self, recovered: &Recovered, log: &impl LogSource) -> io::Result<bool> {
-        let HardState { term, vote, .. } = recovered.hard_state;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let has_vote =
             term > self.term || (term == self.term && (self.vote.is_none() || vote == self.vote));
         let Position { index, term } = self.last;
@@ -77,34 +67,24 @@ pub enum RejoinWait {
         /// How many more members must be attested.
         missing_count: u8,
     },
-<<<<<<< HEAD
-    /// There is no proven quorum, so an election needs every voter.
+    /// There is no recovered quorum, so an election needs every voter.
     Voters {
         /// This member and those that it heard from recently.
         reachable: Tally,
         /// The voters that this member has not heard from recently.
         unreachable: MemberMask,
-        /// How many more proven members would make them unnecessary.
+        /// How many more recovered members would make them unnecessary.
         attestation_count: u8,
     },
-    /// This member's log is restored, so an election without a proven quorum needs every learner too.
+    /// This member's log is restored, so an election without a recovered quorum needs every learner too.
     Learners {
         /// The learners that have not reported the end of their logs.
         learners: MemberMask,
         /// The voters that this member has not heard from recently.
         voters: MemberMask,
-        /// How many more proven members would make them all unnecessary.
+        /// How many more recovered members would make them all unnecessary.
         attestation_count: u8,
     },
-||||||| 8c602e51
-    /// The reachable members are a quorum but not a proven one, and wait a limited time for these
-    /// voters.
-    Voters(MemberMask),
-=======
-    /// The reachable members are a quorum but not a recovered one, and wait a limited time for
-    /// these voters.
-    Voters(MemberMask),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     /// The reachable members are a quorum, and have yet to elect a leader.
     Election,
     /// The member's log ends before the recorded member set at this index, which a leader must have.
@@ -135,17 +115,7 @@ impl fmt::Display for RejoinWait {
         match *self {
             Self::Members { reachable, missing_count } => write!(
                 formatter,
-<<<<<<< HEAD
                 "waiting for {missing_count} more member(s) to be attested; reachable: {reachable}"
-||||||| 8c602e51
-                "waiting for {missing_count} more member(s) to start or be attested; reachable: \
-                 {} recovered, {} unverified, {} behind",
-                reachable.recovered_count, reachable.unverified_count, reachable.data_lost_count
-=======
-                "waiting for {missing_count} more member(s) to start or be attested; reachable: \
-                 {} proven, {} unverified, {} behind",
-                reachable.recovered_count, reachable.unverified_count, reachable.data_lost_count
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             ),
             Self::Voters { reachable, unreachable, attestation_count } => write!(
                 formatter,

@@ -37,8 +37,9 @@ pub(crate) struct Store<L> {
     /// Bytes of old entries that may still be fetched for followers during this tick.
     catch_up_budget: Cell<u64>,
     /// Cached entries up to this index are old too. A whole window of them, sent at once, would
-    /// delay the next commit.
-    catch_up_index: u64,
+    /// delay the next commit. Without it, the budget covers only reads from `source`, and does not
+    /// shorten a message.
+    catch_up_index: Option<u64>,
     /// The bytes appended during this tick.
     appended_bytes: u64,
     error: OnceCell<io::Error>,
@@ -53,7 +54,7 @@ impl<L: LogSource> Store<L> {
             cache: VecDeque::new(),
             cached_bytes: 0,
             catch_up_budget: Cell::new(0),
-            catch_up_index: 0,
+            catch_up_index: None,
             appended_bytes: 0,
             error: OnceCell::new(),
         }
@@ -129,6 +130,12 @@ impl<L: LogSource> Store<L> {
         }
     }
 
+    /// Starts a tick in which `byte_count` bytes may be read from `source`.
+    pub fn refill_read_budget(&mut self, byte_count: u64) {
+        self.catch_up_budget.set(byte_count);
+        (self.catch_up_index, self.appended_bytes) = (None, 0);
+    }
+
     /// Starts a tick. Besides `byte_count`, each of `lagging_count` followers gets what the last
     /// tick appended, so that they catch up under any load.
     pub fn refill_catch_up_budget(
@@ -139,7 +146,7 @@ impl<L: LogSource> Store<L> {
     ) {
         let appended_bytes = std::mem::take(&mut self.appended_bytes);
         self.catch_up_budget.set(byte_count + lagging_count * appended_bytes);
-        self.catch_up_index = commit_index;
+        self.catch_up_index = Some(commit_index);
     }
 
     pub fn is_catch_up_budget_spent(&self) -> bool {
@@ -147,7 +154,7 @@ impl<L: LogSource> Store<L> {
     }
 
     fn is_old(&self, index: u64) -> bool {
-        index <= self.base.index.max(self.catch_up_index)
+        index <= self.base.index.max(self.catch_up_index.unwrap_or(0))
     }
 
     /// Returns whether the entry at `index` may be fetched for a follower during this tick.
@@ -179,7 +186,8 @@ impl<L: LogSource> raft::Storage for Store<L> {
         max_size: impl Into<Option<u64>>,
         _context: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
-        let budget = if self.is_old(low) { self.catch_up_budget.get() } else { u64::MAX };
+        let is_shortened = self.catch_up_index.is_some() && self.is_old(low);
+        let budget = if is_shortened { self.catch_up_budget.get() } else { u64::MAX };
         let max_bytes = max_size.into().unwrap_or(u64::MAX).min(budget);
         let entries = self.is_available(low).then(|| self.read(low, high, max_bytes)).flatten();
         let entries = entries.ok_or(StorageError::LogTemporarilyUnavailable)?;

@@ -23,7 +23,7 @@ impl FlushExtent {
         if self.state != state {
             *self = Self { state, ..Self::default() };
         }
-        self.is_tree_limited = view.administration.protocol_version >= ProtocolVersion::V2;
+        self.is_tree_limited = view.administration.protocol_version >= ProtocolVersion::V4;
         if view.peers[peer.index()].link == state {
             self.applied_height.get_or_insert(view.height);
         }

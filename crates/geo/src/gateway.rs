@@ -205,15 +205,6 @@ impl<S: GatewayStore> Gateway<S> {
         }
     }
 
-<<<<<<< HEAD
-    /// Processes a message from the direct session with `from`. A malformed message is dropped,
-    /// and so is every message of a stopped region, other than an alarm, an admission, the
-    /// closure of its channels and the member sets that verify those.
-||||||| 8c602e51
-    /// Processes a message from the direct session with `from`. A malformed message is dropped,
-    /// and so is every message of a stopped region, other than an alarm, an admission and the
-    /// member sets that verify those.
-=======
     /// Reports a measurement of the detour to `region` through `via`.
     pub fn handle_detour_reply(
         &mut self,
@@ -234,9 +225,8 @@ impl<S: GatewayStore> Gateway<S> {
     }
 
     /// Processes a message from the session with `from`. A malformed message is dropped,
-    /// and so is every message of a stopped region, other than an alarm, an admission and the
-    /// member sets that verify those.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    /// and so is every message of a stopped region, other than an alarm, an admission, the
+    /// closure of its channels and the member sets that verify those.
     pub fn handle_message(&mut self, now: Now, from: RegionId, payload: Bytes) {
         let now = self.advance_clock(now);
         let Some(peer) = self.peers.get_mut(&from) else { return };

@@ -15,14 +15,8 @@
 //! | `heads` | Sends, verifies and records certified heads, and detects forks |
 //! | `rollback` | Detects that this region has lost history |
 //! | `stream` | Moves ranges of holds and outcomes under a window |
-<<<<<<< HEAD
-//! | `amounts` | Compares parcels and heads with the channel totals |
-//! | `closure` | Ends the holds of a channel that an alarm has stopped |
-||||||| 8c602e51
-//! | `amounts` | Compares parcels and heads with the channel totals |
-=======
 //! | `amounts` | Compares channel batches and heads with the channel totals |
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+//! | `closure` | Ends the holds of a channel that an alarm has stopped |
 //! | `link` | Decides when holds wait in the outbox |
 //! | `detour` | Decides when a session passes through a third region |
 //! | `routing` | Relays messages around dead links |
@@ -33,13 +27,9 @@
 
 mod amounts;
 mod arrivals;
-<<<<<<< HEAD
 mod closure;
-||||||| 8c602e51
-=======
 mod detour;
 mod expiry;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 mod flush;
 mod gateway;
 mod global;

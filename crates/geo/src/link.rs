@@ -19,20 +19,12 @@ use crate::rtt_window::RttWindow;
 
 /// The hold-down is judged on the median of this many samples, so an outlier does not restart it.
 const HOLD_DOWN_SAMPLE_COUNT: usize = 5;
-<<<<<<< HEAD
-/// Bounds memory if probes are far more frequent than the window assumes.
-const MAX_SAMPLE_COUNT: usize = 1024;
 /// The interval at which the transport sends probes.
 const PROBE_INTERVAL_MS: u64 = 100;
-||||||| 8c602e51
-/// Bounds memory if probes are far more frequent than the window assumes.
-const MAX_SAMPLE_COUNT: usize = 1024;
-=======
 /// Detours are measured after this long without a reply, to have one ready at the silence timeout.
 const QUIET_MS: u64 = 1000;
 /// No detour is started for a hold-down that ends within this time.
 const MAX_RECOVERY_MS: u64 = 5000;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 /// One end of a link.
 pub(crate) struct LinkMonitor {

@@ -8,14 +8,8 @@ use std::sync::Arc;
 
 use zledger_types::view::RegionView;
 use zledger_types::{
-<<<<<<< HEAD
-    CertifiedHead, Control, Cut, LinkSettings, Now, PriorityClass, RegionId, RegionView, Stream,
-    get_unix_ms,
-||||||| 8c602e51
-    CertifiedHead, Control, Cut, LinkSettings, Now, PriorityClass, RegionId, RegionView, Stream,
-=======
     CertifiedHead, Control, Cut, LinkSettings, Now, PriorityClass, RegionId, Stream,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    get_unix_ms,
 };
 
 use crate::arrivals::ArrivalCounter;
@@ -287,16 +281,7 @@ impl Peer {
             outputs.propose_control(Control::SetLinkState(self.id, state));
         }
         self.flush_extent.handle_state(self.link.state(), region_view, self.id);
-<<<<<<< HEAD
-        // The state machine ignores an outcome of a hold whose parcel is open.
-||||||| 8c602e51
-        // The state machine ignores an outcome of a hold whose parcel is open.
-        let own_head = cut.get_head(self.region);
-=======
-        // The state machine ignores an outcome of a hold that is not in the tree.
-        let own_head = cut.get_head(self.region);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
-        let sealed_count = own_head.map_or(0, |head| head.channels[self.id.index()].sent_count);
+        // The state machine ignores an outcome of a hold that is not in the tree.        let sealed_count = own_head.map_or(0, |head| head.channels[self.id.index()].sent_count);
         let cancellations = &region_view.channels[self.id.index()].cancellations;
         let sendable_count = sealed_count.min(cancellations.sendable_count);
         self.outcomes.poll_deliveries(now, region_view, sendable_count, store, heads, outputs)?;
@@ -326,7 +311,8 @@ impl Peer {
         store: &impl GatewayStore,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
-        let max_lag_ms = 2 * self.get_session_rtt_ms() + LAG_MARGIN_MS;
+        let rtt_ms = self.get_session_rtt_ms();
+        let max_lag_ms = 2 * rtt_ms + LAG_MARGIN_MS;
         let Some(Session { senders: Some(senders), lag_detectors, is_lagging, .. }) =
             &mut self.session
         else {
@@ -336,13 +322,6 @@ impl Peer {
         let outgoing =
             summary.map_or((0, 0), |summary| (summary.sent_count, summary.resolved_count));
         let progress = [outgoing, self.holds.get_progress(), senders.heads.get_progress()];
-<<<<<<< HEAD
-        let rtt_ms = self.link.get_rtt_ms().unwrap_or(0);
-        let max_lag_ms = 2 * rtt_ms + LAG_MARGIN_MS;
-||||||| 8c602e51
-        let max_lag_ms = 2 * self.link.get_rtt_ms().unwrap_or(0) + LAG_MARGIN_MS;
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         *is_lagging = false;
         for (detector, counts) in lag_detectors.iter_mut().zip(progress) {
             *is_lagging |= detector.poll_is_lagging(now.monotonic_ms(), counts, max_lag_ms);

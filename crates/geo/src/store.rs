@@ -36,10 +36,9 @@ pub trait GatewayStore: Clone {
     /// Returns checkpoint `number`, counted from 1.
     fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint>;
 
-<<<<<<< HEAD
     /// Proves the decision on the transfer `key` of `source`, against the header tree of `height`.
     /// The proof continues with the adjacent decisions while they are on `next_keys` of that source,
-    /// up to the size of a parcel, so a removed replica learns of no transfer that it cannot name.
+    /// up to the size of a channel batch, so a removed replica learns of no transfer that it cannot name.
     /// Returns `None` only if no block up to `height` has a decision on `key`. A store that cannot
     /// tell yet must give [`io::ErrorKind::WouldBlock`], which is not fatal.
     fn prove_decisions(
@@ -49,8 +48,7 @@ pub trait GatewayStore: Clone {
         next_keys: &[RequestKey],
         height: u64,
     ) -> io::Result<Option<EventRangeProof>>;
-||||||| 8c602e51
-=======
+
     /// Returns whether a read of checkpoint `number` would not wait for a disk. If not, the store
     /// loads it.
     fn prepare_checkpoint(&self, _number: u64) -> bool {
@@ -64,5 +62,4 @@ pub(crate) fn get_if_loaded<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(None),
         result => result.map(Some),
     }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }

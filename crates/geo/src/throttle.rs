@@ -9,27 +9,11 @@ use zledger_types::{DrainLimit, MAX_CHANNEL_BATCH_SIZE, Now};
 /// Unused allowance accumulates for this long, which must exceed the commit latency.
 const BURST_MS: u64 = 250;
 
-<<<<<<< HEAD
-/// A token bucket whose balance is a sequence number.
-||||||| 8c602e51
-/// A token bucket whose balance is a sequence number.
-#[derive(Default)]
-=======
-#[derive(Default)]
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 pub(crate) struct DrainThrottle {
-<<<<<<< HEAD
-    /// The allowed sequence number in millionths, and the time of its last update.
-    allowance: Option<(u128, u64)>,
-    /// The time before this term for which the first poll adds allowance.
-    initial_idle_ms: u64,
-||||||| 8c602e51
-    /// The allowed sequence number in millionths, and the time of its last update.
-    allowance: Option<(u128, u64)>,
-=======
     /// The holds that may follow the decided ones, and the number of those.
     allowance: Option<(TokenBucket, u64)>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    /// The time before this term for which the first poll adds allowance.
+    initial_idle_ms: u64,
 }
 
 impl DrainThrottle {
@@ -44,54 +28,22 @@ impl DrainThrottle {
         limit: Option<DrainLimit>,
         decided_count: u64,
     ) -> u64 {
-<<<<<<< HEAD
-        let idle_us = u128::from(std::mem::take(&mut self.initial_idle_ms)) * 1000;
-        let Some(rate) = limit.map(|limit| u128::from(limit.transfers_per_second)) else {
-||||||| 8c602e51
-        let Some(rate) = limit.map(|limit| u128::from(limit.transfers_per_second)) else {
-=======
+        let idle_ms = std::mem::take(&mut self.initial_idle_ms);
         let Some(rate) = limit.map(|limit| u64::from(limit.transfers_per_second)) else {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             self.allowance = None;
             return u64::MAX;
         };
-<<<<<<< HEAD
-        let decided = u128::from(decided_count) * MICROS_PER_SECOND;
-        let (allowance, updated_at_us) =
-            (self.allowance.filter(|_| rate > 0)).unwrap_or((decided, now.monotonic_us));
-        let refill = rate * (idle_us + u128::from(now.monotonic_us - updated_at_us));
-        // A parcel is indivisible, so the bucket holds a full one at any rate.
-        let capacity =
-            MAX_CHANNEL_BATCH_SIZE as u128 * MICROS_PER_SECOND + rate * u128::from(BURST_US);
-        let allowance = (allowance + refill).clamp(decided, decided + capacity);
-        self.allowance = Some((allowance, now.monotonic_us));
-        (allowance / MICROS_PER_SECOND) as u64
-||||||| 8c602e51
-        let decided = u128::from(decided_count) * MICROS_PER_SECOND;
-        let (allowance, updated_at_us) =
-            (self.allowance.filter(|_| rate > 0)).unwrap_or((decided, now.monotonic_us));
-        let refill = rate * u128::from(now.monotonic_us - updated_at_us);
-        // A parcel is indivisible, so the bucket holds a full one at any rate.
-        let capacity =
-            MAX_CHANNEL_BATCH_SIZE as u128 * MICROS_PER_SECOND + rate * u128::from(BURST_US);
-        let allowance = (allowance + refill).clamp(decided, decided + capacity);
-        self.allowance = Some((allowance, now.monotonic_us));
-        (allowance / MICROS_PER_SECOND) as u64
-=======
-        let empty = (TokenBucket::new(now.monotonic_us, 0), decided_count);
-        let (mut holds, charged_count) = self.allowance.filter(|_| rate > 0).unwrap_or(empty);
-        holds.charge(decided_count.saturating_sub(charged_count));
         // A channel batch is indivisible, so the bucket holds a full one at any rate.
-        holds.refill(
-            now.monotonic_us,
-            rate,
-            MAX_CHANNEL_BATCH_SIZE as u64 + rate * BURST_MS / 1000,
-        );
+        let capacity = MAX_CHANNEL_BATCH_SIZE as u64 + rate * BURST_MS / 1000;
+        let initial_count = (rate.saturating_mul(idle_ms) / 1000).min(capacity);
+        let initial = (TokenBucket::new(now.monotonic_us, initial_count), decided_count);
+        let (mut holds, charged_count) = self.allowance.filter(|_| rate > 0).unwrap_or(initial);
+        holds.charge(decided_count.saturating_sub(charged_count));
+        holds.refill(now.monotonic_us, rate, capacity);
         // Holds that were proposed before the limit do not count against it.
         holds.clear_debt();
         self.allowance = Some((holds, decided_count));
         decided_count + holds.count_tokens()
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 }
 
@@ -112,7 +64,6 @@ mod tests {
     }
 
     #[test]
-<<<<<<< HEAD
     fn idle_time_before_the_term_counts_once_and_up_to_the_capacity() {
         let limit = Some(DrainLimit { transfers_per_second: 4, expires_at_ms: u64::MAX });
         for (idle_ms, expected) in [(0, 1000), (10_000, 1040), (u64::MAX, 1257)] {
@@ -123,12 +74,7 @@ mod tests {
     }
 
     #[test]
-    fn deliveries_follow_the_limit_to_within_one_parcel() {
-||||||| 8c602e51
-    fn deliveries_follow_the_limit_to_within_one_parcel() {
-=======
     fn deliveries_follow_the_limit_to_within_one_channel_batch() {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         for rate in [0, 10, 1000, 200_000] {
             let expected = 100 * u64::from(rate);
             assert_eq!(count_deliveries(rate), expected - expected % MAX_CHANNEL_BATCH_SIZE as u64);

@@ -73,12 +73,18 @@ impl AttemptId {
     pub fn start_connection(
         self,
         peer: &Peer,
+        via: Option<u8>,
         index: usize,
         target: &PeerReplica,
     ) -> Result<Connecting, quinn::ConnectError> {
-        let mut config = peer.client_configs[self.get_kind() as usize].clone();
+        let class = if index == 0 { FrameClass::Control } else { FrameClass::Bulk };
+        let address = via.map_or(target.address, |via| {
+            TunnelAddress { region: peer.region, via, class }.encode()
+        });
+        let transport = peer.get_transport(via);
+        let mut config = transport.client_configs[self.get_kind() as usize].clone();
         config.initial_dst_cid_provider(Arc::new(move || self.encode(index)));
-        peer.endpoint.connect_with(config, target.address, &target.server_name)
+        transport.endpoint.connect_with(config, address, &target.server_name)
     }
 
     /// Returns the initial QUIC connection id of the attempt's connection number `index`.
@@ -115,30 +121,9 @@ impl Connections {
         target: &PeerReplica,
         kind: AttemptKind,
     ) -> Result<Self, SessionError> {
-<<<<<<< HEAD
         let id = AttemptId::generate(peer, kind);
         let [first, second, third] =
-            std::array::from_fn(|index| id.start_connection(peer, index, target));
-||||||| 8c602e51
-        let id = AttemptId { region: peer.local_region, nonce: rand::random() };
-        let [first, second, third] = std::array::from_fn(|index| {
-            let mut config = peer.client_config.clone();
-            config.initial_dst_cid_provider(Arc::new(move || id.encode(index)));
-            peer.endpoint.connect_with(config, target.address, &target.server_name)
-        });
-=======
-        let id = AttemptId { region: peer.local_region, nonce: rand::random() };
-        let transport = peer.get_transport(via);
-        let [first, second, third] = std::array::from_fn(|index| {
-            let class = if index == 0 { FrameClass::Control } else { FrameClass::Bulk };
-            let address = via.map_or(target.address, |via| {
-                TunnelAddress { region: peer.region, via, class }.encode()
-            });
-            let mut config = transport.client_config.clone();
-            config.initial_dst_cid_provider(Arc::new(move || id.encode(index)));
-            transport.endpoint.connect_with(config, address, &target.server_name)
-        });
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            std::array::from_fn(|index| id.start_connection(peer, via, index, target));
         let connections = complete_handshakes([first?, second?, third?]).await?;
         let (remote_replica, certificate) = verify_identity(peer, &connections, Some(replica))?;
         let [control, outbound_bulk, inbound_bulk] = connections;
@@ -151,16 +136,8 @@ impl Connections {
         incoming: [Incoming; CONNECTION_COUNT],
         kind: AttemptKind,
     ) -> Result<Self, SessionError> {
-<<<<<<< HEAD
-        let config = &peer.server_configs[kind as usize];
+        let config = &peer.get_transport(via).server_configs[kind as usize];
         let [first, second, third] = incoming.map(|incoming| incoming.accept_with(config.clone()));
-||||||| 8c602e51
-        let [first, second, third] =
-            incoming.map(|incoming| incoming.accept_with(peer.server_config.clone()));
-=======
-        let [first, second, third] = incoming
-            .map(|incoming| incoming.accept_with(peer.get_transport(via).server_config.clone()));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let connections = complete_handshakes([first?, second?, third?]).await?;
         let (remote_replica, certificate) = verify_identity(peer, &connections, None)?;
         let [control, inbound_bulk, outbound_bulk] = connections;
@@ -191,21 +168,10 @@ pub(crate) fn verify_identity(
     connections: &[Connection],
     expected_replica: Option<u8>,
 ) -> Result<(u8, CertificateDer<'static>), SessionError> {
-<<<<<<< HEAD
     let mut certificates = connections.iter().map(get_certificate);
     let first = certificates.next().flatten();
     let certificate = first.filter(|first| certificates.all(|it| it.as_ref() == Some(first)));
     match (certificate.as_ref().and_then(|it| (peer.identify)(it)), certificate) {
-||||||| 8c602e51
-    let [first, others @ ..] = connections.each_ref().map(get_certificate);
-    let certificate = first.filter(|first| others.iter().all(|it| it.as_ref() == Some(first)));
-    match (certificate.as_ref().and_then(|it| (peer.identify)(it)), certificate) {
-=======
-    let [first, others @ ..] = connections.each_ref().map(get_certificate);
-    let certificate =
-        first.filter(|first| others.iter().all(|other| other.as_ref() == Some(first)));
-    match (certificate.as_ref().and_then(|der| (peer.identify)(der)), certificate) {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         (Some((region, replica)), Some(certificate))
             if region == peer.region
                 && expected_replica.is_none_or(|expected_replica| expected_replica == replica) =>

@@ -1,4 +1,4 @@
-//! The first byte of a session's datagrams. Only the first two exist in version 1.
+//! The first byte of a session's datagrams. Only the first two exist before version 4.
 
 /// Followed by the requester's clock in microseconds.
 pub(crate) const PROBE_REQUEST: u8 = 0;

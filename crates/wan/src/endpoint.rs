@@ -50,8 +50,9 @@ const DATAGRAM_SEND_BUFFER_BYTES: usize = 1 << 20;
 pub(crate) struct Transport {
     pub endpoint: Endpoint,
     pub bandwidth_mbit: u32,
-    pub client_config: ClientConfig,
-    pub server_config: Arc<ServerConfig>,
+    /// Both are indexed by [`AttemptKind`].
+    pub client_configs: [ClientConfig; 2],
+    pub server_configs: [Arc<ServerConfig>; 2],
 }
 
 /// Everything needed to connect to one remote region.
@@ -62,46 +63,23 @@ pub(crate) struct Peer {
     pub directory: watch::Sender<RegionDirectory>,
     pub identify: Identify,
     pub authenticator: Option<Arc<dyn Authenticate>>,
-<<<<<<< HEAD
-    pub endpoint: Endpoint,
-    /// Both are indexed by [`AttemptKind`].
-    pub client_configs: [ClientConfig; 2],
-    pub server_configs: [Arc<ServerConfig>; 2],
-||||||| 8c602e51
-    pub endpoint: Endpoint,
-    pub client_config: ClientConfig,
-    pub server_config: Arc<ServerConfig>,
-=======
     direct: Transport,
     /// By relay.
     detours: Arc<BTreeMap<u8, Transport>>,
     pub tunnel: Arc<Tunnel>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     /// What remains of [`MAX_UNCONSUMED_BYTES`](crate::MAX_UNCONSUMED_BYTES), across sessions.
     pub delivery_budget: Arc<Semaphore>,
 }
 
 impl Peer {
-<<<<<<< HEAD
-    /// Returns what follows this end's hello.
-    pub fn create_proof(&self) -> Vec<u8> {
-        self.authenticator.as_ref().map_or_else(Vec::new, |it| it.create_proof())
-||||||| 8c602e51
-    /// Returns what follows this end's hello in a session of `version`.
-    pub fn create_proof(&self, version: Option<u8>) -> Vec<u8> {
-        let authenticator = self.authenticator.as_ref().filter(|_| version >= Some(2));
-        authenticator.map_or_else(Vec::new, |it| it.create_proof())
-=======
     /// `via` must be a remote region.
     pub fn get_transport(&self, via: Option<u8>) -> &Transport {
         via.map_or(&self.direct, |via| &self.detours[&via])
     }
 
-    /// Returns what follows this end's hello in a session of `version`.
-    pub fn create_proof(&self, version: Option<u8>) -> Vec<u8> {
-        let authenticator = self.authenticator.as_ref().filter(|_| version >= Some(2));
-        authenticator.map_or_else(Vec::new, |authenticator| authenticator.create_proof())
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    /// Returns what follows this end's hello.
+    pub fn create_proof(&self) -> Vec<u8> {
+        self.authenticator.as_ref().map_or_else(Vec::new, |it| it.create_proof())
     }
 
     pub fn find_standing(&self, identity: &PeerIdentity) -> Standing {
@@ -146,58 +124,17 @@ pub(crate) fn bind_endpoints(
     )
     .map_err(create_error)?;
 
-<<<<<<< HEAD
-    let peers = config.peers.into_iter().map(|peer| {
-        let transports = AttemptKind::ALL
-            .map(|kind| Arc::new(create_transport_config(peer.bandwidth_mbit, kind)));
-        Peer {
-            local_region: config.region,
-            local_replica: config.replica,
-            region: peer.region,
-            bandwidth_mbit: peer.bandwidth_mbit,
-            directory: watch::Sender::new(RegionDirectory {
-                replicas: (0..=u8::MAX).zip(peer.replicas).collect(),
-                ..Default::default()
-            }),
-            identify: config.identify.clone(),
-            authenticator: config.authenticator.clone(),
+    let create_transport = |endpoint: &Endpoint, server_config: &ServerConfig, bandwidth_mbit| {
+        let transports =
+            AttemptKind::ALL.map(|kind| Arc::new(create_transport_config(bandwidth_mbit, kind)));
+        Transport {
             endpoint: endpoint.clone(),
+            bandwidth_mbit,
             client_configs: (transports.clone())
                 .map(|transport| client_config.clone().transport_config(transport).clone()),
             server_configs: transports
                 .map(|transport| server_config.clone().transport_config(transport).clone().into()),
-            delivery_budget: Arc::new(Semaphore::new(crate::MAX_UNCONSUMED_BYTES)),
         }
-||||||| 8c602e51
-    let peers = config.peers.into_iter().map(|peer| {
-        let transport = Arc::new(create_transport_config(peer.bandwidth_mbit));
-        let (mut client_config, mut server_config) = (client_config.clone(), server_config.clone());
-        client_config.transport_config(transport.clone());
-        server_config.transport_config(transport);
-        Peer {
-            local_region: config.region,
-            local_replica: config.replica,
-            region: peer.region,
-            bandwidth_mbit: peer.bandwidth_mbit,
-            directory: watch::Sender::new(RegionDirectory {
-                replicas: (0..=u8::MAX).zip(peer.replicas).collect(),
-                ..Default::default()
-            }),
-            identify: config.identify.clone(),
-            authenticator: config.authenticator.clone(),
-            endpoint: endpoint.clone(),
-            client_config,
-            server_config: Arc::new(server_config),
-            delivery_budget: Arc::new(Semaphore::new(crate::MAX_UNCONSUMED_BYTES)),
-        }
-=======
-    let create_transport = |endpoint: &Endpoint, server_config: &ServerConfig, bandwidth_mbit| {
-        let transport = Arc::new(create_transport_config(bandwidth_mbit));
-        let (mut client_config, mut server_config) = (client_config.clone(), server_config.clone());
-        client_config.transport_config(transport.clone());
-        server_config.transport_config(transport);
-        let (endpoint, server_config) = (endpoint.clone(), Arc::new(server_config));
-        Transport { endpoint, bandwidth_mbit, client_config, server_config }
     };
     let detours = config.peers.iter().map(|relay| {
         let bandwidth_mbit = tunnel::get_detour_bandwidth_mbit(relay.bandwidth_mbit);
@@ -218,7 +155,6 @@ pub(crate) fn bind_endpoints(
         detours: detours.clone(),
         tunnel: tunnel.clone(),
         delivery_budget: Arc::new(Semaphore::new(crate::MAX_UNCONSUMED_BYTES)),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     });
     let peers = peers.collect();
     Ok(([endpoint, detour_endpoint], peers))

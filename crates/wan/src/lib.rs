@@ -56,13 +56,9 @@ pub use handshake::reencode_hello;
 use link::{Link, LinkHandle};
 pub use priority_class::{MAX_MESSAGE_BYTES, PriorityClass, reassemble_messages};
 pub use proof::{Authenticate, Standing};
-<<<<<<< HEAD
 use reachability::Prober;
 pub use reachability::Reachability;
-||||||| 8c602e51
-=======
 use tunnel::Tunnel;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 /// What the transport reports to its owner.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -204,68 +200,29 @@ impl Wan {
         let on_event: EventHandler = Arc::new(on_event);
         let activation = watch::Sender::new(None);
         let mut links = BTreeMap::new();
-<<<<<<< HEAD
         let mut probers = BTreeMap::new();
-        let mut acceptors = BTreeMap::new();
-||||||| 8c602e51
-        let mut acceptors = BTreeMap::new();
-=======
-        let mut acceptors = [BTreeMap::new(), BTreeMap::new()];
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        let (mut direct_acceptors, mut detour_acceptors) = (BTreeMap::new(), BTreeMap::new());
         let directories =
-<<<<<<< HEAD
-            Arc::new(peers.iter().map(|it| (it.region, it.directory.clone())).collect());
-        for peer in peers {
-            let (region, peer) = (peer.region, Arc::new(peer));
-            probers.insert(region, Arc::new(Prober::new(peer.clone(), runtime.clone())));
-            let (acceptor, incoming) = mpsc::channel(listener::MAX_QUEUED_ATTEMPTS);
-            let (link, handle) = Link::new(peer, incoming, on_event.clone());
-||||||| 8c602e51
-            Arc::new(peers.iter().map(|it| (it.region, it.directory.clone())).collect());
-        for peer in peers {
-            let region = peer.region;
-            let (acceptor, incoming) = mpsc::channel(listener::MAX_QUEUED_ATTEMPTS);
-            let (link, handle) = Link::new(peer, incoming, on_event.clone());
-=======
             Arc::new(peers.iter().map(|peer| (peer.region, peer.directory.clone())).collect());
         for (peer, receiver) in peers.into_iter().zip(receivers) {
-            let region = peer.region;
-            let incoming = acceptors.each_mut().map(|acceptors| {
-                let (acceptor, incoming) = mpsc::channel(listener::MAX_QUEUED_ATTEMPTS);
-                acceptors.insert(region, acceptor);
-                incoming
-            });
-            let (link, handle) = Link::new(peer, incoming, receiver, on_event.clone());
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            let (region, peer) = (peer.region, Arc::new(peer));
+            probers.insert(region, Arc::new(Prober::new(peer.clone(), runtime.clone())));
+            let (direct_acceptor, incoming) = mpsc::channel(listener::MAX_QUEUED_ATTEMPTS);
+            let (detour_acceptor, tunnelled) = mpsc::channel(listener::MAX_QUEUED_ATTEMPTS);
+            let (link, handle) = Link::new(peer, [incoming, tunnelled], receiver, on_event.clone());
             runtime.spawn(link.run(activation.subscribe()));
-<<<<<<< HEAD
             links.insert(region, handle.clone());
-            acceptors.insert(region, (handle, acceptor));
-||||||| 8c602e51
-            links.insert(region, handle);
-            acceptors.insert(region, acceptor);
-=======
-            links.insert(region, handle);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            direct_acceptors.insert(region, (Some(handle), direct_acceptor));
+            detour_acceptors.insert(region, (None, detour_acceptor));
         }
-<<<<<<< HEAD
         let probers = Arc::new(probers);
-        runtime.spawn(listener::run_listener(
-            endpoint,
-            acceptors,
-            probers.clone(),
-            activation.subscribe(),
-        ));
-        Ok(Self { activation, links: Arc::new(links), probers, directories })
-||||||| 8c602e51
-        runtime.spawn(listener::run_listener(endpoint, acceptors, activation.subscribe()));
-        Ok(Self { activation, links: Arc::new(links), directories })
-=======
-        for (endpoint, acceptors) in endpoints.into_iter().zip(acceptors) {
-            runtime.spawn(listener::run_listener(endpoint, acceptors, activation.subscribe()));
+        // Arrivals and reachability describe the direct link only.
+        let paths = [(direct_acceptors, probers.clone()), (detour_acceptors, Arc::default())];
+        for (endpoint, (acceptors, probers)) in endpoints.into_iter().zip(paths) {
+            let activation = activation.subscribe();
+            runtime.spawn(listener::run_listener(endpoint, acceptors, probers, activation));
         }
-        Ok(Self { activation, links: Arc::new(links), directories, tunnel })
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        Ok(Self { activation, links: Arc::new(links), probers, directories, tunnel })
     }
 
     /// Starts to connect as the leader of `term`. A different term ends the current sessions.
@@ -321,7 +278,7 @@ impl Wan {
 
     /// Returns what the session with `region` shows, or else the last 6 s of [`Self::probe_region`].
     pub fn get_reachability(&self, region: u8) -> Reachability {
-        match self.links.get(&region).and_then(|link| link.get_statistics(region).session) {
+        match self.links.get(&region).and_then(|link| link.get_statistics(region, 0).session) {
             Some(_) => Reachability::Active,
             None => {
                 self.probers.get(&region).map_or(Reachability::None, |it| it.get_reachability())

@@ -17,12 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::time::MissedTickBehavior;
 
-<<<<<<< HEAD
-use crate::connections::{AttemptKind, Connections};
-||||||| 8c602e51
-use crate::connections::Connections;
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use crate::connections::AttemptKind;
 use crate::endpoint::Peer;
 use crate::error::SessionError;
 use crate::handshake::{Candidate, Hello};
@@ -38,21 +33,9 @@ use detour::{Detour, DetourChange};
 const DIAL_INTERVAL: Duration = Duration::from_millis(100);
 /// All other replicas are dialled at every fourth interval.
 const INTERVALS_PER_SWEEP: u64 = 4;
-<<<<<<< HEAD
 /// Every replica gets an [`AttemptKind::Long`] attempt in each such period without a session. They
 /// take turns, because the queue of a narrow link would drop all but the first of a burst.
 const LONG_DIAL_INTERVAL: Duration = Duration::from_secs(10);
-/// At the end of an outage, every pending attempt arrives at once. Each costs three TLS handshakes.
-const MAX_ACCEPTED_ATTEMPTS: usize = 8;
-/// On a slow link, short attempts that their dialler has given up would displace every long one.
-const RESERVED_LONG_ATTEMPTS: usize = 4;
-||||||| 8c602e51
-/// Leaves time for the 2.5 round trips of an attempt on the slowest usable link.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
-/// At the end of an outage, every pending attempt arrives at once. Each costs three TLS handshakes.
-const MAX_ACCEPTED_ATTEMPTS: usize = 8;
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 /// A timer that is later than this shows that the runtime is short of CPU.
 const MAX_TIMER_LATENESS: Duration = Duration::from_millis(20);
 /// Dialling then pauses for this multiple of the lateness, and at most for [`MAX_DIAL_PAUSE`].
@@ -131,39 +114,17 @@ impl LinkHandle {
         }
     }
 
-<<<<<<< HEAD
     /// Records one connection of an attempt. On a saturated link, all three seldom arrive.
     pub fn record_arrival(&self) {
         self.0.lock().arrivals.record_arrival(Instant::now());
     }
 
-    pub fn get_statistics(&self, region: u8) -> LinkStatistics {
-||||||| 8c602e51
-    pub fn get_statistics(&self, region: u8) -> LinkStatistics {
-=======
     pub fn get_statistics(&self, region: u8, relayed_bytes: u64) -> LinkStatistics {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let state = self.0.lock();
         let session = state.session.as_ref().filter(|_| !state.is_peer_retired);
         let session = session.map(SessionHandle::get_statistics);
-<<<<<<< HEAD
         let is_dialled = state.arrivals.is_dialled(Instant::now());
-        LinkStatistics { region, session_count: state.session_count, is_dialled, session }
-||||||| 8c602e51
-        let is_dialled =
-            state.last_incoming_attempt.is_some_and(|it| it.elapsed() < DIALLED_WINDOW);
-        LinkStatistics { region, session_count: state.session_count, is_dialled, session }
-=======
-        let is_dialled =
-            state.last_incoming_attempt.is_some_and(|instant| instant.elapsed() < DIALLED_WINDOW);
-        LinkStatistics {
-            region,
-            session_count: state.session_count,
-            is_dialled,
-            session,
-            relayed_bytes,
-        }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        LinkStatistics { region, session_count: state.session_count, is_dialled, session, relayed_bytes }
     }
 }
 
@@ -189,27 +150,13 @@ pub(crate) struct Link {
 impl Link {
     /// `incoming` arrives directly, and `tunnelled` through a relay.
     pub fn new(
-<<<<<<< HEAD
         peer: Arc<Peer>,
-        incoming: mpsc::Receiver<IncomingAttempt>,
-||||||| 8c602e51
-        peer: Peer,
-        incoming: mpsc::Receiver<IncomingAttempt>,
-=======
-        peer: Peer,
         [incoming, tunnelled]: [mpsc::Receiver<IncomingAttempt>; 2],
         receiver: TunnelReceiver,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         on_event: EventHandler,
     ) -> (Self, LinkHandle) {
-        let (peer, handle) = (Arc::new(peer), LinkHandle::default());
+        let handle = LinkHandle::default();
         let link = Self {
-<<<<<<< HEAD
-            peer,
-||||||| 8c602e51
-            peer: Arc::new(peer),
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             handle: handle.clone(),
             on_event,
             incoming,
@@ -293,7 +240,6 @@ impl Link {
         };
         self.elapsed_dial_intervals += 1;
         let replicas = self.peer.directory.borrow().replicas.clone();
-<<<<<<< HEAD
         let mut long_index = None;
         if now >= self.next_long_dial && !replicas.is_empty() {
             self.next_long_dial = now + LONG_DIAL_INTERVAL / replicas.len() as u32;
@@ -304,68 +250,13 @@ impl Link {
             let is_long = long_index == Some(index);
             if is_long || is_sweep || is_leader_due && self.last_leader == Some(replica) {
                 let kind = if is_long { AttemptKind::Long } else { AttemptKind::Short };
-                let peer = self.peer.clone();
-                let connect =
-                    async move { Connections::dial_region(&peer, replica, &target, kind).await };
-                self.dialled_attempts.spawn(self.create_attempt(term, kind, connect));
-||||||| 8c602e51
-        for (replica, target) in replicas {
-            if is_sweep || self.last_leader == Some(replica) {
-                let peer = self.peer.clone();
-                let connect =
-                    async move { Connections::dial_region(&peer, replica, &target).await };
-                self.dialled_attempts.spawn(self.create_attempt(term, connect));
-=======
-        for (replica, target) in replicas {
-            if is_sweep || self.last_leader == Some(replica) {
-                self.attempts.dial_replica(self.create_hello(term), None, replica, target);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+                self.attempts.dial_replica(self.create_hello(term), None, replica, target, kind);
             }
         }
     }
 
-<<<<<<< HEAD
-    fn accept_attempt(&mut self, term: u64, (kind, incoming): IncomingAttempt) {
-        let reserved_count = if kind == AttemptKind::Long { RESERVED_LONG_ATTEMPTS } else { 0 };
-        if self.accepted_attempts.len() < MAX_ACCEPTED_ATTEMPTS + reserved_count {
-            let peer = self.peer.clone();
-            let connect = async move { Connections::accept(&peer, incoming, kind).await };
-            self.accepted_attempts.spawn(self.create_attempt(term, kind, connect));
-        }
-    }
-
-    fn create_attempt<F: Future<Output = Result<Connections, SessionError>>>(
-        &self,
-        term: u64,
-        kind: AttemptKind,
-        connect: F,
-    ) -> impl Future<Output = Result<Candidate, SessionError>> + use<F> {
-        let (peer, hello) = (self.peer.clone(), self.create_hello(term));
-        let attempt = async move { Candidate::exchange_hellos(&peer, connect.await?, hello).await };
-        async move { timeout(kind.get_timeout(), attempt).await.unwrap_or(Err(SessionError::Timeout)) }
-||||||| 8c602e51
     fn accept_attempt(&mut self, term: u64, incoming: IncomingAttempt) {
-        self.handle.0.lock().last_incoming_attempt = Some(Instant::now());
-        if self.accepted_attempts.len() < MAX_ACCEPTED_ATTEMPTS {
-            let peer = self.peer.clone();
-            let connect = async move { Connections::accept(&peer, incoming).await };
-            self.accepted_attempts.spawn(self.create_attempt(term, connect));
-        }
-    }
-
-    fn create_attempt<F: Future<Output = Result<Connections, SessionError>>>(
-        &self,
-        term: u64,
-        connect: F,
-    ) -> impl Future<Output = Result<Candidate, SessionError>> + use<F> {
-        let (peer, hello) = (self.peer.clone(), self.create_hello(term));
-        let attempt = async move { Candidate::exchange_hellos(&peer, connect.await?, hello).await };
-        async { timeout(ATTEMPT_TIMEOUT, attempt).await.unwrap_or(Err(SessionError::Timeout)) }
-=======
-    fn accept_attempt(&mut self, term: u64, incoming: IncomingAttempt) {
-        self.handle.0.lock().last_incoming_attempt = Some(Instant::now());
         self.attempts.accept_attempt(self.create_hello(term), None, incoming);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     /// Returns the hello of the session's peer, unless that replica is retired.

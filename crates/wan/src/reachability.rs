@@ -117,7 +117,7 @@ impl Prober {
         target: &PeerReplica,
     ) -> Result<Reachability, SessionError> {
         let id = AttemptId::generate(&self.peer, KIND);
-        let connection = id.start_connection(&self.peer, REACHABILITY_INDEX, target)?.await?;
+        let connection = id.start_connection(&self.peer, None, REACHABILITY_INDEX, target)?.await?;
         let (mut send_stream, mut receive_stream) = connection.open_bi().await?;
         send_stream.write_all(&self.create_proof()).await?;
         send_stream.finish()?;
@@ -135,8 +135,8 @@ impl Prober {
         incoming: Incoming,
         is_active: bool,
     ) -> Result<(), SessionError> {
-        let connection =
-            incoming.accept_with(self.peer.server_configs[KIND as usize].clone())?.await?;
+        let config = self.peer.get_transport(None).server_configs[KIND as usize].clone();
+        let connection = incoming.accept_with(config)?.await?;
         verify_identity(&self.peer, std::slice::from_ref(&connection), None)?;
         let (mut send_stream, mut receive_stream) = connection.accept_bi().await?;
         let proof = receive_stream.read_to_end(MAX_PROOF_BYTES).await?;

@@ -22,7 +22,7 @@ use crate::{EventHandler, SessionStatistics, WanEvent};
 
 pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// The first version that has the [tunnel](crate::tunnel).
-const TUNNEL_VERSION: u8 = 2;
+const TUNNEL_VERSION: u8 = 4;
 /// The bookkeeping charged for each delivered message, which bounds their number.
 const DELIVERY_OVERHEAD_BYTES: usize = 256;
 

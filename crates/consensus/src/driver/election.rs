@@ -25,21 +25,13 @@ const FAILOVER_SPACING_TICKS: u32 = 2;
 /// would otherwise renew the lease of a dead leader, and cancel the failover.
 const DRAIN_TICKS: u32 = 2;
 
-<<<<<<< HEAD
-/// An election that rests on an attestation skips a random number of terms. If it repeated a
-/// term that only a silent voter remembers, different entries would pass as equal on its return.
-/// So does the first one after a restore, which can be repeated with the same entry.
-||||||| 8c602e51
-/// An election that gave up waiting for a voter skips a random number of terms. If it repeated a
-/// term that only this voter remembers, different entries would pass as equal when it returns.
-=======
 /// Members detect a silent leader up to this many ticks apart: they tick out of phase, and the
 /// leader batches its messages to some of them. The first campaign waits for all.
 const SILENCE_SKEW_TICKS: u32 = 2;
 
-/// An election that gave up waiting for a voter skips a random number of terms. If it repeated a
-/// term that only this voter remembers, different entries would pass as equal when it returns.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+/// An election that rests on an attestation skips a random number of terms. If it repeated a
+/// term that only a silent voter remembers, different entries would pass as equal on its return.
+/// So does the first one after a restore, which can be repeated with the same entry.
 const SKIPPED_TERM_COUNTS: Range<u64> = 1 << 10..1 << 20;
 
 pub(super) struct Election {

@@ -16,6 +16,15 @@ use crate::{LogSource, MAX_MEMBER_COUNT, MemberMask, RecoveryState};
 /// A member that lacks more committed entries than this is not [current](Consensus::list_current).
 const MAX_CURRENT_LAG: u64 = 1000;
 
+/// What lagging followers may receive per tick.
+#[derive(Clone, Copy)]
+pub(super) enum CatchUpLimit {
+    /// See [`Consensus::set_catch_up_bytes_per_tick`].
+    ReadBytes(u64),
+    /// See [`Consensus::set_catch_up_gain_per_tick`].
+    GainedBytes(u64),
+}
+
 /// The state of a leader. It lasts for one term.
 pub(super) struct Leadership {
     pub term_start_index: u64,
@@ -81,21 +90,13 @@ impl<L: LogSource> Consensus<L> {
         peers.chain(self.leadership.as_ref().map(|_| self.config.member)).collect()
     }
 
-<<<<<<< HEAD
     /// On the leader, returns each follower with the index up to which its log is known to be durable.
     pub fn list_acknowledged_indexes(&self) -> impl Iterator<Item = (u8, u64)> {
         self.list_peers().map(|peer| (peer, self.get_progress(peer).matched))
     }
 
-    /// Returns the followers without which the leader still has a majority of proven voters with
-    /// the longest durable logs. An unproven follower is never listed, and during a change of the
-||||||| 8c602e51
-    /// Returns the followers without which the leader still has a majority of proven voters with
-    /// the longest durable logs. An unproven follower is never listed, and during a change of the
-=======
     /// Returns the followers without which the leader still has a majority of recovered voters with
     /// the longest durable logs. A recovering follower is never listed, and during a change of the
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     /// configuration, none is.
     pub fn list_non_quorum_followers(&self) -> Vec<u8> {
         if self.active_configuration.outgoing_voters.is_some() {
@@ -291,6 +292,12 @@ impl<L: LogSource> Consensus<L> {
     }
 
     pub(super) fn refill_catch_up_budget(&mut self) {
+        let gained_bytes = match self.catch_up_limit {
+            CatchUpLimit::ReadBytes(byte_count) => {
+                return self.raft.mut_store().refill_read_budget(byte_count);
+            }
+            CatchUpLimit::GainedBytes(byte_count) => byte_count,
+        };
         let commit_index = self.raft.raft_log.committed;
         let lagging = self.list_peers().filter(|&peer| {
             let progress = self.get_progress(peer);
@@ -300,7 +307,7 @@ impl<L: LogSource> Consensus<L> {
         let byte_count = if lagging_count > 0 && !self.has_current_majority() {
             MAX_CATCH_UP_BYTES_PER_TICK
         } else {
-            self.catch_up_bytes_per_tick
+            gained_bytes
         };
         self.raft.mut_store().refill_catch_up_budget(byte_count, commit_index, lagging_count);
     }

@@ -34,24 +34,12 @@ impl Default for PeerLiveness {
 
 impl PeerLiveness {
     pub fn record_message(&mut self, sender: Sender, tick: u64) {
-<<<<<<< HEAD
-        self.0[usize::from(sender.member)] =
+        self.contacts[usize::from(sender.member)] =
             Some(Contact { sender, last_tick: tick, is_superseded: false });
     }
 
     pub fn is_superseded(&self, member: u8) -> bool {
-        self.0[usize::from(member)].is_some_and(|contact| contact.is_superseded)
-||||||| 8c602e51
-        let contact = &mut self.0[usize::from(sender.member)];
-        let previous = contact.filter(|it| it.sender.incarnation == sender.incarnation);
-        let first_tick = previous.map_or(tick, |it| it.first_tick);
-        *contact = Some(Contact { sender, first_tick, last_tick: tick });
-=======
-        let contact = &mut self.contacts[usize::from(sender.member)];
-        let previous = contact.filter(|contact| contact.sender.incarnation == sender.incarnation);
-        let first_tick = previous.map_or(tick, |contact| contact.first_tick);
-        *contact = Some(Contact { sender, first_tick, last_tick: tick });
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        self.contacts[usize::from(member)].is_some_and(|contact| contact.is_superseded)
     }
 
     pub fn get_incarnation(&self, member: u8) -> u64 {
@@ -60,7 +48,6 @@ impl PeerLiveness {
 }
 
 impl<L: LogSource> Consensus<L> {
-<<<<<<< HEAD
     /// Takes the place of [`Self::handle_message`] if the disk of member `from` is from an earlier
     /// group with the same members. The member counts as behind, and as one of the tolerated
     /// rollbacks, as it would if its disk were only old. The contents of `message` are ignored.
@@ -68,7 +55,7 @@ impl<L: LogSource> Consensus<L> {
         let (incarnation, tick) = (message.incarnation, self.tick_count);
         let sender =
             Sender { member: from, term: 0, incarnation, recovery_state: RecoveryState::DataLost };
-        self.peer_liveness.0[usize::from(from)] =
+        self.peer_liveness.contacts[usize::from(from)] =
             Some(Contact { sender, last_tick: tick, is_superseded: true });
     }
 
@@ -79,12 +66,6 @@ impl<L: LogSource> Consensus<L> {
             | MemberMask::from_iter(is_connected.then_some(member));
     }
 
-    pub(super) fn announce_presence(&mut self) {
-        let is_due = self.tick_count.is_multiple_of(self.config.election_ticks.into());
-||||||| 8c602e51
-    pub(super) fn announce_presence(&mut self) {
-        let is_due = self.tick_count.is_multiple_of(self.config.election_ticks.into());
-=======
     pub(super) fn tick_peer_liveness(&mut self) {
         self.announce_peer_liveness();
         if self.leadership.is_none() && self.get_leader().is_some() {
@@ -103,7 +84,6 @@ impl<L: LogSource> Consensus<L> {
 
     fn announce_peer_liveness(&mut self) {
         let is_due = self.tick_count.is_multiple_of(self.config.heartbeat_ticks.into());
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         if is_due && self.config.rejoin.is_some() && self.get_leader().is_none() {
             let peers = self.list_peers().collect::<MemberMask>() | self.list_uncompared_members();
             for peer in peers.iter() {
@@ -129,44 +109,13 @@ impl<L: LogSource> Consensus<L> {
         latest.is_some_and(|contact| self.tick_count - contact.last_tick <= max_age_ticks)
     }
 
-<<<<<<< HEAD
-    /// Returns the trust of `member` if it is this member, or was heard from recently.
-||||||| 8c602e51
-    /// Returns for how long this member has known the latest incarnation of `member`.
-    pub(super) fn get_incarnation_age_ticks(&self, member: u8) -> u64 {
-        if member == self.config.member {
-            return self.tick_count;
-        }
-        self.peer_liveness.0[usize::from(member)].map_or(0, |it| self.tick_count - it.first_tick)
-    }
-
-    /// Returns the trust of `member` if it is this member, or was heard from recently.
-=======
-    /// Returns for how long this member has known the latest incarnation of `member`.
-    pub(super) fn get_incarnation_age_ticks(&self, member: u8) -> u64 {
-        if member == self.config.member {
-            return self.tick_count;
-        }
-        self.peer_liveness.contacts[usize::from(member)]
-            .map_or(0, |contact| self.tick_count - contact.first_tick)
-    }
-
     /// Returns the recovery state of `member` if it is this member, or was heard from recently.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub(super) fn get_reachable_recovery_state(&self, member: u8) -> Option<RecoveryState> {
         if member == self.config.member {
             return Some(self.rejoin.get_recovery_state());
         }
-<<<<<<< HEAD
         let is_heard = self.is_heard_within(member, self.get_presence_timeout_ticks());
-        self.peer_liveness.0[usize::from(member)]
-||||||| 8c602e51
-        let is_heard = self.is_heard_within(member, 3 * u64::from(self.config.election_ticks));
-        self.peer_liveness.0[usize::from(member)]
-=======
-        let is_heard = self.is_heard_within(member, 3 * u64::from(self.config.election_ticks));
         self.peer_liveness.contacts[usize::from(member)]
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             .filter(|_| is_heard)
             .map(|contact| contact.sender.recovery_state)
     }
@@ -204,23 +153,6 @@ impl<L: LogSource> Consensus<L> {
 
     fn get_leaderless_wait(&self) -> RejoinWait {
         let get_recovery_state = |member| self.get_reachable_recovery_state(member);
-<<<<<<< HEAD
-||||||| 8c602e51
-        let get_recovered_recovery_state = |member| {
-            get_recovery_state(member)
-                .map(|it| if it == RecoveryState::Recovered { it } else { RecoveryState::DataLost })
-        };
-=======
-        let get_recovered_recovery_state = |member| {
-            get_recovery_state(member).map(|recovery_state| {
-                if recovery_state == RecoveryState::Recovered {
-                    recovery_state
-                } else {
-                    RecoveryState::DataLost
-                }
-            })
-        };
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let unreachable = self.list_unreachable_voters();
         let reachable =
             self.active_configuration.get_voters().iter().filter_map(get_recovery_state).collect();

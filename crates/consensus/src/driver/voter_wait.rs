@@ -34,7 +34,6 @@ pub(super) enum PreVoteQuorum {
 impl<L: LogSource> Consensus<L> {
     /// Returns whether and why `grants`, with this member's own, complete its pre-vote.
     pub(super) fn evaluate_pre_vote(&self, grants: &[Sender]) -> Option<PreVoteQuorum> {
-<<<<<<< HEAD
         if self.must_postpone_restore() {
             return None;
         }
@@ -50,41 +49,6 @@ impl<L: LogSource> Consensus<L> {
         let is_unanimous = self.list_required_voters().iter().all(|voter| {
             get_recovery_state(voter).is_some()
                 || self.get_reachable_recovery_state(voter) == Some(RecoveryState::DataLost)
-||||||| 8c602e51
-        let is_quorum_after = |min_age_ticks: u64| {
-            let get_recovery_state = |member| {
-                let (_, recovery_state) = self.find_grant(grants, member)?;
-                let is_counted = self.get_incarnation_age_ticks(member) >= min_age_ticks;
-                Some(if recovery_state == RecoveryState::Unverified && !is_counted {
-                    RecoveryState::DataLost
-                } else {
-                    recovery_state
-                })
-            };
-            self.count_missing(get_recovery_state) == 0
-        };
-        let wait_ticks = self.config.rejoin.map_or(0, |it| it.voter_wait_ticks.into());
-        let mut dissenters = self.active_configuration.get_voters().iter().filter(|&voter| {
-            self.find_grant(grants, voter).is_none()
-                && self.get_reachable_recovery_state(voter) != Some(RecoveryState::DataLost)
-=======
-        let is_quorum_after = |min_age_ticks: u64| {
-            let get_recovery_state = |member| {
-                let (_, recovery_state) = self.find_grant(grants, member)?;
-                let is_counted = self.get_incarnation_age_ticks(member) >= min_age_ticks;
-                Some(if recovery_state == RecoveryState::Unverified && !is_counted {
-                    RecoveryState::DataLost
-                } else {
-                    recovery_state
-                })
-            };
-            self.count_missing(get_recovery_state) == 0
-        };
-        let wait_ticks = self.config.rejoin.map_or(0, |rejoin| rejoin.voter_wait_ticks.into());
-        let mut dissenters = self.active_configuration.get_voters().iter().filter(|&voter| {
-            self.find_grant(grants, voter).is_none()
-                && self.get_reachable_recovery_state(voter) != Some(RecoveryState::DataLost)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         });
         let is_complete = is_unanimous && self.list_uncompared_learners().count_members() == 0;
         (is_complete && self.count_missing(get_recovery_state) == 0)

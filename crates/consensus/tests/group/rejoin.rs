@@ -40,16 +40,7 @@ fn restored_disk_cannot_elect_a_leader_that_lacks_committed_entries() {
         let reachable = Tally { recovered_count: 3, unverified_count, data_lost_count };
         let expected = RejoinWait::Voters { reachable, unreachable, attestation_count: 1 };
         assert_eq!(cluster.get_status(restored).rejoin_wait, Some(expected));
-<<<<<<< HEAD
         cluster.start_members(&stopped[..1]);
-||||||| 8c602e51
-        let stopped = cluster.list_members().into_iter().find(|&it| !cluster.is_running(it));
-        cluster.start_members(stopped.as_slice());
-=======
-        let stopped =
-            cluster.list_members().into_iter().find(|&member| !cluster.is_running(member));
-        cluster.start_members(stopped.as_slice());
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         cluster.assert_convergence();
     }
 }
@@ -152,16 +143,8 @@ fn replacement_disk_counts_after_a_power_cut_only_if_it_had_rejoined() {
 }
 
 #[test]
-<<<<<<< HEAD
-fn leader_admits_rebooted_followers_in_its_term_only_with_a_proven_quorum() {
-    for (rebooted_count, running_count, keeps_term) in [(3, 3, true), (6, 6, false)] {
-||||||| 8c602e51
-fn leader_admits_rebooted_followers_in_its_term_only_with_a_proven_quorum() {
-    for (rebooted_count, running_count, keeps_term) in [(3, 3, true), (6, 4, false)] {
-=======
 fn leader_admits_rebooted_followers_in_its_term_only_with_a_recovered_quorum() {
-    for (rebooted_count, running_count, keeps_term) in [(3, 3, true), (6, 4, false)] {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    for (rebooted_count, running_count, keeps_term) in [(3, 3, true), (6, 6, false)] {
         let mut cluster = Cluster::start(Options::new(7));
         let (leader, followers) = cluster.get_roles();
         let term = cluster.get_status(leader).term;

@@ -138,7 +138,7 @@ fn catch_up_ignores_its_limit_while_the_quorum_needs_the_follower() {
         let (mut cluster, leader, follower) = create_lagging_follower();
         (0..2000).for_each(|_| _ = cluster.propose(leader, 1000));
         cluster.run_ticks(200);
-        cluster.get_process(leader).consensus.set_catch_up_bytes_per_tick(1000);
+        cluster.get_process(leader).consensus.set_catch_up_gain_per_tick(1000);
         cluster.start_members(&[follower]);
         if is_needed {
             cluster.crash_members(&[3 - leader - follower]);
@@ -157,7 +157,7 @@ fn three_followers_catch_up_evenly_under_a_load_above_the_budget() {
         let mut cluster = Cluster::start(Options { cache_bytes, ..Options::new(7) });
         let (leader, followers) = cluster.get_roles();
         let lagging = &followers[..3];
-        cluster.get_process(leader).consensus.set_catch_up_bytes_per_tick(8000);
+        cluster.get_process(leader).consensus.set_catch_up_gain_per_tick(8000);
         // Returns the number of entries that the lagging followers receive in one tick under load.
         let run_tick = |cluster: &mut Cluster| {
             let count_entries = |cluster: &Cluster| -> u64 {

@@ -47,7 +47,6 @@ fn power_cut_needs_every_voter_that_is_not_known_to_be_behind() {
         let members = cluster.list_members();
         let (intact, lost) = members.split_at(intact_count);
         cluster.cut_power(&members);
-<<<<<<< HEAD
         cluster.start_members(intact);
         cluster.run_ticks(LONG_WAIT_TICKS);
         let unreachable = lost.iter().copied().collect();
@@ -57,22 +56,6 @@ fn power_cut_needs_every_voter_that_is_not_known_to_be_behind() {
         lost.iter().for_each(|&it| cluster.replace_disk(it, Disk::format(DiskOrigin::Replaced)));
         cluster.start_members(lost);
         let tick_count = cluster.wait_until(|it| it.find_leader().is_some()) / STEPS_PER_TICK;
-||||||| 8c602e51
-        cluster.start_members(&members[..running_count]);
-        let wait_ticks = u64::from(cluster.options.get_voter_wait_ticks());
-        cluster.run_ticks(wait_ticks - 1);
-        let expected = RejoinWait::Voters(members[running_count..].iter().copied().collect());
-        assert_eq!(cluster.get_status(0).rejoin_wait, is_delayed.then_some(expected));
-        let tick_count = cluster.wait_until(|it| it.find_leader().is_some()) / STEPS_PER_TICK;
-=======
-        cluster.start_members(&members[..running_count]);
-        let wait_ticks = u64::from(cluster.options.get_voter_wait_ticks());
-        cluster.run_ticks(wait_ticks - 1);
-        let expected = RejoinWait::Voters(members[running_count..].iter().copied().collect());
-        assert_eq!(cluster.get_status(0).rejoin_wait, is_delayed.then_some(expected));
-        let tick_count =
-            cluster.wait_until(|cluster| cluster.find_leader().is_some()) / STEPS_PER_TICK;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         assert!(tick_count <= 4 * u64::from(cluster.options.election_ticks), "{tick_count}");
         cluster.assert_convergence();
         assert_eq!(list_resumptions(&cluster), [Resumption::Unconfirmed; 2]);

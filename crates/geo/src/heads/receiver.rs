@@ -5,14 +5,8 @@ use std::sync::Arc;
 
 use zledger_types::view::RegionView;
 use zledger_types::{
-<<<<<<< HEAD
-    CertifiedHead, ChannelSummary, Control, Cut, Genesis, Head, Now, RegionId, RegionView, Stream,
-||||||| 8c602e51
-    CertifiedHead, ChannelSummary, Control, Cut, Genesis, Now, RegionId, RegionView, Stream,
-=======
-    Adoption, CertifiedHead, ChannelSummary, Control, Cut, Genesis, Now, ProtocolVersion, RegionId,
-    Stream, is_approval_majority,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    Adoption, CertifiedHead, ChannelSummary, Control, Cut, Genesis, Head, Now, ProtocolVersion,
+    RegionId, Stream, is_approval_majority,
 };
 
 use super::alarms::Alarms;
@@ -60,7 +54,8 @@ struct Origin {
     next_record_ms: u64,
     session: SessionState,
     next_known_head_ms: u64,
-<<<<<<< HEAD
+    /// The highest epoch of the region whose adoption was proposed, or 0.
+    adopted_epoch: u32,
     overstated: Option<Overstatement>,
     /// A third region's head that consumed more money than this origin supplied, until it is sent.
     disputed: Option<Arc<CertifiedHead>>,
@@ -72,15 +67,6 @@ struct Overstatement {
     /// The region that sent it.
     sender: RegionId,
     alarm_due_ms: Option<u64>,
-||||||| 8c602e51
-    /// A head that consumed more money than this region supplied, and when its alarm is due.
-    overstated: Option<(Arc<CertifiedHead>, Option<u64>)>,
-=======
-    /// The highest epoch of the region whose adoption was proposed, or 0.
-    adopted_epoch: u32,
-    /// A head that consumed more money than this region supplied, and when its alarm is due.
-    overstated: Option<(Arc<CertifiedHead>, Option<u64>)>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// The progress of the verification of the current session.
@@ -96,50 +82,7 @@ enum SessionState {
 
 impl HeadReceiver {
     pub fn new(genesis: &Arc<Genesis>, region: RegionId, view: &RegionView, epoch: Epoch) -> Self {
-<<<<<<< HEAD
-        let known = view.collect_known_heads();
-        let heads = view.foreign_heads.0.iter().zip(&known.0);
-        let origins = view.peers.iter().zip(heads).map(|(peer, (recorded, highest))| {
-            let mut chain = Chain::default();
-            if let Some(recorded_head) = &peer.recorded_head {
-                chain.push_verified(recorded_head);
-            }
-            recorded.iter().chain(highest).for_each(|it| chain.insert_relayed(it));
-            Origin {
-                epoch,
-                chain,
-                dependencies: Cut::new(view.peers.len()),
-                recorded_head: peer.recorded_head.clone(),
-                next_record_ms: 0,
-                session: SessionState::Opened,
-                next_known_head_ms: 0,
-                overstated: None,
-                disputed: None,
-            }
-        });
-||||||| 8c602e51
-        let known = view.collect_known_heads();
-        let heads = view.foreign_heads.0.iter().zip(&known.0);
-        let origins = view.peers.iter().zip(heads).map(|(peer, (recorded, highest))| {
-            let mut chain = Chain::default();
-            if let Some(recorded_head) = &peer.recorded_head {
-                chain.push_verified(recorded_head);
-            }
-            recorded.iter().chain(highest).for_each(|it| chain.insert_relayed(it));
-            Origin {
-                epoch,
-                chain,
-                dependencies: Cut::new(view.peers.len()),
-                recorded_head: peer.recorded_head.clone(),
-                next_record_ms: 0,
-                session: SessionState::Opened,
-                next_known_head_ms: 0,
-                overstated: None,
-            }
-        });
-=======
         let origins = genesis.region_ids().map(|origin| Origin::new(view, origin, epoch));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         Self {
             region,
             certificates: CertificateCache::new(genesis.clone()),
@@ -253,15 +196,12 @@ impl HeadReceiver {
         if origin.session == SessionState::Opened && epoch != origin.epoch {
             return None;
         }
-<<<<<<< HEAD
+        if certified.head.region != from || certified.head.get_epoch() != origin.chain.epoch {
+            return None;
+        }
         // Removed hosts that start from old disks sign a chain of their own, although their region
         // has lost nothing. Only the signature of a remaining member implicates the region.
-        if certified.head.region != from || self.certificates.has_only_removed_signers(&certified) {
-||||||| 8c602e51
-        if certified.head.region != from {
-=======
-        if certified.head.region != from || certified.head.get_epoch() != origin.chain.epoch {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        if self.certificates.has_only_removed_signers(&certified) {
             return None;
         }
         if !self.admit_head(&certified) {
@@ -386,27 +326,9 @@ impl HeadReceiver {
         Ok(())
     }
 
-<<<<<<< HEAD
-    /// Raises the alarms about overstated totals that are due. This region's own totals are the
-    /// reference, so its chain must be one that the head's sender `has_confirmed`.
-    pub fn poll_overstatements(&mut self, now: Now, has_confirmed: impl Fn(RegionId) -> bool) {
-        for overstatement in self.origins.iter_mut().filter_map(|it| it.overstated.as_mut()) {
-            let Overstatement { certified, sender, alarm_due_ms } = overstatement;
-            let due_ms = *alarm_due_ms.get_or_insert(now.monotonic_ms() + OVERSTATEMENT_DELAY_MS);
-            if now.monotonic_ms() >= due_ms
-                && has_confirmed(*sender)
-                && !self.alarms.is_stopped(certified.head.region)
-            {
-||||||| 8c602e51
-    /// Raises the alarms that are due, and proposes the heads whose record interval has passed.
-    pub fn poll_records(&mut self, now: Now, outputs: &mut Outputs) {
-        for (certified, due_ms) in self.origins.iter_mut().filter_map(|it| it.overstated.as_mut()) {
-            let due_ms = *due_ms.get_or_insert(now.monotonic_ms() + OVERSTATEMENT_DELAY_MS);
-            if now.monotonic_ms() >= due_ms && !self.alarms.is_stopped(certified.head.region) {
-=======
     /// Proposes, once, each later epoch that the recorded heads of a majority have approved.
     pub fn poll_adoptions(&mut self, view: &RegionView, outputs: &mut Outputs) {
-        if view.administration.protocol_version < ProtocolVersion::V2 {
+        if view.administration.protocol_version < ProtocolVersion::V4 {
             return;
         }
         let region_count = self.origins.len();
@@ -434,14 +356,16 @@ impl HeadReceiver {
         }
     }
 
-    /// Raises the alarms that are due, and proposes the heads whose record interval has passed.
-    pub fn poll_records(&mut self, now: Now, outputs: &mut Outputs) {
-        for (certified, due_ms) in
-            self.origins.iter_mut().filter_map(|origin| origin.overstated.as_mut())
-        {
-            let due_ms = *due_ms.get_or_insert(now.monotonic_ms() + OVERSTATEMENT_DELAY_MS);
-            if now.monotonic_ms() >= due_ms && !self.alarms.is_stopped(certified.head.region) {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    /// Raises the alarms about overstated totals that are due. This region's own totals are the
+    /// reference, so its chain must be one that the head's sender `has_confirmed`.
+    pub fn poll_overstatements(&mut self, now: Now, has_confirmed: impl Fn(RegionId) -> bool) {
+        for overstatement in self.origins.iter_mut().filter_map(|it| it.overstated.as_mut()) {
+            let Overstatement { certified, sender, alarm_due_ms } = overstatement;
+            let due_ms = *alarm_due_ms.get_or_insert(now.monotonic_ms() + OVERSTATEMENT_DELAY_MS);
+            if now.monotonic_ms() >= due_ms
+                && has_confirmed(*sender)
+                && !self.alarms.is_stopped(certified.head.region)
+            {
                 self.alarms.raise_invalid_head(certified.clone());
             }
         }
@@ -616,6 +540,7 @@ impl Origin {
             next_known_head_ms: 0,
             adopted_epoch: 0,
             overstated: None,
+            disputed: None,
         }
     }
 

@@ -12,12 +12,8 @@ use crate::message::{
     ConsistencyProof, Epoch, HeadCursor, HeadUpdate, Message, TreeSizes, get_tree_sizes, list_trees,
 };
 use crate::output::Outputs;
-<<<<<<< HEAD
-use crate::{GatewayOutput, GatewayStore};
-||||||| 8c602e51
-=======
 use crate::store::get_if_loaded;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use crate::{GatewayOutput, GatewayStore};
 
 /// A head that no channel batch waits for is sent at most this often. One per signing point, with
 /// its proofs and signatures, would take about 1 Mbit/s from a drain.
@@ -50,14 +46,8 @@ pub(crate) struct HeadSender {
     /// The heads that were sent in this epoch: this region's last, and its dependencies.
     sent: Cut,
     last_send_ms: Option<u64>,
-<<<<<<< HEAD
     pub window: HeadWindow,
-    /// The height that the peer last reported as proven.
-||||||| 8c602e51
-    /// The height that the peer last reported as proven.
-=======
     /// The height that the peer last reported as verified.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     acknowledged_height: u64,
     /// The heights that the peer wants verified.
     requested_heights: Vec<u64>,
@@ -113,29 +103,16 @@ impl HeadSender {
         let is_new_interval = age_ms > now.monotonic_ms() % LAGGING_HEAD_INTERVAL_MS;
         if let Some(head) = &cut.0[self.region.index()]
             && head.head.height() > self.sent.get_height(self.region)
-<<<<<<< HEAD
             && self.window.can_send(now.monotonic_ms())
-            && (!is_lagging || age_ms >= LAGGING_HEAD_INTERVAL_MS)
-||||||| 8c602e51
-            && (!is_lagging || age_ms >= LAGGING_HEAD_INTERVAL_MS)
-=======
             && (!is_lagging || is_new_interval)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             && (age_ms >= IDLE_HEAD_INTERVAL_MS
                 || self.covers_new_channel_batches(&head.head, can_send_holds))
             && let Some(update) = get_if_loaded(self.create_update(head, cut, store))?
         {
             self.last_send_ms = Some(now.monotonic_ms());
-<<<<<<< HEAD
-            let payload = Message::Head(self.create_update(head, cut, store)?).encode();
+            let payload = Message::Head(update).encode();
             self.window.record_head(now.monotonic_ms(), head.head.height(), payload.len());
             outputs.push(GatewayOutput::Send(self.peer, PriorityClass::Control, payload.into()));
-||||||| 8c602e51
-            let update = self.create_update(head, cut, store)?;
-            outputs.send(self.peer, PriorityClass::Control, &Message::Head(update));
-=======
-            outputs.send(self.peer, PriorityClass::Control, &Message::Head(update));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             if head.head.height() > self.base_sizes[0] {
                 self.base_sizes = get_tree_sizes(&head.head, self.peer);
             }

@@ -142,7 +142,6 @@ fn wrong_time_of_one_region_does_not_reach_the_checkpoints() {
     }
 }
 
-<<<<<<< HEAD
 /// A write of the global log waits for a regional commit, which takes up to two syncs.
 #[test]
 fn regions_with_slow_disks_elect_a_global_leader_and_keep_it() {
@@ -166,8 +165,9 @@ fn regions_with_slow_disks_elect_a_global_leader_and_keep_it() {
             checkpoint.is_some_and(|checkpoint| checkpoint.term > term)
         });
         println!("a checkpoint after {:.1} syncs", elapsed_ms as f64 / sync_ms as f64);
-||||||| 8c602e51
-=======
+    }
+}
+
 /// An approval of a readmission can overtake a proposed record, which then has no effect.
 #[test]
 fn recorded_head_depends_on_no_uncommitted_record() {
@@ -196,6 +196,5 @@ fn recorded_head_depends_on_no_uncommitted_record() {
             let sent_count = cut.get_channel(other, region).map_or(0, |channel| channel.sent_count);
             assert!(head.head.channels[other.index()].decided_count <= sent_count, "{block:?}");
         }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 }

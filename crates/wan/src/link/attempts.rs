@@ -1,23 +1,22 @@
 //! The concurrent attempts to establish one kind of session.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::PeerReplica;
 use crate::Standing;
-use crate::connections::Connections;
+use crate::connections::{AttemptKind, Connections};
 use crate::endpoint::Peer;
 use crate::error::SessionError;
 use crate::handshake::{Candidate, Hello};
 use crate::listener::IncomingAttempt;
 
-/// Leaves time for the 2.5 round trips of an attempt on the slowest usable link.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// At the end of an outage, every pending attempt arrives at once. Each costs three TLS handshakes.
 const MAX_ACCEPTED_ATTEMPTS: usize = 8;
+/// On a slow link, short attempts that their dialler has given up would displace every long one.
+const RESERVED_LONG_ATTEMPTS: usize = 4;
 
 pub(super) struct Attempts {
     peer: Arc<Peer>,
@@ -47,17 +46,19 @@ impl Attempts {
         via: Option<u8>,
         replica: u8,
         target: PeerReplica,
+        kind: AttemptKind,
     ) {
         let peer = self.peer.clone();
-        let connect = async move { Connections::dial_region(&peer, via, replica, &target).await };
-        self.dialled.spawn(self.create_attempt(hello, connect));
+        let connect = async move { Connections::dial_region(&peer, via, replica, &target, kind).await };
+        self.dialled.spawn(self.create_attempt(hello, kind, connect));
     }
 
-    pub fn accept_attempt(&mut self, hello: Hello, via: Option<u8>, incoming: IncomingAttempt) {
-        if self.accepted.len() < MAX_ACCEPTED_ATTEMPTS {
+    pub fn accept_attempt(&mut self, hello: Hello, via: Option<u8>, (kind, incoming): IncomingAttempt) {
+        let reserved_count = if kind == AttemptKind::Long { RESERVED_LONG_ATTEMPTS } else { 0 };
+        if self.accepted.len() < MAX_ACCEPTED_ATTEMPTS + reserved_count {
             let peer = self.peer.clone();
-            let connect = async move { Connections::accept(&peer, via, incoming).await };
-            self.accepted.spawn(self.create_attempt(hello, connect));
+            let connect = async move { Connections::accept(&peer, via, incoming, kind).await };
+            self.accepted.spawn(self.create_attempt(hello, kind, connect));
         }
     }
 
@@ -98,10 +99,11 @@ impl Attempts {
     fn create_attempt<F: Future<Output = Result<Connections, SessionError>>>(
         &self,
         hello: Hello,
+        kind: AttemptKind,
         connect: F,
     ) -> impl Future<Output = Result<Candidate, SessionError>> + use<F> {
         let peer = self.peer.clone();
         let attempt = async move { Candidate::exchange_hellos(&peer, connect.await?, hello).await };
-        async { timeout(ATTEMPT_TIMEOUT, attempt).await.unwrap_or(Err(SessionError::Timeout)) }
+        async move { timeout(kind.get_timeout(), attempt).await.unwrap_or(Err(SessionError::Timeout)) }
     }
 }

@@ -8,6 +8,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior};
 
 use super::attempts::Attempts;
+use crate::connections::AttemptKind;
 use crate::endpoint::Peer;
 use crate::error::SessionError;
 use crate::handshake::{Candidate, Hello};
@@ -95,7 +96,7 @@ impl Detour {
                 _ = self.probe_timer.tick(), if is_probing => self.handle_probe_timer(term, policy),
                 Some(reply) = self.receiver.probe_replies.recv() => self.handle_reply(&reply, on_event),
                 Some(incoming) = self.incoming.recv() => if is_allowed {
-                    let via = TunnelAddress::decode(incoming[0].remote_address()).via;
+                    let via = TunnelAddress::decode(incoming.1[0].remote_address()).via;
                     self.attempts.accept_attempt(self.create_hello(term), Some(via), incoming);
                 },
                 (candidate, is_retired) = self.attempts.wait_for_candidate() => {
@@ -137,7 +138,7 @@ impl Detour {
             && let Some(&replica) = self.remote_leaders.get(&via)
             && let Some(target) = self.peer.directory.borrow().replicas.get(&replica).cloned()
         {
-            self.attempts.dial_replica(self.create_hello(term), Some(via), replica, target);
+            self.attempts.dial_replica(self.create_hello(term), Some(via), replica, target, AttemptKind::Short);
         }
     }
 

@@ -34,30 +34,15 @@ struct Files {
 }
 
 impl History {
-<<<<<<< HEAD
-    /// Discards resolved parcels at once, which is the earliest that a replica may.
-    pub fn append_block(&self, ledger: &Ledger, block: &Block, execution: &Execution) {
-||||||| 8c602e51
-    /// Discards resolved parcels at once, which is the earliest that a replica may.
-    pub fn append_block(&self, ledger: &Ledger, execution: &Execution) {
-=======
     /// Discards resolved channel batches at once, which is the earliest that a replica may.
-    pub fn append_block(&self, ledger: &Ledger, execution: &Execution) {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    pub fn append_block(&self, ledger: &Ledger, block: &Block, execution: &Execution) {
         let files = &mut *self.0.borrow_mut();
         files.headers.push(execution.header_hash);
-<<<<<<< HEAD
         let mut events = Vec::new();
         execution.results.visit_events(block, |event| events.push(event.into_owned()));
         if events.iter().any(|event| matches!(event, Event::Decision { .. })) {
             files.deciding_blocks.push((execution.header, events));
         }
-        files.checkpoints.extend(execution.checkpoints.iter().map(|it| Checkpoint::clone(it)));
-        execution.checkpoints.iter().for_each(|it| files.checkpoint_tree.push(it.compute_hash()));
-||||||| 8c602e51
-        files.checkpoints.extend(execution.checkpoints.iter().map(|it| Checkpoint::clone(it)));
-        execution.checkpoints.iter().for_each(|it| files.checkpoint_tree.push(it.compute_hash()));
-=======
         files
             .checkpoints
             .extend(execution.checkpoints.iter().map(|checkpoint| Checkpoint::clone(checkpoint)));
@@ -65,7 +50,6 @@ impl History {
             .checkpoints
             .iter()
             .for_each(|checkpoint| files.checkpoint_tree.push(checkpoint.compute_hash()));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         files.first_hold_indexes = ledger.get_first_unresolved_channel_batches();
     }
 

@@ -9,16 +9,8 @@ use zledger_types::encoding::Format;
 use zledger_types::view::RegionView;
 use zledger_types::{
     AccountId, Amount, BankId, Block, CertifiedHead, Checkpoint, Command, Control, Currency, Cut,
-<<<<<<< HEAD
-    Genesis, Head, LinkSettings, Now, PrefixProof, PriorityClass, RegionId, RegionView, Request,
+    Genesis, Head, LinkSettings, Now, PrefixProof, PriorityClass, RegionId, Request,
     Signer, SupplyChange, Transfer, TransferId, Tree,
-||||||| 8c602e51
-    Genesis, Head, LinkSettings, Now, PrefixProof, RegionId, RegionView, Request, Signer,
-    SupplyChange, Transfer, TransferId, Tree,
-=======
-    Genesis, Head, LinkSettings, Now, PrefixProof, RegionId, Request, Signer, SupplyChange,
-    Transfer, TransferId, Tree,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 };
 
 use super::history::{ChannelBatchEdit, History};
