@@ -17,10 +17,10 @@ mod response;
 use std::io;
 use std::sync::Arc;
 
+use zledger_types::view::RegionView;
 use zledger_types::{
     AlarmKind, CertifiedHead, Command, Control, Cut, Genesis, HoldBatch, MAX_CHANNEL_BATCH_SIZE,
-    Now, PriorityClass, ProtocolVersion, RegionId, RegionView, RequestKey, Signer, Stream,
-    Transfer,
+    Now, PriorityClass, ProtocolVersion, RegionId, RequestKey, Signer, Stream, Transfer,
 };
 
 use self::checkpoints::CheckpointSearch;

@@ -294,7 +294,7 @@ impl<S: GatewayStore> Gateway<S> {
 
     /// Like [`Self::send_routed`], for a payload that a third region must not read. It takes the
     /// session with `to`, which may be a detour, or is dropped. It is routed like any other only
-    /// under protocol version 1, which has no detours, and unless this end has turned them off.
+    /// before protocol version 4, which adds detours, and unless this end has turned them off.
     pub fn send_confidential(
         &mut self,
         to: RegionId,
@@ -302,7 +302,7 @@ impl<S: GatewayStore> Gateway<S> {
         payload: Bytes,
     ) {
         let administration = &self.view.administration;
-        let may_be_routed = administration.protocol_version == ProtocolVersion::V1
+        let may_be_routed = administration.protocol_version < ProtocolVersion::V4
             && administration.is_detour_allowed(to, &self.disabled_detours);
         let uses_session = |peer: &Peer| peer.has_session() || !may_be_routed;
         if self.peers.get(&to).is_some_and(uses_session) && payload.len() <= MAX_ROUTED_BYTES {

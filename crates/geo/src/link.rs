@@ -19,8 +19,6 @@ use crate::rtt_window::RttWindow;
 
 /// The hold-down is judged on the median of this many samples, so an outlier does not restart it.
 const HOLD_DOWN_SAMPLE_COUNT: usize = 5;
-/// The interval at which the transport sends probes.
-const PROBE_INTERVAL_MS: u64 = 100;
 /// Detours are measured after this long without a reply, to have one ready at the silence timeout.
 const QUIET_MS: u64 = 1000;
 /// No detour is started for a hold-down that ends within this time.
@@ -112,11 +110,7 @@ impl LinkMonitor {
 
     /// Returns the percentage of probes without a reply, between the first and the last sample.
     pub fn compute_loss_percent(&self) -> u64 {
-        let get_send_time_ms = |sample: &Sample| sample.time_ms.saturating_sub(sample.rtt_ms);
-        let [first_ms, last_ms] =
-            [self.samples.front(), self.samples.back()].map(|it| it.map_or(0, get_send_time_ms));
-        let sent_count = last_ms.saturating_sub(first_ms) / PROBE_INTERVAL_MS + 1;
-        100 * sent_count.saturating_sub(self.samples.len() as u64) / sent_count
+        self.window.compute_loss_percent()
     }
 
     /// Includes the changes that are proposed and not yet committed.

@@ -8,8 +8,7 @@ use std::sync::Arc;
 
 use zledger_types::view::RegionView;
 use zledger_types::{
-    CertifiedHead, Control, Cut, LinkSettings, Now, PriorityClass, RegionId, Stream,
-    get_unix_ms,
+    CertifiedHead, Control, Cut, LinkSettings, Now, PriorityClass, RegionId, Stream, get_unix_ms,
 };
 
 use crate::arrivals::ArrivalCounter;
@@ -281,7 +280,8 @@ impl Peer {
             outputs.propose_control(Control::SetLinkState(self.id, state));
         }
         self.flush_extent.handle_state(self.link.state(), region_view, self.id);
-        // The state machine ignores an outcome of a hold that is not in the tree.        let sealed_count = own_head.map_or(0, |head| head.channels[self.id.index()].sent_count);
+        // The state machine ignores an outcome of a hold that is not in the tree.
+        let sealed_count = own_head.map_or(0, |head| head.channels[self.id.index()].sent_count);
         let cancellations = &region_view.channels[self.id.index()].cancellations;
         let sendable_count = sealed_count.min(cancellations.sendable_count);
         self.outcomes.poll_deliveries(now, region_view, sendable_count, store, heads, outputs)?;

@@ -4,6 +4,8 @@ use std::collections::VecDeque;
 
 /// Bounds memory if probes are far more frequent than the window assumes.
 const MAX_SAMPLE_COUNT: usize = 1024;
+/// The interval at which the transport sends probes.
+const PROBE_INTERVAL_MS: u64 = 100;
 
 /// A sliding window of round trips. All times are monotonic.
 #[derive(Default)]
@@ -50,6 +52,15 @@ impl RttWindow {
     pub fn compute_recent_median_ms(&self, count: usize, start_ms: u64) -> Option<u64> {
         let recent = self.samples.iter().rev().take(count);
         compute_median(recent.filter(|sample| sample.time_ms >= start_ms))
+    }
+
+    /// Returns the percentage of probes without a reply, between the first and the last sample.
+    pub fn compute_loss_percent(&self) -> u64 {
+        let get_send_time_ms = |sample: &Sample| sample.time_ms.saturating_sub(sample.rtt_ms);
+        let [first_ms, last_ms] =
+            [self.samples.front(), self.samples.back()].map(|it| it.map_or(0, get_send_time_ms));
+        let sent_count = last_ms.saturating_sub(first_ms) / PROBE_INTERVAL_MS + 1;
+        100 * sent_count.saturating_sub(self.samples.len() as u64) / sent_count
     }
 
     pub fn get_last_reply_ms(&self) -> Option<u64> {

@@ -124,7 +124,13 @@ impl LinkHandle {
         let session = state.session.as_ref().filter(|_| !state.is_peer_retired);
         let session = session.map(SessionHandle::get_statistics);
         let is_dialled = state.arrivals.is_dialled(Instant::now());
-        LinkStatistics { region, session_count: state.session_count, is_dialled, session, relayed_bytes }
+        LinkStatistics {
+            region,
+            session_count: state.session_count,
+            is_dialled,
+            session,
+            relayed_bytes,
+        }
     }
 }
 

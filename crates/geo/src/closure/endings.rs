@@ -1,8 +1,8 @@
 //! The rules by which the destination's answer ends a hold, or leaves it open for good.
 
+use zledger_types::view::RegionView;
 use zledger_types::{
-    Event, Head, MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, Reason, Refusal, RegionView, RequestKey,
-    Transfer,
+    Event, Head, MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, Reason, Refusal, RequestKey, Transfer,
 };
 
 use super::has_alarm;

@@ -477,7 +477,7 @@ impl HeadReceiver {
         }
         let side = &certified.head.channels[supplier.index()];
         if !side.is_stopped
-            && !are_flows_supplied(&side.flows, &dependency.channels[consumer.index()].flows)
+            && !are_flows_supplied(side, &dependency.channels[consumer.index()].flows)
             && cut.get_channel(supplier, consumer).is_some_and(|it| it.is_stopped)
         {
             self.alarms.raise_invalid_head(certified.clone());

@@ -49,11 +49,17 @@ impl Attempts {
         kind: AttemptKind,
     ) {
         let peer = self.peer.clone();
-        let connect = async move { Connections::dial_region(&peer, via, replica, &target, kind).await };
+        let connect =
+            async move { Connections::dial_region(&peer, via, replica, &target, kind).await };
         self.dialled.spawn(self.create_attempt(hello, kind, connect));
     }
 
-    pub fn accept_attempt(&mut self, hello: Hello, via: Option<u8>, (kind, incoming): IncomingAttempt) {
+    pub fn accept_attempt(
+        &mut self,
+        hello: Hello,
+        via: Option<u8>,
+        (kind, incoming): IncomingAttempt,
+    ) {
         let reserved_count = if kind == AttemptKind::Long { RESERVED_LONG_ATTEMPTS } else { 0 };
         if self.accepted.len() < MAX_ACCEPTED_ATTEMPTS + reserved_count {
             let peer = self.peer.clone();

@@ -138,7 +138,13 @@ impl Detour {
             && let Some(&replica) = self.remote_leaders.get(&via)
             && let Some(target) = self.peer.directory.borrow().replicas.get(&replica).cloned()
         {
-            self.attempts.dial_replica(self.create_hello(term), Some(via), replica, target, AttemptKind::Short);
+            self.attempts.dial_replica(
+                self.create_hello(term),
+                Some(via),
+                replica,
+                target,
+                AttemptKind::Short,
+            );
         }
     }
 

@@ -9,8 +9,8 @@ use zledger_types::encoding::Format;
 use zledger_types::view::RegionView;
 use zledger_types::{
     AccountId, Amount, BankId, Block, CertifiedHead, Checkpoint, Command, Control, Currency, Cut,
-    Genesis, Head, LinkSettings, Now, PrefixProof, PriorityClass, RegionId, Request,
-    Signer, SupplyChange, Transfer, TransferId, Tree,
+    Genesis, Head, LinkSettings, Now, PrefixProof, PriorityClass, RegionId, Request, Signer,
+    SupplyChange, Transfer, TransferId, Tree,
 };
 
 use super::history::{ChannelBatchEdit, History};
