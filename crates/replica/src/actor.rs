@@ -8,15 +8,8 @@ use zledger_types::service::DetourPolicy;
 use zledger_types::{Now, PriorityClass, RegionId};
 
 use crate::{
-<<<<<<< HEAD
-    CallInput, ConsensusInput, ExecutorInput, GatewayInput, MirrorInput, PeerMessage, Reachability,
-    SnapshotJob,
-||||||| 8c602e51
-    CallInput, ConsensusInput, ExecutorInput, GatewayInput, MirrorInput, PeerMessage, SnapshotJob,
-=======
     CallInput, ConsensusInput, ExecutorInput, GatewayInput, MaintenanceInput, MirrorInput,
-    PeerMessage, ReadClass, ReadJob,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    PeerMessage, Reachability, ReadClass, ReadJob,
 };
 
 /// A state machine with one input queue. An error from either method stops the replica: the

@@ -14,15 +14,8 @@ use zledger_storage::{LogRepair, run_without_waiting};
 use zledger_types::encoding::Format;
 use zledger_types::service::RemoteAccount;
 use zledger_types::{
-<<<<<<< HEAD
     AccountId, BankId, CertifiedHead, EventProof, PriorityClass, ProtocolVersion, RegionId,
-    RemoteAccount, RequestKey, TransferId,
-||||||| 8c602e51
-    AccountId, BankId, CertifiedHead, EventProof, PriorityClass, ProtocolVersion, RegionId,
-    RemoteAccount, RequestKey,
-=======
-    AccountId, CertifiedHead, EventProof, PriorityClass, ProtocolVersion, RegionId, RequestKey,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    RequestKey, TransferId,
 };
 
 use crate::consensus_actor::EXPIRY_INTERVAL_US;
@@ -32,21 +25,12 @@ use crate::history::{HistoryReader, Side};
 use crate::peer_versions::MemberVersions;
 use crate::read_queue::{ReadClass, Requester};
 use crate::repair::{RepairActor, RepairMessage};
-<<<<<<< HEAD
-use crate::{Actor, ConsensusInput, GatewayInput, PeerMessage, Ports};
+use crate::{Actor, ConsensusInput, GatewayInput, PeerMessage, Ports, ReadJob};
 
-/// The capacity of the job queue, of which one bank in one region gets at most half.
-const MAX_JOB_COUNT: usize = 1024;
+/// How many calls may wait for a read barrier.
+const MAX_WAITING_CALL_COUNT: usize = 1024;
 /// How often the read barriers of waiting calls are checked.
 const BARRIER_POLL_INTERVAL_US: u64 = 2_000;
-||||||| 8c602e51
-use crate::{Actor, GatewayInput, PeerMessage, Ports};
-
-/// The capacity of the job queue, of which one bank in one region gets at most half.
-const MAX_JOB_COUNT: usize = 1024;
-=======
-use crate::{Actor, GatewayInput, PeerMessage, Ports, ReadJob};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 /// A replica, or a region's leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,18 +61,14 @@ pub enum Call {
     },
     /// Reads the protocol versions that the members of the callee's region support.
     ReadMemberVersions,
-<<<<<<< HEAD
     /// Selects, linearizably, the ids under which the bank has sent a transfer from the callee's
     /// region.
     FindUsedIds(BankId, Vec<TransferId>),
-||||||| 8c602e51
-=======
     /// Makes the callee publish every head for a while, even if the ledger is idle. Its result is
     /// always [`CallResult::Unavailable`].
     RequestHeads,
     /// Like `ReadCertifiedHead`, with the heads that it depends on.
     ReadCertifiedCut,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// The answer to a [`Call`].
@@ -104,14 +84,10 @@ pub enum CallResult {
     Steps(Vec<EventProof>),
     /// See [`Call::ReadMemberVersions`].
     MemberVersions(MemberVersions),
-<<<<<<< HEAD
     /// See [`Call::FindUsedIds`].
     UsedIds(Vec<TransferId>),
-||||||| 8c602e51
-=======
     /// See [`Call::ReadCertifiedCut`].
     CertifiedCut(zledger_types::Cut),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 impl Call {
@@ -130,7 +106,6 @@ impl Call {
             Self::ReadMemberVersions => CallResult::MemberVersions(
                 context.peer_versions.list_members(context.get_membership().get_current()),
             ),
-<<<<<<< HEAD
             Self::FindUsedIds(bank, ref ids) => {
                 let keys: Vec<_> = ids.iter().map(|&id| RequestKey { bank, id }).collect();
                 let (mut reader, mut used_ids) = (HistoryReader::new(&context.history), Vec::new());
@@ -142,12 +117,10 @@ impl Call {
                     used_ids.extend(event.get_transfer().map(|transfer| transfer.id));
                 })?;
                 CallResult::UsedIds(used_ids)
-||||||| 8c602e51
-=======
+            }
             Self::RequestHeads => {
                 context.activity_count.fetch_add(1, Ordering::Relaxed);
                 CallResult::Unavailable
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             }
             Self::ProveSteps { side, source, key, height } => {
                 let mut reader = HistoryReader::new(&context.history);
@@ -192,27 +165,17 @@ impl CallMessage {
             Body::Result(CallResult::CertifiedHead(certified)) => {
                 CertifiedHead::find_version([certified])
             }
-            Body::Call(Call::ReadCertifiedCut) | Body::Result(CallResult::CertifiedCut(_)) => {
-                ProtocolVersion::V2
-            }
+            Body::Call(Call::RequestHeads | Call::ReadCertifiedCut)
+            | Body::Result(CallResult::CertifiedCut(_)) => ProtocolVersion::V4,
             Body::Result(CallResult::Steps(steps)) => {
                 ProtocolVersion::find_highest(steps.iter().map(|step| step.event.get_version()))
             }
-<<<<<<< HEAD
             Body::Call(Call::ReadMemberVersions) | Body::Result(CallResult::MemberVersions(_)) => {
                 ProtocolVersion::V2
             }
             Body::Call(Call::FindUsedIds(..)) | Body::Result(CallResult::UsedIds(_)) => {
                 ProtocolVersion::V3
             }
-||||||| 8c602e51
-            Body::Call(Call::ReadMemberVersions) | Body::Result(CallResult::MemberVersions(_)) => {
-                ProtocolVersion::V2
-            }
-=======
-            Body::Call(Call::ReadMemberVersions | Call::RequestHeads)
-            | Body::Result(CallResult::MemberVersions(_)) => ProtocolVersion::V2,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
     }
 }
@@ -234,28 +197,10 @@ pub enum CallInput {
     Message(Box<CallMessage>),
     /// A message about a corrupted log, from the replica with the index.
     Repair(u8, RepairMessage),
-<<<<<<< HEAD
-    /// Runs slow work for the bank, or drops it if the bank has too much waiting.
-    Run(BankId, Box<dyn FnOnce() + Send>),
-    /// Asks for a reply, which shows that the actor is not blocked.
-    Ping(oneshot::Sender<()>),
-}
-
-enum Job {
-    Answer { caller: Address, id: u64, call: Call },
-    Run(Box<dyn FnOnce() + Send>),
-||||||| 8c602e51
-    /// Runs slow work for the bank, or drops it if the bank has too much waiting.
-    Run(BankId, Box<dyn FnOnce() + Send>),
-}
-
-enum Job {
-    Answer { caller: Address, id: u64, call: Call },
-    Run(Box<dyn FnOnce() + Send>),
-=======
     /// Runs a job of [`Ports::spawn_read`] for a driver that has no threads.
     Run(ReadJob),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    /// Asks for a reply, which shows that the actor is not blocked.
+    Ping(oneshot::Sender<()>),
 }
 
 /// A call that is answered once the history includes every block that was committed before it.
@@ -263,7 +208,6 @@ struct WaitingCall {
     caller: Address,
     id: u64,
     call: Call,
-    bank: BankId,
     barrier: oneshot::Receiver<()>,
 }
 
@@ -280,16 +224,8 @@ pub struct CallActor {
     /// Starts at a random value, so that no result for an earlier process matches a call.
     next_id: u64,
     next_expiry_us: u64,
-<<<<<<< HEAD
-    /// By the requesting region and the bank.
-    jobs: FairQueue<(RegionId, BankId), Job>,
-    /// At most [`MAX_JOB_COUNT`].
+    /// At most [`MAX_WAITING_CALL_COUNT`].
     waiting_calls: Vec<WaitingCall>,
-||||||| 8c602e51
-    /// By the requesting region and the bank.
-    jobs: FairQueue<(RegionId, BankId), Job>,
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     repair: RepairActor,
 }
 
@@ -300,13 +236,7 @@ impl CallActor {
             pending: BTreeMap::new(),
             next_id: seed >> 1,
             next_expiry_us: 0,
-<<<<<<< HEAD
-            jobs: FairQueue::new(MAX_JOB_COUNT),
             waiting_calls: Vec::new(),
-||||||| 8c602e51
-            jobs: FairQueue::new(MAX_JOB_COUNT),
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             repair: RepairActor::new(repair),
         }
     }
@@ -338,8 +268,8 @@ impl CallActor {
 
     fn respond_to_call(&mut self, caller: Address, id: u64, call: Call, ports: &impl Ports) {
         let queue = match call {
-            Call::ProveSteps { key, .. } => {
-                (ReadClass::Processor, Requester::Bank(caller.region, key.bank))
+            Call::ProveSteps { key: RequestKey { bank, .. }, .. } | Call::FindUsedIds(bank, _) => {
+                (ReadClass::Processor, Requester::Bank(caller.region, bank))
             }
             _ => match run_without_waiting(|| call.response(&self.context)) {
                 Ok(result) => return self.send_result(caller, id, result, ports),
@@ -361,25 +291,12 @@ impl CallActor {
         }
     }
 
-    fn queue_call(
-        &mut self,
-        caller: Address,
-        id: u64,
-        call: Call,
-        bank: BankId,
-        ports: &impl Ports,
-    ) {
-        if self.jobs.push((caller.region, bank), Job::Answer { caller, id, call }, 1).is_err() {
-            self.send_result(caller, id, CallResult::Unavailable, ports);
-        }
-    }
-
     fn poll_waiting_calls(&mut self, ports: &impl Ports) {
         for mut waiting in std::mem::take(&mut self.waiting_calls) {
-            let WaitingCall { caller, id, bank, .. } = waiting;
+            let WaitingCall { caller, id, .. } = waiting;
             match waiting.barrier.try_recv() {
                 Ok(None) => self.waiting_calls.push(waiting),
-                Ok(Some(())) => self.queue_call(caller, id, waiting.call, bank, ports),
+                Ok(Some(())) => self.respond_to_call(caller, id, waiting.call, ports),
                 Err(oneshot::Canceled) => {
                     self.send_result(caller, id, CallResult::Unavailable, ports)
                 }
@@ -398,31 +315,20 @@ impl CallActor {
         ports: &impl Ports,
     ) {
         match body {
-<<<<<<< HEAD
-            Body::Call(call @ Call::ProveSteps { key: RequestKey { bank, .. }, .. }) => {
-                self.queue_call(from, id, call, bank, ports);
-            }
-            Body::Call(Call::FindUsedIds(..)) if self.waiting_calls.len() >= MAX_JOB_COUNT => {
+            Body::Call(Call::FindUsedIds(..))
+                if self.waiting_calls.len() >= MAX_WAITING_CALL_COUNT =>
+            {
                 self.send_result(from, id, CallResult::Unavailable, ports);
             }
-            Body::Call(call @ Call::FindUsedIds(bank, _)) => {
+            Body::Call(call @ Call::FindUsedIds(..)) => {
                 let (sender, barrier) = oneshot::channel();
                 let timeout_us = self.context.settings.get_request_timeout_us();
                 ports.send(ConsensusInput::Read {
                     query: Box::new(move |_| _ = sender.send(())),
                     deadline_us: ports.now().monotonic_us + timeout_us,
                 });
-                self.waiting_calls.push(WaitingCall { caller: from, id, call, bank, barrier });
+                self.waiting_calls.push(WaitingCall { caller: from, id, call, barrier });
             }
-||||||| 8c602e51
-            Body::Call(call @ Call::ProveSteps { key, .. }) => {
-                let job = Job::Answer { caller: from, id, call };
-                if self.jobs.push((from.region, key.bank), job, 1).is_err() {
-                    self.send_result(from, id, CallResult::Unavailable, ports);
-                }
-            }
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             Body::Call(call) => self.respond_to_call(from, id, call, ports),
             Body::Result(result) => {
                 let is_callee = |_: &u64, call: &mut PendingCall| call.callee == from.region;
@@ -468,41 +374,16 @@ impl Actor for CallActor {
     }
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
-<<<<<<< HEAD
         self.poll_waiting_calls(ports);
-        match self.jobs.pop() {
-            Some(Job::Answer { caller, id, call }) => self.respond_to_call(caller, id, call, ports),
-            Some(Job::Run(work)) => work(),
-            None => {}
-        }
-||||||| 8c602e51
-        match self.jobs.pop() {
-            Some(Job::Answer { caller, id, call }) => self.respond_to_call(caller, id, call, ports),
-            Some(Job::Run(work)) => work(),
-            None => {}
-        }
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let now_us = ports.now().monotonic_us;
         if now_us >= self.next_expiry_us {
             self.next_expiry_us = now_us + EXPIRY_INTERVAL_US;
             self.pending.retain(|_, call| call.deadline_us > now_us);
         }
         let expiry_us = (!self.pending.is_empty()).then_some(self.next_expiry_us);
-<<<<<<< HEAD
         let barrier_us =
             (!self.waiting_calls.is_empty()).then_some(now_us + BARRIER_POLL_INTERVAL_US);
         let repair_us = self.repair.poll(&self.context, ports)?;
-        let wake_time_us = [repair_us, expiry_us, barrier_us].into_iter().flatten().min();
-        Ok(if self.jobs.is_empty() { wake_time_us } else { Some(now_us) })
-||||||| 8c602e51
-        let wake_time_us =
-            self.repair.poll(&self.context, ports)?.into_iter().chain(expiry_us).min();
-        Ok(if self.jobs.is_empty() { wake_time_us } else { Some(now_us) })
-=======
-        let wake_time_us =
-            self.repair.poll(&self.context, ports)?.into_iter().chain(expiry_us).min();
-        Ok(wake_time_us)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        Ok([repair_us, expiry_us, barrier_us].into_iter().flatten().min())
     }
 }

@@ -1,41 +1,26 @@
 //! What all of a replica's actors can read.
 
 use std::collections::BTreeSet;
-<<<<<<< HEAD
-||||||| 8c602e51
 use std::sync::Arc;
-=======
-use std::ops::Range;
-use std::sync::Arc;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use zledger_mirror::MirrorReader;
 use zledger_types::view::RegionView;
-use zledger_types::{
-    AlarmKind, Genesis, LinkSettings, Membership, Now, RegionId, Signer, get_unix_ms,
-};
+use zledger_types::{AlarmKind, Genesis, LinkSettings, Membership, Now, RegionId, Signer};
 
-<<<<<<< HEAD
-use crate::cluster_id::ClusterId;
-||||||| 8c602e51
-=======
 use crate::archive::Archive;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use crate::cluster_id::ClusterId;
 use crate::consensus_actor::clock::RegionClock;
 use crate::history::History;
 use crate::keys::SigningKeys;
 use crate::limiter::Limiter;
 use crate::peer_versions::PeerVersions;
-<<<<<<< HEAD
-use crate::sync_monitor::SyncMonitor;
-||||||| 8c602e51
-=======
-use crate::published::{ExecutorStatus, GatewayStatus, NodeStatus, Published};
+use crate::published::{
+    CallStatus, ExecutorStatus, GatewayStatus, MirrorStatus, NodeStatus, Published,
+};
 use crate::read_queue::ReadQueues;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use crate::sync_monitor::SyncMonitor;
 use crate::{Health, Settings};
 
 /// The replica's identity, its history, and what its actors publish.
@@ -44,12 +29,11 @@ pub(crate) struct Context {
     /// The replica's identity. What it signs with depends on the height, and is in `keys`.
     pub signer: Arc<Signer>,
     pub keys: SigningKeys,
-    /// While suspended or awaiting an offer, the replicas that sent consensus messages. Its own state names none.
+    /// While suspended or awaiting an offer, the replicas that sent consensus messages. Its own
+    /// state names none.
     pub heard_replicas: Mutex<BTreeSet<u8>>,
     /// Whether another replica has shown a member set that removes this one.
     pub is_removed: AtomicBool,
-    /// Whether the pending member set has waited for longer than a healthy region needs.
-    pub is_endorsement_overdue: AtomicBool,
     pub peer_versions: PeerVersions,
     pub cluster_id: ClusterId,
     pub settings: Settings,
@@ -58,92 +42,25 @@ pub(crate) struct Context {
     /// Whether the replica takes no part in its region. Its history is then empty.
     pub is_suspended: bool,
     pub suspension_reason: Mutex<Option<String>>,
-<<<<<<< HEAD
     /// The stored commit index, if the suspension is for a repair of the log.
     pub repair_commit_index: Option<u64>,
-    /// The replicas that could not fill the gap at which that repair waits.
-    pub peers_lacking_gap: Mutex<BTreeSet<u8>>,
-||||||| 8c602e51
-=======
     /// Whether the consensus actor ignores consensus, because the replica may be about to install a
     /// snapshot.
     pub is_awaiting_offer: AtomicBool,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     /// The end of the log at the start.
     pub recovered_height: u64,
-<<<<<<< HEAD
-    /// The highest height at which this replica's head matched a certified one.
-    pub confirmed_height: AtomicU64,
-    /// False while the accounts are from a snapshot that the peers have not confirmed.
-    pub are_accounts_confirmed: AtomicBool,
-||||||| 8c602e51
-    /// The highest height at which this replica's head matched a certified one.
-    pub confirmed_height: AtomicU64,
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub history: History,
     pub archive: Arc<Archive>,
     pub reads: ReadQueues,
     pub limiter: Arc<Limiter>,
     pub mirror: MirrorReader,
-<<<<<<< HEAD
-    pub consensus_status: Mutex<Status>,
-    /// The commit index when this incarnation first had a leader and no rejoin to wait for.
-    pub joined_commit_index: OnceLock<u64>,
-||||||| 8c602e51
-    pub consensus_status: Mutex<Status>,
-=======
     pub consensus_actor: Published<NodeStatus>,
     pub executor: Published<ExecutorStatus>,
     pub gateway: Published<GatewayStatus>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    pub mirror_actor: Published<MirrorStatus>,
+    pub call_actor: Published<CallStatus>,
     pub clock: Mutex<RegionClock>,
-<<<<<<< HEAD
-    /// The `time_ms` of the last executed block.
-    pub executed_time_ms: AtomicU64,
-    /// The monotonic time at which the last seal was executed.
-    pub signing_point_at_ms: AtomicU64,
     pub log_syncs: SyncMonitor,
-    /// What the other regions say about the heads of a leadership.
-    pub head_verdict: Mutex<Option<(Leadership, HeadVerdict)>>,
-    /// Whether writes wait for that verdict.
-    pub is_waiting_for_regions: AtomicBool,
-    /// Whether this replica, when it last led, held writes until its clocks were confirmed.
-    pub is_waiting_for_time: AtomicBool,
-    /// The leader's median round trip to each region.
-    pub round_trips_ms: Mutex<Vec<Option<u32>>>,
-    /// The holds and outcomes per second that the pacer allowed when this replica last led.
-    pub pacer_rate: AtomicU64,
-    /// The gateway's [`count_arrivals`](zledger_geo::Gateway::count_arrivals) in a leadership.
-    pub arrival_count: Mutex<Option<(Leadership, u64)>>,
-    /// The head of the last executed seal.
-    pub executed_head: Mutex<Option<Head>>,
-    /// The highest head that this replica certified as a leader.
-    pub certified_head: Mutex<Option<Arc<CertifiedHead>>>,
-    /// Whether there has been no request or delivery for about a second.
-    pub is_idle: AtomicBool,
-||||||| 8c602e51
-    /// The `time_ms` of the last executed block.
-    pub executed_time_ms: AtomicU64,
-    /// The monotonic time at which the last seal was executed.
-    pub signing_point_at_ms: AtomicU64,
-    /// What the other regions say about the heads of a leadership.
-    pub head_verdict: Mutex<Option<(Leadership, HeadVerdict)>>,
-    /// Whether writes wait for that verdict.
-    pub is_waiting_for_regions: AtomicBool,
-    /// The leader's median round trip to each region.
-    pub round_trips_ms: Mutex<Vec<Option<u32>>>,
-    /// The holds and outcomes per second that the pacer allowed when this replica last led.
-    pub pacer_rate: AtomicU64,
-    /// The gateway's [`count_arrivals`](zledger_geo::Gateway::count_arrivals) in a leadership.
-    pub arrival_count: Mutex<Option<(Leadership, u64)>>,
-    /// The head of the last executed seal.
-    pub executed_head: Mutex<Option<Head>>,
-    /// The highest head that this replica certified as a leader.
-    pub certified_head: Mutex<Option<Arc<CertifiedHead>>>,
-    /// Whether there has been no request or delivery for about a second.
-    pub is_idle: AtomicBool,
-=======
     /// Grows with each executed block that has anything but the periodic traffic of heads,
     /// checkpoints and state roots, and with each request for current heads.
     pub activity_count: AtomicU64,
@@ -152,14 +69,10 @@ pub(crate) struct Context {
     /// The latencies of the small writes that this replica served while it led, until the pacer
     /// takes them.
     pub write_latencies_us: Mutex<Vec<u64>>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     /// About how many accounts the latest delta snapshot has.
     pub delta_row_count: AtomicU64,
     pub is_writing_snapshot: AtomicBool,
     pub is_maintaining_index: AtomicBool,
-    pub is_updating_mirror: AtomicBool,
-    /// See [`Mirror::list_uncopied_origins`](zledger_mirror::Mirror::list_uncopied_origins).
-    pub uncopied_origins: Mutex<Vec<RegionId>>,
 }
 
 impl Context {
@@ -215,14 +128,8 @@ impl Context {
     /// Returns whether a certified head and the peers confirm what the start read from the disk.
     /// Until then the state may come from a rewritten log or snapshot, and answers no client.
     pub fn is_execution_confirmed(&self) -> bool {
-<<<<<<< HEAD
-        self.confirmed_height.load(Ordering::Relaxed) >= self.recovered_height
-            && self.are_accounts_confirmed.load(Ordering::Relaxed)
-||||||| 8c602e51
-        self.confirmed_height.load(Ordering::Relaxed) >= self.recovered_height
-=======
         self.gateway.get().confirmed_height >= self.recovered_height
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            && self.executor.get().are_accounts_confirmed
     }
 
     /// Returns the kind of the executed alarm that says that this region lost or forked its history.
@@ -234,12 +141,6 @@ impl Context {
     /// Returns `now` with the region's time in place of this machine's.
     pub fn read_time(&self, now: Now) -> Now {
         Now { unix_ms: self.clock.lock().estimate_time(now).unix_ms, ..now }
-    }
-
-    /// See [`RegionClock::find_undecidable_deadlines`].
-    pub fn find_undecidable_deadlines(&self, now: Now) -> Range<u64> {
-        let executed_unix_ms = get_unix_ms(self.executor.get().executed_time_ms);
-        self.clock.lock().find_undecidable_deadlines(executed_unix_ms, now)
     }
 
     pub fn get_leader(&self) -> Option<u8> {

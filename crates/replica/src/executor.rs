@@ -9,35 +9,15 @@ use std::sync::atomic::Ordering;
 
 use zledger_consensus::{Entry, LogSource, Resumption};
 use zledger_mirror::AccountScan;
-<<<<<<< HEAD
-use zledger_state::{Execution, Ledger, SigningPoint};
-use zledger_types::{
-    Block, CLOCK_TOLERANCE_MS, Command, Control, Outcome, RegionView, get_unix_ms,
-};
-||||||| 8c602e51
-use zledger_state::{Execution, Ledger, SigningPoint};
-use zledger_types::{Block, Command, Control, Outcome, RegionView, get_unix_ms};
-=======
 use zledger_state::{BlockResults, Execution, Ledger, SigningPoint};
 use zledger_types::view::RegionView;
-use zledger_types::{Block, Command, Control, Outcome, Request, get_unix_ms};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use zledger_types::{Block, CLOCK_TOLERANCE_MS, Command, Control, Outcome, Request, get_unix_ms};
 
-<<<<<<< HEAD
-use crate::account_check::{AccountCheck, AccountMessage, Sample};
-||||||| 8c602e51
-=======
 use self::outbox::ReadAheadOutbox;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use crate::account_check::{AccountCheck, AccountMessage, Sample};
 use crate::context::Context;
-<<<<<<< HEAD
-use crate::history::{BlockRecord, ExecutedBlock, Files, decode_block};
-use crate::restore::is_restored_between;
-||||||| 8c602e51
-use crate::history::{BlockRecord, ExecutedBlock, Files, decode_block};
-=======
 use crate::history::{BlockRecord, ExecutedBlock, decode_block, find_capture};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use crate::restore::is_restored_between;
 use crate::settings::TICK_US;
 use crate::snapshot_schedule::{Conditions, SnapshotSchedule, Urgency};
 use crate::state_root::Capture;
@@ -72,23 +52,11 @@ pub enum ExecutorInput {
 pub struct Executor {
     context: Arc<Context>,
     ledger: Ledger,
-<<<<<<< HEAD
     /// The term of the last entry that this incarnation executed.
     executed_term: Option<u64>,
-    outbox: Files,
-||||||| 8c602e51
-    outbox: Files,
-=======
     outbox: ReadAheadOutbox,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     scan_requests: Vec<u64>,
-<<<<<<< HEAD
-    /// The inputs that wait for the id index. The node's window bounds them.
-||||||| 8c602e51
-    /// The inputs that wait for the id index to flush. The node's window bounds them.
-=======
-    /// The inputs that wait for the id index to flush. The consensus actor's window bounds them.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    /// The inputs that wait for the id index. The consensus actor's window bounds them.
     deferred: VecDeque<ExecutorInput>,
     large_queries: VecDeque<Query>,
     schedule: SnapshotSchedule,
@@ -119,12 +87,7 @@ impl Executor {
 
     fn execute(&mut self, entry: &Entry, ports: &impl Ports) -> io::Result<()> {
         assert_eq!(entry.index, self.ledger.height() + 1, "entries are executed in order");
-<<<<<<< HEAD
-        let block = decode_block(entry)?;
         let has_stopped_writes = self.stop_writes_after_possible_loss(entry)?;
-||||||| 8c602e51
-        let block = decode_block(entry)?;
-=======
         let (execution, block) = match self.context.history.preparer.take_block(entry) {
             Some(prepared) => {
                 (self.ledger.execute_prepared(&prepared, &mut self.outbox)?, prepared.into_block())
@@ -134,39 +97,22 @@ impl Executor {
                 (self.ledger.execute(&block, &mut self.outbox)?, block)
             }
         };
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let Execution { header, header_hash, results, tree, checkpoints, signing_point } =
             execution;
         self.clear_recorded_attestation(&block)?;
-<<<<<<< HEAD
-        self.context.executed_time_ms.store(header.time_ms, Ordering::Relaxed);
+        self.context.executor.update(|status| status.executed_time_ms = header.time_ms);
         let changes_settings = self.ledger.administration().changed_height == entry.index;
         let concerns_gateway = !block.commands.is_empty() || changes_settings;
-||||||| 8c602e51
-        self.context.executed_time_ms.store(header.time_ms, Ordering::Relaxed);
-        let concerns_gateway = !block.commands.is_empty()
-            || self.ledger.administration().changed_height == entry.index;
-=======
-        self.context.executor.update(|status| status.executed_time_ms = header.time_ms);
-        let concerns_gateway = !block.commands.is_empty()
-            || self.ledger.administration().changed_height == entry.index;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         // The outbox limit must count every acknowledged hold.
-<<<<<<< HEAD
-        let has_holds = results.outcomes.iter().any(|it| matches!(it, Outcome::Held { .. }));
-        let changes_view =
-            block.is_signing_point || concerns_gateway || has_holds || has_stopped_writes;
-||||||| 8c602e51
-        let has_holds = results.outcomes.iter().any(|it| matches!(it, Outcome::Held { .. }));
-        let changes_view = block.is_signing_point || concerns_gateway || has_holds;
-=======
         let has_holds =
             results.outcomes.iter().any(|outcome| matches!(outcome, Outcome::Held { .. }));
         let has_cancellations =
             block.requests.iter().any(|request| matches!(request, Request::Cancel(_)));
-        let changes_view =
-            block.is_signing_point || concerns_gateway || has_holds || has_cancellations;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        let changes_view = block.is_signing_point
+            || concerns_gateway
+            || has_holds
+            || has_cancellations
+            || has_stopped_writes;
         // A lookup that covers the block relies on its accounts being counted.
         let (Context { limiter, health, .. }, now) =
             (&*self.context, self.context.read_time(ports.now()));
@@ -180,7 +126,7 @@ impl Executor {
             // An entry without a payload, such as a leader's first, has no time either.
             limiter.record_block(&self.ledger, events, now.unix_ms, now);
             if entry.index <= self.context.recovered_height
-                || !self.context.consensus_status.lock().is_leader
+                || !self.context.consensus_actor.get().consensus.is_leader
             {
                 limiter.expire_usage();
             }
@@ -196,13 +142,11 @@ impl Executor {
         let status = self.context.consensus_actor.get().consensus;
         let new_view = changes_view.then(|| Arc::new(self.ledger.get_view()));
         history.append(block, header_hash, &checkpoints, new_view.clone(), status.durable_index)?;
-<<<<<<< HEAD
         if signing_point.is_some() {
             let (height, digest) = (entry.index, self.ledger.compute_state_digest());
             self.account_check
                 .record_sample(Sample { height, header_hash, digest }, &self.context)?;
-||||||| 8c602e51
-=======
+        }
         if let Some((SigningPoint { head, .. }, is_retained)) = signing_point.as_ref().zip(capture)
         {
             let mut capture = Capture::new(&mut self.ledger, head, entry.term, &history.files);
@@ -210,7 +154,6 @@ impl Executor {
             capture.is_retained =
                 is_retained && entry.index > self.context.recovered_height && status.is_recovered;
             ports.send(StateRootInput::Capture(capture.into()));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
         if let Some(view) = new_view {
             if signing_point.is_some() || concerns_gateway {

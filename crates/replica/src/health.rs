@@ -10,17 +10,9 @@ use std::{fmt, io};
 
 use parking_lot::Mutex;
 use zledger_consensus::DiskOrigin;
-<<<<<<< HEAD
 use zledger_storage::{Disk, Log, is_damage, is_read_error};
-use zledger_types::{DiskAttestation, Quarantine, QuarantineKind, Signer, StorageStatus};
-||||||| 8c602e51
-use zledger_storage::Disk;
-use zledger_types::{DiskAttestation, Quarantine, QuarantineKind, StorageStatus};
-=======
-use zledger_storage::Disk;
 use zledger_types::service::StorageStatus;
-use zledger_types::{DiskAttestation, Quarantine, QuarantineKind};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use zledger_types::{DiskAttestation, Quarantine, QuarantineKind, Signer};
 
 use crate::ReplicaConfig;
 use crate::account_check::Sample;
@@ -28,13 +20,8 @@ use crate::host_record::HostRecord;
 use crate::identity::Identity;
 
 const MAX_CAUSE_BYTES: usize = 400;
-<<<<<<< HEAD
 /// An empty file that shows a quarantine even if no file can be read.
 const QUARANTINE_MARKER_NAME: &str = "quarantined";
-||||||| 8c602e51
-=======
-const REPAIRED_SUFFIX: &str = "; repaired from peers";
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 /// What a driver does after an actor or [`Replica::open`](crate::Replica::open) has failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -159,7 +146,6 @@ impl Health {
         Ok(health)
     }
 
-<<<<<<< HEAD
     fn store_quarantine_marker(&self) -> io::Result<()> {
         // Concurrent creations of one file fail.
         let _store_guard = self.store_lock.lock();
@@ -187,16 +173,9 @@ impl Health {
         Ok(())
     }
 
-    /// Records durably what `error` shows about the data directory, and stops the node. A driver
-    /// must call this with the error of any actor, or the next start may not repair the cause.
-||||||| 8c602e51
-    /// Records durably what `error` shows about the data directory, and stops the node. A driver
-    /// must call this with the error of any actor, or the next start may not repair the cause.
-=======
     /// Records durably what `error` shows about the data directory, and stops the consensus actor.
     /// A driver must call this with the error of any actor, or the next start may not repair the
     /// cause.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub fn record_failure(&self, error: &io::Error) -> Recovery {
         // An actor uses only files that must exist, so a missing or short one is damaged too.
         let corruption = io::Error::new(io::ErrorKind::InvalidData, error.to_string());
@@ -269,20 +248,8 @@ impl Health {
     pub(crate) fn mark_corrupted(&self, error: &io::Error) -> io::Result<()> {
         self.update_identity(|identity| {
             if !std::mem::replace(&mut identity.is_corrupted, true) {
-                // The peers' bytes were no repair, as for channel batches that they have discarded.
-                let repaired = format!("{error}{REPAIRED_SUFFIX}");
-                identity.needs_rebuild |= identity.last_damage == Some(repaired);
                 add_corruption(identity, error.to_string());
             }
-        })
-    }
-
-    /// Records that the range of the latest corruption was replaced. If that corruption is found
-    /// again, the derived data is rebuilt.
-    pub(crate) fn mark_range_repaired(&self) -> io::Result<()> {
-        self.update_identity(|identity| {
-            identity.is_corrupted = false;
-            identity.last_damage.iter_mut().for_each(|cause| cause.push_str(REPAIRED_SUFFIX));
         })
     }
 
@@ -356,7 +323,7 @@ fn has_quarantine_marker(disk: &dyn Disk) -> io::Result<bool> {
 /// Without either copy, the replica may have been behind, and its index has an unknown secret.
 fn create_lost_identity(config: &ReplicaConfig) -> io::Result<Identity> {
     let seed = zledger_merkle::hash_leaf(&config.incarnation.to_le_bytes());
-    // Only the mirror replica of the key can compute this, and the signature is never published.
+    // Only the holder of the key can compute this, and the signature is never published.
     let secret = zledger_merkle::hash_leaf(&config.signer.sign(seed).s).0;
     let secret = *secret.first_chunk().expect("a hash has 32 bytes");
     let mut identity = Identity::new(&config.signer, DiskOrigin::RolledBack, secret);

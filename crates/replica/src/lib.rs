@@ -31,12 +31,8 @@ mod gateway_actor;
 mod health;
 mod hint_file;
 mod history;
-<<<<<<< HEAD
-mod host_record;
-||||||| 8c602e51
-=======
 mod history_loader;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+mod host_record;
 mod identity;
 mod installation;
 mod keys;
@@ -48,15 +44,10 @@ mod message;
 mod mirror_actor;
 mod peer_copy;
 mod peer_versions;
-<<<<<<< HEAD
-mod read_wait;
-||||||| 8c602e51
-=======
 mod published;
-mod range_repair;
 mod read_queue;
+mod read_wait;
 pub mod readmission;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 mod recovery;
 mod rejoin_record;
 mod repair;
@@ -68,27 +59,17 @@ mod settings;
 mod shedding;
 mod snapshot_schedule;
 mod snapshots;
-<<<<<<< HEAD
-mod sync_monitor;
-||||||| 8c602e51
-=======
 mod state_root;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+mod sync_monitor;
 
 pub use actor::{Actor, Effect, Ports, WanCommand};
-<<<<<<< HEAD
+pub use archive::{ArchiveDestination, ArchiveSettings, ArchiveStore, MemoryArchive};
 pub use calls::{Address, Call, CallActor, CallInput, CallResult};
 pub use commit_record::find_recorded_log_end;
-pub use consensus_actor::{ConsensusActor, ConsensusInput, Leadership, Reachability};
-||||||| 8c602e51
-pub use calls::{CallActor, CallInput};
-pub use consensus_actor::{ConsensusActor, ConsensusInput};
-=======
-pub use archive::{ArchiveDestination, ArchiveSettings, ArchiveStore, MemoryArchive};
-pub use calls::{CallActor, CallInput};
-pub use consensus_actor::{ConsensusActor, ConsensusInput, Deferral, Delivery};
+pub use consensus_actor::{
+    ConsensusActor, ConsensusInput, Deferral, Delivery, Leadership, Reachability,
+};
 pub use dispatch::ActorKind;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 pub use executor::{Executor, ExecutorInput};
 pub use gateway_actor::{GatewayActor, GatewayInput, WanInput};
 pub use health::{Health, Recovery};

@@ -11,16 +11,8 @@ use parking_lot::Mutex;
 use zledger_state::Ledger;
 use zledger_types::service::{LimitRefusal, LimitStatus, LimitUsage, MemoryStatus, StorageStatus};
 use zledger_types::{
-<<<<<<< HEAD
-    Administration, BankId, BankLimits, CLOCK_TOLERANCE_MS, IMPORT_MARKER_PREFIX, Limit,
-    LimitRefusal, LimitStatus, LimitUsage, MemoryStatus, Now, Outcome, Reference, Request,
-    StatusChange, StorageStatus, Transfer,
-||||||| 8c602e51
-    Administration, BankId, BankLimits, Limit, LimitRefusal, LimitStatus, LimitUsage, MemoryStatus,
-    Now, Outcome, Reference, Request, StatusChange, StorageStatus, Transfer,
-=======
-    Administration, BankId, BankLimits, Limit, Now, Outcome, Request, StatusChange, Transfer,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    Administration, BankId, BankLimits, CLOCK_TOLERANCE_MS, IMPORT_MARKER_PREFIX, Limit, Now,
+    Outcome, Reference, Request, StatusChange, Transfer,
 };
 
 use crate::consensus_actor::Resource;

@@ -11,15 +11,10 @@ use crate::calls::CallMessage;
 use crate::certifier::SignatureMessage;
 use crate::consensus_actor::ConsensusActorMessage;
 use crate::repair::RepairMessage;
-<<<<<<< HEAD
-use crate::{CallInput, ConsensusInput, Effect, ExecutorInput, GatewayInput, MirrorInput};
-||||||| 8c602e51
-use crate::{CallInput, ConsensusInput, Effect, GatewayInput, MirrorInput};
-=======
 use crate::{
-    CallInput, ConsensusInput, Effect, GatewayInput, MirrorInput, SnapshotMessage, StateRootInput,
+    CallInput, ConsensusInput, Effect, ExecutorInput, GatewayInput, MirrorInput, SnapshotMessage,
+    StateRootInput,
 };
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 /// A message from an actor to the same actor on another replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,14 +29,10 @@ pub enum PeerMessage {
     Call(Box<CallMessage>),
     /// Entries for a corrupted log.
     Repair(RepairMessage),
-<<<<<<< HEAD
     /// Digests of all accounts.
     Accounts(AccountMessage),
-||||||| 8c602e51
-=======
     /// State roots.
     Snapshot(Box<SnapshotMessage>),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 impl Format for PeerMessage {
@@ -50,17 +41,13 @@ impl Format for PeerMessage {
     fn get_version(&self) -> ProtocolVersion {
         match self {
             Self::ConsensusActor(message) => message.get_version(),
-            Self::SigningPoint(SignatureMessage::Detours(_)) => ProtocolVersion::V2,
+            Self::SigningPoint(SignatureMessage::Detours(_)) => ProtocolVersion::V4,
             Self::SigningPoint(_) => ProtocolVersion::V1,
             Self::Mirror(payload) => ProtocolVersion::of_encoding(payload),
             Self::Call(message) => message.get_version(),
             Self::Repair(message) => message.get_version(),
-<<<<<<< HEAD
             Self::Accounts(_) => ProtocolVersion::V3,
-||||||| 8c602e51
-=======
-            Self::Snapshot(_) => ProtocolVersion::V2,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            Self::Snapshot(_) => ProtocolVersion::V4,
         }
     }
 }

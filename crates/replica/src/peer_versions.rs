@@ -11,7 +11,7 @@ pub(crate) type MemberVersions = BTreeMap<u8, Option<ProtocolVersion>>;
 pub(crate) struct PeerVersions {
     /// By replica index, for the open connections and the replica itself.
     versions: Mutex<BTreeMap<u8, ProtocolVersion>>,
-    /// See [`NodeInput::PeerOutdated`](crate::NodeInput::PeerOutdated).
+    /// See [`ConsensusInput::PeerOutdated`](crate::ConsensusInput::PeerOutdated).
     outdated_replicas: Mutex<BTreeSet<u8>>,
 }
 
@@ -41,7 +41,10 @@ impl PeerVersions {
         };
     }
 
-<<<<<<< HEAD
+    pub fn is_connected(&self, replica: u8) -> bool {
+        self.versions.lock().contains_key(&replica)
+    }
+
     pub fn get_version(&self, replica: u8) -> Option<ProtocolVersion> {
         self.versions.lock().get(&replica).copied()
     }
@@ -49,11 +52,6 @@ impl PeerVersions {
     /// Returns the connected replicas and this one.
     pub fn list_replicas(&self) -> Vec<u8> {
         self.versions.lock().keys().copied().collect()
-||||||| 8c602e51
-=======
-    pub fn is_connected(&self, replica: u8) -> bool {
-        self.0.lock().contains_key(&replica)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     pub fn list_members(&self, set: &MemberSet) -> MemberVersions {

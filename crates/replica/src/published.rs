@@ -2,7 +2,7 @@
 //!
 //! A status has one writer. A reader gets a consistent copy, and never holds the lock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -38,13 +38,26 @@ pub(crate) struct NodeStatus {
     pub consensus: Status,
     /// Whether writes wait for [`GatewayStatus::head_verdict`].
     pub is_waiting_for_regions: bool,
+    /// Whether this replica, when it last led, held writes until its clocks were confirmed.
+    pub is_waiting_for_time: bool,
+    /// Whether the pending member set has waited for longer than a healthy region needs.
+    pub is_endorsement_overdue: bool,
+    /// The commit index when this incarnation first had a leader and no rejoin to wait for.
+    pub joined_commit_index: Option<u64>,
     /// The holds and outcomes per second that the pacer allowed when this replica last led.
     pub pacer_rate: u64,
 }
 
 impl NodeStatus {
     pub fn new(consensus: Status) -> Self {
-        Self { consensus, is_waiting_for_regions: false, pacer_rate: 0 }
+        Self {
+            consensus,
+            is_waiting_for_regions: false,
+            is_waiting_for_time: false,
+            is_endorsement_overdue: false,
+            joined_commit_index: None,
+            pacer_rate: 0,
+        }
     }
 }
 
@@ -59,6 +72,8 @@ pub(crate) struct ExecutorStatus {
     pub is_idle: bool,
     /// Whether a snapshot is due, but waits for a burst of work or the previous snapshot to end.
     pub is_snapshot_postponed: bool,
+    /// False while the accounts are from a snapshot that the peers have not confirmed.
+    pub are_accounts_confirmed: bool,
 }
 
 /// What [`GatewayActor`](crate::GatewayActor) publishes. A copy allocates nothing.
@@ -78,4 +93,20 @@ pub(crate) struct GatewayStatus {
     pub round_trips_ms: Arc<[Option<u32>]>,
     /// The leader's detours, by the region at their other end.
     pub detours: Arc<BTreeMap<RegionId, DetourStatus>>,
+}
+
+/// What [`MirrorActor`](crate::MirrorActor) publishes.
+#[derive(Clone, Default)]
+pub(crate) struct MirrorStatus {
+    /// Whether the mirror has background work.
+    pub is_updating: bool,
+    /// See [`Mirror::list_uncopied_origins`](zledger_mirror::Mirror::list_uncopied_origins).
+    pub uncopied_origins: Vec<RegionId>,
+}
+
+/// What [`CallActor`](crate::CallActor) publishes.
+#[derive(Clone, Default)]
+pub(crate) struct CallStatus {
+    /// The replicas that could not fill the gap at which a repair of the log waits.
+    pub peers_lacking_gap: BTreeSet<u8>,
 }

@@ -1,7 +1,7 @@
 //! The wiring of the actors.
 
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use zledger_merkle::hash_leaf;
@@ -18,7 +18,7 @@ use crate::keys::SigningKeys;
 use crate::limiter::Limiter;
 use crate::peer_copy::PeerCopy;
 use crate::peer_versions::PeerVersions;
-use crate::published::{ExecutorStatus, NodeStatus, Published};
+use crate::published::{ExecutorStatus, MirrorStatus, NodeStatus, Published};
 use crate::read_queue::ReadQueues;
 use crate::recovery::{StoredState, Suspension, recover_state};
 use crate::sync_monitor::SyncMonitor;
@@ -37,15 +37,9 @@ pub struct ReplicaConfig {
     pub settings: Settings,
     /// The formatted data directory.
     pub disk: Arc<dyn Disk>,
-<<<<<<< HEAD
     /// Holds a second commit index, which shows a rollback of `disk`.
     pub key_directory: KeyDirectory,
-    /// The last value passed to [`Ports::store_marker`], if it survived.
-||||||| 8c602e51
-    /// The last value passed to [`Ports::store_marker`], if it survived.
-=======
     /// The last value passed to [`Ports::store_watermark`], if it survived.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub watermark: Option<Vec<u8>>,
     /// The region's last member set that the host recorded outside the data directory.
     pub recorded_set: Option<MemberSet>,
@@ -90,17 +84,11 @@ impl<P: Ports> Replica<P> {
             log_loader,
         } = state;
         let suspension_reason = suspension.as_ref().map(Suspension::describe_wait);
-<<<<<<< HEAD
         let repair_commit_index = suspension.as_ref().and_then(Suspension::get_commit_index);
-        let repair = suspension.and_then(Suspension::into_repair);
         let cluster_id = ClusterId::load(&*config.disk);
-||||||| 8c602e51
-        let repair = suspension.and_then(Suspension::into_repair);
-=======
         let (repair, peer_copy) = match suspension {
             Some(Suspension::Repair(repair)) => (Some(repair), None),
             Some(Suspension::Installation(installer)) => (None, Some(PeerCopy::Install(installer))),
-            Some(Suspension::RangeRepair(repair)) => (None, Some(PeerCopy::RepairRange(repair))),
             Some(Suspension::Quarantine(_)) => (None, None),
             None => (
                 None,
@@ -108,7 +96,6 @@ impl<P: Ports> Replica<P> {
                     .map(PeerCopy::Probe),
             ),
         };
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let ReplicaConfig { genesis, signer, settings, incarnation, .. } = config;
         let mirror_config = MirrorConfig {
             genesis: genesis.clone(),
@@ -116,133 +103,72 @@ impl<P: Ports> Replica<P> {
             replica: signer.replica,
             directory_id: hash_leaf(&health.get_identity().index_secret),
         };
-<<<<<<< HEAD
         let (mirror, mirror_reader) = Mirror::open(mirror_config, disk.clone());
-        let (secret, cache_weight) =
-            (health.get_identity().index_secret, settings.block_cache_weight);
-||||||| 8c602e51
-        let (mirror, mirror_reader) = Mirror::open(mirror_config, disk.clone())?;
-        let (secret, cache_weight) =
-            (health.get_identity().index_secret, settings.block_cache_weight);
-=======
-        let (mirror, mirror_reader) = Mirror::open(mirror_config, disk.clone())?;
         let (hasher, cache_weight) =
             (KeyHasher::new(&health.get_identity()), settings.block_cache_weight);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let voters = ledger.get_view().membership.get_current().list_voters().collect();
         let mut clock =
             RegionClock::new(genesis.regions().len(), signer.replica, voters, ports.now());
         clock.load_record(&*disk, &ports, config.watermark.is_some());
         let context = Arc::new(Context {
             clock: Mutex::new(clock),
-<<<<<<< HEAD
-            executed_time_ms: ledger.time_ms().into(),
-            signing_point_at_ms: 0.into(),
-            log_syncs: SyncMonitor::default(),
-||||||| 8c602e51
-            executed_time_ms: ledger.time_ms().into(),
-            signing_point_at_ms: 0.into(),
-=======
             consensus_actor: Published::new(NodeStatus::new(consensus.get_status())),
             executor: Published::new(ExecutorStatus {
                 executed_time_ms: ledger.time_ms(),
+                are_accounts_confirmed: ledger.height() == 0,
                 ..Default::default()
             }),
             gateway: Published::default(),
+            mirror_actor: Published::new(MirrorStatus {
+                is_updating: false,
+                uncopied_origins: mirror.list_uncopied_origins(Now::default()),
+            }),
+            call_actor: Published::default(),
+            log_syncs: SyncMonitor::default(),
             activity_count: 0.into(),
             next_head_request_us: 0.into(),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             incarnation,
             health: health.clone(),
             is_suspended: suspension_reason.is_some(),
             repair_commit_index,
-            peers_lacking_gap: Mutex::default(),
             suspension_reason: Mutex::new(suspension_reason),
             is_awaiting_offer: matches!(peer_copy, Some(PeerCopy::Probe(_))).into(),
             recovered_height: log.get_last_index(),
-<<<<<<< HEAD
-            confirmed_height: 0.into(),
-            are_accounts_confirmed: (ledger.height() == 0).into(),
-||||||| 8c602e51
-            confirmed_height: 0.into(),
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             limiter: Arc::new(Limiter::new(&ledger)),
-<<<<<<< HEAD
             history: History::new(
                 genesis.clone(),
                 log,
                 files,
                 index,
-                &secret,
+                hasher,
                 cache_weight,
                 ledger.get_view(),
             ),
-||||||| 8c602e51
-            history: History::new(log, files, index, &secret, cache_weight, ledger.get_view()),
-=======
-            history: History::new(log, files, index, hasher, cache_weight, ledger.get_view()),
             archive,
             reads: ReadQueues::default(),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             genesis,
             keys: SigningKeys::new(signer.clone()),
             heard_replicas: Mutex::default(),
             cluster_id,
             is_removed: false.into(),
-            is_endorsement_overdue: false.into(),
             peer_versions: PeerVersions::new(signer.replica),
             signer,
             settings,
             mirror: mirror_reader,
-<<<<<<< HEAD
-            consensus_status: Mutex::new(consensus.get_status()),
-            joined_commit_index: OnceLock::new(),
-            head_verdict: Mutex::default(),
-            is_waiting_for_regions: false.into(),
-            is_waiting_for_time: false.into(),
-            round_trips_ms: Mutex::default(),
-            arrival_count: Mutex::default(),
-            executed_head: Mutex::default(),
-            certified_head: Mutex::default(),
-            pacer_rate: 0.into(),
-            is_idle: false.into(),
-||||||| 8c602e51
-            consensus_status: Mutex::new(consensus.get_status()),
-            head_verdict: Mutex::default(),
-            is_waiting_for_regions: false.into(),
-            round_trips_ms: Mutex::default(),
-            arrival_count: Mutex::default(),
-            executed_head: Mutex::default(),
-            certified_head: Mutex::default(),
-            pacer_rate: 0.into(),
-            is_idle: false.into(),
-=======
             write_latencies_us: Mutex::default(),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             delta_row_count: 0.into(),
             is_writing_snapshot: false.into(),
             is_maintaining_index: false.into(),
-            is_updating_mirror: false.into(),
-            uncopied_origins: Mutex::new(mirror.list_uncopied_origins(Now::default())),
         });
         state_root.inspect(|root| context.history.raise_state_root(root));
         Ok(Self {
-<<<<<<< HEAD
-            consensus_actor: ConsensusActor::new(context.clone(), consensus, incarnation),
-            log: LogActor::new(writer, context.clone()),
-||||||| 8c602e51
-            consensus_actor: ConsensusActor::new(context.clone(), consensus, incarnation),
-            log: LogActor::new(writer, health.clone()),
-=======
             consensus_actor: ConsensusActor::new(
                 context.clone(),
                 consensus,
                 log_loader,
                 incarnation,
             ),
-            log: LogActor::new(writer, health.clone()),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            log: LogActor::new(writer, context.clone()),
             preallocation: Preallocation::new(context.clone()),
             executor: Executor::new(context.clone(), ledger),
             gateway: GatewayActor::new(context.clone(), incarnation),

@@ -29,27 +29,11 @@ pub struct Settings {
     pub link: LinkSettings,
     /// The provisioned bandwidth of the link to each region, by its name, where it is known.
     pub link_bandwidths_mbit: BTreeMap<String, u32>,
-<<<<<<< HEAD
-||||||| 8c602e51
-    /// The number of replicas that hold mirrors of the other regions.
-    pub mirror_replica_count: u8,
-=======
     /// The regions to which no detour is taken, unless an operator's command allows it.
     pub disabled_detours: BTreeSet<RegionId>,
-    /// The number of replicas that hold mirrors of the other regions.
-    pub mirror_replica_count: u8,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     /// How many undetected disk rollbacks a region survives at once.
     pub tolerated_rollbacks: u8,
-<<<<<<< HEAD
-    /// How long a region without a proven quorum waits for the other regions.
-||||||| 8c602e51
-    /// How long a region without a proven quorum waits for its other voters, and then for the
-    /// other regions.
-=======
-    /// How long a region without a recovered quorum waits for its other voters, and then for the
-    /// other regions.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    /// How long a region without a recovered quorum waits for the other regions.
     pub recovery_wait_ms: u64,
     /// The work between snapshots under a steady load, in units of one transfer. Half the number
     /// of accounts in the last delta is added.
@@ -86,13 +70,7 @@ impl Default for Settings {
             min_prefetch_count: 32,
             link: LinkSettings::default(),
             link_bandwidths_mbit: BTreeMap::new(),
-<<<<<<< HEAD
-||||||| 8c602e51
-            mirror_replica_count: 3,
-=======
             disabled_detours: BTreeSet::new(),
-            mirror_replica_count: 3,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             tolerated_rollbacks: 1,
             recovery_wait_ms: 10_000,
             snapshot_interval: 2_000_000,
