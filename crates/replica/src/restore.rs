@@ -42,7 +42,7 @@ pub enum RestoreScope {
 /// `serial` must differ between two restores from one backup, and be the same on all hosts.
 ///
 /// The lost blocks may have sent any hold, so none for `unconfirmed_peers` is cancelled until that
-/// region accepts a new head. They are all other regions, or none below protocol version 2.
+/// region accepts a new head. They are all other regions, or none below protocol version 4.
 pub fn create_restore_entry(
     last: &Entry,
     serial: u32,
@@ -70,7 +70,6 @@ pub(crate) fn find_restore_height(
     view: &RegionView,
 ) -> io::Result<u64> {
     let checkpoint = view.global.latest_checkpoint.as_ref();
-<<<<<<< HEAD
     let covered_height = checkpoint.map_or(0, |it| it.cut.get_height(view.membership.region));
     find_loss_height(log, covered_height, leadership.start_height)
 }
@@ -97,22 +96,6 @@ pub(crate) fn find_loss_height(
         if is_restored_between(log.get_term(last_height)?, log.get_term(first_height)?) {
             return Ok(first_height);
         }
-||||||| 8c602e51
-    let covered_height = checkpoint.map_or(0, |it| it.cut.get_height(view.membership.region));
-    // The leader's own entries may not be stored yet.
-    let last_height = view.height.min(log.get_last_index());
-    let mut heights = covered_height.min(last_height)..=last_height;
-    if log.get_term(*heights.start())? >= first_term {
-        return Ok(0);
-=======
-    let covered_height =
-        checkpoint.map_or(0, |checkpoint| checkpoint.cut.get_height(view.membership.region));
-    // The leader's own entries may not be stored yet.
-    let last_height = view.height.min(log.get_last_index());
-    let mut heights = covered_height.min(last_height)..=last_height;
-    if log.get_term(*heights.start())? >= first_term {
-        return Ok(0);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
     Ok(0)
 }

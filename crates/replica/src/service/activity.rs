@@ -3,21 +3,11 @@
 mod listings;
 
 use std::io;
-use std::sync::atomic::Ordering;
 
-<<<<<<< HEAD
-use zledger_types::{
-    BankId, FeedPage, LedgerTime, ServiceError, StatementCursor, StatementPage, StatementQuery,
-    get_unix_ms,
-||||||| 8c602e51
-use zledger_types::{
-    BankId, FeedPage, LedgerTime, ServiceError, StatementCursor, StatementPage, StatementQuery,
-=======
 use zledger_types::service::{
     FeedPage, ServiceError, StatementCursor, StatementPage, StatementQuery,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 };
-use zledger_types::{BankId, LedgerTime};
+use zledger_types::{BankId, LedgerTime, get_unix_ms};
 
 use super::Service;
 use crate::Ports;
@@ -80,7 +70,7 @@ impl<P: Ports> Service<P> {
     /// reset would reopen the period.
     fn has_period_ended(&self, end_ms: u64) -> Result<bool, ServiceError> {
         let clock = self.context.clock.lock().estimate_time(self.ports.now());
-        let ledger_ms = get_unix_ms(self.context.executed_time_ms.load(Ordering::Relaxed));
+        let ledger_ms = get_unix_ms(self.context.executor.get().executed_time_ms);
         let lag_ms = clock.region_skew_ms.unwrap_or(0).min(0).unsigned_abs();
         let earliest_ms = clock.bounds.map(|it| it.earliest_ms).filter(|&it| it > 0);
         let now_ms = earliest_ms.unwrap_or(clock.unix_ms) + lag_ms;

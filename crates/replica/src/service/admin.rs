@@ -4,18 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-<<<<<<< HEAD
 use futures_channel::oneshot;
-use zledger_types::{
-    AdminAction, Administration, BankId, Event, RegionSettings, Request, RequestKey, ServiceError,
-    TransferId, get_unix_ms,
-};
-||||||| 8c602e51
-use zledger_types::{Administration, RegionSettings, ServiceError};
-=======
-use zledger_types::Administration;
 use zledger_types::service::{RegionSettings, ServiceError};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use zledger_types::{
+    AdminAction, Administration, BankId, Event, Request, RequestKey, TransferId, get_unix_ms,
+};
 
 use super::Service;
 use crate::history::Side;
@@ -58,7 +51,7 @@ impl<P: Ports> Service<P> {
     pub async fn read_command(&self, id: TransferId) -> Result<Option<AdminAction>, ServiceError> {
         self.wait_until_current().await?;
         let key = RequestKey { bank: BankId::TREASURY, id };
-        self.read_blocks(key.bank, 1, &mut Vec::new(), |reader| {
+        self.read_blocks(key.bank, 1, &mut Vec::new(), move |reader| {
             let mut action = None;
             reader.find_events(Side::Source, &[key], |_, _, event| {
                 if let Event::Request { request, .. } = event
@@ -78,14 +71,9 @@ impl<P: Ports> Service<P> {
         let view = self.context.history.get_view();
         let (administration, link) =
             (view.administration.clone(), self.context.get_link_settings(&view));
-<<<<<<< HEAD
-        let ledger_ms = get_unix_ms(self.context.executed_time_ms.load(Ordering::Relaxed));
-        Ok(RegionSettings { administration, link, time_ms: self.get_unix_ms().max(ledger_ms) })
-||||||| 8c602e51
-        Ok(RegionSettings { administration, link, time_ms: self.get_unix_ms() })
-=======
         let disabled_detours = self.context.settings.disabled_detours.clone();
-        Ok(RegionSettings { administration, link, disabled_detours, time_ms: self.get_unix_ms() })
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        let ledger_ms = get_unix_ms(self.context.executor.get().executed_time_ms);
+        let time_ms = self.get_unix_ms().max(ledger_ms);
+        Ok(RegionSettings { administration, link, disabled_detours, time_ms })
     }
 }

@@ -28,44 +28,15 @@ impl<P: Ports> Service<P> {
                 "block {first} is not yet on this disk"
             )));
         }
-<<<<<<< HEAD
-        let ((sender, receiver), context) = (oneshot::channel(), self.context.clone());
-        let read = move || {
-            let history = &context.history;
-            let page = history.log.read_entries(first, end, MAX_PAGE_BYTES).and_then(|entries| {
-                history.verify_entries(&entries)?;
-                Ok(LogPage(entries).encode())
-            });
-            // The replica must be quarantined even if the client has disconnected.
-            if let Err(Err(error)) = sender.send(page) {
-                context.health.record_read_error(&error);
-            }
-        };
-        self.ports.send(CallInput::Run(BankId::TREASURY, Box::new(read)));
-        let page = receiver.await.map_err(|_| {
-            ServiceError::Overloaded("too many reads of the log are waiting".to_owned())
-        })?;
-        page.map_err(|error| self.create_storage_error(error))
-||||||| 8c602e51
-        let ((sender, receiver), log) = (oneshot::channel(), self.context.history.log.clone());
-        let read = move || {
-            let entries = log.read_entries(first, end, MAX_PAGE_BYTES);
-            _ = sender.send(entries.map(|entries| LogPage(entries).encode()));
-        };
-        self.ports.send(CallInput::Run(BankId::TREASURY, Box::new(read)));
-        let page = receiver.await.map_err(|_| {
-            ServiceError::Overloaded("too many reads of the log are waiting".to_owned())
-        })?;
-        page.map_err(|error| self.create_storage_error(error))
-=======
         self.run_history_job(BankId::TREASURY, move |history| {
-            Ok(LogPage(history.log.read_entries(first, end, MAX_PAGE_BYTES)?).encode())
+            let entries = history.log.read_entries(first, end, MAX_PAGE_BYTES)?;
+            history.verify_entries(&entries)?;
+            Ok(LogPage(entries).encode())
         })
         .await
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
-    /// Reads, linearizably, the [heads](zledger_types::RegionView::collect_required_heads) of the
+    /// Reads, linearizably, the [heads](zledger_types::view::RegionView::collect_required_heads) of the
     /// other regions in this region's chain.
     pub async fn read_recorded_heads(&self) -> Result<Cut, ServiceError> {
         self.read_state(self.get_deadline_us(), |ledger| ledger.get_view().collect_required_heads())

@@ -27,7 +27,7 @@ impl<P: Ports> Service<P> {
         mode: ReceiptMode,
     ) -> Result<Acknowledgement, ServiceError> {
         self.wait_until_current().await?;
-        self.require_version(ProtocolVersion::V2).await?;
+        self.require_version(ProtocolVersion::V4).await?;
         let keys: Arc<[_]> = ids.into_iter().map(|id| RequestKey { bank, id }).collect();
         let mut loaded_blocks = Vec::new();
         let lookup = self.read_blocks(bank, keys.len(), &mut loaded_blocks, move |reader| {

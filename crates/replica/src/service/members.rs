@@ -6,25 +6,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use futures_channel::oneshot;
-<<<<<<< HEAD
 use zledger_consensus::{LogSource, MemberMask, is_restored_between};
-||||||| 8c602e51
-use zledger_consensus::MemberMask;
-=======
-use zledger_consensus::MemberMask;
 use zledger_state::rules::{MemberChangeError, derive_successor};
-use zledger_types::service::ServiceError;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use zledger_types::service::{RequestResult, ServiceError};
 use zledger_types::{
-<<<<<<< HEAD
-    AdminAction, Enrollment, LATEST_HEIGHT, MemberChange, MemberChangeError, MemberSet, Membership,
-    Request, RequestResult, ServiceError, Signer, Status,
-||||||| 8c602e51
-    AdminAction, Enrollment, LATEST_HEIGHT, MemberChange, MemberChangeError, MemberSet, Membership,
-    Request, ServiceError, Signer,
-=======
     AdminAction, Enrollment, LATEST_HEIGHT, MemberChange, MemberSet, Membership, Request, Signer,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    Status,
 };
 
 use super::Service;
@@ -49,7 +36,7 @@ impl<P: Ports> Service<P> {
                 pending.members.get(replica).is_none_or(|it| it.key == old.key)
             })
         };
-        let is_overdue = self.context.is_endorsement_overdue.load(Ordering::Relaxed);
+        let is_overdue = self.context.consensus_actor.get().is_endorsement_overdue;
         if !(is_overdue && membership.pending.as_ref().is_some_and(has_same_keys)) {
             require_endorsed(&membership)?;
         }
@@ -108,37 +95,19 @@ impl<P: Ports> Service<P> {
         }
     }
 
-<<<<<<< HEAD
     /// Acts on `requests` if they are a settled command to transfer the leadership.
     pub(super) fn start_leadership_transfer(
         &self,
         requests: &[Request],
         results: &[RequestResult],
     ) {
-        if let Some(&AdminAction::TransferLeadership(successor)) = find_action(requests)
-            && let [RequestResult::Recorded { status: Status::Settled, position, .. }] = *results
-||||||| 8c602e51
-    /// Acts on `requests` if they are a recorded command to transfer the leadership.
-    pub(super) fn start_leadership_transfer(&self, requests: &[Request]) {
-        if let Some(&AdminAction::TransferLeadership(successor)) = find_action(requests) {
-=======
-    /// Acts on `requests` if they are a recorded command to transfer the leadership.
-    pub(super) fn start_leadership_transfer(&self, requests: &[Request]) {
         if let Some(&AdminAction::TransferLeadership(successor)) =
             Request::find_sole_action(requests)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            && let [RequestResult::Recorded { status: Status::Settled, position, .. }] = *results
         {
             let candidates =
-<<<<<<< HEAD
-                (0..=u8::MAX).filter(|&it| successor.is_none_or(|chosen| chosen == it));
-            let input = MembershipInput::TransferLeadership(candidates.collect(), position);
-||||||| 8c602e51
-                (0..=u8::MAX).filter(|&it| successor.is_none_or(|chosen| chosen == it));
-            let input = MembershipInput::TransferLeadership(candidates.collect());
-=======
                 (0..=u8::MAX).filter(|&index| successor.is_none_or(|chosen| chosen == index));
-            let input = MembershipInput::TransferLeadership(candidates.collect());
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            let input = MembershipInput::TransferLeadership(candidates.collect(), position);
             self.ports.send(ConsensusInput::Membership(input));
         }
     }
@@ -240,30 +209,12 @@ impl<P: Ports> Service<P> {
     }
 }
 
-<<<<<<< HEAD
-fn find_action(requests: &[Request]) -> Option<&AdminAction> {
-    match requests {
-        [Request::Administer(request)] => Some(&request.action),
-        _ => None,
-    }
-}
-
 fn require_endorsed(membership: &Membership) -> Result<(), ServiceError> {
     membership.pending.as_ref().map_or(Ok(()), |set| {
         Err(ServiceError::Unavailable(MemberChangeError::Pending(set.number).to_string()))
     })
 }
 
-||||||| 8c602e51
-fn find_action(requests: &[Request]) -> Option<&AdminAction> {
-    match requests {
-        [Request::Administer(request)] => Some(&request.action),
-        _ => None,
-    }
-}
-
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 fn require_current(current: MemberMask, replica: u8) -> Result<(), ServiceError> {
     current.contains(replica).then_some(()).ok_or_else(|| {
         ServiceError::Unavailable(format!("replica {replica} has not caught up with the leader"))

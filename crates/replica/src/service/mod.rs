@@ -30,12 +30,8 @@ use zledger_storage::run_without_waiting;
 use zledger_types::BankId;
 use zledger_types::service::ServiceError;
 
-<<<<<<< HEAD
 use self::write_monitor::WriteMonitor;
-||||||| 8c602e51
-=======
 use crate::archive::{NEEDS_ARCHIVE, is_archive_error, run_without_archive};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use crate::calls::{Address, Call, CallResult};
 use crate::context::Context;
 use crate::history::{History, HistoryReader, LoadedBlock};
@@ -170,7 +166,12 @@ impl<P: Ports> Service<P> {
                         ReadClass::Archive => work(&context),
                         _ => run_without_archive(|| work(&context)),
                     };
-                    _ = sender.send((result, work));
+                    // Corruption must be recorded even if the client has disconnected meanwhile.
+                    if let Err((Err(error), _)) = sender.send((result, work))
+                        && !is_archive_error(&error)
+                    {
+                        context.health.record_read_error(&error);
+                    }
                 }
                 None
             });

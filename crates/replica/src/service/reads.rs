@@ -5,20 +5,11 @@ use std::sync::Arc;
 
 use futures_channel::oneshot;
 use zledger_state::Ledger;
-<<<<<<< HEAD
+use zledger_types::service::{RemoteAccount, ServiceError, TransferRecord};
 use zledger_types::{
     Account, AccountId, BankId, LinkMode, PaymentLookup, PaymentRecords, Position, Receipt,
-    RegionId, RemoteAccount, RequestKey, ServiceError, TransferId, TransferRecord,
+    RegionId, RequestKey, TransferId,
 };
-||||||| 8c602e51
-use zledger_types::{
-    Account, AccountId, BankId, Position, Receipt, RemoteAccount, RequestKey, ServiceError,
-    TransferId, TransferRecord,
-};
-=======
-use zledger_types::service::{RemoteAccount, ServiceError, TransferRecord};
-use zledger_types::{Account, AccountId, BankId, Position, Receipt, RequestKey, TransferId};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use super::Service;
 use crate::calls::{Address, Call, CallResult};
@@ -73,25 +64,13 @@ impl<P: Ports> Service<P> {
                 min_checkpoint.max(1)
             )));
         }
-<<<<<<< HEAD
-        // This replica comes first. A majority of the voters has the checkpoint.
+        // This replica comes first. A majority of the voters has the checkpoint. A call to a
+        // replica that has crashed would wait for its timeout, so those come last.
         let mut mirror_replicas: Vec<_> =
             view.membership.get_current().members.keys().copied().collect();
-        mirror_replicas.sort_by_key(|holder| holder.wrapping_sub(context.replica()));
-||||||| 8c602e51
-        // This replica comes first if it is a holder, and the others spread their reads.
-        let mut mirror_replicas = context.mirror.list_mirror_replicas();
-        let own_index = mirror_replicas.iter().position(|&holder| holder == context.replica());
-        let first_index =
-            own_index.unwrap_or(usize::from(context.replica()) % mirror_replicas.len().max(1));
-        mirror_replicas.rotate_left(first_index);
-=======
-        let mut mirror_replicas = context.mirror.list_mirror_replicas();
-        // A call to a mirror replica that has crashed would wait for its timeout.
-        mirror_replicas.sort_by_cached_key(|&mirror_replica| {
-            !context.peer_versions.is_connected(mirror_replica)
+        mirror_replicas.sort_by_cached_key(|&replica| {
+            (!context.peer_versions.is_connected(replica), replica.wrapping_sub(context.replica()))
         });
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         for replica in mirror_replicas.into_iter().map(Some) {
             let (mirror_replica, call) =
                 (Address { region: context.region(), replica }, Call::ReadMirror(id, checkpoint));
@@ -142,8 +121,11 @@ impl<P: Ports> Service<P> {
     ) -> Result<PaymentRecords, ServiceError> {
         let item_count = lookup.ids.len() + lookup.keys.len();
         let item_count = lookup.keys.values().fold(item_count, |count, &limit| count.max(limit));
-        self.read_blocks(bank, item_count, &mut Vec::new(), |it| it.find_payments(bank, &lookup))
-            .await
+        let lookup = Arc::new(lookup);
+        self.read_blocks(bank, item_count, &mut Vec::new(), move |reader| {
+            reader.find_payments(bank, &lookup)
+        })
+        .await
     }
 
     /// Returns those of `ids` under which `bank` has sent a transfer from another region. It fails
@@ -228,18 +210,8 @@ fn find_transfers(
     reader: &mut HistoryReader<'_>,
 ) -> io::Result<Vec<Vec<TransferRecord>>> {
     let mut records = vec![Vec::new(); keys.len()];
-<<<<<<< HEAD
-    for (key_index, position, event) in reader.find_transfer_events(keys)? {
-        records[key_index].extend(reader.create_record(position, &event)?);
-||||||| 8c602e51
-    for (key_index, position, event) in reader.find_transfer_events(keys)? {
-        let transfer = event.get_transfer().expect("only transfers are found").clone();
-        let status = reader.get_status(&event)?;
-        records[key_index].push(TransferRecord { transfer, status, position });
-=======
     for (key_index, position, time_ms, event) in reader.find_transfer_events(keys)? {
         records[key_index].push(reader.describe_transfer(position, time_ms, &event)?);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
     Ok(records)
 }

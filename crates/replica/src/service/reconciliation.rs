@@ -1,33 +1,20 @@
 //! The reports of each bank's cross-region transfers.
 
-<<<<<<< HEAD
 use std::io;
-
-use zledger_types::{BankId, BankReport, ServiceError, get_unix_ms};
-||||||| 8c602e51
-use zledger_types::{BankId, BankReport, ServiceError};
-=======
 use std::sync::atomic::Ordering;
 
 use futures_channel::oneshot;
 use zledger_types::service::{BankReport, FlowReport, HoldPeriod, ServiceError};
-use zledger_types::{BankId, ProtocolVersion};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use zledger_types::{BankId, ProtocolVersion, get_unix_ms};
 
 use super::Service;
-<<<<<<< HEAD
-use crate::Ports;
-use crate::history::{History, HistoryReader, Side};
-||||||| 8c602e51
-use crate::Ports;
-=======
 use crate::activity::FlowReader;
 use crate::calls::{Address, Call};
+use crate::history::{History, HistoryReader, Side};
 use crate::{CallInput, Ports};
 
 /// Bounds the messages that reports cause. A lost request is repeated by the client's next poll.
 const HEAD_REQUEST_INTERVAL_US: u64 = 1_000_000;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 impl<P: Ports> Service<P> {
     /// Reads, linearizably, the transfers to and from this region that were held in `period`.
@@ -67,7 +54,7 @@ impl<P: Ports> Service<P> {
     fn request_heads(&self) {
         let (context, now_us) = (&self.context, self.ports.now().monotonic_us);
         if now_us < context.next_head_request_us.load(Ordering::Relaxed)
-            || self.get_administration().protocol_version == ProtocolVersion::V1
+            || self.get_administration().protocol_version < ProtocolVersion::V4
         {
             return;
         }

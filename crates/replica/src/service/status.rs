@@ -3,21 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
-<<<<<<< HEAD
-use zledger_types::{
-    ChannelView, ClockStatus, Currency, Head, LinkMode, LinkStatus, Now, ProtocolVersion, RegionId,
-    RegionView, ReplicaStatus, Stream, TimeSource, get_unix_ms,
-};
-||||||| 8c602e51
-use zledger_types::{
-    ChannelSummary, ClockStatus, Currency, Head, LinkStatus, Now, RegionId, RegionView,
-    ReplicaStatus, Stream, TimeSource, get_unix_ms,
-};
-=======
 use zledger_types::service::{ClockStatus, LinkStatus, ReplicaStatus, StorageStatus, TimeSource};
-use zledger_types::view::RegionView;
-use zledger_types::{ChannelSummary, Currency, Head, Now, RegionId, Stream, get_unix_ms};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use zledger_types::view::{ChannelView, RegionView};
+use zledger_types::{
+    Currency, Head, LinkMode, Now, ProtocolVersion, RegionId, Stream, get_unix_ms,
+};
 
 use super::Service;
 use crate::Ports;
@@ -54,11 +44,7 @@ impl<P: Ports> Service<P> {
             _ => execution_age_ms.max(get_age_ms(head.time_ms)),
         };
         let alarms = view.peers.iter().filter_map(|peer| peer.alarm.clone());
-        let flags = [
-            &context.is_writing_snapshot,
-            &context.is_maintaining_index,
-            &context.is_updating_mirror,
-        ];
+        let flags = [&context.is_writing_snapshot, &context.is_maintaining_index];
         ReplicaStatus {
             region: context.region(),
             replica: context.replica(),
@@ -72,6 +58,7 @@ impl<P: Ports> Service<P> {
                 .map(|checkpoint| get_age_ms(checkpoint.time_ms)),
             waiting_for: self.get_wait_reason(),
             has_background_work: context.executor.get().is_snapshot_postponed
+                || context.mirror_actor.get().is_updating
                 || flags.iter().any(|flag| flag.load(Ordering::Relaxed)),
             pacer_rate: (context.get_leader() == Some(context.replica()))
                 .then(|| context.consensus_actor.get().pacer_rate),
@@ -87,15 +74,9 @@ impl<P: Ports> Service<P> {
                 ..context.health.get_status(now.monotonic_ms())
             },
             limits: context.limiter.get_status(now),
-<<<<<<< HEAD
             log_syncs: context.log_syncs.get_status(now.monotonic_us),
             writes: self.write_monitor.get_status(now.monotonic_us),
             links: self.list_links(&view, clock.unix_ms),
-||||||| 8c602e51
-            links: self.list_links(&view, head.as_ref(), clock.unix_ms),
-=======
-            links: self.list_links(&view, head.as_deref(), clock.unix_ms),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             clock,
             alarms: alarms.collect(),
         }
@@ -116,7 +97,7 @@ impl<P: Ports> Service<P> {
         let context = &self.context;
         let gateway = context.gateway.get();
         let link_settings = context.get_link_settings(view);
-        let ledger_ms = get_unix_ms(context.executed_time_ms.load(Ordering::Relaxed));
+        let ledger_ms = get_unix_ms(context.executor.get().executed_time_ms);
         let get_age_ms = |time_ms| now_ms.saturating_sub(time_ms);
         let peers = context.genesis.region_ids().zip(&view.peers);
         let peers = peers.filter(|(region, _)| *region != context.region());
@@ -172,22 +153,16 @@ impl<P: Ports> Service<P> {
             (_, None) if !self.is_member() => membership_wait,
             (Some(wait), _) => Some(format!("its rejoin ({wait})")),
             (None, None) => Some("a leader, which needs a majority of the region".to_owned()),
-<<<<<<< HEAD
             _ if let count @ 1.. = self.context.history.index_recovery.count_unindexed_blocks() => {
                 Some(format!("its id index, which lacks {count} stored blocks"))
             }
-||||||| 8c602e51
-=======
             _ if consensus.is_isolated => Some("messages from a majority of the region".to_owned()),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             _ if lag > MAX_READY_LAG => Some(format!("the execution of {lag} blocks")),
             _ if membership_wait.is_some() => membership_wait,
             _ if self.context.consensus_actor.get().is_waiting_for_regions => {
                 Some("the other regions to confirm that its region has lost no history".to_owned())
             }
-            _ if consensus.is_leader
-                && self.context.is_waiting_for_time.load(Ordering::Relaxed) =>
-            {
+            _ if consensus.is_leader && self.context.consensus_actor.get().is_waiting_for_time => {
                 Some("the other regions to confirm its region's time".to_owned())
             }
             _ if !self.context.is_execution_confirmed() => Some(
@@ -208,13 +183,12 @@ impl<P: Ports> Service<P> {
         }
     }
 
-<<<<<<< HEAD
     /// Returns whether an origin is uncopied and the view predates this replica's join. Such a view
     /// may not show that the origin's link is autonomous.
     fn is_view_stale_for_copies(&self) -> bool {
         let (context, height) = (&self.context, self.context.history.get_height());
-        context.joined_commit_index.get().is_none_or(|&index| height < index)
-            && !context.uncopied_origins.lock().is_empty()
+        context.consensus_actor.get().joined_commit_index.is_none_or(|index| height < index)
+            && !context.mirror_actor.get().uncopied_origins.is_empty()
     }
 
     /// Returns a region whose accounts this replica must copy from a peer before another disk is
@@ -225,18 +199,13 @@ impl<P: Ports> Service<P> {
         let can_copy = view.administration.protocol_version >= ProtocolVersion::V3
             && view.readable_checkpoint > 0
             && !is_stopped(self.context.region());
-        self.context.uncopied_origins.lock().iter().copied().find(|&origin| {
+        self.context.mirror_actor.get().uncopied_origins.into_iter().find(|&origin| {
             let mode = view.peers[origin.index()].link.mode;
             can_copy && mode == LinkMode::Autonomous && !is_stopped(origin)
         })
     }
 
-    /// Returns the time since the last seal was executed.
-||||||| 8c602e51
-    /// Returns the time since the last seal was executed.
-=======
     /// Returns the time since the last signing point was executed.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     fn measure_execution_age_ms(&self) -> u64 {
         let signing_point_at_ms = self.context.executor.get().signing_point_at_ms;
         self.ports.now().monotonic_ms().saturating_sub(signing_point_at_ms)

@@ -4,7 +4,6 @@
 //! to its `covered_height`, and the leader refuses the submission if there is one above that. The
 //! same holds for alarms and member changes, so every check is repeated with each lookup.
 
-use std::cell::LazyCell;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,26 +13,13 @@ use zledger_types::service::{
     Acknowledgement, LimitRefusal, ReceiptMode, RequestResult, ServiceError,
 };
 use zledger_types::{
-<<<<<<< HEAD
-    Acknowledgement, AdminAction, BankId, ChannelView, CredentialId, LATEST_HEIGHT, LimitRefusal,
-    Position, Precondition, ReceiptMode, RegionId, Request, RequestResult, ServiceError, Signer,
-||||||| 8c602e51
-    Acknowledgement, AdminAction, BankId, CredentialId, LATEST_HEIGHT, LimitRefusal, Position,
-    ReceiptMode, RegionId, Request, RequestResult, ServiceError, Signer,
-=======
-    AdminAction, BankId, CredentialId, LATEST_HEIGHT, Position, RegionId, Request, Signer,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    AdminAction, BankId, ChannelView, CredentialId, LATEST_HEIGHT, Position, Precondition,
+    RegionId, Request, Signer,
 };
 
 use super::Service;
-<<<<<<< HEAD
 use super::write_monitor::WriteTimer;
-use crate::consensus_actor::{Submission, SubmitError};
-||||||| 8c602e51
-use crate::consensus_actor::{Submission, SubmitError};
-=======
-use crate::consensus_actor::{Submission, SubmitError, is_small, list_local_deadlines};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use crate::consensus_actor::{Submission, SubmitError, is_small};
 use crate::history::{ExecutedBlock, HistoryReader, LoadedBlock, Side};
 use crate::{ConsensusInput, Ports};
 
@@ -83,47 +69,24 @@ impl<P: Ports> Service<P> {
                     &mut records,
                 )
                 .await?;
-<<<<<<< HEAD
-            let signer =
-                self.get_signer(positions.iter().map(|it| it.height).max().unwrap_or(0))?;
-            let acknowledgement =
-                self.read_blocks(bank, requests.len(), &mut loaded_blocks, |reader| {
-                    acknowledge_requests(
-                        &requests,
-                        (&positions, has_resends),
-                        mode,
-                        &signer,
-                        reader,
-                    )
-                });
-            acknowledgement
-                .await
-                .inspect(|it| self.start_leadership_transfer(&requests, &it.results))
-||||||| 8c602e51
-            let signer =
-                self.get_signer(positions.iter().map(|it| it.height).max().unwrap_or(0))?;
-            self.start_leadership_transfer(&requests);
-            self.read_blocks(bank, requests.len(), &mut loaded_blocks, |reader| {
-                acknowledge_requests(&requests, (&positions, has_resends), mode, &signer, reader)
-            })
-            .await
-=======
             let signer = self
                 .get_signer(positions.iter().map(|position| position.height).max().unwrap_or(0))?;
-            self.start_leadership_transfer(&requests);
-            let requests = requests.clone();
-            self.read_blocks(bank, requests.len(), &mut loaded_blocks, move |reader| {
-                acknowledge_requests(&requests, (&positions, has_resends), mode, &signer, reader)
-            })
-            .await
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            let (item_count, own_requests) = (requests.len(), requests.clone());
+            let acknowledge = move |reader: &mut HistoryReader<'_>| {
+                acknowledge_requests(
+                    &own_requests,
+                    (&positions, has_resends),
+                    mode,
+                    &signer,
+                    reader,
+                )
+            };
+            let acknowledgement =
+                self.read_blocks(bank, item_count, &mut loaded_blocks, acknowledge).await?;
+            self.start_leadership_transfer(&requests, &acknowledgement.results);
+            Ok(acknowledgement)
         }
         .await;
-<<<<<<< HEAD
-        let result = result.map_err(|error| match error {
-||||||| 8c602e51
-        result.map_err(|error| match error {
-=======
         if result.is_ok()
             && is_small(&requests)
             && self.context.consensus_actor.get().consensus.is_leader
@@ -131,8 +94,7 @@ impl<P: Ports> Service<P> {
             let latency_us = self.ports.now().monotonic_us - start_us;
             self.context.write_latencies_us.lock().push(latency_us);
         }
-        result.map_err(|error| match error {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        let result = result.map_err(|error| match error {
             ServiceError::Unavailable(cause)
             | ServiceError::Overloaded(cause)
             | ServiceError::Limited(LimitRefusal { detail: cause, .. })
@@ -160,30 +122,16 @@ impl<P: Ports> Service<P> {
         &self,
         credential: CredentialId,
         bank: BankId,
-<<<<<<< HEAD
-        requests: &[Request],
-        precondition: &Precondition,
-||||||| 8c602e51
-        requests: &[Request],
-=======
         requests: &Arc<Vec<Request>>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        precondition: &Precondition,
         loaded_blocks: &mut Vec<LoadedBlock>,
         records: &mut Records,
     ) -> Result<(Vec<Position>, bool), ServiceError> {
         let deadline_us = self.get_deadline_us();
         // Its sender is not listed yet. Execution rejects it if that credential is revoked.
         let is_self_issuance =
-<<<<<<< HEAD
-            matches!(requests, [Request::Administer(it)] if it.is_self_issuance());
-        let (mut limit_refusal, mut is_lookup_current) = (None, false);
-||||||| 8c602e51
-            matches!(requests, [Request::Administer(it)] if it.is_self_issuance());
-        let mut limit_refusal = None;
-=======
             Request::find_sole_command(requests).is_some_and(|request| request.is_self_issuance());
-        let mut limit_refusal = None;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        let (mut limit_refusal, mut is_lookup_current) = (None, false);
         loop {
             let requests = requests.clone();
             let lookup = self.read_blocks(bank, requests.len(), loaded_blocks, move |reader| {
@@ -201,8 +149,8 @@ impl<P: Ports> Service<P> {
             }
             self.check_versions(&submission.requests).await?;
             self.check_member_command(&submission.requests).await?;
-<<<<<<< HEAD
             let admission = (self.check_own_history(&submission.requests))
+                .and_then(|()| self.check_approval(&submission.requests))
                 .and_then(|()| self.check_disk_limit(&submission.requests))
                 .and_then(|()| self.check_channels(bank, &submission.requests));
             // An older lookup can have missed a resend, or the end of the refusal's cause.
@@ -211,17 +159,6 @@ impl<P: Ports> Service<P> {
                 continue;
             }
             admission?;
-||||||| 8c602e51
-            self.check_own_history(&submission.requests)?;
-            self.check_disk_limit(&submission.requests)?;
-            self.check_channels(bank, &submission.requests)?;
-=======
-            self.check_own_history(&submission.requests)?;
-            self.check_approval(&submission.requests)?;
-            self.check_disk_limit(&submission.requests)?;
-            self.check_deadlines(&submission.requests)?;
-            self.check_channels(bank, &submission.requests)?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             if let Some(refusal) = limit_refusal.take()
                 && !submission.requests.is_empty()
             {
@@ -300,22 +237,12 @@ impl<P: Ports> Service<P> {
     /// history, because money that it has forgotten to debit could be spent again. An operator can
     /// freeze accounts, and then accept that risk, but not ahead of the alarm.
     fn check_own_history(&self, requests: &[Request]) -> Result<(), ServiceError> {
-<<<<<<< HEAD
         let is_command = |request: &Request| match request {
             Request::ChangeAccount(change) => change.is_by_operator,
             request => matches!(request, Request::Administer(_)),
         };
-        let is_resumption = matches!(requests, [Request::Administer(request)]
-            if request.action == AdminAction::ResumeLocalWrites);
-||||||| 8c602e51
-        let is_command = |request| matches!(request, &Request::Administer(_));
-        let is_resumption = matches!(requests, [Request::Administer(request)]
-            if request.action == AdminAction::ResumeLocalWrites);
-=======
-        let is_command = |request| matches!(request, &Request::Administer(_));
         let is_resumption =
             Request::find_sole_action(requests) == Some(&AdminAction::ResumeLocalWrites);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         match self.context.get_history_alarm_kind() {
             None if is_resumption => Err(ServiceError::Unsupported(
                 "the region has no alarm about its own history, and so accepts writes".to_owned(),
@@ -340,22 +267,6 @@ impl<P: Ports> Service<P> {
             return Err(ServiceError::Overloaded(format!(
                 "the replica's free disk space is below min_available_bytes, {limit}"
             )));
-        }
-        Ok(())
-    }
-
-    /// Refuses new local transfers whose deadline may have passed while ledger time stood still.
-    /// This only names the cause. The leader, whose samples decide the block's time, checks again.
-    fn check_deadlines(&self, requests: &[Request]) -> Result<(), ServiceError> {
-        let undecidable_ms =
-            LazyCell::new(|| self.context.find_undecidable_deadlines(self.ports.now()));
-        let mut deadlines_ms = list_local_deadlines(requests, self.context.region());
-        if deadlines_ms.any(|deadline_ms| undecidable_ms.contains(&deadline_ms)) {
-            return Err(ServiceError::Unavailable(
-                "ledger time is paused or behind, so the region cannot tell whether the deadline \
-                 of a transfer has passed"
-                    .to_owned(),
-            ));
         }
         Ok(())
     }
@@ -465,11 +376,5 @@ fn look_up(
     })?;
     let unknown = requests.iter().zip(&known).filter(|(_, position)| position.is_none());
     let requests = unknown.map(|(request, _)| request.clone()).collect();
-<<<<<<< HEAD
-    Ok((known, Submission { covered_height: reader.height(), requests, ..Submission::default() }))
-||||||| 8c602e51
-    Ok((known, Submission { covered_height: reader.height(), requests }))
-=======
     Ok((known, Submission::new(reader.height(), requests)))
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
