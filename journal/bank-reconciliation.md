@@ -81,12 +81,13 @@ moment without open holds, which live traffic never has.
 
 **What a period selects.** Booking times differ between the sides: a credit is booked hours after its
 hold. So both select by the hold's time. The destination knows only each parcel's time, and a parcel
-that stays open in an outage could span all of it on a quiet channel. From version 2 a parcel therefore
-closes at each second's end, which makes about 225 holds at the reference load instead of 256. Closing
-by the minute would cost nothing, but a period that ends within a minute would then not match the
-sender's statement. Passing sequence numbers from the source's report to the destination's was
-rejected: they reveal the channel's volume, and the destination could not answer alone. For version 1
-history, the source repeats the old parcel boundaries from its blocks, so that the sides still agree.
+that stays open in an outage could span all of it on a quiet channel. The first design therefore
+closed a parcel at each second's end, which made about 225 holds at the reference load instead of 256. It
+did so at version 2, which changed released hashes, and was dropped: from version 3 a parcel has the time of
+each hold (`bug-037`). Closing by the minute would cost nothing, but a period that ends within a minute would
+then not match the sender's statement. Passing sequence numbers from the source's report to the destination's was
+rejected: they reveal the channel's volume, and the destination could not answer alone. For the history
+of versions 1 and 2, the source repeats the old parcel boundaries from its blocks, so that the sides still agree.
 
 **Where the figures come from.** Only the last option was built.
 

@@ -98,6 +98,26 @@ each run is an event: 0.18 for each hold.
 the first expired after 0.3 s and the last after 24.5 s. Sequential local transfers had a p50 of 7.6 ms and a p99 of
 37 ms meanwhile, against 5.1 and 19 ms before. After the heal, the expired backlog drained in 7.8 s.
 
+## Stopped channels
+
+Cancellation was written beside the closure of stopped channels (`bug-066`), and neither knew the other. Together
+they refunded a hold twice: with three holds of 1 and one cancelled, final outcomes for two left the payer with 10
+available and 0 held, instead of 9 and 1. Final outcomes now give a cancelled hold a `Skip`. They may refuse it for any
+reason, unlike a stream's outcomes, because the destination of a stopped channel may never have seen the mask. Requiring
+the mask's reason would have made the gateway rewrite its verdicts, for no gain. A release of a cancelled hold is ignored.
+
+The reverse order was a second double refund: final outcomes could end a hold of a closed batch outside the tree, which
+could then still be cancelled. They now end only holds in the tree, and a stopped channel's signing points add all of
+them. The other option, to keep such holds cancellable and check the cursor, would have helped banks while no final head
+arrives, but the gateway would have read batches that no tree authenticates.
+
+A cancelled hold that final outcomes pass over keeps its mask and its tally for good, so masks are removed only below the
+first unresolved hold. The invariants of a signing point compare that prefix, and no longer the count of resolved holds.
+
+The state digest has only the size and the two ends of the list of unsent batches, and the counts of cancellations.
+Every signing point computes it, and 5 million holds have 20,000 hashes. A wrong hash or mask in between changes the head
+once its leaf enters the tree.
+
 ## Limits
 
 - Holds from the 3 s before a link becomes autonomous are in the tree, although none arrived.
