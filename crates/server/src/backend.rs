@@ -12,24 +12,9 @@ use zledger_types::service::{
     TransferRecord,
 };
 use zledger_types::{
-<<<<<<< HEAD
-    Account, AccountId, Acknowledgement, AdminAction, Administration, AuditTree, BankId,
-    BankReport, CertifiedHead, CredentialId, Cut, Enrollment, FeedPage, Hash, HeaderProof,
-    HostStatus, Membership, PaymentLookup, PaymentRecords, Position, Precondition, PrefixProof,
-    PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode, RegionId, RegionSettings,
-    RemoteAccount, ReplicaStatus, Request, ServiceError, SignedTreeHead, StatementCursor,
-    StatementPage, StatementQuery, TransferId, TransferRecord,
-||||||| 8c602e51
-    Account, AccountId, Acknowledgement, Administration, AuditTree, BankId, BankReport,
-    CertifiedHead, CredentialId, Cut, Enrollment, FeedPage, Hash, HeaderProof, HostStatus,
-    Membership, Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode,
-    RegionId, RegionSettings, RemoteAccount, ReplicaStatus, Request, ServiceError, SignedTreeHead,
-    StatementCursor, StatementPage, StatementQuery, TransferId, TransferRecord,
-=======
-    Account, AccountId, Administration, AuditTree, BankId, CertifiedHead, CredentialId, Cut,
-    Enrollment, Hash, HeaderProof, Membership, Position, PrefixProof, Receipt, RegionId, Request,
-    SignedTreeHead, TransferId,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    Account, AccountId, AdminAction, Administration, AuditTree, BankId, CertifiedHead,
+    CredentialId, Cut, Enrollment, Hash, HeaderProof, Membership, PaymentLookup, PaymentRecords,
+    Position, Precondition, PrefixProof, Receipt, RegionId, Request, SignedTreeHead, TransferId,
 };
 
 use crate::HostMonitor;
@@ -92,7 +77,6 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         self.service.submit(credential, requests, mode)
     }
 
-<<<<<<< HEAD
     fn submit_conditionally(
         &self,
         credential: CredentialId,
@@ -112,8 +96,8 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         ids: Vec<TransferId>,
     ) -> impl Reply<Vec<TransferId>> {
         self.service.find_remotely_used_ids(bank, ids)
-||||||| 8c602e51
-=======
+    }
+
     fn cancel_transfers(
         &self,
         credential: CredentialId,
@@ -122,7 +106,6 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         mode: ReceiptMode,
     ) -> impl Reply<Acknowledgement> {
         self.service.cancel_transfers(credential, bank, ids, mode)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     fn read_accounts(&self, ids: Vec<AccountId>) -> impl Reply<Vec<Option<Account>>> {

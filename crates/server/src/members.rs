@@ -35,18 +35,10 @@ pub(crate) type PeerAddresses = BTreeMap<u8, SocketAddr>;
 #[derive(Debug)]
 pub(crate) struct PeerDirectory {
     membership: Arc<Membership>,
-<<<<<<< HEAD
     /// The sets that are stored next to the keys. A replica that repairs its log has executed none.
     recorded_sets: Vec<MemberSet>,
-    /// From the configuration file, by index.
-    configured: Vec<SocketAddr>,
-||||||| 8c602e51
-    /// From the configuration file, by index.
-    configured: Vec<SocketAddr>,
-=======
     /// From the configuration file, by index. `None` for a name that has not resolved.
     configured: Vec<Option<SocketAddr>>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     /// The replicas that have connected, and the address that each announced.
     announced: BTreeMap<u8, Option<SocketAddr>>,
     /// The last known announcements, also those that peers relayed and those from before a restart.
@@ -56,8 +48,8 @@ pub(crate) struct PeerDirectory {
 
 impl PeerDirectory {
     pub fn new(config: &ServerConfig, membership: Membership) -> Self {
-<<<<<<< HEAD
-        let configured = config.peers.iter().map(|peer| peer.peer_address).collect();
+        let configured =
+            config.peers.iter().map(|peer| peer.peer_address.get_socket_address()).collect();
         Self {
             membership: Arc::new(membership),
             recorded_sets: Vec::new(),
@@ -65,14 +57,6 @@ impl PeerDirectory {
             announced: BTreeMap::new(),
             learned: BTreeMap::new(),
         }
-||||||| 8c602e51
-        let configured = config.peers.iter().map(|peer| peer.peer_address).collect();
-        Self { membership: Arc::new(membership), configured, announced: BTreeMap::new() }
-=======
-        let configured =
-            config.peers.iter().map(|peer| peer.peer_address.get_socket_address()).collect();
-        Self { membership: Arc::new(membership), configured, announced: BTreeMap::new() }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     pub fn is_retired(&self, replica: u8) -> bool {
@@ -133,18 +117,8 @@ impl PeerDirectory {
         }
         let learned = self.learned.get(&replica).copied();
         let recorded = || member?.endpoints.as_ref()?.peer_address.parse().ok();
-<<<<<<< HEAD
-        self.configured
-            .get(usize::from(replica))
-            .copied()
-            .or_else(|| announced.copied().unwrap_or(learned))
-            .or_else(recorded)
-||||||| 8c602e51
-        self.configured.get(usize::from(replica)).copied().or_else(recorded).or_else(|| *announced?)
-=======
         let configured = self.configured.get(usize::from(replica)).copied().flatten();
-        configured.or_else(recorded).or_else(|| *announced?)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        configured.or_else(|| announced.copied().unwrap_or(learned)).or_else(recorded)
     }
 }
 
@@ -222,16 +196,8 @@ impl MemberFollower {
     }
 
     /// Polls, so that executing a block wakes nothing for it.
-<<<<<<< HEAD
-    async fn run(self) {
-        let (mut applied, mut erase_at, mut applied_sets) = (None, None, None);
-||||||| 8c602e51
-    async fn run(self) {
-        let (mut applied, mut erase_at) = (None, None);
-=======
     async fn run(mut self) {
-        let (mut applied, mut erase_at) = (None, None);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        let (mut applied, mut erase_at, mut applied_sets) = (None, None, None);
         loop {
             if self.drop_lost_sets().await {
                 applied = None;
@@ -294,10 +260,12 @@ impl MemberFollower {
     /// Each update of a transport makes it check the proofs of its connections again.
     fn apply_state(&self, (membership, is_enforced): &(Arc<Membership>, bool)) {
         self.authenticator.apply_state(membership.clone(), *is_enforced);
-<<<<<<< HEAD
         let recorded_sets = self.authenticator.list_recorded_sets();
+        let configured =
+            self.config.peers.iter().map(|peer| self.resolver.get_address(&peer.peer_address));
         self.peers.send_modify(|directory| {
             (directory.membership, directory.recorded_sets) = (membership.clone(), recorded_sets);
+            directory.configured = configured.collect();
         });
         self.apply_announced_sets(&self.authenticator.get_announced_sets());
     }
@@ -310,35 +278,13 @@ impl MemberFollower {
         if is_in_removed_majority(own_sets.iter().map(|it| &it.set), self.config.replica) {
             self.service.mark_removed();
         }
-||||||| 8c602e51
-        self.peers.send_modify(|directory| directory.membership = membership.clone());
-=======
-        let configured =
-            self.config.peers.iter().map(|peer| self.resolver.get_address(&peer.peer_address));
-        self.peers.send_modify(|directory| {
-            directory.membership = membership.clone();
-            directory.configured = configured.collect();
-        });
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         for remote in &self.config.remote_regions {
             if let Some(region) = self.genesis.find_region(&remote.name) {
-<<<<<<< HEAD
-                let histories = (&membership.history, history);
-                let directory =
-                    build_directory(histories, (region, &remote.name), &remote.wan_addresses);
-||||||| 8c602e51
-                let directory = build_directory(
-                    &membership.history,
-                    (region, &remote.name),
-                    &remote.wan_addresses,
-                );
-=======
                 let addresses: Vec<_> = (remote.wan_addresses.iter())
                     .map(|host| self.resolver.get_address(host).unwrap_or(UNRESOLVED_ADDRESS))
                     .collect();
-                let directory =
-                    build_directory(&membership.history, (region, &remote.name), &addresses);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+                let histories = (&membership.history, history);
+                let directory = build_directory(histories, (region, &remote.name), &addresses);
                 self.wan.set_directory(region.0, directory);
             }
         }
@@ -373,6 +319,7 @@ fn build_directory(
 
 #[cfg(test)]
 mod tests {
+    use zledger_state::rules::derive_successor;
     use zledger_types::encoding::Format;
     use zledger_types::{EndorsedMemberSet, Member, MemberChange, Region, Signer};
 
@@ -434,7 +381,7 @@ mod tests {
         let replica_keys = keys.iter().map(Into::into).collect();
         let genesis = Genesis::new(vec![Region { name: "sg".into(), banks: vec![], replica_keys }]);
         let initial = Membership::new(&genesis.unwrap(), region);
-        let set = initial.derive_successor(&MemberChange::Remove(2), 1).unwrap();
+        let set = derive_successor(&initial, &MemberChange::Remove(2), 1).unwrap();
         let (ledger, mut announced) = (initial.history.ledger(), initial.history.clone());
         let signers = (0..).zip(keys).map(|(replica, key)| Signer { ledger, region, replica, key });
         let signatures = signers.map(|it| it.sign(set.compute_hash())).collect();

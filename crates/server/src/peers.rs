@@ -157,9 +157,9 @@ struct Dialer {
     server_name: ServerName<'static>,
     connector: TlsConnector,
     frames: mpsc::UnboundedReceiver<Frame>,
-    /// The last value of [`NodeInput::PeerListening`].
+    /// The last value of [`ConsensusInput::PeerListening`].
     is_listening: bool,
-    /// The last value of [`NodeInput::PeerOutdated`].
+    /// The last value of [`ConsensusInput::PeerOutdated`].
     is_outdated: bool,
     /// When a connection last showed that the replica runs.
     last_seen_time: Option<Instant>,
@@ -223,17 +223,11 @@ impl PeerNetwork {
                     server_name,
                     connector: connector.clone(),
                     frames,
-<<<<<<< HEAD
                     is_listening: false,
                     is_outdated: false,
                     last_seen_time: None,
-                });
-||||||| 8c602e51
-                });
-=======
                 };
                 dialers.push(IdleDialer { dialer, sender, queue });
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             }
         }
         let budgets = queues.iter().map(|_| Budget::new(MAX_UNHANDLED_BYTES)).collect();

@@ -13,16 +13,8 @@ use tokio::sync::mpsc::{
     UnboundedReceiver as Receiver, UnboundedSender as Sender, unbounded_channel,
 };
 use zledger_replica::{
-<<<<<<< HEAD
-    CallInput, ConsensusInput, Effect, ExecutorInput, GatewayInput, MirrorInput, Ports,
-    Reachability, SheddingClass, SnapshotJob, WriteBatch,
-||||||| 8c602e51
-    CallInput, ConsensusInput, Effect, ExecutorInput, GatewayInput, MirrorInput, Ports,
-    SheddingClass, SnapshotJob, WriteBatch,
-=======
     CallInput, Effect, ExecutorInput, GatewayInput, MaintenanceInput, MirrorInput, Ports,
-    ReadClass, ReadJob, SheddingClass, WriteBatch,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    Reachability, ReadClass, ReadJob, SheddingClass, WriteBatch,
 };
 use zledger_types::{Now, RegionId};
 use zledger_wan::Wan;

@@ -14,28 +14,14 @@ use tokio::sync::{oneshot, watch};
 use zledger_config::{DEFAULT_INDEX_CACHE_BYTES, ServerConfig, identify_client};
 use zledger_http::{ServeOptions, WRITE_TIMEOUT};
 use zledger_replica::{Recovery, Replica, ReplicaConfig, Service, Settings};
-<<<<<<< HEAD
-use zledger_storage::{Disk, is_read_error};
+use zledger_storage::{Disk, IndexOptions, is_read_error};
 use zledger_types::{Genesis, MemberSet, Membership, Signer};
-||||||| 8c602e51
-use zledger_storage::Disk;
-use zledger_types::{Genesis, Membership, Signer};
-=======
-use zledger_storage::{Disk, IndexOptions};
-use zledger_types::{Genesis, Membership, Signer};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use zledger_wan::Wan;
 
 use crate::archive::build_archive_settings;
 use crate::authenticator::Authenticator;
-<<<<<<< HEAD
 use crate::directory::{open_disk, open_key_directory, restrict_directory};
-||||||| 8c602e51
-use crate::directory::{open_disk, restrict_directory};
-=======
-use crate::directory::{open_disk, restrict_directory};
 use crate::issuer_log::IssuerLog;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use crate::members::{KeyFile, MemberFollower, PeerDirectory};
 use crate::peers::{PROXY_CLOSE_TIMEOUT, PeerNetwork};
 use crate::ports::{Receivers, ServerPorts, create_queues};
@@ -163,19 +149,13 @@ impl Process<'_> {
         self.disk.set_listing_cached(false);
         result.map_err(|error| {
             let recovery = match Recovery::choose(&error) {
-<<<<<<< HEAD
                 // The device fails reads of what the start has just written, perhaps only for now.
                 Recovery::Reopen if is_read_error(&error) => {
                     std::thread::sleep(READ_ERROR_DELAY);
                     Recovery::Reopen
                 }
-                // A start repairs whatever damage it can, so another one helps only with more space.
-||||||| 8c602e51
-                // A start repairs whatever damage it can, so another one helps only with more space.
-=======
                 // A start repairs whatever corruption it can, so another one helps only with more
                 // space.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                 Recovery::Reopen => Recovery::Stop,
                 recovery => recovery,
             };

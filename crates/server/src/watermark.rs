@@ -25,16 +25,8 @@ pub fn get_watermark_path(directory: &Path, signer: &Signer) -> PathBuf {
     directory.join(format!("marker-{}-{}-{}", signer.ledger, signer.region, signer.replica))
 }
 
-<<<<<<< HEAD
-/// Holds the boot id, a length byte, the marker, the inode number and the Unix time in
+/// Holds the boot id, a length byte, the watermark, the inode number and the Unix time in
 /// milliseconds. One small write is atomic when the process is killed.
-||||||| 8c602e51
-/// Holds the boot id, a length byte and the marker. One small write is atomic when the process is
-/// killed.
-=======
-/// Holds the boot id, a length byte and the watermark. One small write is atomic when the process
-/// is killed.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 pub(crate) struct WatermarkFile {
     file: File,
     boot_id: Vec<u8>,

@@ -111,7 +111,7 @@ impl<P: Ports> Service<P> {
     pub async fn read_retained_state(&self, query: StateQuery) -> Result<Vec<u8>, ServiceError> {
         self.wait_for_revocations().await?;
         if self.context.history.get_view().administration.protocol_version < ProtocolVersion::V4 {
-            let message = "the region has no state roots until protocol version 2 is active";
+            let message = "the region has no state roots until protocol version 4 is active";
             return Err(ServiceError::NotFound(message.to_owned()));
         }
         let (sender, receiver) = oneshot::channel();

@@ -8,10 +8,9 @@ use std::sync::atomic::Ordering;
 use futures_channel::oneshot;
 use zledger_consensus::{LogSource, MemberMask, is_restored_between};
 use zledger_state::rules::{MemberChangeError, derive_successor};
-use zledger_types::service::{RequestResult, ServiceError};
+use zledger_types::service::{RequestResult, ServiceError, Status};
 use zledger_types::{
     AdminAction, Enrollment, LATEST_HEIGHT, MemberChange, MemberSet, Membership, Request, Signer,
-    Status,
 };
 
 use super::Service;

@@ -12,9 +12,10 @@ use futures_channel::oneshot;
 use zledger_types::service::{
     Acknowledgement, LimitRefusal, ReceiptMode, RequestResult, ServiceError,
 };
+use zledger_types::view::ChannelView;
 use zledger_types::{
-    AdminAction, BankId, ChannelView, CredentialId, LATEST_HEIGHT, Position, Precondition,
-    RegionId, Request, Signer,
+    AdminAction, BankId, CredentialId, LATEST_HEIGHT, Position, Precondition, RegionId, Request,
+    Signer,
 };
 
 use super::Service;

@@ -23,13 +23,7 @@ pub fn read_file(disk: &MemoryDisk, name: &str) -> Vec<u8> {
     bytes
 }
 
-<<<<<<< HEAD
-/// Damages the file at `percent` of its length without trailing zeros, or of a log's stream.
-||||||| 8c602e51
-/// Damages the file at `percent` of its length without trailing zeros.
-=======
-/// Corrupts the file at `percent` of its length without trailing zeros.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+/// Corrupts the file at `percent` of its length without trailing zeros, or of a log's stream.
 pub fn corrupt_file(disk: &MemoryDisk, name: &str, corruption: Corruption, percent: usize) {
     let (file, mut bytes) = (disk.open(name).unwrap(), read_file(disk, name));
     if name.starts_with("log-") {

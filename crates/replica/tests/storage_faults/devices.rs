@@ -1,21 +1,12 @@
 //! Disks that fail, fill up or are slow, and leaders that cannot serve.
 
-<<<<<<< HEAD
 use std::sync::Arc;
-||||||| 8c602e51
-use zledger_replica::Recovery;
-use zledger_storage::Fault;
-use zledger_types::{ServiceError, Status};
-=======
-use zledger_replica::Recovery;
-use zledger_storage::Fault;
-use zledger_types::service::{ServiceError, Status};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use zledger_consensus::HardState;
 use zledger_replica::{ConsensusInput, Ports, Recovery};
 use zledger_storage::{Disk, Fault, Log, find_stream_end};
-use zledger_types::{AdminAction, MemoryStatus, ServiceError, Status};
+use zledger_types::AdminAction;
+use zledger_types::service::{MemoryStatus, ServiceError, Status};
 
 use crate::corruption::{list_segments, read_file};
 use crate::members::build_command;

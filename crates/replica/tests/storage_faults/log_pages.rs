@@ -6,7 +6,8 @@ use zledger_consensus::{Entry, LogSource};
 use zledger_replica::LogPage;
 use zledger_storage::Log;
 use zledger_types::encoding::Format;
-use zledger_types::{Block, QuarantineKind, ServiceError};
+use zledger_types::service::ServiceError;
+use zledger_types::{Block, QuarantineKind};
 
 use crate::corruption::rewrite_log;
 use crate::region::{LOG_OPTIONS, Region, build_transfer, get_account};

@@ -4,21 +4,12 @@ use std::io;
 use std::pin::pin;
 use std::task::{Context, Waker};
 
-<<<<<<< HEAD
 use zledger_replica::KeyStore;
+use zledger_types::service::{ReceiptMode, RequestResult, ServiceError, Status};
 use zledger_types::{
-    AdminAction, AdminRequest, CredentialId, Endpoints, MemberChange, ReceiptMode, Request,
-    RequestResult, ServiceError, SigningKey, Status, TransferId,
+    AdminAction, AdminRequest, CredentialId, Endpoints, MemberChange, Request, SigningKey,
+    TransferId,
 };
-||||||| 8c602e51
-use zledger_types::{
-    AdminAction, AdminRequest, CredentialId, MemberChange, ReceiptMode, Request, ServiceError,
-    Status, TransferId,
-};
-=======
-use zledger_types::service::{ReceiptMode, ServiceError, Status};
-use zledger_types::{AdminAction, AdminRequest, CredentialId, MemberChange, Request, TransferId};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use crate::region::Region;
 

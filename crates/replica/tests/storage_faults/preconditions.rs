@@ -1,8 +1,8 @@
 //! A conditional write fails if a payment with one of its keys was recorded after its lookup.
 
+use zledger_types::service::{ReceiptMode, ServiceError};
 use zledger_types::{
-    BankId, CredentialId, PaymentLookup, Precondition, ReceiptMode, Request, ServiceError,
-    Transfer, TransferId,
+    BankId, CredentialId, PaymentLookup, Precondition, Request, Transfer, TransferId,
 };
 
 use crate::region::{Region, build_transfer, get_account};

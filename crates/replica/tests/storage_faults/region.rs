@@ -8,16 +8,8 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use zledger_replica::{
-<<<<<<< HEAD
-    Actor, ConsensusInput, DiskOrigin, Effect, GatewayInput, KeyDirectory, Leadership, Ports,
-    Recovery, Replica, ReplicaConfig, Service, Settings, format_directory,
-||||||| 8c602e51
-    Actor, ConsensusInput, DiskOrigin, Effect, Ports, Recovery, Replica, ReplicaConfig, Service,
-    Settings, format_directory,
-=======
-    ActorKind, CallInput, ConsensusInput, DiskOrigin, Effect, Ports, Recovery, Replica,
-    ReplicaConfig, Service, Settings, format_directory,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    ActorKind, CallInput, ConsensusInput, DiskOrigin, Effect, GatewayInput, KeyDirectory,
+    Leadership, Ports, Recovery, Replica, ReplicaConfig, Service, Settings, format_directory,
 };
 use zledger_storage::{Disk, LogOptions, MemoryDisk};
 use zledger_types::service::{ReceiptMode, ReplicaStatus, RequestResult, ServiceError, Status};
@@ -103,18 +95,14 @@ pub struct Machine {
     pub is_maintenance_stalled: bool,
     /// Whether its messages to and from the other replicas are dropped.
     pub is_isolated: bool,
-<<<<<<< HEAD
     /// The replicas to which its messages are dropped.
     pub unreachable_peers: Vec<usize>,
     /// Whether the replies to its requests for a log repair are delayed.
     pub are_calls_stalled: bool,
-||||||| 8c602e51
-=======
     /// The reads that could have blocked the consensus actor's thread.
     pub node_read_count: u64,
     /// The jobs that a server would have run on a reader thread.
     pub read_job_count: u64,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 pub struct Region {
@@ -174,14 +162,10 @@ impl Region {
             is_executor_stalled: false,
             is_maintenance_stalled: false,
             is_isolated: false,
-<<<<<<< HEAD
             unreachable_peers: Vec::new(),
             are_calls_stalled: false,
-||||||| 8c602e51
-=======
             node_read_count: 0,
             read_job_count: 0,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         };
         let mut settings = Settings {
             snapshot_interval: 300,
@@ -192,20 +176,6 @@ impl Region {
         };
         settings.index.memtable_entries = 64;
         let machines = (0..replica_count).map(create_machine).collect();
-<<<<<<< HEAD
-        let mut region =
-            Self { machines, settings, genesis, now_us, start_count: 0, positions: vec![] };
-        region.create_cluster(transfer_count);
-||||||| 8c602e51
-        let mut region =
-            Self { machines, settings, genesis, now_us, start_count: 0, positions: vec![] };
-        for index in region.list_indexes() {
-            region.format(index, DiskOrigin::Existing);
-        }
-        region.start_all();
-        region.fund_accounts();
-        region.send_transfers(transfer_count);
-=======
         let mut region = Self {
             machines,
             settings,
@@ -215,13 +185,7 @@ impl Region {
             start_count: 0,
             positions: vec![],
         };
-        for index in region.list_indexes() {
-            region.format(index, DiskOrigin::Existing);
-        }
-        region.start_all();
-        region.fund_accounts();
-        region.send_transfers(transfer_count);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        region.create_cluster(transfer_count);
         region
     }
 
@@ -288,13 +252,7 @@ impl Region {
         self.list_indexes().for_each(|index| self.kill(index));
     }
 
-<<<<<<< HEAD
-    /// Drops the unsynced writes and the marker, and resets the uptime.
-||||||| 8c602e51
-    /// Drops the unsynced writes and the marker.
-=======
-    /// Drops the unsynced writes and the watermark.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    /// Drops the unsynced writes and the watermark, and resets the uptime.
     pub fn cut_power(&mut self, index: usize, seed: u64) {
         self.kill(index);
         self.machines[index].disk.crash(seed);
@@ -435,25 +393,9 @@ impl Region {
     #[track_caller]
     pub fn check_history(&mut self) {
         self.wait_until_repaired();
-<<<<<<< HEAD
-        let count = self.positions.len();
-||||||| 8c602e51
-        let count = self.positions.len();
-        let requests =
-            Vec::from_iter((0..count).map(|number| build_transfer(number, get_account(0, 2))));
-        let expected =
-            Vec::from_iter(self.positions.iter().map(|&position| (Status::Settled, position)));
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let (height, mut chains) = (self.get_status(0).height, Vec::new());
         for index in self.list_indexes() {
-<<<<<<< HEAD
-            self.check_resends(index);
-||||||| 8c602e51
-            assert_eq!(self.submit(index, requests.clone()).unwrap(), expected, "replica {index}");
-=======
             self.check_responses(index);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             let service = self.get_service(index);
             let read = service.read_page(AuditTree::Blocks, height..=height);
             chains.push(self.run_to_completion(read).unwrap());
@@ -464,7 +406,6 @@ impl Region {
         );
     }
 
-<<<<<<< HEAD
     /// Checks that the replica answers a resend of each transfer with its acknowledged position.
     #[track_caller]
     pub fn check_resends(&mut self, index: usize) {
@@ -473,23 +414,18 @@ impl Region {
         let expected =
             Vec::from_iter(self.positions.iter().map(|&position| (Status::Settled, position)));
         assert_eq!(self.submit(index, requests).unwrap(), expected, "replica {index}");
-||||||| 8c602e51
-=======
+    }
+
     /// Checks that one replica has each transfer at its acknowledged position, and the balances.
     #[track_caller]
     pub fn check_responses(&mut self, index: usize) {
+        self.check_resends(index);
         let count = self.positions.len();
-        let requests =
-            Vec::from_iter((0..count).map(|number| build_transfer(number, get_account(0, 2))));
-        let expected =
-            Vec::from_iter(self.positions.iter().map(|&position| (Status::Settled, position)));
-        assert_eq!(self.submit(index, requests).unwrap(), expected, "replica {index}");
         let service = self.get_service(index);
         let read = service.read_accounts(vec![get_account(0, 1), get_account(0, 2)]);
         let accounts = self.run_to_completion(read).unwrap().into_iter().flatten();
         let balances = Vec::from_iter(accounts.map(|account| account.available));
         assert_eq!(balances, [OPENING_BALANCE - count as u64, count as u64], "replica {index}");
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     fn run_step(&mut self) {
@@ -520,16 +456,11 @@ impl Region {
             ports,
             sync_interval_ms,
             is_executor_stalled,
-<<<<<<< HEAD
             is_maintenance_stalled,
             are_calls_stalled,
-||||||| 8c602e51
-            replica: Some(replica), ports, sync_interval_ms, is_executor_stalled, ..
-=======
             disk,
             node_read_count,
             read_job_count,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             ..
         } = &mut self.machines[index]
         else {
@@ -541,21 +472,7 @@ impl Region {
             *read_job_count += u64::from(matches!(effect, Effect::Call(CallInput::Run(_))));
             match effect {
                 Effect::Executor(input) if *is_executor_stalled => ports.send(input),
-<<<<<<< HEAD
-                Effect::Executor(input) => replica.executor.handle(input, ports)?,
-                Effect::Gateway(input) => replica.gateway.handle(input, ports)?,
-                Effect::Mirror(input) => replica.mirror.handle(input, ports)?,
                 Effect::Call(input) if *are_calls_stalled => ports.send(input),
-                Effect::Call(input) => replica.calls.handle(input, ports)?,
-                Effect::Snapshot(input) => replica.maintenance.handle(input, ports)?,
-||||||| 8c602e51
-                Effect::Executor(input) => replica.executor.handle(input, ports)?,
-                Effect::Gateway(input) => replica.gateway.handle(input, ports)?,
-                Effect::Mirror(input) => replica.mirror.handle(input, ports)?,
-                Effect::Call(input) => replica.calls.handle(input, ports)?,
-                Effect::Snapshot(input) => replica.maintenance.handle(input, ports)?,
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                 Effect::Peer((to, message)) => {
                     if let Some(peer) = &reachable[usize::from(to)] {
                         peer.send(message.into_input(index as u8));
@@ -569,32 +486,19 @@ impl Region {
             }
         }
         let is_sync_due = ports.now().monotonic_ms().is_multiple_of(*sync_interval_ms);
-        for actor in
-            ActorKind::ALL.into_iter().filter(|&actor| actor != ActorKind::Log || is_sync_due)
-        {
+        let is_polled = |actor: &ActorKind| match actor {
+            ActorKind::Log => is_sync_due,
+            ActorKind::Maintenance => !*is_maintenance_stalled,
+            _ => true,
+        };
+        for actor in ActorKind::ALL.into_iter().filter(is_polled) {
             let initial_count = disk.get_blocking_read_count();
             replica.poll_actor(actor, ports)?;
             if actor == ActorKind::ConsensusActor {
                 *node_read_count += disk.get_blocking_read_count() - initial_count;
             }
         }
-<<<<<<< HEAD
-        replica.preallocation.poll(ports)?;
-        replica.executor.poll(ports)?;
-        replica.gateway.poll(ports)?;
-        replica.mirror.poll(ports)?;
-        replica.calls.poll(ports)?;
-        if *is_maintenance_stalled { Ok(()) } else { replica.maintenance.poll(ports).map(drop) }
-||||||| 8c602e51
-        replica.preallocation.poll(ports)?;
-        replica.executor.poll(ports)?;
-        replica.gateway.poll(ports)?;
-        replica.mirror.poll(ports)?;
-        replica.calls.poll(ports)?;
-        replica.maintenance.poll(ports).map(drop)
-=======
         Ok(())
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 }
 

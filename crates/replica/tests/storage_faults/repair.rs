@@ -4,16 +4,8 @@ use std::sync::Arc;
 
 use zledger_consensus::{Entry, HardState, LogSource};
 use zledger_replica::DiskOrigin;
-<<<<<<< HEAD
 use zledger_storage::{Disk, Log, LogOptions, MemoryDisk};
-use zledger_types::{ServiceError, Status};
-||||||| 8c602e51
-use zledger_storage::Disk;
-use zledger_types::{ServiceError, Status};
-=======
-use zledger_storage::Disk;
 use zledger_types::service::{ServiceError, Status};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use crate::corruption::{Corruption, corrupt_file, list_segments, read_file, remove_files};
 use crate::read_errors::make_log_unreadable;
@@ -192,19 +184,7 @@ fn flipped_bit_in_the_last_sector_of_every_log_needs_no_operator() {
 
 /// The other replica cannot elect a leader alone, so no leader can tell this one to give up.
 #[test]
-<<<<<<< HEAD
-fn pair_recovers_from_damage_to_entries_that_only_one_replica_has() {
-||||||| 8c602e51
-fn pair_recovers_from_damage_to_entries_that_only_one_replica_has() {
-    use zledger_consensus::Entry;
-    use zledger_storage::{Disk, Log};
-
-=======
 fn pair_recovers_from_corruption_to_entries_that_only_one_replica_has() {
-    use zledger_consensus::Entry;
-    use zledger_storage::{Disk, Log};
-
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let mut region = Region::create(2, 10);
     region.kill_all();
     let disk = region.machines[0].disk.clone();

@@ -5,14 +5,8 @@ mod clocks;
 use zledger_consensus::LogSource;
 use zledger_replica::DiskOrigin;
 use zledger_storage::{Log, MemoryDisk};
-<<<<<<< HEAD
-use zledger_types::{DiskAttestation, DiskStatement, QuarantineKind, RegionId, ServiceError};
-||||||| 8c602e51
-use zledger_types::{QuarantineKind, ServiceError};
-=======
-use zledger_types::QuarantineKind;
 use zledger_types::service::ServiceError;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use zledger_types::{DiskAttestation, DiskStatement, QuarantineKind, RegionId};
 
 use crate::corruption::{Corruption, corrupt_file, list_segments};
 use crate::region::{LOG_OPTIONS, Region, build_transfer, get_account};

@@ -4,10 +4,10 @@ use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
 use zledger_replica::{ConsensusInput, Ports, decode_block};
+use zledger_types::service::{ReceiptMode, RequestResult, ServiceError, StatementQuery, Status};
 use zledger_types::{
     AccountId, AdminAction, Alarm, AlarmKind, BankId, CLOCK_TOLERANCE_MS, Command, Control,
-    CredentialId, HoldBatch, Limit, LimitChange, Position, Reason, ReceiptMode, RegionId, Request,
-    RequestResult, ServiceError, StatementQuery, Status, Transfer,
+    CredentialId, HoldBatch, Limit, LimitChange, Position, Reason, RegionId, Request, Transfer,
 };
 
 use super::read_log;
