@@ -12,34 +12,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_channel::oneshot;
 use serde::{Deserialize, Serialize};
-<<<<<<< HEAD
 use zledger_consensus::LogSource;
-use zledger_geo::{Gateway, GatewayConfig, GatewayOutput, GatewayStore};
-use zledger_merkle::prove_range;
-use zledger_state::Outbox;
-||||||| 8c602e51
-use zledger_geo::{Gateway, GatewayConfig, GatewayOutput, GatewayStore};
-use zledger_merkle::prove_range;
-use zledger_state::Outbox;
-=======
 use zledger_geo::{Gateway, GatewayConfig, GatewayOutput};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use zledger_types::encoding::{Format, Tag};
-<<<<<<< HEAD
-use zledger_types::{
-    Checkpoint, Cut, EventRangeProof, Hash, Head, Now, PrefixProof, PriorityClass, ProtocolVersion,
-    RegionId, RegionView, RequestKey, Stream, Tree,
-};
-||||||| 8c602e51
-use zledger_types::{
-    Checkpoint, Cut, Hash, Head, Now, PrefixProof, PriorityClass, ProtocolVersion, RegionId,
-    RegionView, Stream, Tree,
-};
-=======
 use zledger_types::service::DetourStatus;
 use zledger_types::view::RegionView;
 use zledger_types::{Cut, Head, Now, PriorityClass, ProtocolVersion, RegionId};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use self::head_schedule::HeadSchedule;
 use self::store::HistoryStore;
@@ -48,12 +26,7 @@ use crate::certifier::{Certifier, SignatureMessage};
 use crate::consensus_actor::clock::{ClockMessage, RegionSampler};
 use crate::consensus_actor::{HeadVerdict, Leadership};
 use crate::context::Context;
-<<<<<<< HEAD
-use crate::history::HistoryReader;
-||||||| 8c602e51
-=======
 use crate::history_loader::HistoryLoader;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use crate::restore::find_restore_height;
 use crate::settings::TICK_US;
 use crate::{Actor, CallInput, ConsensusInput, MirrorInput, PeerMessage, Ports, WanCommand};
@@ -72,14 +45,10 @@ pub enum GatewayInput {
     Wan(RegionId, WanInput),
     /// Sends a message to the region's leader, by any route. It may be lost.
     Route(RegionId, PriorityClass, RoutedMessage),
-<<<<<<< HEAD
     /// Asks for a reply, which shows that the actor is not stalled.
     Ping(oneshot::Sender<()>),
-||||||| 8c602e51
-=======
     /// A reader thread has loaded data that the gateway asked for.
     HistoryLoaded,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// An event of the transport between regions.
@@ -127,86 +96,6 @@ impl Format for RoutedMessage {
     }
 }
 
-<<<<<<< HEAD
-#[derive(Clone)]
-struct HistoryStore(Arc<Context>);
-
-impl GatewayStore for HistoryStore {
-    fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
-        self.0.history.files.read_channel_batch(peer, stream, index)
-    }
-
-    fn prove_channel_batches(
-        &self,
-        peer: RegionId,
-        stream: Stream,
-        range: Range<u64>,
-        size: u64,
-    ) -> io::Result<Vec<Hash>> {
-        prove_range(&self.0.history.files.get_stream(peer, stream).tree, range, size)
-    }
-
-    fn prove_prefix(&self, tree: Tree, old_size: u64, new_size: u64) -> io::Result<PrefixProof> {
-        let files = &self.0.history.files;
-        let source = match tree {
-            Tree::Blocks => &files.blocks.tree,
-            Tree::Checkpoints => &files.checkpoints.tree,
-            Tree::Stream(peer, stream) => &files.get_stream(peer, stream).tree,
-        };
-        PrefixProof::create(source, old_size, new_size)
-    }
-
-    fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {
-        self.0.history.read_checkpoint(number)
-    }
-
-    fn prove_decisions(
-        &self,
-        source: RegionId,
-        key: RequestKey,
-        next_keys: &[RequestKey],
-        height: u64,
-    ) -> io::Result<Option<EventRangeProof>> {
-        HistoryReader::new(&self.0.history).prove_decisions(source, key, next_keys, height)
-    }
-}
-
-||||||| 8c602e51
-#[derive(Clone)]
-struct HistoryStore(Arc<Context>);
-
-impl GatewayStore for HistoryStore {
-    fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
-        self.0.history.files.read_channel_batch(peer, stream, index)
-    }
-
-    fn prove_channel_batches(
-        &self,
-        peer: RegionId,
-        stream: Stream,
-        range: Range<u64>,
-        size: u64,
-    ) -> io::Result<Vec<Hash>> {
-        prove_range(&self.0.history.files.get_stream(peer, stream).tree, range, size)
-    }
-
-    fn prove_prefix(&self, tree: Tree, old_size: u64, new_size: u64) -> io::Result<PrefixProof> {
-        let files = &self.0.history.files;
-        let source = match tree {
-            Tree::Blocks => &files.blocks.tree,
-            Tree::Checkpoints => &files.checkpoints.tree,
-            Tree::Stream(peer, stream) => &files.get_stream(peer, stream).tree,
-        };
-        PrefixProof::create(source, old_size, new_size)
-    }
-
-    fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {
-        self.0.history.read_checkpoint(number)
-    }
-}
-
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 /// The actor that faces the other regions.
 pub struct GatewayActor {
     context: Arc<Context>,
@@ -359,8 +248,8 @@ impl GatewayActor {
         if !self.has_pending_members {
             context.gateway.update(|status| status.certified_cut = Some(cut.clone().into()));
             let activity_count = context.activity_count.load(Ordering::Relaxed);
-            // A replica of version 1 cannot request heads.
-            if context.history.get_view().administration.protocol_version == ProtocolVersion::V1
+            // A replica cannot request heads before version 4.
+            if context.history.get_view().administration.protocol_version < ProtocolVersion::V4
                 || self.head_schedule.should_publish(&cut, context.region(), activity_count)
             {
                 gateway.handle_head(cut);

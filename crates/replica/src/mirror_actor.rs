@@ -7,14 +7,8 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use futures_channel::oneshot;
 use zledger_mirror::{AccountScan, Mirror, MirrorOutput};
-<<<<<<< HEAD
-use zledger_types::{AccountChanges, Command, Hash, RegionId, RegionView};
-||||||| 8c602e51
-use zledger_types::{AccountChanges, Command, RegionId, RegionView};
-=======
 use zledger_types::view::RegionView;
-use zledger_types::{AccountChanges, RegionId};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use zledger_types::{AccountChanges, Hash, RegionId};
 
 use crate::consensus_actor::Leadership;
 use crate::context::Context;
@@ -33,16 +27,8 @@ pub enum MirrorInput {
         /// Present if this replica accepts proposals.
         leadership: Option<Leadership>,
     },
-<<<<<<< HEAD
-    /// A sealed block was executed, after which the block tree has this root.
+    /// A signing point was executed, after which the block tree has this root.
     SigningPoint(Arc<AccountChanges>, Hash, Arc<RegionView>),
-||||||| 8c602e51
-    /// A sealed block was executed.
-    SigningPoint(Arc<AccountChanges>, Arc<RegionView>),
-=======
-    /// A signing point was executed.
-    SigningPoint(Arc<AccountChanges>, Arc<RegionView>),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     /// The answer to [`ExecutorInput::RequestScan`].
     Scan(AccountScan),
     /// A message from the replica with the index.

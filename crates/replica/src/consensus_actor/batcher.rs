@@ -5,28 +5,23 @@
 //! If the rest is heavy, the small submissions get a block of their own. Their receipts then need
 //! only that block, and the rest executes while the next round commits.
 
-<<<<<<< HEAD
 mod drain_clock;
 mod holds;
-||||||| 8c602e51
-use std::collections::VecDeque;
-=======
-use std::collections::{BTreeSet, VecDeque};
-use std::ops::Range;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+use zledger_types::view::RegionView;
 use zledger_types::{
-    AdminAction, Block, Command, Control, Now, Position, RegionId, RegionView, Request, Transfer,
+    AdminAction, Block, Command, Control, Now, Position, RegionId, Request, Transfer,
 };
 
 use self::drain_clock::DrainClock;
 use self::holds::{Holds, group_holds};
 use super::admission::RecentKeys;
-use super::intake::{Intake, MAX_SMALL_WEIGHT, list_local_deadlines};
+use super::delivery::DeliveryKind;
+use super::intake::{Intake, MAX_SMALL_WEIGHT};
 use super::pacer::Pacer;
 use super::repeat_filter::RepeatFilter;
 use super::signing_point_timer::{PendingContent, SigningPointTimer};
@@ -86,14 +81,13 @@ struct Unexecuted {
     arrival_times_us: Vec<u64>,
 }
 
-<<<<<<< HEAD
 /// The time of a round's blocks.
 #[derive(Default)]
 pub(super) struct RoundTime {
     /// A time of 0 pauses ledger time.
     pub time_ms: u64,
-    /// A local transfer with such a deadline is refused. A parcel of holds waits, and so do the
-    /// later ones from its source.
+    /// A local transfer with such a deadline is refused. An expiry waits. So does a hold batch, and
+    /// the later ones from its source.
     pub undecidable_deadlines_ms: Range<u64>,
     /// Whether ledger time stands still, because no majority of the clocks agrees.
     pub is_paused: bool,
@@ -105,8 +99,8 @@ impl RoundTime {
     fn is_undecidable(&self, transfer: &Transfer) -> bool {
         transfer.deadline_ms.is_some_and(|it| self.undecidable_deadlines_ms.contains(&it))
     }
-||||||| 8c602e51
-=======
+}
+
 /// One or two blocks, which are replicated and synced together.
 pub(super) struct Round {
     pub blocks: Vec<Block>,
@@ -114,7 +108,6 @@ pub(super) struct Round {
     pub deliveries: Vec<Delivery>,
     /// To the submissions that the round took.
     pub responses: Vec<Answer>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// The state of one uninterrupted leadership.
@@ -128,27 +121,12 @@ pub(super) struct Batcher {
     holds: Holds,
     are_submissions_paused: bool,
     /// The next round's time. Without one, a round has only control commands.
-<<<<<<< HEAD
     time: Option<RoundTime>,
-||||||| 8c602e51
-    time_ms: Option<u64>,
-=======
-    time_ms: Option<u64>,
-    /// A submission with such a deadline is refused. A delivery waits, and so do the later ones
-    /// from its source.
-    undecidable_deadlines_ms: Range<u64>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     controls: Queue<Command>,
-<<<<<<< HEAD
-    deliveries: Queue<Command>,
-    /// The deliveries that wait for a deadline to become decidable, in order.
-    deferred_deliveries: Vec<Command>,
-    deferred_sources: BTreeSet<RegionId>,
-||||||| 8c602e51
-    deliveries: Queue<Command>,
-=======
     deliveries: Queue<Delivery>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    /// The deliveries that wait for a deadline to become decidable, in order.
+    deferred_deliveries: Vec<Delivery>,
+    deferred_sources: BTreeSet<RegionId>,
     unexecuted: VecDeque<Unexecuted>,
     pub pacer: Pacer,
     signing_point_timer: SigningPointTimer,
@@ -157,7 +135,7 @@ pub(super) struct Batcher {
 
 impl Batcher {
     /// `last_height` is the end of the log, none of which this leadership has proposed.
-    pub fn new(region: RegionId, last_height: u64, intake: Intake, pacer: Pacer) -> Self {
+    pub fn new(region: RegionId, last_height: u64, intake: Intake, pacer: Pacer, now: Now) -> Self {
         Self {
             region,
             keys: RecentKeys::new(last_height),
@@ -166,14 +144,7 @@ impl Batcher {
             intake,
             holds: Holds::default(),
             are_submissions_paused: false,
-<<<<<<< HEAD
             time: Some(RoundTime::default()),
-||||||| 8c602e51
-            time_ms: Some(0),
-=======
-            time_ms: Some(0),
-            undecidable_deadlines_ms: 0..0,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             controls: Queue::new(),
             deliveries: Queue::new(),
             deferred_deliveries: Vec::new(),
@@ -240,7 +211,6 @@ impl Batcher {
     }
 
     /// Sets the time of the next round. `None` keeps submissions and deliveries queued.
-<<<<<<< HEAD
     pub fn set_time(&mut self, time: Option<RoundTime>) {
         if let Some(time) = &time
             && !(time.undecidable_deadlines_ms.is_empty() && self.deferred_deliveries.is_empty())
@@ -252,46 +222,19 @@ impl Batcher {
 
     /// Divides all deliveries between the queue and `deferred_deliveries`.
     fn defer_undecidable_deliveries(&mut self, time: &RoundTime) {
-        let mut commands = self.deliveries.take(usize::MAX);
-        commands.append(&mut self.deferred_deliveries);
-        let mut deferred_sources = BTreeSet::new();
-        for command in commands {
-            if let Command::DeliverHolds(source, channel_batch) = &command
-                && (deferred_sources.contains(source)
-                    || channel_batch.transfers.iter().any(|it| time.is_undecidable(it)))
-            {
-                deferred_sources.insert(*source);
-                self.deferred_deliveries.push(command);
-            } else {
-                let weight = command.get_weight();
-                self.deliveries.push(command, weight);
+        let mut deliveries = self.deliveries.take(usize::MAX);
+        deliveries.append(&mut self.deferred_deliveries);
+        self.deferred_sources.clear();
+        for delivery in deliveries {
+            if !delivery.has_deadline_in(&time.undecidable_deadlines_ms) {
+                self.push_delivery(delivery);
+                continue;
             }
-        }
-        self.deferred_sources = deferred_sources;
-||||||| 8c602e51
-    pub fn set_time(&mut self, time_ms: Option<u64>) {
-        self.time_ms = time_ms;
-=======
-    pub fn set_time(&mut self, time_ms: Option<u64>, undecidable_deadlines_ms: Range<u64>) {
-        (self.time_ms, self.undecidable_deadlines_ms) = (time_ms, undecidable_deadlines_ms);
-        if !self.undecidable_deadlines_ms.is_empty() {
-            self.defer_undecidable_deliveries();
-        }
-    }
-
-    /// Moves the deliveries that must wait behind all others. Each source's keep their order.
-    fn defer_undecidable_deliveries(&mut self) {
-        let mut waiting_sources = BTreeSet::new();
-        let items = std::mem::take(&mut self.deliveries.items).into_iter();
-        let (mut waiting, ready): (VecDeque<_>, _) = items.partition(|(delivery, _)| {
-            if delivery.has_deadline_in(&self.undecidable_deadlines_ms) {
-                waiting_sources.insert(delivery.source);
+            if let DeliveryKind::Holds(source) = delivery.kind {
+                self.deferred_sources.insert(source);
             }
-            waiting_sources.contains(&delivery.source)
-        });
-        self.deliveries.items = ready;
-        self.deliveries.items.append(&mut waiting);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            self.deferred_deliveries.push(delivery);
+        }
     }
 
     pub fn has_time(&self) -> bool {
@@ -302,34 +245,24 @@ impl Batcher {
     pub fn push_control(&mut self, control: Control) {
         let command = Command::Control(control);
         let weight = command.get_weight();
-<<<<<<< HEAD
-        match command {
-            Command::Control(_) => self.controls.push(command, weight),
-            Command::DeliverHolds(source, _) if self.deferred_sources.contains(&source) => {
-                self.deferred_deliveries.push(command);
-            }
-            _ => self.deliveries.push(command, weight),
-        }
-||||||| 8c602e51
-        match command {
-            Command::Control(_) => self.controls.push(command, weight),
-            _ => self.deliveries.push(command, weight),
-        }
-=======
         self.controls.push(command, weight);
     }
 
     pub fn push_delivery(&mut self, delivery: Delivery) {
         let weight = delivery.weight;
-        self.deliveries.push(delivery, weight);
+        match delivery.kind {
+            DeliveryKind::Holds(source) if self.deferred_sources.contains(&source) => {
+                self.deferred_deliveries.push(delivery);
+            }
+            _ => self.deliveries.push(delivery, weight),
+        }
     }
 
     pub fn discard_deliveries(&mut self, source: RegionId) {
-        let items = std::mem::replace(&mut self.deliveries, Queue::new()).items.into_iter();
-        items
-            .filter(|queued| queued.0.source != Some(source))
-            .for_each(|item| self.push_delivery(item.0));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        self.deferred_deliveries.retain(|delivery| !delivery.is_from(source));
+        self.deferred_sources.remove(&source);
+        self.deliveries.items.retain(|(delivery, _)| !delivery.is_from(source));
+        self.deliveries.weight = self.deliveries.items.iter().map(|(_, weight)| weight).sum();
     }
 
     /// Advances the pacer's clock, and accounts for the blocks up to `executed_height`.
@@ -363,7 +296,7 @@ impl Batcher {
         }
         if !self.controls.items.is_empty() {
             0
-        } else if self.has_decidable_delivery() && self.can_propose_delivery_batch() {
+        } else if !self.deliveries.items.is_empty() && self.can_propose_delivery_batch() {
             self.pacer.get_ready_time_us().min(due_time_us)
         } else {
             due_time_us
@@ -380,7 +313,7 @@ impl Batcher {
         };
         let has_alarm = (self.controls.items.iter())
             .any(|(command, _)| matches!(command, Command::Control(Control::RaiseAlarm(_))));
-        let commands = self.controls.take(control_weight);
+        let mut commands = self.controls.take(control_weight);
         let deliveries = self.take_deliveries();
         let has_delivery_batch =
             deliveries.iter().map(|delivery| delivery.weight).sum::<usize>() > MAX_SMALL_WEIGHT;
@@ -418,16 +351,8 @@ impl Batcher {
             let height = height + index as u64;
             for part in parts {
                 let Some((header, admitted)) = self.intake.admit_part(part, now) else { continue };
-<<<<<<< HEAD
                 let result = admitted.and_then(|it| {
                     self.assign_positions(header.origin, it, height, &mut blocks[index])
-||||||| 8c602e51
-                let result =
-                    admitted.and_then(|it| self.assign_positions(it, height, &mut blocks[index]));
-=======
-                let result = admitted.and_then(|admitted| {
-                    self.assign_positions(admitted, height, &mut blocks[index])
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                 });
                 responses.extend(self.intake.record_result(header, height, result));
             }
@@ -452,8 +377,9 @@ impl Batcher {
             .map(Request::get_weight)
             .chain(deliveries.iter().map(|delivery| delivery.weight))
             .sum();
-        let delivered = deliveries.iter().map(|delivery| {
-            if delivery.has_holds { PendingContent::ChannelBatches } else { PendingContent::Events }
+        let delivered = deliveries.iter().map(|delivery| match delivery.kind {
+            DeliveryKind::Holds(_) | DeliveryKind::Expiry => PendingContent::ChannelBatches,
+            DeliveryKind::Outcomes(_) => PendingContent::Events,
         });
         let content = blocks.iter().map(|block| self.classify_block(block)).chain(delivered).max();
         self.signing_point_timer.record_block(
@@ -471,23 +397,10 @@ impl Batcher {
         block: &mut Block,
     ) -> Result<AssignedPositions, SubmitError> {
         let is_member_command = submission.is_member_command();
-<<<<<<< HEAD
         let has_conflict = self.keys.has_guarded_key(origin, &submission);
         let Submission { covered_height, requests, .. } = submission;
         if covered_height < self.keys.floor_height()
             || has_conflict
-||||||| 8c602e51
-        let Submission { covered_height, requests } = submission;
-        if covered_height < self.keys.floor_height()
-=======
-        let Submission { covered_height, requests, .. } = submission;
-        // The sender's service retries, until this leader has a time or the request times out.
-        let is_undecidable = !self.undecidable_deadlines_ms.is_empty()
-            && list_local_deadlines(&requests, self.region)
-                .any(|deadline_ms| self.undecidable_deadlines_ms.contains(&deadline_ms));
-        if is_undecidable
-            || covered_height < self.keys.floor_height()
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             || (is_member_command && covered_height < self.member_command_height)
         {
             return Err(SubmitError::StaleLookup);
@@ -503,15 +416,7 @@ impl Batcher {
             let key = request.get_key();
             let position = key.map_or(next, |key| self.keys.admit(key, covered_height, next));
             if position == next {
-<<<<<<< HEAD
                 if matches!(&request, Request::Administer(it) if outdates_checks(&it.action)) {
-||||||| 8c602e51
-                // A replica that has not executed a revocation may still accept the credential.
-                if matches!(&request, Request::Administer(it) if it.action.is_revocation()) {
-=======
-                // A replica that has not executed a revocation may still accept the credential.
-                if matches!(&request, Request::Administer(command) if command.action.is_revocation()) {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                     self.keys.raise_floor(height);
                 }
                 if let Request::Transfer(transfer) = &request {
@@ -524,7 +429,6 @@ impl Batcher {
         Ok(AssignedPositions { height, positions: positions.collect() })
     }
 
-<<<<<<< HEAD
     /// Only the destination judges the deadline of a cross-region transfer. Before protocol version 4,
     /// a drain limit's end counts from its block's time, so it could have passed already while that time is
     /// paused. A time reset would be acknowledged without effect while that time is behind.
@@ -545,40 +449,12 @@ impl Batcher {
         })
     }
 
-    /// Returns the weight taken. A delivery may depend on any earlier control command.
-    fn take_deliveries(&mut self, commands: &mut Vec<Command>) -> usize {
-        let queued_weight = self.deliveries.weight;
-        if self.controls.items.is_empty() && self.can_propose_delivery_batch() {
-            while let Some(command) = self.deliveries.pop_if(|weight| self.pacer.try_spend(weight))
-            {
-                commands.push(command);
-            }
-||||||| 8c602e51
-    /// Returns the weight taken. A delivery may depend on any earlier control command.
-    fn take_deliveries(&mut self, commands: &mut Vec<Command>) -> usize {
-        let queued_weight = self.deliveries.weight;
-        if self.controls.items.is_empty() && self.can_propose_delivery_batch() {
-            while let Some(command) = self.deliveries.pop_if(|weight| self.pacer.try_spend(weight))
-            {
-                commands.push(command);
-            }
-=======
     /// A delivery may depend on any earlier control command.
     fn take_deliveries(&mut self) -> Vec<Delivery> {
         if !self.controls.items.is_empty() || !self.can_propose_delivery_batch() {
             return Vec::new();
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
-        std::iter::from_fn(|| {
-            let is_decidable = self.has_decidable_delivery();
-            self.deliveries.pop_if(|weight| is_decidable && self.pacer.try_spend(weight))
-        })
-        .collect()
-    }
-
-    fn has_decidable_delivery(&self) -> bool {
-        let next = self.deliveries.items.front();
-        next.is_some_and(|(delivery, _)| !delivery.has_deadline_in(&self.undecidable_deadlines_ms))
+        std::iter::from_fn(|| self.deliveries.pop_if(|weight| self.pacer.try_spend(weight))).collect()
     }
 
     fn can_take_submissions(&self) -> bool {
@@ -599,29 +475,11 @@ impl Batcher {
             _ => PendingContent::Events,
         });
         let commands = block.commands.iter().map(|command| match command {
-<<<<<<< HEAD
-            // A link that starts to send needs a seal, which closes its open parcel.
-            Command::DeliverHolds(..) | Command::Control(Control::SetLinkState(..)) => {
-                PendingContent::ChannelBatches
-            }
-            Command::DeliverOutcomes(..) | Command::DeliverFinalOutcomes(..) => {
-                PendingContent::Events
-            }
-            Command::Control(_) => PendingContent::Nothing,
-||||||| 8c602e51
-            // A link that starts to send needs a seal, which closes its open parcel.
-            Command::DeliverHolds(..) | Command::Control(Control::SetLinkState(..)) => {
-                PendingContent::ChannelBatches
-            }
-            Command::DeliverOutcomes(..) => PendingContent::Events,
-            Command::Control(_) => PendingContent::Nothing,
-=======
             // A link that starts to send needs a signing point, which closes its open channel
             // batch.
             Command::Control(Control::SetLinkState(..)) => PendingContent::ChannelBatches,
             Command::Control(Control::CaptureState { .. }) => PendingContent::Capture,
             _ => PendingContent::Nothing,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         });
         requests.chain(commands).max().unwrap_or(PendingContent::Nothing)
     }

@@ -1,17 +1,18 @@
 //! Delays what depends on the time until the voters have shown that this machine has missed none.
 
 use futures_channel::oneshot;
-use zledger_types::{AdminAction, CLOCK_TOLERANCE_MS, Command, Now, Request};
+use zledger_types::{AdminAction, CLOCK_TOLERANCE_MS, Now, RegionId, Request};
 
 use super::batcher::Origin;
 use super::clock::ClockMessage;
+use super::delivery::{Delivery, DeliveryKind};
 use super::{ConsensusActor, ConsensusActorMessage, Leadership, Submission};
 use crate::Ports;
 
-/// An item of the node's [`ProbeQueue`](super::clock::ProbeQueue).
+/// An item of the consensus actor's [`ProbeQueue`](super::clock::ProbeQueue).
 pub(super) enum ClockWaiter {
     Submission(Leadership, Origin, Submission),
-    Delivery(Leadership, Command),
+    Delivery(Leadership, Delivery),
     /// A reader of the time, which is dropped at the monotonic time in microseconds.
     Reader(oneshot::Sender<()>, u64),
     /// A [`ClockMessage::TimeRequest`], which is dropped at the monotonic time `deadline_us`.
@@ -55,20 +56,24 @@ impl ConsensusActor {
         }
     }
 
-    /// Passes a command of `leadership` to the batcher. Parcels of holds stay in order.
-    pub(super) fn receive_command(&mut self, leadership: Leadership, command: Command, now: Now) {
-        let Some((_, batcher)) = self.leader_state.as_mut().filter(|it| it.0 == leadership) else {
-            return;
-        };
+    /// Passes a delivery of the current `leadership` to the distributor, now or after a new round.
+    /// Hold batches stay in order.
+    pub(super) fn receive_delivery(&mut self, leadership: Leadership, delivery: Delivery, now: Now) {
         let waiters = &mut self.clock.waiters;
-        if let Command::DeliverHolds(_, channel_batch) = &command
-            && (channel_batch.transfers.iter().any(|it| it.deadline_ms.is_some())
-                || waiters.list_items().any(|it| matches!(it, ClockWaiter::Delivery(..))))
+        if delivery.has_deadline()
+            || matches!(delivery.kind, DeliveryKind::Holds(_))
+                && waiters.list_items().any(|it| matches!(it, ClockWaiter::Delivery(..)))
         {
-            waiters.push_item(ClockWaiter::Delivery(leadership, command), now.monotonic_ms());
+            waiters.push_item(ClockWaiter::Delivery(leadership, delivery), now.monotonic_ms());
         } else {
-            batcher.push_command(command);
+            self.distributor.push_delivery(delivery);
         }
+    }
+
+    pub(super) fn discard_waiting_deliveries(&mut self, source: RegionId) {
+        self.clock.waiters.retain_items(
+            |waiter| !matches!(waiter, ClockWaiter::Delivery(_, delivery) if delivery.is_from(source)),
+        );
     }
 
     pub(super) fn receive_reader(
@@ -137,10 +142,10 @@ impl ConsensusActor {
                     self.send_response((origin, Err(error)), ports);
                 }
             }
-            (ClockWaiter::Delivery(leadership, command), Some((current, batcher)))
+            (ClockWaiter::Delivery(leadership, delivery), Some((current, _)))
                 if leadership == *current =>
             {
-                batcher.push_command(command);
+                self.distributor.push_delivery(delivery);
             }
             _ => {}
         }

@@ -10,14 +10,23 @@ use zledger_merkle::hash_leaf;
 use zledger_types::encoding::Format;
 use zledger_types::{Block, Command, Hash, ProtocolVersion, RegionId};
 
-/// An encoded command that delivers holds or outcomes.
+/// What a [`Delivery`] carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum DeliveryKind {
+    /// Holds from the region. They must be executed in their order.
+    Holds(RegionId),
+    /// Outcomes from the region.
+    Outcomes(RegionId),
+    /// This region's overdue holds.
+    Expiry,
+}
+
+/// An encoded command that delivers holds or outcomes, or expires holds.
 #[derive(Clone, Debug)]
 pub struct Delivery {
     pub(super) bytes: Bytes,
     pub(super) weight: usize,
-    pub(super) has_holds: bool,
-    /// The region that sent the channel batch. An expiry has none.
-    pub(super) source: Option<RegionId>,
+    pub(super) kind: DeliveryKind,
     /// Those of its holds, which the block's time decides.
     deadlines_ms: Vec<u64>,
     version: ProtocolVersion,
@@ -28,33 +37,40 @@ pub struct Delivery {
 }
 
 impl Delivery {
-    /// A channel batch of at least `min_prefetch_count` holds is prefetched.
+    /// A command with at least `min_prefetch_count` holds is prefetched.
+    ///
+    /// # Panics
+    ///
+    /// If `command` is a [`Command::Control`].
     pub fn new(command: &Command, min_prefetch_count: usize) -> Self {
         let (bytes, weight) = (Bytes::from(command.encode_in_block()), command.get_weight());
-        let has_holds = !matches!(command, Command::DeliverOutcomes(..));
+        let (kind, deadlines_ms) = match command {
+            Command::DeliverHolds(source, holds) => {
+                let deadlines_ms = holds.transfers.iter().filter_map(|hold| hold.deadline_ms);
+                (DeliveryKind::Holds(*source), deadlines_ms.collect())
+            }
+            Command::ExpireHolds(holds) => {
+                let deadlines_ms = holds.iter().filter_map(|hold| hold.transfer.deadline_ms);
+                (DeliveryKind::Expiry, deadlines_ms.collect())
+            }
+            Command::DeliverOutcomes(source, _) => (DeliveryKind::Outcomes(*source), Vec::new()),
+            Command::DeliverFinalOutcomes(certified, ..) => {
+                (DeliveryKind::Outcomes(certified.head.region), Vec::new())
+            }
+            Command::Control(_) => panic!("`command` is a control command, which is not paced"),
+        };
+        let has_holds = !matches!(kind, DeliveryKind::Outcomes(_));
         let prefetch_hash = (has_holds && weight >= min_prefetch_count).then(|| hash_leaf(&bytes));
         let version = command.get_version();
-        let source = match *command {
-            Command::DeliverHolds(peer, _) | Command::DeliverOutcomes(peer, _) => Some(peer),
-            _ => None,
-        };
-        let deadlines_ms = match command {
-            Command::DeliverHolds(_, holds) => {
-                holds.transfers.iter().filter_map(|transfer| transfer.deadline_ms).collect()
-            }
-            _ => Vec::new(),
-        };
-        let batch_number = None;
-        Self {
-            bytes,
-            weight,
-            has_holds,
-            source,
-            deadlines_ms,
-            version,
-            prefetch_hash,
-            batch_number,
-        }
+        Self { bytes, weight, kind, deadlines_ms, version, prefetch_hash, batch_number: None }
+    }
+
+    pub(super) fn is_from(&self, source: RegionId) -> bool {
+        [DeliveryKind::Holds(source), DeliveryKind::Outcomes(source)].contains(&self.kind)
+    }
+
+    pub(super) fn has_deadline(&self) -> bool {
+        !self.deadlines_ms.is_empty()
     }
 
     pub(super) fn has_deadline_in(&self, range_ms: &Range<u64>) -> bool {

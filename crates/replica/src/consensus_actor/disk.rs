@@ -2,16 +2,8 @@
 
 use std::io;
 
-<<<<<<< HEAD
 use zledger_consensus::RecoveryState;
-use zledger_types::{Command, Control, DiskAttestation, QuarantineKind};
-||||||| 8c602e51
-use zledger_consensus::{DiskOrigin, Status};
-use zledger_types::{Command, Control, DiskAttestation, QuarantineKind};
-=======
-use zledger_consensus::{DiskOrigin, Status};
 use zledger_types::{DiskAttestation, QuarantineKind};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use super::{ConsensusActor, ConsensusActorMessage};
 use crate::Ports;
@@ -21,15 +13,6 @@ use crate::rejoin_record::{record_creation, record_rejoin};
 
 /// An attestation is sent to the leader again if it is not executed within this time.
 const ATTESTATION_RETRY_US: u64 = 3_000_000;
-<<<<<<< HEAD
-||||||| 8c602e51
-/// A new leader hands over if it needs longer than this to execute the blocks that it inherited.
-const MAX_LEADER_LOG_REPLAY_US: u64 = 2_000_000;
-=======
-/// A new leader transfers the leadership if it needs longer than this to execute the blocks that it
-/// inherited.
-const MAX_LEADER_LOG_REPLAY_US: u64 = 2_000_000;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 #[derive(Default)]
 pub(super) struct DiskState {
@@ -62,24 +45,6 @@ impl ConsensusActor {
             record_rejoin(&self.context, status.durable_index)?;
         }
         let now_us = ports.now().monotonic_us;
-<<<<<<< HEAD
-||||||| 8c602e51
-        if self.disk.detector.observe(&status, now_us) {
-            self.consensus.transfer_leadership();
-            if !self.consensus.get_status().is_leader {
-                tracing::warn!(status.term, "handed over the leadership because the disk is slow");
-            }
-        }
-        self.transfer_leadership_during_log_replay(&status, now_us);
-=======
-        if self.disk.detector.is_transfer_due(&status, now_us) {
-            self.consensus.transfer_leadership();
-            if !self.consensus.get_status().is_leader {
-                tracing::warn!(status.term, "handed over the leadership because the disk is slow");
-            }
-        }
-        self.transfer_leadership_during_log_replay(&status, now_us);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         if let Some(leader) = status.leader.filter(|_| now_us >= self.disk.next_attestation_us) {
             self.disk.next_attestation_us = now_us + ATTESTATION_RETRY_US;
             if let Some(attestation) = self.prepare_attestation()? {
@@ -115,41 +80,6 @@ impl ConsensusActor {
         Ok(signed)
     }
 
-<<<<<<< HEAD
-||||||| 8c602e51
-    /// A leader proposes nothing until it has executed its log, which takes long while it rebuilds
-    /// derived data. It hands over only once, because every replica may be in that position.
-    fn transfer_leadership_during_log_replay(&mut self, status: &Status, now_us: u64) {
-        let disk = &mut self.disk;
-        if self.context.history.get_height() + 1 >= status.term_start_index {
-            disk.replaying_since_us = None;
-        } else if now_us - *disk.replaying_since_us.get_or_insert(now_us)
-            >= MAX_LEADER_LOG_REPLAY_US
-            && !disk.has_transferred_for_log_replay
-        {
-            self.consensus.transfer_leadership();
-            disk.has_transferred_for_log_replay = !self.consensus.get_status().is_leader;
-        }
-    }
-
-=======
-    /// A leader proposes nothing until it has executed its log, which takes long while it rebuilds
-    /// derived data. It transfers the leadership only once, because every replica may be in that
-    /// position.
-    fn transfer_leadership_during_log_replay(&mut self, status: &Status, now_us: u64) {
-        let disk = &mut self.disk;
-        if self.context.history.get_height() + 1 >= status.term_start_index {
-            disk.replaying_since_us = None;
-        } else if now_us - *disk.replaying_since_us.get_or_insert(now_us)
-            >= MAX_LEADER_LOG_REPLAY_US
-            && !disk.has_transferred_for_log_replay
-        {
-            self.consensus.transfer_leadership();
-            disk.has_transferred_for_log_replay = !self.consensus.get_status().is_leader;
-        }
-    }
-
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub(super) fn attest_disk(&mut self) {
         self.consensus.attest_disk();
         self.disk.next_attestation_us = 0;

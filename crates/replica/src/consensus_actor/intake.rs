@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use zledger_types::service::LimitRefusal;
-use zledger_types::{BankId, Limit, MAX_BATCH_SIZE, Now, Position, RegionId, Request};
+use zledger_types::{BankId, Limit, MAX_BATCH_SIZE, Now, Position, Request};
 
 use super::batcher::{Answer, Origin};
 use super::openings::Openings;
@@ -23,19 +23,6 @@ const MAX_QUEUE_WEIGHT: usize = 32 * MAX_BATCH_SIZE;
 pub(crate) fn is_small(requests: &[Request]) -> bool {
     let weights = requests.iter().map(Request::get_weight);
     weights.take(MAX_SMALL_WEIGHT + 1).sum::<usize>() <= MAX_SMALL_WEIGHT
-}
-
-/// Returns the deadlines that the block of `requests` decides: those of transfers within `region`.
-pub(crate) fn list_local_deadlines(
-    requests: &[Request],
-    region: RegionId,
-) -> impl Iterator<Item = u64> {
-    requests.iter().filter_map(move |request| match request {
-        Request::Transfer(transfer) if transfer.credit_account.region() == region => {
-            transfer.deadline_ms
-        }
-        _ => None,
-    })
 }
 
 /// A submission, or consecutive requests of one.
@@ -145,25 +132,13 @@ impl Intake {
     }
 
     fn schedule_parts(&mut self, whole: Part, part_size: usize, get_time_ns: impl Fn(u64) -> u64) {
-<<<<<<< HEAD
-        let Submission { covered_height, requests, guarded_keys } = whole.submission;
-||||||| 8c602e51
-        let Submission { covered_height, requests } = whole.submission;
-=======
-        let Submission { covered_height, requests, .. } = whole.submission;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        let Submission { covered_height, requests, guarded_keys, .. } = whole.submission;
         let (mut remaining, mut index) = (requests.into_iter(), 0);
         while remaining.len() > 0 {
             let requests = remaining.by_ref().take(part_size).collect();
             let (is_first, is_last) = (index == 0, remaining.len() == 0);
-<<<<<<< HEAD
             let guarded_keys = guarded_keys.clone();
-            let submission = Submission { covered_height, requests, guarded_keys };
-||||||| 8c602e51
-            let submission = Submission { covered_height, requests };
-=======
-            let submission = Submission::new(covered_height, requests);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            let submission = Submission { covered_height, requests, guarded_keys, queued_at_us: None };
             let header = PartHeader { is_first, is_last, ..whole.header };
             let part = Part { header, submission, ..whole };
             self.scheduled.insert((get_time_ns(index), self.scheduled_count), part);

@@ -1,51 +1,15 @@
-<<<<<<< HEAD
 //! Moves the leadership away from a replica that cannot serve.
-||||||| 8c602e51
-//! Decides when a leader's disk is slow enough to hand over the leadership.
-=======
-//! Decides when a leader's disk is slow enough to transfer the leadership.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 //!
-<<<<<<< HEAD
 //! The leader and its followers exchange their [`Fitness`]. The leader hands over only to a follower
 //! that has been better for some time, so a fault that all replicas share moves nothing.
-||||||| 8c602e51
-//! A quorum of followers commits without the leader's disk. The leader therefore compares, for one
-//! entry at a time, how long its own write took with how long the commit took. If all disks are
-//! slow, the commit is as slow, and nobody hands over.
-=======
-//! A quorum of followers commits without the leader's disk. The leader therefore compares, for one
-//! entry at a time, how long its own write took with how long the commit took. If all disks are
-//! slow, the commit is as slow, and nobody transfers the leadership.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 mod fitness;
 mod follower_latency;
 mod slow_disk;
 mod starvation;
 
-<<<<<<< HEAD
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
-||||||| 8c602e51
-/// A write is slow if it takes this many times as long as its commit, plus `MIN_EXCESS_US`.
-const LATENCY_FACTOR: u64 = 4;
-const MIN_EXCESS_US: u64 = 50_000;
-/// A handover follows a series of slow writes of this length, whether that is many writes or a stalled
-/// one. A leadership therefore lasts at least this long.
-const SLOW_PERIOD_US: u64 = 2_000_000;
-/// This many fast writes in a row end the series. A slow disk is sometimes fast by chance.
-const RECOVERY_WRITE_COUNT: u32 = 2;
-=======
-/// A write is slow if it takes this many times as long as its commit, plus `MIN_EXCESS_US`.
-const LATENCY_FACTOR: u64 = 4;
-const MIN_EXCESS_US: u64 = 50_000;
-/// A leadership transfer follows a series of slow writes of this length, whether that is many
-/// writes or a stalled one. A leadership therefore lasts at least this long.
-const SLOW_PERIOD_US: u64 = 2_000_000;
-/// This many fast writes in a row end the series. A slow disk is sometimes fast by chance.
-const RECOVERY_WRITE_COUNT: u32 = 2;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use futures_channel::oneshot;
 use zledger_consensus::{MemberMask, Status};
@@ -148,7 +112,6 @@ pub(super) struct HandoverState {
     backoff_us: u64,
 }
 
-<<<<<<< HEAD
 impl HandoverState {
     fn detect_stall(&mut self, status: &Status, height: u64, now_us: u64) -> bool {
         let [gateway_us, mirror_us, calls_us] =
@@ -160,15 +123,6 @@ impl HandoverState {
         if height >= status.commit_index {
             self.replay_start_us = now_us;
         }
-||||||| 8c602e51
-impl SlowDiskDetector {
-    /// Takes the current status, and returns whether the leader should hand over.
-    pub fn observe(&mut self, status: &Status, now_us: u64) -> bool {
-=======
-impl SlowDiskDetector {
-    /// Takes the current status, and returns whether the leader should transfer the leadership.
-    pub fn is_transfer_due(&mut self, status: &Status, now_us: u64) -> bool {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         if !status.is_leader {
             return gateway_us.is_some()
                 || background_us >= STALL_TIMEOUT_US
@@ -392,7 +346,6 @@ impl ConsensusActor {
 mod tests {
     use super::*;
 
-<<<<<<< HEAD
     const DOWN: Reachability = Reachability::None;
     const UP: Reachability = Reachability::Leader;
 
@@ -419,26 +372,6 @@ mod tests {
     fn find_starved_handover_ms(is_running: impl Fn(u8, u64) -> bool) -> Option<u64> {
         let mut state = HandoverState::default();
         let mut replicas: [(StarvationMeter, u64); 7] = Default::default();
-||||||| 8c602e51
-    /// Appends an entry every 10 ms for a minute, and returns the time of the first handover. The
-    /// functions map the time of an append to the time at which it is durable and committed.
-    fn find_transfer_ms(
-        durable_at: impl Fn(u64) -> u64,
-        committed_at: impl Fn(u64) -> u64,
-    ) -> Option<u64> {
-        let mut detector = SlowDiskDetector::default();
-        let mut status = Status { is_leader: true, ..Status::default() };
-=======
-    /// Appends an entry every 10 ms for a minute, and returns the time of the first leadership
-    /// transfer. The functions map the time of an append to the time at which it is durable and
-    /// committed.
-    fn find_transfer_ms(
-        durable_at: impl Fn(u64) -> u64,
-        committed_at: impl Fn(u64) -> u64,
-    ) -> Option<u64> {
-        let mut detector = SlowDiskDetector::default();
-        let mut status = Status { is_leader: true, ..Status::default() };
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         (0..60_000).find(|&now_ms| {
             let now_us = now_ms * 1000;
             for (replica, (meter, due_us)) in (0..).zip(&mut replicas) {
@@ -456,20 +389,8 @@ mod tests {
                     }
                 }
             }
-<<<<<<< HEAD
             state.own.is_starved = state.starvation.is_starved();
             is_running(0, now_ms) && !state.list_successors(now_us).is_empty()
-||||||| 8c602e51
-            while committed_at(status.commit_index * 10) <= now_ms {
-                status.commit_index += 1;
-            }
-            detector.observe(&status, now_ms * 1000)
-=======
-            while committed_at(status.commit_index * 10) <= now_ms {
-                status.commit_index += 1;
-            }
-            detector.is_transfer_due(&status, now_ms * 1000)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         })
     }
 

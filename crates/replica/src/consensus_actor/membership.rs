@@ -29,15 +29,8 @@ const ENDORSEMENT_OVERDUE_US: u64 = 2_000_000;
 
 /// An operator's request to the consensus actor.
 pub enum MembershipInput {
-<<<<<<< HEAD
-    /// Asks for the members that are proven, keep up, can sign, and reply after this request.
+    /// Asks for the members that are recovered, keep up, can sign, and reply after this request.
     /// Only a leader that accepts writes answers.
-||||||| 8c602e51
-    /// Asks for the members that are proven and keep up. Only a leader that accepts writes answers.
-=======
-    /// Asks for the members that are recovered and keep up. Only a leader that accepts writes
-    /// answers.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     ListCurrent(oneshot::Sender<MemberMask>),
     /// Hands the leadership over to one of these replicas, as the command at the position asks.
     TransferLeadership(MemberMask, Position),
@@ -194,19 +187,8 @@ impl ConsensusActor {
         }
         // Replicas may have failed since the command's check. The entry takes effect at once, and
         // would then stop a region that the old voters can still run.
-<<<<<<< HEAD
         let signatures = signatures.values().copied().collect();
         if !self.confirm_majority(pending) {
-||||||| 8c602e51
-        let current = self.consensus.list_current();
-        if pending.list_voters().filter(|&it| current.contains(it)).count() < pending.get_majority()
-        {
-=======
-        let current = self.consensus.list_current();
-        if pending.list_voters().filter(|&voter| current.contains(voter)).count()
-            < pending.get_majority()
-        {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             return;
         }
         let endorsed = Arc::new(EndorsedMemberSet { set: pending.clone(), signatures });

@@ -6,14 +6,8 @@ use futures_channel::oneshot;
 use serde::{Deserialize, Serialize};
 use zledger_types::service::LimitRefusal;
 use zledger_types::{
-<<<<<<< HEAD
-    Command, DiskAttestation, LimitRefusal, PaymentKey, Position, ProtocolVersion,
-    ReplicaSignature, Request,
-||||||| 8c602e51
-    Command, DiskAttestation, LimitRefusal, Position, ProtocolVersion, ReplicaSignature, Request,
-=======
-    Command, Control, DiskAttestation, Position, ProtocolVersion, ReplicaSignature, Request,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    Command, Control, DiskAttestation, PaymentKey, Position, ProtocolVersion, ReplicaSignature,
+    Request,
 };
 
 use super::clock::ClockMessage;
@@ -114,12 +108,9 @@ pub struct Leadership {
 pub struct Submission {
     pub(crate) covered_height: u64,
     pub(crate) requests: Vec<Request>,
-<<<<<<< HEAD
     /// The sender's secondary keys that no other submission may have above `covered_height`.
     #[serde(skip)]
     pub(crate) guarded_keys: Arc<[PaymentKey]>,
-||||||| 8c602e51
-=======
     /// The monotonic time at which this replica's service queued it. `None` once it is forwarded.
     #[serde(skip)]
     pub(crate) queued_at_us: Option<u64>,
@@ -127,9 +118,8 @@ pub struct Submission {
 
 impl Submission {
     pub(crate) fn new(covered_height: u64, requests: Vec<Request>) -> Self {
-        Self { covered_height, requests, queued_at_us: None }
+        Self { covered_height, requests, ..Self::default() }
     }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// The positions that the leader assigned to a submission.
@@ -148,13 +138,7 @@ pub enum SubmitError {
     NoLeader,
     /// The bank's share of the leader's queue is full.
     Overloaded,
-<<<<<<< HEAD
     /// The leader cannot check all keys above `covered_height`, or has proposed a guarded one.
-||||||| 8c602e51
-    /// The leader cannot check all keys above `covered_height`.
-=======
-    /// The leader cannot check all keys above `covered_height`, or cannot decide a deadline yet.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     StaleLookup,
     /// The leader changed, or did not commit by the deadline, or ordered only the first requests.
     Unknown,
@@ -186,7 +170,6 @@ pub enum ConsensusActorMessage {
     Endorsement(u32, Box<ReplicaSignature>),
     /// A sample of a replica's clock.
     Clock(ClockMessage),
-<<<<<<< HEAD
     /// `Consensus`, with the creation time of the sender's cluster.
     ClusterConsensus(u64, zledger_consensus::Message),
     /// A `Forward` whose submission has guarded keys.
@@ -204,13 +187,10 @@ pub enum ConsensusActorMessage {
     Fitness(Fitness),
     /// The percentage of the recent time in which the sender did not run.
     Starvation(u8),
-||||||| 8c602e51
-=======
     /// Channel batches that travel ahead of their block.
     Prefetch(PrefetchMessage),
     /// The p99 latency without a replay, in microseconds, for the pacer of the next leader.
     NormalLatency(u64),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 impl ConsensusActorMessage {
@@ -235,18 +215,12 @@ impl ConsensusActorMessage {
             Self::Answer(_, Err(SubmitError::Limited(_))) => ProtocolVersion::V2,
             Self::Answer(_, Err(SubmitError::UndecidableDeadline)) => ProtocolVersion::V3,
             Self::Answer(..) | Self::Attestation(_) | Self::Endorsement(..) => ProtocolVersion::V1,
-<<<<<<< HEAD
             Self::Fitness(_) => ProtocolVersion::V3,
-            Self::Starvation(_) => ProtocolVersion::V4,
+            Self::Starvation(_) | Self::Prefetch(_) | Self::NormalLatency(_) => ProtocolVersion::V4,
             Self::ClusterConsensus(_, message) => {
                 find_entry_version(message.get_entries()).max(ProtocolVersion::V3)
             }
             Self::Clock(message) => message.get_version(),
-||||||| 8c602e51
-            Self::Clock(_) => ProtocolVersion::V2,
-=======
-            Self::Clock(_) | Self::Prefetch(_) | Self::NormalLatency(_) => ProtocolVersion::V2,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
     }
 }

@@ -5,14 +5,10 @@ mod admission;
 mod batcher;
 mod block_time;
 pub(crate) mod clock;
-<<<<<<< HEAD
 mod clock_check;
 mod cluster;
-||||||| 8c602e51
-=======
 mod deferral;
 mod delivery;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 mod disk;
 mod dispatch;
 mod fanout;
@@ -47,14 +43,10 @@ pub use self::delivery::Delivery;
 use self::disk::DiskState;
 use self::fanout::Fanout;
 use self::intake::Intake;
-<<<<<<< HEAD
+pub(crate) use self::intake::is_small;
 use self::leadership_transfer::HandoverState;
 pub use self::leadership_transfer::Reachability;
 pub(crate) use self::leadership_transfer::Resource;
-||||||| 8c602e51
-=======
-pub(crate) use self::intake::{is_small, list_local_deadlines};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 pub use self::membership::MembershipInput;
 use self::membership::MembershipState;
 pub use self::message::{
@@ -165,15 +157,11 @@ impl ConsensusActor {
             ConsensusActorMessage::Clock(message) => {
                 self.handle_clock_message(from, message, ports)
             }
-<<<<<<< HEAD
             ConsensusActorMessage::Fitness(fitness) => self.handle_fitness(from, fitness, ports),
             ConsensusActorMessage::Starvation(percent) => {
                 self.handle_starvation(from, percent, ports)
             }
-||||||| 8c602e51
-=======
             ConsensusActorMessage::NormalLatency(p99_us) => self.normal_p99_us = Some(p99_us),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             ConsensusActorMessage::Attestation(attestation) => {
                 self.propose_control(Control::RecordAttestation(attestation))
             }
@@ -186,20 +174,14 @@ impl ConsensusActor {
             ConsensusActorMessage::Answer(submission_id, response) => {
                 self.submissions.handle_response(submission_id, response)
             }
-<<<<<<< HEAD
             ConsensusActorMessage::GuardedForward { term, submission_id, mut submission, keys } => {
                 submission.guarded_keys = keys.into();
                 let message = ConsensusActorMessage::Forward { term, submission_id, submission };
                 self.handle_message(from, message, ports);
             }
-            ConsensusActorMessage::Forward { term, submission_id, submission } => {
-||||||| 8c602e51
-            ConsensusActorMessage::Forward { term, submission_id, submission } => {
-=======
             ConsensusActorMessage::Forward { term, submission_id, mut submission } => {
                 // A driver need not encode messages, and another replica's clock means nothing here.
                 submission.queued_at_us.take_if(|_| from != self.context.replica());
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                 self.fanout.record_submission(from, ports.now().monotonic_us);
                 self.receive_submission(term, (from, submission_id), submission, ports);
             }
@@ -258,30 +240,18 @@ impl ConsensusActor {
         let status = self.consensus.get_status();
         let previous = self.leader_state.as_ref().map(|(leadership, _)| *leadership);
         let is_same_epoch = self.epoch == (status.term, status.leader);
-<<<<<<< HEAD
         if status.leader.is_some() && status.rejoin_wait.is_none() {
             self.context.joined_commit_index.get_or_init(|| status.commit_index);
         }
-        *self.context.consensus_status.lock() = status;
-||||||| 8c602e51
-        *self.context.consensus_status.lock() = status;
-=======
         self.context.consensus_actor.update(|published| published.consensus = status);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         if is_same_epoch && previous.is_some() == status.is_leader {
             return status;
         }
         tracing::info!(status.term, status.leader, "the leadership changed");
         self.epoch = (status.term, status.leader);
         self.submissions.fail_sent();
-<<<<<<< HEAD
-        self.clock.confirmation_start_us = None;
-||||||| 8c602e51
-        self.clock.leadership_start_us = ports.now().monotonic_us;
-=======
         self.distributor = Distributor::new(status.term);
-        self.clock.leadership_start_us = ports.now().monotonic_us;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        self.clock.confirmation_start_us = None;
         let leadership = Leadership { term: status.term, start_height: status.last_index };
         let leadership = status.is_leader.then_some(leadership);
         self.leader_state = leadership.map(|leadership| {
@@ -299,12 +269,8 @@ impl ConsensusActor {
             .iter()
             .map(|region| settings.link_bandwidths_mbit.get(&region.name).copied().unwrap_or(0));
         let intake = Intake::new(limiter.clone(), last_height, bandwidths_mbit.collect());
-        Batcher::new(
-            self.context.region(),
-            last_height,
-            intake,
-            Pacer::new(now.monotonic_us, self.normal_p99_us),
-        )
+        let pacer = Pacer::new(now.monotonic_us, self.normal_p99_us);
+        Batcher::new(self.context.region(), last_height, intake, pacer, now)
     }
 
     fn flush_consensus(&mut self, ports: &impl Ports) -> io::Result<()> {
@@ -324,26 +290,12 @@ impl ConsensusActor {
         for (to, message) in output.messages {
             self.fanout.push(to, message.get_urgency(), message, now_us);
         }
-<<<<<<< HEAD
-        self.fanout.release(now_us, |to, message| {
-            let message = match self.context.cluster_id.get_creation_time_ms() {
-                Some(time_ms) => ConsensusActorMessage::ClusterConsensus(time_ms, message),
-                None => ConsensusActorMessage::Consensus(message),
-            };
-            ports.send((to, PeerMessage::ConsensusActor(message)));
-||||||| 8c602e51
-        self.fanout.release(now_us, |to, message| {
-            ports
-                .send((to, PeerMessage::ConsensusActor(ConsensusActorMessage::Consensus(message))));
-=======
+        let creation_time_ms = self.context.cluster_id.get_creation_time_ms();
         let mut is_writing_to_leader = false;
         self.fanout.release_messages(now_us, |to, message| {
             is_writing_to_leader |= self.epoch.1 == Some(to);
-            ports.send((
-                to,
-                PeerMessage::ConsensusActor(self.distributor.compact_message(to, message)),
-            ));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            let message = self.distributor.compact_message(to, creation_time_ms, message);
+            ports.send((to, PeerMessage::ConsensusActor(message)));
         });
         self.acknowledge_channel_batches(is_writing_to_leader, now_us, ports);
         if let Some(grant) = output.read {
@@ -359,13 +311,7 @@ impl Actor for ConsensusActor {
     fn handle(&mut self, input: ConsensusInput, ports: &impl Ports) -> io::Result<()> {
         self.identify_cluster()?;
         match input {
-<<<<<<< HEAD
-            ConsensusInput::Message(from, message) if self.context.is_suspended => {
-||||||| 8c602e51
-            ConsensusInput::Message(from, _) if self.context.is_suspended => {
-=======
-            ConsensusInput::Message(from, _) if self.context.is_ignoring_peers() => {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            ConsensusInput::Message(from, message) if self.context.is_ignoring_peers() => {
                 self.context.heard_replicas.lock().insert(from);
                 // A gap that the candidate cannot fill needs a leader, whose election would
                 // otherwise wait for this voter.
@@ -412,18 +358,9 @@ impl Actor for ConsensusActor {
             ConsensusInput::Read { query, deadline_us } => {
                 self.consensus.request_read(self.reads.insert(query, deadline_us));
             }
-<<<<<<< HEAD
             ConsensusInput::CheckClock { reply, deadline_us } => {
                 self.receive_reader(reply, deadline_us, ports.now());
             }
-            ConsensusInput::Propose(leadership, command) => {
-                self.receive_command(leadership, command, ports.now());
-||||||| 8c602e51
-            ConsensusInput::Propose(leadership, command) => match &mut self.leader_state {
-                Some((current, batcher)) if *current == leadership => batcher.push_command(command),
-                _ => {}
-            },
-=======
             ConsensusInput::ProposeControl(control) => self.propose_control(control),
             ConsensusInput::Propose(leadership, _)
             | ConsensusInput::Deliver(leadership, _)
@@ -431,13 +368,13 @@ impl Actor for ConsensusActor {
                 if self.leader_state.as_ref().is_none_or(|(current, _)| *current != leadership) => {
             }
             ConsensusInput::Propose(_, control) => self.propose_control(control),
-            ConsensusInput::Deliver(_, delivery) => self.distributor.push_delivery(delivery),
+            ConsensusInput::Deliver(leadership, delivery) => self.receive_delivery(leadership, delivery, ports.now()),
             ConsensusInput::DiscardDeliveries(_, source) => {
+                self.discard_waiting_deliveries(source);
                 self.distributor.discard_deliveries(source);
                 if let Some((_, batcher)) = &mut self.leader_state {
                     batcher.discard_deliveries(source);
                 }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             }
         }
         Ok(())
@@ -460,19 +397,11 @@ impl Actor for ConsensusActor {
             if !self.poll_resumption(ports.now().monotonic_us) {
                 self.forward_submissions(status, ports);
             }
-<<<<<<< HEAD
             let probe_time_us = self.poll_clock_waiters(ports).unwrap_or(u64::MAX);
-||||||| 8c602e51
-=======
             self.distribute_channel_batches(now.monotonic_us, ports);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             let due_time_us = self.propose_blocks(ports.now(), ports).unwrap_or(u64::MAX);
-<<<<<<< HEAD
             let due_time_us = due_time_us.min(probe_time_us);
-||||||| 8c602e51
-=======
             self.share_normal_latency(ports);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             self.flush_consensus(ports)?;
             self.log_loader.start_loads(&self.context.reads, ports);
             // Flushing can commit entries, change the role or grant reads.

@@ -39,8 +39,9 @@ pub enum PrefetchMessage {
     },
     /// The sender has cached the batches with these numbers.
     Acknowledgement(Vec<u64>),
-    /// An append whose payloads lack the referenced channel batches, in ascending order.
-    Append(Message, Vec<Reference>),
+    /// An append whose payloads lack the referenced channel batches, in ascending order. It
+    /// starts with the creation time of the sender's cluster.
+    Append(Option<u64>, Message, Vec<Reference>),
 }
 
 /// A channel batch that was removed from a payload.
@@ -73,9 +74,9 @@ impl ConsensusActor {
             PrefetchMessage::Acknowledgement(numbers) => {
                 self.distributor.record_acknowledgement(from, &numbers);
             }
-            PrefetchMessage::Append(message, references) => {
+            PrefetchMessage::Append(creation_time_ms, message, references) => {
                 match self.prefetch_cache.restore_append(message, &references) {
-                    Some(message) => self.consensus.handle_message(from, message),
+                    Some(message) => self.handle_consensus_message(from, creation_time_ms, message),
                     None => {
                         tracing::debug!(from, "dropped an append with an unknown channel batch")
                     }
@@ -119,7 +120,7 @@ impl ConsensusActor {
         let mut current: Vec<u8> = self.consensus.list_current().iter().collect();
         current.retain(|replica| {
             *replica != self.context.replica()
-                && versions.get(replica).copied().flatten() >= Some(ProtocolVersion::V2)
+                && versions.get(replica).copied().flatten() >= Some(ProtocolVersion::V4)
         });
         Followers { current, non_quorum: self.consensus.list_non_quorum_followers() }
     }

@@ -46,19 +46,6 @@ impl ConsensusActor {
         {
             batcher.pacer.record_demand(demand);
         }
-<<<<<<< HEAD
-        let executed_height = self.context.history.get_height();
-        batcher.advance(now, executed_height);
-        batcher.record_outboxes(executed_height, || {
-            let view = self.context.history.get_view();
-            let capacity = self.context.get_link_settings(&view).max_buffered_count;
-            (view, capacity)
-        });
-        self.context.pacer_rate.store(batcher.get_pacer_rate(), Ordering::Relaxed);
-||||||| 8c602e51
-        batcher.advance(now, self.context.history.get_height());
-        self.context.pacer_rate.store(batcher.get_pacer_rate(), Ordering::Relaxed);
-=======
         self.context
             .write_latencies_us
             .lock()
@@ -67,26 +54,22 @@ impl ConsensusActor {
         if self.consensus.is_catch_up_limited() {
             batcher.pacer.record_limited_catch_up();
         }
-        batcher.advance_time(now, self.context.history.get_height());
+        let executed_height = self.context.history.get_height();
+        batcher.advance_time(now, executed_height);
+        batcher.record_outboxes(executed_height, || {
+            let view = self.context.history.get_view();
+            let capacity = self.context.get_link_settings(&view).max_buffered_count;
+            (view, capacity)
+        });
         let bytes_per_second = batcher.pacer.get_catch_up_bytes_per_second();
-        self.consensus.set_catch_up_bytes_per_tick(bytes_per_second / (1_000_000 / TICK_US));
+        self.consensus.set_catch_up_gain_per_tick(bytes_per_second / (1_000_000 / TICK_US));
         self.context.consensus_actor.update(|status| status.pacer_rate = batcher.pacer.get_rate());
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         if !can_start_round {
             return None;
         }
         if !batcher.has_time() || batcher.get_due_time_us() <= now.monotonic_us {
-<<<<<<< HEAD
             let time = self.choose_round_time(now);
             self.leader_state.as_mut()?.1.set_time(time);
-||||||| 8c602e51
-            let time_ms = self.choose_block_time(now);
-            self.leader_state.as_mut()?.1.set_time(time_ms);
-=======
-            let time_ms = self.choose_block_time(now);
-            let undecidable_deadlines_ms = self.context.find_undecidable_deadlines(now);
-            self.leader_state.as_mut()?.1.set_time(time_ms, undecidable_deadlines_ms);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
         let (_, batcher) = self.leader_state.as_mut()?;
         let due_time_us = batcher.get_due_time_us();

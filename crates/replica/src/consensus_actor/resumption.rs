@@ -96,14 +96,8 @@ impl ConsensusActor {
             }
         }
         let is_waiting = self.resumption.is_some() || is_alarm_pending;
-<<<<<<< HEAD
-        self.context.is_waiting_for_regions.store(is_waiting, Ordering::Relaxed);
-        self.pause.liveness_check.take_if(|check| !self.consensus.is_awaiting_quorum(*check));
-||||||| 8c602e51
-        self.context.is_waiting_for_regions.store(is_waiting, Ordering::Relaxed);
-=======
         self.context.consensus_actor.update(|status| status.is_waiting_for_regions = is_waiting);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        self.pause.liveness_check.take_if(|check| !self.consensus.is_awaiting_quorum(*check));
         if let Some((_, batcher)) = &mut self.leader_state {
             batcher.set_submissions_paused(is_waiting || self.pause.liveness_check.is_some());
         }

@@ -8,9 +8,10 @@ use bytes::Bytes;
 use zledger_geo::GatewayStore;
 use zledger_merkle::prove_range;
 use zledger_types::encoding::Format;
-use zledger_types::{Checkpoint, Hash, PrefixProof, RegionId, Stream, Tree};
+use zledger_types::{Checkpoint, EventRangeProof, Hash, PrefixProof, RegionId, RequestKey, Stream, Tree};
 
 use crate::context::Context;
+use crate::history::HistoryReader;
 use crate::history_loader::HistoryLoader;
 
 #[derive(Clone)]
@@ -52,6 +53,16 @@ impl GatewayStore for HistoryStore {
             Some(record) => Ok(Checkpoint::decode(&record)?),
             None => self.context.history.read_checkpoint(number),
         }
+    }
+
+    fn prove_decisions(
+        &self,
+        source: RegionId,
+        key: RequestKey,
+        next_keys: &[RequestKey],
+        height: u64,
+    ) -> io::Result<Option<EventRangeProof>> {
+        HistoryReader::new(&self.context.history).prove_decisions(source, key, next_keys, height)
     }
 
     /// Any other error stops the replica. [`Self::read_checkpoint`] could miss it, because a load

@@ -6,13 +6,7 @@ use zledger_storage::{Disk, MemoryDisk};
 use zledger_types::{Genesis, Region, Signer, SigningKey, TreeHead};
 
 use super::*;
-<<<<<<< HEAD
-use crate::{DiskOrigin, Effect, KeyDirectory, Replica, ReplicaConfig, Settings, format_directory};
-||||||| 8c602e51
-use crate::{DiskOrigin, Effect, Replica, ReplicaConfig, Settings, format_directory};
-=======
-use crate::{CallInput, DiskOrigin, Effect, Replica, ReplicaConfig, Settings, format_directory};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use crate::{CallInput, DiskOrigin, Effect, KeyDirectory, Replica, ReplicaConfig, Settings, format_directory};
 
 #[derive(Clone, Default)]
 struct RecordingPorts(Rc<RefCell<Vec<Effect>>>);

@@ -7,7 +7,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use zledger_types::{BankId, RegionId, RegionView, Request};
+use zledger_types::view::RegionView;
+use zledger_types::{BankId, RegionId, Request};
 
 use super::Origin;
 

@@ -3,16 +3,9 @@
 use std::ops::Range;
 
 use zledger_types::{
-<<<<<<< HEAD
     AccountId, AdminAction, AdminRequest, Administration, Alarm, AlarmKind, Amount, BankId,
     CredentialId, HoldBatch, MemberChange, PaymentDetails, PaymentKey, PaymentOrigin,
     ProtocolVersion, Reference, Transfer, TransferId,
-||||||| 8c602e51
-    AdminAction, AdminRequest, Alarm, AlarmKind, CredentialId, MemberChange, TransferId,
-=======
-    AccountId, AdminAction, AdminRequest, Alarm, AlarmKind, Amount, BankId, CredentialId,
-    HoldBatch, MemberChange, Transfer, TransferId,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 };
 
 use super::*;
@@ -24,7 +17,20 @@ const LARGE_COUNT: u8 = MAX_SMALL_WEIGHT as u8 + 1;
 
 fn create_batcher() -> Batcher {
     let intake = Intake::new(TestLedger::new().limiter, LAST_HEIGHT, Vec::new());
-    Batcher::new(RegionId(0), LAST_HEIGHT, intake, Pacer::new(NOW.monotonic_us, None))
+    Batcher::new(RegionId(0), LAST_HEIGHT, intake, Pacer::new(NOW.monotonic_us, None), NOW)
+}
+
+fn push_command(batcher: &mut Batcher, command: &Command) {
+    batcher.push_delivery(Delivery::new(command, usize::MAX));
+}
+
+/// Returns the deliveries of the next round.
+fn take_deliveries(batcher: &mut Batcher, height: u64, now: Now) -> Vec<Command> {
+    batcher.build_round(height, now).deliveries.iter().map(Delivery::decode_command).collect()
+}
+
+fn create_time(undecidable_deadlines_ms: Range<u64>) -> Option<RoundTime> {
+    Some(RoundTime { undecidable_deadlines_ms, ..RoundTime::default() })
 }
 
 fn create_request(id: u8, action: AdminAction) -> Request {
@@ -42,14 +48,7 @@ fn build_round(
 ) -> (Vec<Block>, Vec<Result<Vec<Position>, SubmitError>>) {
     let mut batcher = create_batcher();
     for (requests, submission_id) in submissions.into_iter().zip(0..) {
-<<<<<<< HEAD
-        let submission =
-            Submission { covered_height: LAST_HEIGHT, requests, ..Submission::default() };
-||||||| 8c602e51
-        let submission = Submission { covered_height: LAST_HEIGHT, requests };
-=======
         let submission = Submission::new(LAST_HEIGHT, requests);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         batcher.push_submission((0, submission_id), submission, NOW).unwrap();
     }
     let Round { blocks, mut responses, .. } = batcher.build_round(LAST_HEIGHT + 1, NOW);
@@ -85,7 +84,7 @@ fn leader_refuses_a_local_deadline_that_it_cannot_decide() {
             deadline_ms: Some(deadline_ms),
         };
         let mut batcher = create_batcher();
-        batcher.set_time(Some(0), 100..200);
+        batcher.set_time(create_time(100..200));
         let submission = Submission::new(LAST_HEIGHT, vec![Request::Transfer(transfer)]);
         batcher.push_submission((0, 0), submission, NOW).unwrap();
         let round = batcher.build_round(LAST_HEIGHT + 1, NOW);
@@ -106,7 +105,7 @@ fn undecidable_deadline_delays_only_the_deliveries_of_its_source() {
             reference: None,
             deadline_ms,
         };
-        let holds = HoldBatch { first_sequence, time_ms: 0, transfers: vec![transfer], mask: None };
+        let holds = HoldBatch { first_sequence, transfers: vec![transfer], ..Default::default() };
         Command::DeliverHolds(RegionId(source), holds)
     };
     let commands =
@@ -116,7 +115,7 @@ fn undecidable_deadline_delays_only_the_deliveries_of_its_source() {
     for (height, undecidable_ms, indexes) in [(10, 100..200, [1, 3]), (11, 0..0, [0, 2])] {
         let now = Now { monotonic_us: height * 1_000_000, ..NOW };
         batcher.advance_time(now, height - 1);
-        batcher.set_time(Some(0), undecidable_ms);
+        batcher.set_time(create_time(undecidable_ms));
         let deliveries = batcher.build_round(height, now).deliveries;
         let actual = Vec::from_iter(deliveries.iter().map(Delivery::decode_command));
         assert_eq!(actual, indexes.map(|index| commands[index].clone()));
@@ -149,14 +148,7 @@ fn alarm_refuses_the_submissions_that_were_checked_before_it() {
     batcher.push_control(Control::RaiseAlarm(alarm.into()));
     // In the alarm's round, in the next one, and after the alarm's execution.
     for (covered_height, height) in [(9, 10), (9, 11), (10, 12)] {
-<<<<<<< HEAD
-        let submission =
-            Submission { covered_height, requests: create_requests(0..1), ..Submission::default() };
-||||||| 8c602e51
-        let submission = Submission { covered_height, requests: create_requests(0..1) };
-=======
         let submission = Submission::new(covered_height, create_requests(0..1));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         batcher.push_submission((0, height), submission, NOW).unwrap();
         let Round { blocks, .. } = batcher.build_round(height, NOW);
         assert_eq!(blocks[0].requests.len(), usize::from(covered_height > LAST_HEIGHT));
@@ -171,17 +163,7 @@ fn second_copy_of_a_refused_submission_is_not_ordered() {
         [((1, 7), 0, 0), ((1, 7), LAST_HEIGHT, 0), ((2, 7), LAST_HEIGHT, 1), ((1, 1 << 40), 12, 1)]
     {
         let id = origin.0 + 2 * u8::from(origin.1 > 7);
-<<<<<<< HEAD
-        let submission = Submission {
-            covered_height,
-            requests: create_requests(id..id + 1),
-            ..Submission::default()
-        };
-||||||| 8c602e51
-        let submission = Submission { covered_height, requests: create_requests(id..id + 1) };
-=======
         let submission = Submission::new(covered_height, create_requests(id..id + 1));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         _ = batcher.push_submission(origin, submission, NOW);
         let Round { blocks, .. } = batcher.build_round(13, NOW);
         assert_eq!(blocks[0].requests.len(), expected_count, "{origin:?}");
@@ -203,7 +185,7 @@ fn payment_refuses_a_submission_that_has_not_seen_its_secondary_key() {
         };
         let guarded_keys =
             transfer.list_payment_keys().into_iter().filter(|_| is_guarded).collect();
-        Submission { covered_height, requests: vec![Request::Transfer(transfer)], guarded_keys }
+        Submission { covered_height, requests: vec![Request::Transfer(transfer)], guarded_keys, queued_at_us: None }
     };
     let mut batcher = create_batcher();
     for (number, (bank, covered_height, is_guarded, expected_count)) in (0..).zip([
@@ -215,7 +197,7 @@ fn payment_refuses_a_submission_that_has_not_seen_its_secondary_key() {
     ]) {
         let submission = create_submission(bank, number, covered_height, is_guarded);
         batcher.push_submission((0, number.into()), submission, NOW).unwrap();
-        let (blocks, _) = batcher.build_round(LAST_HEIGHT + 1 + u64::from(number), NOW);
+        let Round { blocks, .. } = batcher.build_round(LAST_HEIGHT + 1 + u64::from(number), NOW);
         assert_eq!(blocks[0].requests.len(), expected_count, "submission {number}");
     }
 }
@@ -248,7 +230,7 @@ fn submission_of_release_0_3_is_refused_after_a_payment_that_it_may_repeat() {
             deadline_ms: None,
         };
         let requests = vec![Request::Transfer(transfer)];
-        Submission { covered_height: LAST_HEIGHT, requests, guarded_keys: [key].into() }
+        Submission { covered_height: LAST_HEIGHT, requests, guarded_keys: [key].into(), queued_at_us: None }
     };
     let earlier_key = PaymentKey([7; 16]);
     for (flags, key, expected_count) in [
@@ -262,7 +244,7 @@ fn submission_of_release_0_3_is_refused_after_a_payment_that_it_may_repeat() {
             let submission = create_submission(number, is_flagged, key);
             batcher.push_submission((0, number.into()), submission, NOW).unwrap();
         }
-        let (blocks, _) = batcher.build_round(LAST_HEIGHT + 1, NOW);
+        let Round { blocks, .. } = batcher.build_round(LAST_HEIGHT + 1, NOW);
         assert_eq!(blocks[0].requests.len(), expected_count, "{flags:?} {key:?}");
     }
 }
@@ -287,20 +269,20 @@ fn undecidable_deadline_defers_only_the_holds_from_its_source() {
     let deferred = [(0, Some(10)), (1, None), (2, None)].map(|it| create_delivery(1, it.0, it.1));
     let other = create_delivery(2, 0, Some(20));
     let (mut batcher, now) = (create_batcher(), Now { monotonic_us: 1_000_000, ..NOW });
-    batcher.advance(now, LAST_HEIGHT);
+    batcher.advance_time(now, LAST_HEIGHT);
     [&deferred[0], &deferred[1], &other]
         .into_iter()
-        .for_each(|it| batcher.push_command(it.clone()));
+        .for_each(|it| push_command(&mut batcher, it));
     batcher.set_time(Some(RoundTime {
         time_ms: 0,
         undecidable_deadlines_ms: 10..20,
         is_paused: true,
         is_behind: true,
     }));
-    batcher.push_command(deferred[2].clone());
-    assert_eq!(batcher.build_round(LAST_HEIGHT + 1, now).0[0].commands, [other]);
+    push_command(&mut batcher, &deferred[2]);
+    assert_eq!(take_deliveries(&mut batcher, LAST_HEIGHT + 1, now), [other]);
     batcher.set_time(Some(RoundTime::default()));
-    assert_eq!(batcher.build_round(LAST_HEIGHT + 2, now).0[0].commands, deferred);
+    assert_eq!(take_deliveries(&mut batcher, LAST_HEIGHT + 2, now), deferred);
 }
 
 fn create_drain_pause(id: u8) -> Submission {
@@ -320,7 +302,7 @@ fn drain_limit_is_refused_while_the_time_is_paused_only_before_version_4() {
             .record_settings(&Administration { protocol_version, ..Default::default() });
         batcher.set_time(Some(RoundTime { is_paused: true, ..RoundTime::default() }));
         batcher.push_submission((0, 0), create_drain_pause(0), NOW).unwrap();
-        let (blocks, responses) = batcher.build_round(LAST_HEIGHT + 1, NOW);
+        let Round { blocks, responses, .. } = batcher.build_round(LAST_HEIGHT + 1, NOW);
         assert_eq!(matches!(responses[0].1, Err(SubmitError::UndecidableDeadline)), is_refused);
         assert_eq!(blocks[0].requests.is_empty(), is_refused);
     }

@@ -31,13 +31,7 @@ impl Leader {
 
     fn submit(&mut self, covered_height: u64, requests: Vec<Request>) -> Result<(), SubmitError> {
         self.submission_count += 1;
-<<<<<<< HEAD
-        let submission = Submission { covered_height, requests, ..Submission::default() };
-||||||| 8c602e51
-        let submission = Submission { covered_height, requests };
-=======
         let submission = Submission::new(covered_height, requests);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         self.intake.push_submission((0, self.submission_count), submission, self.now)
     }
 

@@ -1,4 +1,3 @@
-use super::latency_limit::{INITIAL_P99_US, NORMAL_PERCENT, RECENT_PERCENT};
 use super::*;
 
 const REQUEST_INTERVAL_US: u64 = 200;
@@ -10,18 +9,13 @@ struct Leader {
     round_interval_us: u64,
     arrivals_per_second: u64,
     has_bulk_work: bool,
-<<<<<<< HEAD
     has_requests: bool,
-    /// The latencies of the last run.
-    latencies_us: Vec<u64>,
-||||||| 8c602e51
-=======
     is_send_limited: bool,
-    request_interval_us: u64,
     /// Whether a channel batch arrives in each round, at 1.28 million holds/s, without ever
     /// queueing.
     has_unqueued_channel_batches: bool,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    /// The latencies of the last run.
+    latencies_us: Vec<u64>,
 }
 
 impl Leader {
@@ -32,15 +26,10 @@ impl Leader {
             round_interval_us: REQUEST_INTERVAL_US,
             arrivals_per_second: 0,
             has_bulk_work: false,
-<<<<<<< HEAD
             has_requests: true,
-            latencies_us: Vec::new(),
-||||||| 8c602e51
-=======
             is_send_limited: false,
-            request_interval_us: REQUEST_INTERVAL_US,
             has_unqueued_channel_batches: false,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            latencies_us: Vec::new(),
         }
     }
 
@@ -62,50 +51,29 @@ impl Leader {
         for _ in 0..seconds * 1_000_000 / REQUEST_INTERVAL_US {
             self.now_us += REQUEST_INTERVAL_US;
             let normal_us = 1000 + self.now_us / REQUEST_INTERVAL_US * 37 % 1000;
-<<<<<<< HEAD
             if self.has_requests {
                 let latency_us = normal_us + get_delay_us(pacer.get_rate(), self.now_us);
                 pacer.record_latency(latency_us);
                 self.latencies_us.push(latency_us);
             }
-            pacer.record_arrivals(
-                1_000_000_000 + self.arrivals_per_second * self.now_us / 1_000_000,
-            );
-||||||| 8c602e51
-            pacer.record_latency(normal_us + get_delay_us(pacer.get_rate(), self.now_us));
-            pacer.record_arrivals(
-                1_000_000_000 + self.arrivals_per_second * self.now_us / 1_000_000,
-            );
-=======
-            if self.now_us.is_multiple_of(self.request_interval_us) {
-                pacer.record_latency(normal_us + get_delay_us(pacer.get_rate(), self.now_us));
-            }
             pacer.record_demand(DrainDemand {
                 arrival_count: 1_000_000_000 + self.arrivals_per_second * self.now_us / 1_000_000,
                 is_send_limited: self.is_send_limited,
             });
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             if self.has_bulk_work {
                 pacer.record_bulk_work();
             }
             pacer.advance_time(self.now_us, has_backlog);
             let is_round_due = self.now_us.is_multiple_of(self.round_interval_us);
-            // The gateway has a bounded number of channel batches outstanding.
-            let channel_batches =
-                (0..128).take_while(|_| has_backlog && is_round_due && pacer.try_spend(256));
-            delivered += 256 * channel_batches.count() as u64;
+            while has_backlog && is_round_due && pacer.try_spend(256) {
+                delivered += 256;
+            }
             delivered += 256 * u64::from(self.has_unqueued_channel_batches && pacer.try_spend(256));
         }
         delivered / seconds
     }
 
-<<<<<<< HEAD
     /// Returns the weight delivered per second once a replay has run for 40 s.
-||||||| 8c602e51
-    /// Returns the weight delivered per second once a replay has run for 10 s.
-=======
-    /// Returns the weight delivered per second once a drain has run for 10 s.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     fn measure_drain(&mut self, get_delay_us: impl Fn(u64, u64) -> u64) -> u64 {
         self.run_for(40, true, &get_delay_us);
         self.run_for(20, true, &get_delay_us)
@@ -125,7 +93,7 @@ impl Leader {
 
 /// Returns the delay above which requests begin to be slow.
 fn compute_target_delay_us(normal_p99_us: u64) -> u64 {
-    normal_p99_us * NORMAL_PERCENT / 100 - 2000
+    normal_p99_us * SLOW_PERCENT / 100 - 2000
 }
 
 fn assert_near(actual: u64, expected: u64) {
@@ -152,18 +120,10 @@ fn rate_stays_below_where_only_the_p99_doubles() {
 #[test]
 fn latencies_under_bulk_work_are_not_learned_as_normal() {
     let mut leader = Leader { has_bulk_work: true, ..Leader::new() };
-<<<<<<< HEAD
     leader.run_for(60, false, |_, _| 50_000);
     leader.has_bulk_work = false;
     leader.run_for(5, false, |_, _| 0);
     let target_delay_us = compute_target_delay_us(1990);
-||||||| 8c602e51
-    leader.run_for(2, false, |_, _| 0);
-    let target_delay_us = compute_target_delay_us(NormalLatency::INITIAL_P99_US);
-=======
-    leader.run_for(2, false, |_, _| 0);
-    let target_delay_us = compute_target_delay_us(INITIAL_P99_US);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     assert_near(leader.measure_drain(|rate, _| target_delay_us * rate / 500_000), 500_000);
 }
 
@@ -172,55 +132,24 @@ fn floor_is_twice_the_arrival_rate_even_with_rare_rounds() {
     for arrivals_per_second in [0, 400_000] {
         let mut leader = Leader { arrivals_per_second, round_interval_us: 40_000, ..Leader::new() };
         leader.run_for(60, false, |_, _| 0);
-        // The slow requests then never count as normal.
-        leader.has_bulk_work = true;
         assert_near(leader.measure_drain(|_, _| 50_000), 2 * arrivals_per_second + 50_000);
     }
 }
 
 #[test]
-<<<<<<< HEAD
 fn leader_elected_during_a_replay_stays_at_the_floor() {
     assert_near(Leader::new().measure_drain(|_, _| 0), 50_000);
-||||||| 8c602e51
-fn leader_elected_during_a_replay_learns_the_latency_of_a_slow_host() {
-    let target_delay_us = compute_target_delay_us(21_990) - 20_000;
-    let mut leader = Leader::new();
-    let get_delay_us = |rate, _| 20_000 + target_delay_us * rate / 300_000;
-    leader.run_for(5, true, get_delay_us);
-    // What it learns at the floor includes the delay that the floor causes.
-    let delivered = leader.measure_drain(get_delay_us);
-    assert!((300_000..400_000).contains(&delivered), "{delivered}");
-=======
-fn leader_elected_during_a_drain_learns_the_latency_of_a_slow_host() {
-    let target_delay_us = compute_target_delay_us(21_990) - 20_000;
-    let mut leader = Leader::new();
-    let get_delay_us = |rate, _| 20_000 + target_delay_us * rate / 300_000;
-    leader.run_for(5, true, get_delay_us);
-    // What it learns at the floor includes the delay that the floor causes.
-    let delivered = leader.measure_drain(get_delay_us);
-    assert!((300_000..400_000).contains(&delivered), "{delivered}");
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 #[test]
-<<<<<<< HEAD
 fn rate_does_not_grow_while_something_else_limits_the_replay() {
     // Without a normal latency, the rate would stay at the floor in any case.
     let mut leader = Leader { round_interval_us: u64::MAX, ..Leader::create_with_normal_latency() };
-||||||| 8c602e51
-fn rate_does_not_grow_while_something_else_limits_the_replay() {
-    let mut leader = Leader { round_interval_us: u64::MAX, ..Leader::new() };
-=======
-fn rate_does_not_grow_while_something_else_limits_the_drain() {
-    let mut leader = Leader { round_interval_us: u64::MAX, ..Leader::new() };
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     leader.measure_drain(|_, _| 0);
     assert_eq!(leader.pacer.get_rate(), 50_000);
 }
 
 #[test]
-<<<<<<< HEAD
 fn rate_returns_to_the_floor_after_a_replay() {
     let mut leader = Leader::create_with_normal_latency();
     assert!(leader.measure_drain(|_, _| 0) > 1_000_000);
@@ -253,26 +182,10 @@ fn replay_keeps_the_p99_below_twice_normal() {
         Leader::create_with_normal_latency().assert_p99_below_twice_normal(30, get_delay_us);
         // This leader is elected during the replay.
         Leader::new().assert_p99_below_twice_normal(30, get_delay_us);
-||||||| 8c602e51
-fn rate_returns_to_its_initial_value_after_a_replay() {
-    for capacity in [10_000, 1_500_000] {
-        let mut leader = Leader::create_with_normal_latency();
-        leader.measure_drain(|rate, _| if rate > capacity { 50_000 } else { 0 });
-        leader.run_for(10, false, |_, _| 0);
-        assert_near(leader.pacer.get_rate(), INITIAL_RATE as u64);
-=======
-fn rate_returns_to_its_initial_value_after_a_drain() {
-    for capacity in [10_000, 1_500_000] {
-        let mut leader = Leader::create_with_normal_latency();
-        leader.measure_drain(|rate, _| if rate > capacity { 50_000 } else { 0 });
-        leader.run_for(15, false, |_, _| 0);
-        assert_near(leader.pacer.get_rate(), INITIAL_RATE as u64);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 }
 
 #[test]
-<<<<<<< HEAD
 fn latencies_of_a_long_replay_are_not_learned_as_normal() {
     // Even the floor makes some requests slow, and each further increase adds to that.
     for mut leader in [Leader::create_with_normal_latency(), Leader::new()] {
@@ -283,101 +196,29 @@ fn latencies_of_a_long_replay_are_not_learned_as_normal() {
 #[test]
 fn first_slice_after_an_idle_time_is_small() {
     let mut leader = Leader::create_with_normal_latency();
-    leader.pacer.advance(leader.now_us + PERIOD_US - 1, true);
+    leader.pacer.advance_time(leader.now_us + PERIOD_US - 1, true);
     let weight = std::iter::from_fn(|| leader.pacer.try_spend(1).then_some(())).count();
     assert!(weight <= 512, "{weight}");
-||||||| 8c602e51
-fn noise_that_the_replay_does_not_cause_does_not_drive_the_rate_to_the_floor() {
-    let delivered = Leader::create_with_normal_latency().measure_drain(|_, now_us| {
-        if now_us.is_multiple_of(20 * REQUEST_INTERVAL_US) { 50_000 } else { 0 }
-    });
-    assert_near(delivered, 285_000);
-=======
-fn noise_that_the_drain_does_not_cause_does_not_keep_the_rate_at_the_floor() {
-    let mut leader = Leader::create_with_normal_latency();
-    let get_delay_us = |_, now_us: u64| u64::from(now_us.is_multiple_of(4000)) * 50_000;
-    leader.run_for(4, true, get_delay_us);
-    let delivered = leader.run_for(4, true, get_delay_us);
-    assert!(delivered > 10 * MIN_RATE as u64, "{delivered}");
-}
-
-#[test]
-fn drain_adds_little_to_a_latency_that_is_above_the_limit_without_it() {
-    let mut leader = Leader::create_with_normal_latency();
-    leader.run_for(2, false, |_, _| 8000);
-    let allowed_us = 10_000 * (RECENT_PERCENT - 100) / 100;
-    let get_delay_us = |rate, _| 8000 + allowed_us * rate / 500_000;
-    leader.run_for(4, true, get_delay_us);
-    // What it learns at the floor includes the delay that the floor causes.
-    let delivered = leader.run_for(4, true, get_delay_us);
-    assert!((450_000..650_000).contains(&delivered), "{delivered}");
-}
-
-#[test]
-fn background_work_before_a_drain_does_not_raise_the_limit() {
-    let mut leader = Leader::create_with_normal_latency();
-    leader.run_for(180, false, |_, _| 2000);
-    let target_delay_us = compute_target_delay_us(1990);
-    leader.run_for(2, true, |rate, _| target_delay_us * rate / 400_000);
-    assert_near(leader.pacer.get_rate(), 400_000);
-}
-
-#[test]
-fn rate_reaches_a_million_within_a_second_while_no_request_is_slow() {
-    let mut leader = Leader::create_with_normal_latency();
-    leader.run_for(1, true, |_, _| 0);
-    assert!(leader.pacer.get_rate() > 1_000_000, "{}", leader.pacer.get_rate());
-}
-
-#[test]
-fn limit_returns_to_normal_when_the_host_is_fast_again() {
-    let mut leader = Leader::create_with_normal_latency();
-    leader.run_for(4, true, |_, _| 8000);
-    let target_delay_us = compute_target_delay_us(1990);
-    leader.run_for(2, true, |rate, _| target_delay_us * rate / 600_000);
-    assert_near(leader.measure_drain(|rate, _| target_delay_us * rate / 600_000), 600_000);
 }
 
 #[test]
 fn rate_of_a_region_that_only_sends_follows_its_latency() {
     let mut leader = Leader { is_send_limited: true, ..Leader::create_with_normal_latency() };
     let target_delay_us = compute_target_delay_us(1990);
-    leader.run_for(5, false, |rate, _| target_delay_us * rate / 900_000);
+    leader.run_for(60, false, |rate, _| target_delay_us * rate / 900_000);
     assert_near(leader.pacer.get_rate(), 900_000);
-}
-
-#[test]
-fn rate_grows_without_requests_but_not_between_rare_slow_ones() {
-    let measure_rate = |request_interval_us| {
-        let mut leader = Leader { request_interval_us, ..Leader::create_with_normal_latency() };
-        leader.run_for(3, true, |rate, _| if rate > 300_000 { 50_000 } else { 0 });
-        leader.pacer.get_rate()
-    };
-    assert!(measure_rate(u64::MAX) > 1_000_000);
-    assert_near(measure_rate(250_000), INITIAL_RATE as u64);
-}
-
-#[test]
-fn short_overload_does_not_raise_the_limit_under_a_high_load() {
-    let mut limit = LatencyLimit::default();
-    let mut now_us = 0;
-    for (period_count, latency_us) in [(200, 2000), (15, 50_000)] {
-        for _ in 0..period_count {
-            now_us += PERIOD_US;
-            limit.record_latencies(vec![latency_us; 1000], latency_us > 2000, now_us);
-        }
-    }
-    assert_eq!(limit.get_limit_us(now_us), 2000 * NORMAL_PERCENT / 100);
+    assert!(select_percentile(&mut leader.latencies_us, 99) < 2 * 1990);
 }
 
 #[test]
 fn latencies_of_a_fast_drain_without_a_queue_are_not_learned_as_normal() {
-    let mut leader =
-        Leader { has_unqueued_channel_batches: true, ..Leader::create_with_normal_latency() };
-    let limit_us = leader.pacer.limit.get_limit_us(leader.now_us);
+    let mut leader = Leader::create_with_normal_latency();
+    let normal_p99_us = leader.pacer.normal.p99_us;
+    leader.run_for(5, true, |_, _| 0);
+    leader.has_unqueued_channel_batches = true;
     let target_delay_us = compute_target_delay_us(1990);
-    assert_near(leader.run_for(5, false, |rate, _| target_delay_us * rate / 250_000), 250_000);
-    assert_eq!(leader.pacer.limit.get_limit_us(leader.now_us), limit_us);
+    assert_near(leader.run_for(300, false, |rate, _| target_delay_us * rate / 250_000), 250_000);
+    assert_eq!(leader.pacer.normal.p99_us, normal_p99_us);
 }
 
 #[test]
@@ -388,5 +229,4 @@ fn leader_elected_during_a_drain_keeps_the_limit_of_the_previous_leader() {
     let mut leader = Leader { pacer: Pacer::new(0, normal_p99_us), ..Leader::new() };
     let target_delay_us = compute_target_delay_us(1990);
     assert_near(leader.measure_drain(|rate, _| target_delay_us * rate / 500_000), 500_000);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }

@@ -82,7 +82,7 @@ impl Distributor {
 
     pub fn discard_deliveries(&mut self, source: zledger_types::RegionId) {
         for queue in [&mut self.unsent, &mut self.sent] {
-            queue.retain(|delivery| delivery.source != Some(source));
+            queue.retain(|delivery| !delivery.is_from(source));
         }
     }
 
@@ -183,8 +183,9 @@ impl Distributor {
         self.entries.insert(index, entry);
     }
 
-    /// Returns `message` without the channel batches that `follower` has cached.
-    pub fn compact_message(&mut self, follower: u8, mut message: Message) -> ConsensusActorMessage {
+    /// Returns `message` without the channel batches that `follower` has cached, and with the
+    /// cluster's `creation_time_ms`.
+    pub fn compact_message(&mut self, follower: u8, creation_time_ms: Option<u64>, mut message: Message) -> ConsensusActorMessage {
         let mut references = Vec::new();
         for entry in message.get_entries_mut().iter_mut().filter(|entry| entry.term == self.term) {
             let Some(compact) = self.entries.get(&entry.index) else { continue };
@@ -198,10 +199,12 @@ impl Distributor {
             }
             *sent_index = entry.index.max(*sent_index);
         }
-        if references.is_empty() {
-            ConsensusActorMessage::Consensus(message)
-        } else {
-            ConsensusActorMessage::Prefetch(PrefetchMessage::Append(message, references))
+        match creation_time_ms {
+            _ if !references.is_empty() => ConsensusActorMessage::Prefetch(
+                PrefetchMessage::Append(creation_time_ms, message, references),
+            ),
+            Some(time_ms) => ConsensusActorMessage::ClusterConsensus(time_ms, message),
+            None => ConsensusActorMessage::Consensus(message),
         }
     }
 
