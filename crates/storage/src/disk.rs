@@ -93,14 +93,8 @@ pub trait File: Send + Sync + Debug {
     /// several MiB, which the log's syncs would wait for.
     fn disable_read_ahead(&self) {}
 
-<<<<<<< HEAD
     /// Starts to load `range` into the cache.
     fn prefetch_range(&self, _range: Range<u64>) {}
-||||||| 8c602e51
-=======
-    /// Starts to load `range` into the cache, so that several reads can overlap.
-    fn prefetch(&self, _range: Range<u64>) {}
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
     /// Frees the space of `range` if the file system can. Its contents become unspecified.
     fn deallocate(&self, _range: Range<u64>) -> io::Result<()> {

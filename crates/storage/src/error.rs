@@ -9,12 +9,6 @@ pub(crate) fn create_corruption_error(name: &str, offset: u64, cause: impl Displ
     io::Error::new(io::ErrorKind::InvalidData, message)
 }
 
-/// Returns the file name and the offset in the message of an error that reports corruption.
-pub fn parse_corruption(message: &str) -> Option<(&str, u64)> {
-    let (name, rest) = message.split_once(" is corrupt at offset ")?;
-    Some((name, rest.split_once(':')?.0.parse().ok()?))
-}
-
 pub(crate) fn create_input_error(message: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidInput, message)
 }

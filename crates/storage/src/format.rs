@@ -56,7 +56,6 @@ pub(crate) fn decode_value<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     postcard::from_bytes_exact(bytes).ok()
 }
 
-<<<<<<< HEAD
 pub(crate) fn encode_header(magic: Magic, parameters: [u64; 2]) -> Vec<u8> {
     let parameters = parameters.map(u64::to_le_bytes);
     let version = FORMAT_VERSION.to_le_bytes();
@@ -64,8 +63,8 @@ pub(crate) fn encode_header(magic: Magic, parameters: [u64; 2]) -> Vec<u8> {
         [&magic[..], &version, parameters.as_flattened(), &[0; CHECKSUM_SIZE]].concat();
     store_checksum([0, 0], &mut header);
     header
-||||||| 8c602e51
-=======
+}
+
 /// Replaces the file `name` atomically and durably, after making all new file names durable.
 pub(crate) fn store_value(
     disk: &dyn Disk,
@@ -90,7 +89,6 @@ pub(crate) fn read_value<T: DeserializeOwned>(
     let size = (size as usize).saturating_add(CHECKSUM_SIZE);
     let body = file.read_block(HEADER_SIZE, size, [0, HEADER_SIZE])?;
     decode_value(&body).ok_or_else(|| file.create_corruption_error(HEADER_SIZE, "malformed value"))
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// Checks that the file `name` exists and has an intact header.

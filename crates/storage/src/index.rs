@@ -5,15 +5,12 @@
 //! writes full memtables as sorted immutable [runs](run), merges runs of similar size, and records
 //! the current runs in the [manifest](manifest).
 //!
-<<<<<<< HEAD
 //! A missing entry is not an error, so a valid file of another index would give wrong answers.
 //! The manifest therefore has a fingerprint of each run, and one of all durable entries, which the
 //! caller supplies and must compare with its own data after [`Index::open`].
-||||||| 8c602e51
-=======
+//!
 //! The Bloom filters of the newest runs stay [in memory](filter_cache). Older runs are neither
 //! merged nor kept open, and the [summary](summary) finds their keys with one page read.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 //!
 //! # Invariant
 //!
@@ -39,23 +36,14 @@ mod version;
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
-<<<<<<< HEAD
-use std::sync::atomic::{AtomicBool, Ordering};
-||||||| 8c602e51
-=======
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 
 pub use maintainer::IndexMaintainer;
-<<<<<<< HEAD
 pub use manifest::is_index_file_name;
-||||||| 8c602e51
-=======
 pub use options::IndexOptions;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use crate::Disk;
 use crate::error::FailureLatch;
@@ -71,23 +59,28 @@ use version::{RunSet, Version};
 type Pair = (u64, u64);
 
 /// The state of one key's lookup.
-#[derive(Default)]
 struct Lookup {
     values: Vec<u64>,
+    /// The most values to find.
+    limit: usize,
     read_count: u64,
 }
 
+impl Lookup {
+    fn is_complete(&self) -> bool {
+        self.values.len() >= self.limit
+    }
+
+    /// Returns whether further values are needed.
+    fn add_value(&mut self, value: u64) -> bool {
+        if !self.is_complete() {
+            self.values.push(value);
+        }
+        !self.is_complete()
+    }
+}
+
 const PAGE_SIZE: usize = 4096;
-<<<<<<< HEAD
-const SCRUB_PAGE_COUNT: u64 = 16;
-/// The pairs that one call of [`Index::scan_pairs`] reports, on average.
-const SCAN_PAIR_COUNT: u64 = 16 << 10;
-const MAX_MEMTABLE_ENTRIES: usize = 1 << 28;
-||||||| 8c602e51
-const SCRUB_PAGE_COUNT: u64 = 16;
-const MAX_MEMTABLE_ENTRIES: usize = 1 << 28;
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 /// [`Index::is_backlogged`] holds from this many pending flushes.
 const BACKLOG_FLUSH_COUNT: usize = 3;
 /// With this many unmerged runs, each of which a lookup probes, a merge is urgent.
@@ -155,8 +148,8 @@ impl Index {
         let summary =
             Summary::recover(&*disk, name, &manifest, options.summary_shard_count, &corruption)?;
         let covered_runs = &summary.runs[..summary.find_oldest_shard().1 as usize];
-        let covered_ids: BTreeSet<_> = covered_runs.iter().map(|run| run.id).collect();
-        let runs = (manifest.runs.iter().filter(|(id, _)| !covered_ids.contains(id)))
+        let covered_ids: BTreeSet<_> = covered_runs.iter().map(|run| run.descriptor.id).collect();
+        let runs = (manifest.runs.iter().filter(|run| !covered_ids.contains(&run.id)))
             .map(|&run| Run::open(&*disk, name, run).map(Arc::new))
             .collect::<io::Result<_>>()?;
         let runs = Arc::new(RunSet::load(runs, Arc::new(summary), &[], &options)?);
@@ -244,12 +237,7 @@ impl Index {
         limit: usize,
         mut on_match: impl FnMut(usize, u64),
     ) -> io::Result<()> {
-<<<<<<< HEAD
-        self.shared.version.load().lookup_keys(keys, limit, &mut on_match)
-||||||| 8c602e51
-        self.shared.version.load().lookup_keys(keys, &mut on_match)
-=======
-        self.shared.version.load().lookup_keys(&self.shared, keys, &mut on_match)
+        self.shared.version.load().lookup_keys(&self.shared, keys, limit, &mut on_match)
     }
 
     /// Returns the number of pairs in the runs.
@@ -261,7 +249,6 @@ impl Index {
     /// device supplied them.
     pub fn get_read_count(&self) -> u64 {
         self.shared.read_count.load(Ordering::Relaxed)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     /// Declares that all entries up to `height` were inserted. The durable height reaches it once
@@ -315,71 +302,10 @@ impl Index {
         self.shared.ingest.lock().pending_flushes.len() >= FULL_FLUSH_COUNT
     }
 
-<<<<<<< HEAD
-    /// Verifies the next 64 KiB of the runs, and after them the manifest. Returns the number of
-    /// bytes read, or `None` at the end.
-    pub fn verify_next(&self, cursor: &mut ScrubCursor) -> io::Result<Option<u64>> {
-        let Shared { disk, name, version, .. } = &*self.shared;
-        let version = version.load_full();
-        let runs = version.runs.iter().map(|cached| cached.run.descriptor);
-        let Some(run) = runs.filter(|run| run.id >= cursor.file_id).min_by_key(|run| run.id) else {
-            if !version.runs.is_empty() {
-                Manifest::verify(&**disk, name)?;
-            }
-            return Ok(None);
-        };
-        let start = if run.id == cursor.file_id { cursor.block_index.max(1) } else { 1 };
-        // After a restart, a stored cursor's id can belong to a shorter run.
-        let start = start.min(run.page_count);
-        let end = run.page_count.min(start + SCRUB_PAGE_COUNT);
-        Run::open(&**disk, name, run)?.verify_pages(start..end)?;
-        cursor.advance(run.id, end, run.page_count);
-        Ok(Some((end - start) * PAGE_SIZE as u64))
-||||||| 8c602e51
-    /// Verifies the next 64 KiB of the runs, and after them the manifest. Returns the number of
-    /// bytes read, or `None` at the end.
-    pub fn verify_next(&self, cursor: &mut ScrubCursor) -> io::Result<Option<u64>> {
-        let Shared { disk, name, version, .. } = &*self.shared;
-        let version = version.load_full();
-        let runs = version.runs.iter().map(|cached| &cached.run);
-        let Some(run) = runs.filter(|run| run.id >= cursor.file_id).min_by_key(|run| run.id) else {
-            if !version.runs.is_empty() {
-                Manifest::verify(&**disk, name)?;
-            }
-            return Ok(None);
-        };
-        let start = if run.id == cursor.file_id { cursor.block_index.max(1) } else { 1 };
-        // After a restart, a stored cursor's id can belong to a shorter run.
-        let start = start.min(run.page_count);
-        let end = run.page_count.min(start + SCRUB_PAGE_COUNT);
-        Run::open(&**disk, name, (run.id, run.page_count))?.verify_pages(start..end)?;
-        cursor.advance(run.id, end, run.page_count);
-        Ok(Some((end - start) * PAGE_SIZE as u64))
-=======
     /// Returns corruption that was found in the summary since the last call. Lookups stay exact,
     /// and the maintainer repairs it from the runs.
     pub fn take_summary_corruption(&self) -> Option<String> {
         self.shared.corruption.take_finding()
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
-    }
-
-    /// Calls `on_pair` with the durable pairs in a range of keys that starts at `first_key`, and fails
-    /// unless a lookup would find each. Merges between two calls change no result. Returns the number
-    /// of bytes read, and the first key after the range.
-    pub fn scan_pairs(
-        &self,
-        first_key: u64,
-        mut on_pair: impl FnMut(u64, u64),
-    ) -> io::Result<(u64, Option<u64>)> {
-        let version = self.shared.version.load_full();
-        let pair_counts = version.runs.iter().map(|cached| cached.run.pair_count);
-        let step_count = pair_counts.sum::<u64>() / SCAN_PAIR_COUNT + 1;
-        let last_key = first_key.saturating_add(u64::MAX / step_count);
-        let mut page_count = 0;
-        for cached in &version.runs {
-            page_count += cached.run.scan_pairs(first_key..=last_key, &mut on_pair)?;
-        }
-        Ok((page_count * PAGE_SIZE as u64, last_key.checked_add(1)))
     }
 
     /// Returns the handle for the index's background work.
@@ -432,6 +358,10 @@ impl Ingest {
         let flush = Flush { memtable: self.active_memtable.take(), height: self.inserted_height };
         self.pending_flushes.push_back(flush);
     }
+}
+
+fn compute_fingerprint(parts: &[u64]) -> u64 {
+    parts.iter().fold(parts.len() as u64, |hash, part| mix_key(hash ^ part))
 }
 
 /// The finalizer of SplitMix64. It makes all bits depend on the whole key.

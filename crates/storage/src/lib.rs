@@ -24,34 +24,19 @@ mod log;
 mod scrub;
 mod snapshot;
 
-<<<<<<< HEAD
-pub use derived::{ArrayFile, RecordFile, TreeFile};
-pub use disk::{Disk, Fault, File, FileSystemDisk, MemoryDisk, open_for_overwrite};
-pub use error::{is_damage, is_read_error};
-||||||| 8c602e51
-pub use derived::{ArrayFile, RecordFile, TreeFile};
-pub use disk::{Disk, Fault, File, FileSystemDisk, MemoryDisk};
-=======
 pub use derived::{
-    ArrayFile, LeafSource, RecordFile, TreeFile, find_discarded_range, read_derived_header,
-    read_length_file, write_length_file,
+    ArrayFile, LeafSource, RecordFile, TreeFile, read_length_file, write_length_file,
 };
 pub use disk::{
-    Disk, Fault, File, FileSystemDisk, MemoryDisk, Reclaimer, check_may_wait, run_without_waiting,
+    Disk, Fault, File, FileSystemDisk, MemoryDisk, Reclaimer, check_may_wait, open_for_overwrite,
+    run_without_waiting,
 };
-pub use error::parse_corruption;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+pub use error::{is_damage, is_read_error};
 pub use format::verify_header;
 pub use index::{Index, IndexMaintainer, IndexOptions, is_index_file_name};
 pub use log::{
-<<<<<<< HEAD
-    Log, LogOptions, LogReader, LogRepair, LogWriter, Preallocator, RepairStep, Salvage, TermEnds,
-    find_stream_end,
-||||||| 8c602e51
-    Log, LogOptions, LogReader, LogRepair, LogWriter, Preallocator, RepairStep, Salvage,
-=======
     Log, LogOptions, LogReader, LogRepair, LogStart, LogWriter, Preallocator, RepairStep, Salvage,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    TermEnds, find_stream_end,
 };
 pub use scrub::ScrubCursor;
 pub use snapshot::{

@@ -29,13 +29,9 @@ mod repair;
 mod salvage;
 mod sector;
 mod segment;
-<<<<<<< HEAD
+mod start;
 mod tail_copy;
 mod unconfirmed;
-||||||| 8c602e51
-=======
-mod start;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 mod writer;
 
 use std::io;
@@ -45,13 +41,9 @@ pub use preallocator::Preallocator;
 pub use reader::LogReader;
 pub use repair::{LogRepair, RepairStep};
 pub use salvage::Salvage;
-<<<<<<< HEAD
 pub use sector::find_stream_end;
-pub use unconfirmed::TermEnds;
-||||||| 8c602e51
-=======
 pub use start::LogStart;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+pub use unconfirmed::TermEnds;
 pub use writer::LogWriter;
 
 use crate::Disk;
@@ -116,15 +108,14 @@ impl Log {
         Segment::create(&**disk, 0, SECTOR_SIZE as u64).map(drop)
     }
 
-<<<<<<< HEAD
     /// Returns whether `disk` has a file with the name of a segment, intact or not.
     pub fn has_segments(disk: &dyn Disk) -> io::Result<bool> {
         let is_segment = |name: &String| {
             SegmentName::parse(name).or_else(|| repair::parse_damaged_name(name)).is_some()
         };
         Ok(disk.list()?.iter().any(is_segment))
-||||||| 8c602e51
-=======
+    }
+
     /// Replaces the closed log with an empty one at `start`, which is beyond its commit index. Its
     /// term and vote are lost. A crash leaves one of the two logs.
     pub fn restart_at(disk: &Arc<dyn Disk>, mut start: LogStart) -> io::Result<()> {
@@ -133,7 +124,6 @@ impl Log {
             .map_or(0, |segment_name| segment_name.sequence + 1);
         Segment::create(&**disk, start.sequence, SECTOR_SIZE as u64)?;
         start.store(&**disk)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     /// Opens the log and truncates a torn tail. Everything that remains is durable.

@@ -11,7 +11,7 @@ use crate::Disk;
 use crate::error::create_input_error;
 use crate::format::{CHECKSUM_SIZE, Magic, get_array};
 
-pub(super) const MAGIC: Magic = *b"ZLARRAYF";
+const MAGIC: Magic = *b"ZLARRAYF";
 
 /// An append-only array of `N`-byte items, with 4 bytes of overhead each.
 ///

@@ -18,13 +18,7 @@ use crate::format::{
 const CHUNK_SIZE: usize = 64 << 10;
 /// If no sync drains the buffer before it reaches this size, the appender writes it.
 const MAX_BUFFERED_BYTES: u64 = 32 << 20;
-<<<<<<< HEAD
 /// The unit of read-ahead. Larger reads of a cold outbox delay the log's syncs during a drain.
-||||||| 8c602e51
-=======
-/// The unit of read-ahead. Larger reads delay the log's syncs, and smaller ones cost more requests.
-/// See `journal/drain-cost.md`.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 const READ_AHEAD_BYTES: u64 = 256 << 10;
 
 /// Offsets exclude the file header.
@@ -107,7 +101,6 @@ impl BlockFile {
     pub fn read_block(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
         let (file_offset, position) = (HEADER_SIZE.saturating_add(range.start), [0, range.start]);
         let buffered_block = self.buffer.lock().get_range(&range).map(<[u8]>::to_vec);
-<<<<<<< HEAD
         let block = buffered_block.map_or_else(|| self.read_written_bytes(range), Ok)?;
         self.file.verify_block(file_offset, block, position)
     }
@@ -134,20 +127,6 @@ impl BlockFile {
         if first < last {
             let start = HEADER_SIZE + (last + 1) * READ_AHEAD_BYTES;
             self.file.prefetch_range(start..start + READ_AHEAD_BYTES);
-||||||| 8c602e51
-        match buffered_block {
-            Some(block) => self.file.verify_block(file_offset, block, position),
-            None => self.file.read_block(file_offset, (range.end - range.start) as usize, position),
-=======
-        match buffered_block {
-            Some(block) => self.file.verify_block(file_offset, block, position),
-            None => {
-                let size = (range.end - range.start) as usize;
-                let block = self.file.read_block(file_offset, size, position)?;
-                self.read_ahead(range);
-                Ok(block)
-            }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
     }
 
@@ -160,14 +139,7 @@ impl BlockFile {
         if !offsets.is_sorted() || end > self.buffer.lock().get_start_offset() {
             return ranges.map(|range| self.read_block(range).map(Bytes::from)).collect();
         }
-<<<<<<< HEAD
         let bytes = Bytes::from(self.read_written_bytes(start..end)?);
-||||||| 8c602e51
-        let bytes = Bytes::from(self.file.read_bytes(HEADER_SIZE + start, (end - start) as usize)?);
-=======
-        let bytes = Bytes::from(self.file.read_bytes(HEADER_SIZE + start, (end - start) as usize)?);
-        self.read_ahead(start..end);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let verify_block = |range: Range<u64>| {
             let block = &bytes[(range.start - start) as usize..(range.end - start) as usize];
             let data = strip_checksum([0, range.start], block).ok_or_else(|| {
@@ -176,17 +148,6 @@ impl BlockFile {
             Ok(bytes.slice_ref(data))
         };
         ranges.map(verify_block).collect()
-    }
-
-    /// Prefetches the unit after the one that a read of `range` has entered. A sequential reader
-    /// then never waits, and random reads load at most twice their size on average. The rule has
-    /// no state, so it serves any number of readers, such as a backlog's sender and its executor.
-    fn read_ahead(&self, range: Range<u64>) {
-        let [first, last] = [range.start, range.end].map(|offset| offset / READ_AHEAD_BYTES);
-        if first < last {
-            let start = HEADER_SIZE + (last + 1) * READ_AHEAD_BYTES;
-            self.file.prefetch(start..start + READ_AHEAD_BYTES);
-        }
     }
 
     pub fn sync(&self) -> io::Result<()> {

@@ -13,7 +13,7 @@ use super::block_file::BlockFile;
 use crate::Disk;
 use crate::format::Magic;
 
-pub(super) const MAGIC: Magic = *b"ZLRECORD";
+const MAGIC: Magic = *b"ZLRECORD";
 
 /// An append-only sequence of records, with 16 bytes of overhead each. It occupies the files
 /// `NAME` and `NAME.offsets`.

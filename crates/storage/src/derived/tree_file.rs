@@ -35,19 +35,8 @@ pub struct TreeFile {
 impl TreeFile {
     /// Opens the file and truncates it to `length` leaves, which must have been synced. Creates it
     /// if `length` is 0.
-<<<<<<< HEAD
     pub fn open(disk: Arc<dyn Disk>, name: &str, length: u64, owner: u64) -> io::Result<Self> {
-        let nodes = ArrayFile::open(disk, name, count_nodes(length), owner)?;
-        let frontier = Arc::new(Mutex::new(read_frontier(&nodes, length)?));
-        Ok(Self { nodes, frontier, cache: Arc::new(Mutex::new([LevelCache::default(); _])) })
-||||||| 8c602e51
-    pub fn open(disk: Arc<dyn Disk>, name: &str, length: u64) -> io::Result<Self> {
-        let nodes = ArrayFile::open(disk, name, count_nodes(length))?;
-        let frontier = Arc::new(Mutex::new(read_frontier(&nodes, length)?));
-        Ok(Self { nodes, frontier, cache: Arc::new(Mutex::new([LevelCache::default(); _])) })
-=======
-    pub fn open(disk: Arc<dyn Disk>, name: &str, length: u64) -> io::Result<Self> {
-        Self::open_nodes(disk, name, length, None)
+        Self::open_nodes(disk, name, length, owner, None)
     }
 
     /// Like [`Self::open`], for a tree that can [omit](Self::start_omitting_low_nodes) the nodes
@@ -56,19 +45,22 @@ impl TreeFile {
         disk: Arc<dyn Disk>,
         name: &str,
         length: u64,
+        owner: u64,
         leaves: Arc<dyn LeafSource>,
     ) -> io::Result<Self> {
         let low_nodes = LowNodes::open(disk.clone(), name, leaves)?;
-        Self::open_nodes(disk, name, length, Some(Arc::new(low_nodes)))
+        Self::open_nodes(disk, name, length, owner, Some(Arc::new(low_nodes)))
     }
 
     fn open_nodes(
         disk: Arc<dyn Disk>,
         name: &str,
         length: u64,
+        owner: u64,
         low_nodes: Option<Arc<LowNodes>>,
     ) -> io::Result<Self> {
-        let nodes = ArrayFile::open(disk, name, count_stored_nodes(length, get_start(&low_nodes)))?;
+        let nodes =
+            ArrayFile::open(disk, name, count_stored_nodes(length, get_start(&low_nodes)), owner)?;
         let cache = Arc::new(Mutex::new([LevelCache::default(); _]));
         let tree = Self { nodes, low_nodes, frontier: Arc::default(), cache };
         *tree.frontier.lock() = tree.read_frontier(length)?;
@@ -89,7 +81,6 @@ impl TreeFile {
     /// Returns how many of the lowest levels are not stored for the leaf at `index`.
     pub fn count_omitted_levels(&self, index: u64) -> usize {
         if index < get_start(&self.low_nodes) { 0 } else { OMITTED_LEVEL_COUNT.into() }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     /// Appends the hash of a leaf. Does I/O only if 32 MiB were appended without a sync.
@@ -133,7 +124,7 @@ impl TreeFile {
     /// the hash of its stored children.
     pub fn read_consistent_leaves(&self, indexes: Range<u64>) -> io::Result<Option<Vec<Hash>>> {
         let (stored, mut computed) = (self.read_nodes(indexes.clone())?, Vec::new());
-        let mut frontier = read_frontier(&self.nodes, indexes.start)?;
+        let mut frontier = self.read_frontier(indexes.start)?;
         let leaves = Vec::from_iter(indexes.map(|_| {
             let leaf = stored[computed.len()];
             frontier.push_with(leaf, |node| computed.push(node));

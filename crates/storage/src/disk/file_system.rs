@@ -7,13 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::{fmt, fs, io};
 
-<<<<<<< HEAD
-use rustix::io::Errno;
-||||||| 8c602e51
-=======
 use parking_lot::Mutex;
-use rustix::fs::Advice;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use rustix::io::Errno;
 
 use super::direct::DirectWriter;
 use super::nonblocking::{check_may_wait, is_nonblocking};
@@ -27,13 +22,9 @@ pub struct FileSystemDisk {
     path: PathBuf,
     /// Holds the lock.
     directory: fs::File,
-<<<<<<< HEAD
     are_files_writable: bool,
-||||||| 8c602e51
-=======
     /// The names of all files, while the listing is cached.
     cached_names: Mutex<Option<BTreeSet<String>>>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     failure_handler: FailureHandler,
     reclaimer: Reclaimer,
 }
@@ -83,33 +74,11 @@ impl FailureHandler {
 impl FileSystemDisk {
     /// Opens and locks the existing directory at `path`.
     pub fn new(path: impl Into<PathBuf>) -> io::Result<Self> {
-<<<<<<< HEAD
         let disk = Self::open_shared(path)?;
         let path = &disk.path;
         match disk.directory.try_lock() {
             Ok(()) => Ok(disk),
             Err(fs::TryLockError::Error(error)) => Err(add_context("lock", path)(error)),
-||||||| 8c602e51
-        let path = path.into();
-        let directory = fs::File::open(&path).map_err(add_context("open", &path))?;
-        match directory.try_lock() {
-            Ok(()) => {
-                Ok(Self { path, directory, failure_handler: FailureHandler(Arc::new(|_| ())) })
-            }
-            Err(fs::TryLockError::Error(error)) => Err(add_context("lock", &path)(error)),
-=======
-        let path = path.into();
-        let directory = fs::File::open(&path).map_err(add_context("open", &path))?;
-        match directory.try_lock() {
-            Ok(()) => Ok(Self {
-                reclaimer: Reclaimer::new(path.clone()),
-                path,
-                directory,
-                cached_names: Mutex::default(),
-                failure_handler: FailureHandler(Arc::new(|_| ())),
-            }),
-            Err(fs::TryLockError::Error(error)) => Err(add_context("lock", &path)(error)),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             Err(fs::TryLockError::WouldBlock) => {
                 let message = format!("directory {} is locked by another process", path.display());
                 Err(io::Error::new(io::ErrorKind::ResourceBusy, message))
@@ -122,7 +91,15 @@ impl FileSystemDisk {
         let path = path.into();
         let directory = fs::File::open(&path).map_err(add_context("open", &path))?;
         let failure_handler = FailureHandler(Arc::new(|_| ()));
-        Ok(Self { path, directory, are_files_writable: true, failure_handler })
+        let (cached_names, reclaimer) = (Mutex::default(), Reclaimer::new(path.clone()));
+        Ok(Self {
+            path,
+            directory,
+            are_files_writable: true,
+            cached_names,
+            failure_handler,
+            reclaimer,
+        })
     }
 
     /// Returns whether writes to the file `name` can bypass the page cache.
@@ -153,7 +130,6 @@ impl FileSystemDisk {
         Ok(self.path.join(name))
     }
 
-<<<<<<< HEAD
     /// A device's error is a disk failure for a writer. A reader only loses that one file.
     fn check_open_result<T>(&self, path: &Path, result: io::Result<T>) -> io::Result<T> {
         let result = result.map_err(|error| match Errno::from_io_error(&error) {
@@ -163,8 +139,8 @@ impl FileSystemDisk {
             _ => error,
         });
         self.failure_handler.check_result("open", path, result)
-||||||| 8c602e51
-=======
+    }
+
     /// Passes on the `result` of a change of the directory. After a failure its effect is unknown.
     fn record_change<T>(
         &self,
@@ -181,27 +157,12 @@ impl FileSystemDisk {
             _ => *cached_names = None,
         }
         result
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     fn open_with(&self, name: &str, options: &mut fs::OpenOptions) -> io::Result<Arc<dyn File>> {
         let path = self.resolve_name(name)?;
-<<<<<<< HEAD
-        let result = options.read(true).write(self.are_files_writable).open(&path);
+        let result = open_locked(&path, options.read(true).write(self.are_files_writable));
         let file = self.check_open_result(&path, result)?;
-||||||| 8c602e51
-        let file = self.failure_handler.check_result(
-            "open",
-            &path,
-            options.read(true).write(true).open(&path),
-        )?;
-=======
-        let file = self.failure_handler.check_result(
-            "open",
-            &path,
-            open_locked(&path, options.read(true).write(true)),
-        )?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         Ok(Arc::new(FileSystemFile {
             path,
             file,
@@ -313,23 +274,9 @@ impl FileSystemFile {
 
 impl File for FileSystemFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-<<<<<<< HEAD
-||||||| 8c602e51
-        // A sector that the device cannot read is repaired like one with a wrong checksum.
-        let classify = |error| match rustix::io::Errno::from_io_error(&error) {
-            Some(rustix::io::Errno::IO) => io::Error::new(io::ErrorKind::InvalidData, error),
-            _ => error,
-        };
-=======
         if is_nonblocking() {
             return if self.read_cached(offset, buffer) { Ok(()) } else { check_may_wait() };
         }
-        // A sector that the device cannot read is repaired like one with a wrong checksum.
-        let classify = |error| match rustix::io::Errno::from_io_error(&error) {
-            Some(rustix::io::Errno::IO) => io::Error::new(io::ErrorKind::InvalidData, error),
-            _ => error,
-        };
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         self.file
             .read_exact_at(buffer, offset)
             .map_err(classify_read_error)
@@ -350,19 +297,7 @@ impl File for FileSystemFile {
     }
 
     fn disable_read_ahead(&self) {
-<<<<<<< HEAD
         _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random);
-||||||| 8c602e51
-        _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::Random);
-=======
-        _ = rustix::fs::fadvise(&self.file, 0, None, Advice::Random);
-    }
-
-    fn prefetch(&self, range: std::ops::Range<u64>) {
-        if let Some(size) = std::num::NonZero::new(range.end.saturating_sub(range.start)) {
-            _ = rustix::fs::fadvise(&self.file, range.start, Some(size), Advice::WillNeed);
-        }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     fn prefetch_range(&self, range: std::ops::Range<u64>) {

@@ -9,15 +9,9 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-<<<<<<< HEAD
+use super::nonblocking::{check_may_wait, is_nonblocking};
 use super::{Disk, File, PHYSICAL_SECTOR_SIZE, SECTOR_SIZE, validate_name};
 use crate::error::create_read_error;
-||||||| 8c602e51
-use super::{Disk, File, SECTOR_SIZE, validate_name};
-=======
-use super::nonblocking::{check_may_wait, is_nonblocking};
-use super::{Disk, File, SECTOR_SIZE, validate_name};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 /// An injected failure. It lasts until [`MemoryDisk::set_fault`] or [`MemoryDisk::crash`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -42,7 +42,8 @@ impl<'a> FilterCacheBuilder<'a> {
 
     /// Caches as much as still fits of the filter of `run`, which has `number` in the summary.
     pub fn add_run(&mut self, run: Arc<Run>, number: Option<u32>) -> io::Result<FilteredRun> {
-        let previous = self.previous.iter().find(|filtered| filtered.run.id == run.id);
+        let previous =
+            self.previous.iter().find(|filtered| filtered.run.descriptor.id == run.descriptor.id);
         let (page_count, mut chunks) = (run.get_filter_page_count(), Vec::new());
         for start in (0..page_count).step_by(CHUNK_PAGE_COUNT as usize) {
             let pages = start..page_count.min(start + CHUNK_PAGE_COUNT);

@@ -57,7 +57,7 @@ impl FilterPage {
         }
     }
 
-    fn may_contain(&self, probe: &Probe) -> bool {
+    pub fn may_contain(&self, probe: &Probe) -> bool {
         let (words, _) = self.0[probe.block_offset..][..BLOCK_SIZE].as_chunks();
         let words = words.iter().map(|word| u64::from_le_bytes(*word));
         words.zip(probe.masks).fold(0, |missing, (word, mask)| missing | (mask & !word)) == 0

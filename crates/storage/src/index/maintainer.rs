@@ -6,38 +6,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-<<<<<<< HEAD
 use std::sync::atomic::Ordering;
-use std::{fmt, io};
-||||||| 8c602e51
-use std::{fmt, io};
-=======
 use std::{fmt, io, mem};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use super::manifest::Manifest;
 use super::memtable::Memtable;
 use super::merge::Merge;
-<<<<<<< HEAD
-use super::run::{Run, RunDescriptor};
-||||||| 8c602e51
-use super::run::Run;
-=======
-use super::run::{Run, RunScanner};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use super::run::{Run, RunDescriptor, RunScanner};
 use super::run_writer::RunWriter;
-<<<<<<< HEAD
-use super::version::Version;
-use super::{Flush, Pair, Shared, mix_key};
-use crate::format::remove_obsolete_file;
-||||||| 8c602e51
-use super::version::Version;
-use super::{Flush, Pair, Shared};
-=======
 use super::summary::ShardRewrite;
 use super::version::{RunSet, Version};
-use super::{Flush, Pair, Shared};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use super::{Flush, Pair, Shared, compute_fingerprint};
+use crate::format::remove_obsolete_file;
 
 /// An entry of the summary has a fifth of the size of a pair.
 const SUMMARY_STEP_FACTOR: usize = 5;
@@ -92,8 +72,8 @@ impl IndexMaintainer {
     }
 
     /// Writes and syncs at most [`step_entries`](super::IndexOptions::step_entries) entries of the
-<<<<<<< HEAD
-    /// most urgent job. Returns whether more work remains. After a failure, every later call fails.
+    /// most urgent job, or about as many bytes of the summary. Returns whether more work remains.
+    /// After a failure, every later call fails.
     ///
     /// `get_fingerprint` returns a value that identifies all entries up to a height. While their
     /// source is not durable it returns `None`, and the flush of that height waits.
@@ -101,63 +81,23 @@ impl IndexMaintainer {
         &self,
         get_fingerprint: impl Fn(u64) -> io::Result<Option<u64>>,
     ) -> io::Result<bool> {
-||||||| 8c602e51
-    /// most urgent job. Returns whether more work remains. After a failure, every later call fails.
-    pub fn run_step(&self) -> io::Result<bool> {
-=======
-    /// most urgent job, or about as many bytes of the summary. Returns whether more work remains.
-    /// After a failure, every later call fails.
-    pub fn run_step(&self) -> io::Result<bool> {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let mut jobs = self.shared.jobs.lock();
         self.shared.failure.run_guarded(|| {
             self.preallocate_memtable();
-<<<<<<< HEAD
-            let Some((priority, input)) = self.select_input(&get_fingerprint)? else {
-                return Ok(false);
-            };
-            let mut job = match jobs.started.remove(&priority) {
-                Some(job) => job,
-                None => self.start_job(&mut jobs, input)?,
-            };
-            if job.write_pairs(self.shared.options.step_entries)? {
-                jobs.started.insert(priority, job);
-            } else {
-                let output = job.writer.map(RunWriter::finish).transpose()?;
-                self.install_output(&job.input, output, jobs.next_run_id)?;
-||||||| 8c602e51
-            let Some((priority, input)) = self.select_input() else { return Ok(false) };
-            let mut job = match jobs.started.remove(&priority) {
-                Some(job) => job,
-                None => self.start_job(&mut jobs, input)?,
-            };
-            if job.write_pairs(self.shared.options.step_entries)? {
-                jobs.started.insert(priority, job);
-            } else {
-                let output = job.writer.map(RunWriter::finish).transpose()?;
-                self.install_output(&job.input, output, jobs.next_run_id)?;
-=======
-            match self.select_input() {
+            match self.select_input(&get_fingerprint)? {
                 Some((priority, input)) => self.step_run(&mut jobs, priority, input)?,
                 None => self.step_summary(&mut jobs)?,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             }
-<<<<<<< HEAD
-            Ok(self.select_input(&get_fingerprint)?.is_some())
-||||||| 8c602e51
-            Ok(self.select_input().is_some())
-=======
             jobs.retired_runs.retain(|runs| Arc::strong_count(runs) > 1);
-            Ok(self.select_input().is_some()
+            Ok(self.select_input(&get_fingerprint)?.is_some()
                 || jobs.rewrite.is_some()
                 || self.select_shard().is_some())
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         })
     }
 
     /// Returns whether the next step merges runs.
     pub fn is_merging(&self) -> bool {
-        matches!(self.select_input(), Some((Priority::Merge { .. }, _)))
+        self.shared.ingest.lock().pending_flushes.is_empty() && self.select_merge().is_some()
     }
 
     fn step_run(&self, jobs: &mut Jobs, priority: Priority, input: Input) -> io::Result<()> {
@@ -262,7 +202,7 @@ impl IndexMaintainer {
             Input::Flush(_, end) => vec![self.shared.ingest.lock().durable_fingerprint, *end],
             Input::Runs(runs) => runs.iter().map(|run| run.descriptor.fingerprint).collect(),
         };
-        parts.iter().fold(parts.len() as u64, |hash, part| mix_key(hash ^ part))
+        compute_fingerprint(&parts)
     }
 
     /// Replaces `input` with `output`: in the manifest, then for lookups, then in the directory.
@@ -273,92 +213,38 @@ impl IndexMaintainer {
         output: Option<Run>,
     ) -> io::Result<()> {
         let shared = &*self.shared;
-<<<<<<< HEAD
         let (durable_height, fingerprint, merged_runs) = match input {
             Input::Flush(flush, fingerprint) => (flush.height, *fingerprint, &[][..]),
             Input::Runs(runs) => {
                 let ingest = shared.ingest.lock();
                 (ingest.durable_height, ingest.durable_fingerprint, &runs[..])
             }
-||||||| 8c602e51
-        let (durable_height, merged_runs) = match input {
-            Input::Flush(flush) => (flush.height, &[][..]),
-            Input::Runs(runs) => (shared.ingest.lock().durable_height, &runs[..]),
-=======
-        let (durable_height, flush, merged_runs) = match input {
-            Input::Flush(flush) => (flush.height, Some(flush), &[][..]),
-            Input::Runs(runs) => (shared.ingest.lock().durable_height, None, &runs[..]),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         };
-<<<<<<< HEAD
-        let previous = shared.version.load_full();
-        let mut runs: Vec<_> = previous.runs.iter().map(|cached| cached.run.clone()).collect();
-        runs.retain(|run| merged_runs.iter().all(|merged| !Arc::ptr_eq(merged, run)));
-||||||| 8c602e51
-        let previous = shared.version.load_full();
-        let mut runs: Vec<_> = previous.runs.iter().map(|cached| cached.run.clone()).collect();
-        runs.retain(|run| merged_runs.iter().all(|merged| merged.id != run.id));
-=======
         let previous = shared.version.load().runs.clone();
         let mut runs = previous.list_open_runs();
-        runs.retain(|run| merged_runs.iter().all(|merged| merged.id != run.id));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        runs.retain(|run| merged_runs.iter().all(|merged| !Arc::ptr_eq(merged, run)));
         runs.extend(output.map(Arc::new));
-<<<<<<< HEAD
-        let listed_runs = runs.iter().map(|run| run.descriptor).collect();
-        let discarded_height = shared.discarded_height;
+        let runs =
+            RunSet::load(runs, previous.summary.clone(), &previous.filtered, &shared.options)?;
+        let listed_runs = runs.list_runs().map(|run| run.descriptor).collect();
+        let (discarded_height, next_run_id) = (shared.discarded_height, jobs.next_run_id);
         let stored_height = shared.ingest.lock().durable_height;
         Manifest { durable_height, fingerprint, discarded_height, next_run_id, runs: listed_runs }
             .store(&*shared.disk, &shared.name, stored_height)?;
-        let runs = previous.allocate_filter_cache(runs, shared.options.filter_cache_bytes);
-
-        let mut ingest = shared.ingest.lock();
-        let mut memtables = shared.version.load().memtables.clone();
-        if let Input::Flush(flush, _) = input {
-            memtables.drain(..usize::from(flush.memtable.is_some()));
-            ingest.pending_flushes.pop_front();
-            (ingest.durable_height, ingest.durable_fingerprint) = (durable_height, fingerprint);
-        }
-        shared.version.store(Arc::new(Version { memtables, runs }));
-        drop(ingest);
+        self.publish_runs(jobs, runs, Some(input));
         merged_runs
             .iter()
             .try_for_each(|run| remove_obsolete_file(&*shared.disk, run.file.get_name()))
-||||||| 8c602e51
-        let listed_runs = runs.iter().map(|run| (run.id, run.page_count)).collect();
-        Manifest { durable_height, next_run_id, runs: listed_runs }
-            .store(&*shared.disk, &shared.name)?;
-        let runs = previous.allocate_filter_cache(runs, shared.options.filter_cache_bytes);
-
-        let mut ingest = shared.ingest.lock();
-        let mut memtables = shared.version.load().memtables.clone();
-        if let Input::Flush(flush) = input {
-            memtables.drain(..usize::from(flush.memtable.is_some()));
-            ingest.pending_flushes.pop_front();
-            ingest.durable_height = durable_height;
-        }
-        shared.version.store(Arc::new(Version { memtables, runs }));
-        drop(ingest);
-        merged_runs.iter().try_for_each(|run| shared.disk.remove(run.file.get_name()))
-=======
-        let runs =
-            RunSet::load(runs, previous.summary.clone(), &previous.filtered, &shared.options)?;
-        let listed_runs = runs.list_runs().map(|run| (run.id, run.page_count)).collect();
-        Manifest { durable_height, next_run_id: jobs.next_run_id, runs: listed_runs }
-            .store(&*shared.disk, &shared.name)?;
-        self.publish_runs(jobs, runs, flush);
-        merged_runs.iter().try_for_each(|run| shared.disk.remove(run.file.get_name()))
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
-    /// Makes lookups use `runs`, which include the memtable of `flush`.
-    fn publish_runs(&self, jobs: &mut Jobs, runs: RunSet, flush: Option<&Flush>) {
+    /// Makes lookups use `runs`, which include the output of `input`.
+    fn publish_runs(&self, jobs: &mut Jobs, runs: RunSet, input: Option<&Input>) {
         let mut ingest = self.shared.ingest.lock();
         let mut version = Version::clone(&self.shared.version.load());
-        if let Some(flush) = flush {
+        if let Some(Input::Flush(flush, fingerprint)) = input {
             version.memtables.drain(..usize::from(flush.memtable.is_some()));
             ingest.pending_flushes.pop_front();
-            ingest.durable_height = flush.height;
+            (ingest.durable_height, ingest.durable_fingerprint) = (flush.height, *fingerprint);
         }
         jobs.retired_runs.push(mem::replace(&mut version.runs, Arc::new(runs)));
         self.shared.version.store(Arc::new(version));

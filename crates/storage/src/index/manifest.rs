@@ -4,26 +4,17 @@
 //! release, which needs an index that covers its snapshot. So the earlier manifest and its runs stay
 //! until the new index is as high, and until then its manifest has another name.
 
-use std::collections::BTreeSet;
 use std::io;
 
 use serde::{Deserialize, Serialize};
 
 use super::run::{RunDescriptor, format_run_name, parse_run_name};
+use super::summary::is_summary_file_name;
 use crate::Disk;
-<<<<<<< HEAD
 use crate::format::{
     CHECKSUM_SIZE, HEADER_SIZE, Magic, StoredFile, compute_checksum, decode_value, encode_value,
     remove_obsolete_file,
 };
-||||||| 8c602e51
-use crate::format::{
-    CHECKSUM_SIZE, HEADER_SIZE, Magic, StoredFile, compute_checksum, decode_value, encode_value,
-};
-=======
-use crate::error::create_corruption_error;
-use crate::format::{Magic, read_value, store_value};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 const MAGIC: Magic = *b"ZLIDXMAN";
 /// The version of the derivation of keys, in the second parameter of the header. Releases up to 0.3
@@ -65,7 +56,6 @@ impl Manifest {
         // A power loss must not bring back an older manifest after its runs were removed.
         disk.sync_directory()?;
         let (names, name) = (disk.list()?, format_manifest_name(index_name));
-<<<<<<< HEAD
         let (mut manifest, mut run_ids) =
             if names.contains(&name) { Self::read(disk, &name)? } else { Default::default() };
         let rebuild_name = format_rebuild_name(index_name);
@@ -83,40 +73,16 @@ impl Manifest {
                     disk.sync_directory()?;
                 }
             }
-||||||| 8c602e51
-        let manifest =
-            if names.contains(&name) { Self::read(disk, &name)? } else { Self::default() };
-        let prefix = format_run_prefix(index_name);
-        for name in names.iter().filter(|name| name.starts_with(&prefix)) {
-            if !manifest.runs.iter().any(|run| format_run_name(index_name, run.0) == *name) {
-                disk.remove(name)?;
-            }
-=======
-        let manifest =
-            if names.contains(&name) { read_value(disk, &name, MAGIC)? } else { Self::default() };
-        let listed_names: BTreeSet<_> =
-            manifest.runs.iter().map(|run| format_run_name(index_name, run.0)).collect();
-        if let Some(name) = listed_names.iter().find(|name| names.binary_search(name).is_err()) {
-            return Err(create_corruption_error(name, 0, "the file is missing"));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
-<<<<<<< HEAD
         let is_unlisted = |id| !run_ids.contains(&id);
         for name in
             names.iter().filter(|it| parse_run_name(index_name, it).is_some_and(is_unlisted))
         {
             disk.remove(name)?;
         }
-||||||| 8c602e51
-=======
-        let prefix = format_run_prefix(index_name);
-        (names.iter().filter(|name| name.starts_with(&prefix) && !listed_names.contains(*name)))
-            .try_for_each(|name| disk.remove(name))?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         Ok(manifest)
     }
 
-<<<<<<< HEAD
     fn is_rebuilding(&self) -> bool {
         self.durable_height < self.discarded_height
     }
@@ -154,28 +120,10 @@ impl Manifest {
         // The name of a new run must be durable before the manifest that lists it.
         disk.sync_directory()?;
         file.publish_as(disk, name)
-||||||| 8c602e51
-    /// Replaces the stored manifest durably. The contents of its runs must be durable.
-    pub fn store(&self, disk: &dyn Disk, index_name: &str) -> io::Result<()> {
-        let mut body = encode_value(self);
-        let name = format_manifest_name(index_name);
-        let mut file =
-            StoredFile::create(disk, &format!("{name}.tmp"), MAGIC, [body.len() as u64, 0])?;
-        body.extend(compute_checksum([0, HEADER_SIZE], &body));
-        file.write_at(HEADER_SIZE, &body)?;
-        // The name of a new run must be durable before the manifest that lists it.
-        disk.sync_directory()?;
-        file.publish_as(disk, name)
-=======
-    /// Replaces the stored manifest durably. The contents of its runs must be durable.
-    pub fn store(&self, disk: &dyn Disk, index_name: &str) -> io::Result<()> {
-        store_value(disk, format_manifest_name(index_name), MAGIC, self)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     /// Checks that the stored manifest exists and is intact.
     pub fn verify(disk: &dyn Disk, index_name: &str) -> io::Result<()> {
-<<<<<<< HEAD
         Self::read(disk, &format_manifest_name(index_name)).map(drop)
     }
 
@@ -210,22 +158,6 @@ impl Manifest {
         };
         let runs = runs.into_iter().zip(bindings).map(describe_run).collect();
         Ok((Self { durable_height, fingerprint, discarded_height, next_run_id, runs }, run_ids))
-||||||| 8c602e51
-        Self::read(disk, &format_manifest_name(index_name)).map(drop)
-    }
-
-    fn read(disk: &dyn Disk, name: &str) -> io::Result<Self> {
-        let (file, [size, _]) = StoredFile::open(disk, name, MAGIC)?;
-        let body = file.read_block(
-            HEADER_SIZE,
-            (size as usize).saturating_add(CHECKSUM_SIZE),
-            [0, HEADER_SIZE],
-        )?;
-        decode_value(&body)
-            .ok_or_else(|| file.create_corruption_error(HEADER_SIZE, "malformed manifest"))
-=======
-        read_value::<Self>(disk, &format_manifest_name(index_name), MAGIC).map(drop)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 }
 
@@ -234,6 +166,7 @@ pub fn is_index_file_name(index_name: &str, name: &str) -> bool {
     name.strip_suffix(TEMPORARY_SUFFIX).unwrap_or(name) == format_manifest_name(index_name)
         || name == format_rebuild_name(index_name)
         || parse_run_name(index_name, name).is_some()
+        || is_summary_file_name(index_name, name)
 }
 
 /// Has the prefix of a run, so that releases 0.1 and 0.2 remove it with the runs that it lists.

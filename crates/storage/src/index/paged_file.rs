@@ -15,19 +15,19 @@ pub(super) type Page = [u8; PAGE_SIZE];
 pub(super) struct PagedFile {
     file: StoredFile,
     /// Part of every page's checksum.
-    id: u64,
+    checksum_id: u64,
 }
 
 impl PagedFile {
-    /// The meaning of `parameter` depends on `magic`.
+    /// The meaning of `parameters` depends on `magic`.
     pub fn create(
         disk: &dyn Disk,
         name: &str,
         magic: Magic,
-        id: u64,
-        parameter: u64,
+        parameters: [u64; 2],
+        checksum_id: u64,
     ) -> io::Result<Self> {
-        Ok(Self { file: StoredFile::create(disk, name, magic, [id, parameter])?, id })
+        Ok(Self { file: StoredFile::create(disk, name, magic, parameters)?, checksum_id })
     }
 
     /// Opens a file whose `id` and `page_count` a manifest recorded, and returns its parameter.
@@ -36,6 +36,7 @@ impl PagedFile {
         name: &str,
         magic: Magic,
         (id, page_count): (u64, u64),
+        checksum_id: u64,
     ) -> io::Result<(Self, u64)> {
         let (file, [stored_id, parameter]) = StoredFile::open(disk, name, magic)?;
         file.bypass_cache();
@@ -46,21 +47,21 @@ impl PagedFile {
                 format!("id {stored_id} and {length} bytes, expected {id} and {expected_length}");
             return Err(file.create_corruption_error(0, cause));
         }
-        Ok((Self { file, id }, parameter))
+        Ok((Self { file, checksum_id }, parameter))
     }
 
-    /// Opens a file without a read. A page of another file still fails its checksum.
-    pub fn open_unverified(disk: &dyn Disk, name: &str, id: u64) -> io::Result<Self> {
+    /// Opens a file without a read. A page with another `checksum_id` still fails its checksum.
+    pub fn open_unverified(disk: &dyn Disk, name: &str, checksum_id: u64) -> io::Result<Self> {
         let file = StoredFile::open_unverified(disk, name)?;
         file.bypass_cache();
-        Ok(Self { file, id })
+        Ok(Self { file, checksum_id })
     }
 
     /// Fills and verifies `pages` from `first_index` on, with one read.
     pub fn read_into(&self, first_index: u64, pages: &mut [Page]) -> io::Result<()> {
         self.file.read_exact(first_index * PAGE_SIZE as u64, pages.as_flattened_mut())?;
         let is_corrupted = |(page, index): &(&Page, u64)| {
-            strip_checksum([self.id, *index], page.as_slice()).is_none()
+            strip_checksum([self.checksum_id, *index], page.as_slice()).is_none()
         };
         match pages.iter().zip(first_index..).find(is_corrupted) {
             Some((_, index)) => Err(self.create_page_error(index, "checksum mismatch")),
@@ -74,7 +75,7 @@ impl PagedFile {
     }
 
     pub fn prefetch_page(&self, index: u64) {
-        self.file.prefetch(index * PAGE_SIZE as u64..(index + 1) * PAGE_SIZE as u64);
+        self.file.prefetch_range(index * PAGE_SIZE as u64..(index + 1) * PAGE_SIZE as u64);
     }
 
     pub fn create_page_error(&self, index: u64, cause: &str) -> io::Error {
@@ -92,14 +93,14 @@ impl Deref for PagedFile {
 
 /// Completed pages that wait to be written to consecutive positions.
 pub(super) struct PageOutput {
-    file_id: u64,
+    checksum_id: u64,
     next_index: u64,
     pages: Vec<Page>,
 }
 
 impl PageOutput {
-    pub fn new(file_id: u64, first_index: u64) -> Self {
-        Self { file_id, next_index: first_index, pages: Vec::new() }
+    pub fn new(checksum_id: u64, first_index: u64) -> Self {
+        Self { checksum_id, next_index: first_index, pages: Vec::new() }
     }
 
     pub fn get_next_index(&self) -> u64 {
@@ -107,7 +108,7 @@ impl PageOutput {
     }
 
     pub fn add_page(&mut self, mut page: Page) {
-        store_checksum([self.file_id, self.next_index], &mut page);
+        store_checksum([self.checksum_id, self.next_index], &mut page);
         self.pages.push(page);
         self.next_index += 1;
     }

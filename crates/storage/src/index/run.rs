@@ -1,13 +1,6 @@
 //! An immutable file of sorted pairs: a header page, the filter pages, then the data pages.
 
-<<<<<<< HEAD
-use std::io;
-use std::ops::RangeInclusive;
-||||||| 8c602e51
-use std::io;
-=======
 use std::ops::{Range, RangeInclusive};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use std::sync::Arc;
 use std::{io, slice};
 
@@ -15,45 +8,30 @@ use serde::{Deserialize, Serialize};
 
 use super::data_page::DataPage;
 use super::filter_page::{FilterPage, KEYS_PER_PAGE, PARTITIONS_PER_PAGE, Probe, get_partition};
-<<<<<<< HEAD
-use super::{PAGE_SIZE, Pair};
-||||||| 8c602e51
-use super::filter_page::{FilterPage, KEYS_PER_PAGE};
-use super::{PAGE_SIZE, Pair};
-=======
 use super::paged_file::{PAGE_DATA_SIZE, Page, PagedFile};
 use super::{Lookup, PAGE_SIZE, Pair};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use crate::Disk;
-<<<<<<< HEAD
-use crate::format::{HEADER_SIZE, Magic, StoredFile, strip_checksum};
-||||||| 8c602e51
-use crate::format::{Magic, StoredFile, strip_checksum};
-=======
-use crate::format::Magic;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use crate::format::{HEADER_SIZE, Magic};
 
 pub(super) const MAGIC: Magic = *b"ZLIDXRUN";
 /// The most pages per read of a sequential scan.
 pub(super) const SCAN_PAGE_COUNT: u64 = 16;
 
 pub(super) struct Run {
-<<<<<<< HEAD
-    pub file: StoredFile,
-    pub descriptor: RunDescriptor,
-||||||| 8c602e51
-    pub file: StoredFile,
-    pub id: u64,
-=======
     pub file: PagedFile,
-    pub id: u64,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    pub descriptor: RunDescriptor,
     pub pair_count: u64,
 }
 
-<<<<<<< HEAD
+/// All that a lookup needs to know about a run that is not open.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct RunInfo {
+    pub descriptor: RunDescriptor,
+    pub pair_count: u64,
+}
+
 /// What the manifest records about a run.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct RunDescriptor {
     pub id: u64,
     /// The index of the last page plus 1. Page 0 is the header.
@@ -74,33 +52,22 @@ impl RunDescriptor {
 /// Returns the id in `name`, if that is exactly the name of a run.
 pub(super) fn parse_run_name(index_name: &str, name: &str) -> Option<u64> {
     name.rsplit_once('-')?.1.parse().ok().filter(|&id| format_run_name(index_name, id) == name)
-||||||| 8c602e51
-pub(super) fn format_run_prefix(index_name: &str) -> String {
-    format!("{index_name}.run-")
-=======
-/// All that a lookup needs to know about a run that is not open.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct RunDescriptor {
-    pub id: u64,
-    pub pair_count: u64,
-    pub page_count: u64,
-}
-
-pub(super) fn format_run_prefix(index_name: &str) -> String {
-    format!("{index_name}.run-")
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 pub(super) fn format_run_name(index_name: &str, id: u64) -> String {
     format!("{index_name}.run-{id:010}")
 }
 
-impl RunDescriptor {
-    /// Opens the run without reading its header.
+impl RunInfo {
+    /// Opens the run. Its header is read only if its pages do not prove its fingerprint.
     pub fn open(self, disk: &dyn Disk, index_name: &str) -> io::Result<Run> {
-        let Self { id, pair_count, page_count } = self;
-        let file = PagedFile::open_unverified(disk, &format_run_name(index_name, id), id)?;
-        Run { file, id, pair_count, page_count }.validate()
+        let Self { descriptor, pair_count } = self;
+        if !descriptor.has_bound_pages {
+            return Run::open(disk, index_name, descriptor);
+        }
+        let name = format_run_name(index_name, descriptor.id);
+        let file = PagedFile::open_unverified(disk, &name, descriptor.get_checksum_id())?;
+        Run { file, descriptor, pair_count }.validate()
     }
 }
 
@@ -109,49 +76,27 @@ impl Run {
     pub fn open(disk: &dyn Disk, index_name: &str, descriptor: RunDescriptor) -> io::Result<Self> {
         let RunDescriptor { id, page_count, fingerprint, .. } = descriptor;
         let name = format_run_name(index_name, id);
-<<<<<<< HEAD
-        let (file, [stored_id, pair_count]) = StoredFile::open(disk, &name, MAGIC)?;
-        let (length, expected_length) =
-            (file.get_length()?, page_count.saturating_mul(PAGE_SIZE as u64));
-        if (stored_id, length) != (id, expected_length) {
-            let cause =
-                format!("id {stored_id} and {length} bytes, expected {id} and {expected_length}");
-            return Err(file.create_corruption_error(0, cause));
-        }
+        let checksum_id = descriptor.get_checksum_id();
+        let (file, pair_count) =
+            PagedFile::open(disk, &name, MAGIC, (id, page_count), checksum_id)?;
         if file.read_bytes(HEADER_SIZE, size_of::<u64>())? != fingerprint.to_le_bytes() {
             let cause = "its fingerprint is not the one in the manifest";
             return Err(file.create_corruption_error(HEADER_SIZE, cause));
         }
-        let run = Self { file, descriptor, pair_count };
-        if pair_count == 0 || run.get_data_start() >= page_count {
-||||||| 8c602e51
-        let (file, [stored_id, pair_count]) = StoredFile::open(disk, &name, MAGIC)?;
-        let (length, expected_length) =
-            (file.get_length()?, page_count.saturating_mul(PAGE_SIZE as u64));
-        if (stored_id, length) != (id, expected_length) {
-            let cause =
-                format!("id {stored_id} and {length} bytes, expected {id} and {expected_length}");
-            return Err(file.create_corruption_error(0, cause));
-        }
-        let run = Self { file, id, pair_count, page_count };
-        if pair_count == 0 || run.get_data_start() >= page_count {
-=======
-        let (file, pair_count) = PagedFile::open(disk, &name, MAGIC, (id, page_count))?;
-        Self { file, id, pair_count, page_count }.validate()
+        Self { file, descriptor, pair_count }.validate()
     }
 
     fn validate(self) -> io::Result<Self> {
-        let Self { pair_count, page_count, .. } = self;
+        let (pair_count, page_count) = (self.pair_count, self.descriptor.page_count);
         if pair_count == 0 || self.get_data_start() >= page_count {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             let cause = format!("{pair_count} pairs do not fit in {page_count} pages");
             return Err(self.file.create_corruption_error(0, cause));
         }
         Ok(self)
     }
 
-    pub fn get_descriptor(&self) -> RunDescriptor {
-        RunDescriptor { id: self.id, pair_count: self.pair_count, page_count: self.page_count }
+    pub fn get_info(&self) -> RunInfo {
+        RunInfo { descriptor: self.descriptor, pair_count: self.pair_count }
     }
 
     pub fn get_filter_page_count(&self) -> u64 {
@@ -185,62 +130,26 @@ impl Run {
         first_data_page.map_or(Ok(()), |index| self.search_data_pages(key, index, lookup))
     }
 
-<<<<<<< HEAD
-    /// Reports the values of `key`, which is in no data page before `first_data_page`, while
-    /// `on_value` returns true.
-    pub fn lookup_key(
-||||||| 8c602e51
-    /// Reports the values of `key`, which is in no data page before `first_data_page`.
-    pub fn lookup_key(
-=======
     /// Reports the values of `key`, which is in no data page before `first_data_page`.
     pub fn search_data_pages(
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         &self,
         key: u64,
         first_data_page: u64,
-<<<<<<< HEAD
-        mut on_value: impl FnMut(u64) -> bool,
-||||||| 8c602e51
-        mut on_value: impl FnMut(u64),
-=======
         lookup: &mut Lookup,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     ) -> io::Result<()> {
-<<<<<<< HEAD
-        let mut bytes = [0; PAGE_SIZE];
-        for page_index in self.get_data_start() + first_data_page..self.descriptor.page_count {
-            self.file.read_exact(page_index * PAGE_SIZE as u64, &mut bytes)?;
-            for (stored_key, value) in self.parse_data_page(page_index, &bytes)?.iterate_from(key) {
-                if stored_key > key || !on_value(value) {
-||||||| 8c602e51
-        let mut bytes = [0; PAGE_SIZE];
-        for page_index in self.get_data_start() + first_data_page..self.page_count {
-            self.file.read_exact(page_index * PAGE_SIZE as u64, &mut bytes)?;
-            for (stored_key, value) in self.parse_data_page(page_index, &bytes)?.iterate_from(key) {
-                if stored_key > key {
-=======
         let mut page = [0; PAGE_SIZE];
-        for page_index in self.get_data_start() + first_data_page..self.page_count {
+        for page_index in self.get_data_start() + first_data_page..self.descriptor.page_count {
             self.file.read_into(page_index, slice::from_mut(&mut page))?;
             lookup.read_count += 1;
             for (stored_key, value) in self.parse_data_page(page_index, &page)?.iterate_from(key) {
-                if stored_key > key {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+                if stored_key > key || !lookup.add_value(value) {
                     return Ok(());
                 }
-<<<<<<< HEAD
-||||||| 8c602e51
-                on_value(value);
-=======
-                lookup.values.push(value);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             }
         }
         Ok(())
     }
 
-<<<<<<< HEAD
     /// Reports the pairs of `keys`, and fails unless the filter, the directory and the order of the
     /// pages lead a lookup to each. Returns the number of pages read.
     pub fn scan_pairs(
@@ -251,16 +160,16 @@ impl Run {
         let get_partition = |key| get_partition(key, self.get_filter_page_count());
         let first_partition = get_partition(*keys.start());
         let mut filter_index = first_partition / PARTITIONS_PER_PAGE;
-        let mut filter = self.read_filter_page(filter_index)?;
+        let mut filter = self.read_filter_page(*keys.start())?.1;
         let first_page = filter.get_first_data_page(first_partition);
         let (mut bytes, mut previous_key, mut read_count) = ([0; PAGE_SIZE], 0, 1);
         for data_page in first_page..self.descriptor.page_count - self.get_data_start() {
             let page_index = self.get_data_start() + data_page;
-            self.file.read_exact(page_index * PAGE_SIZE as u64, &mut bytes)?;
+            self.file.read_into(page_index, slice::from_mut(&mut bytes))?;
             read_count += 1;
             for (key, value) in self.parse_data_page(page_index, &bytes)?.iterate_from(0) {
                 if std::mem::replace(&mut previous_key, key) > key {
-                    return Err(self.create_corruption_error(page_index, "unsorted keys"));
+                    return Err(self.file.create_page_error(page_index, "unsorted keys"));
                 }
                 if !keys.contains(&key) {
                     continue;
@@ -268,15 +177,15 @@ impl Run {
                 let partition = get_partition(key);
                 if partition / PARTITIONS_PER_PAGE != filter_index {
                     filter_index = partition / PARTITIONS_PER_PAGE;
-                    filter = self.read_filter_page(filter_index)?;
+                    filter = self.read_filter_page(key)?.1;
                     read_count += 1;
                 }
                 if !filter.may_contain(&Probe::new(key))
                     || !(first_page..=data_page).contains(&filter.get_first_data_page(partition))
                 {
-                    return Err(
-                        self.create_corruption_error(1 + filter_index, "it hides a stored key")
-                    );
+                    return Err(self
+                        .file
+                        .create_page_error(1 + filter_index, "it hides a stored key"));
                 }
                 on_pair(key, value);
             }
@@ -287,54 +196,9 @@ impl Run {
         Ok(read_count)
     }
 
-    pub fn verify_pages(&self, page_indexes: std::ops::Range<u64>) -> io::Result<()> {
-        let mut bytes = [0; PAGE_SIZE];
-        for page_index in page_indexes {
-            self.file.read_exact(page_index * PAGE_SIZE as u64, &mut bytes)?;
-            self.verify_page(page_index, &bytes)?;
-        }
-        Ok(())
-    }
-
-    fn parse_data_page<'a>(&self, page_index: u64, bytes: &'a [u8]) -> io::Result<DataPage<'a>> {
-        DataPage::parse(self.verify_page(page_index, bytes)?)
-            .ok_or_else(|| self.create_corruption_error(page_index, "malformed data page"))
-    }
-
-    fn verify_page<'a>(&self, page_index: u64, bytes: &'a [u8]) -> io::Result<&'a [u8]> {
-        strip_checksum([self.descriptor.get_checksum_id(), page_index], bytes)
-            .ok_or_else(|| self.create_corruption_error(page_index, "checksum mismatch"))
-    }
-
-    fn create_corruption_error(&self, page_index: u64, cause: &str) -> io::Error {
-        self.file.create_corruption_error(page_index * PAGE_SIZE as u64, cause)
-||||||| 8c602e51
-    pub fn verify_pages(&self, page_indexes: std::ops::Range<u64>) -> io::Result<()> {
-        let mut bytes = [0; PAGE_SIZE];
-        for page_index in page_indexes {
-            self.file.read_exact(page_index * PAGE_SIZE as u64, &mut bytes)?;
-            self.verify_page(page_index, &bytes)?;
-        }
-        Ok(())
-    }
-
-    fn parse_data_page<'a>(&self, page_index: u64, bytes: &'a [u8]) -> io::Result<DataPage<'a>> {
-        DataPage::parse(self.verify_page(page_index, bytes)?)
-            .ok_or_else(|| self.create_corruption_error(page_index, "malformed data page"))
-    }
-
-    fn verify_page<'a>(&self, page_index: u64, bytes: &'a [u8]) -> io::Result<&'a [u8]> {
-        strip_checksum([self.id, page_index], bytes)
-            .ok_or_else(|| self.create_corruption_error(page_index, "checksum mismatch"))
-    }
-
-    fn create_corruption_error(&self, page_index: u64, cause: &str) -> io::Error {
-        self.file.create_corruption_error(page_index * PAGE_SIZE as u64, cause)
-=======
     fn parse_data_page<'a>(&self, page_index: u64, page: &'a Page) -> io::Result<DataPage<'a>> {
         DataPage::parse(&page[..PAGE_DATA_SIZE])
             .ok_or_else(|| self.file.create_page_error(page_index, "malformed data page"))
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 }
 
@@ -373,16 +237,10 @@ impl RunScanner {
     }
 
     pub fn read_pair(&mut self) -> io::Result<Option<Pair>> {
-<<<<<<< HEAD
-        if self.pairs.len() == 0 && self.next_page_index < self.run.descriptor.page_count {
-||||||| 8c602e51
-        if self.pairs.len() == 0 && self.next_page_index < self.run.page_count {
-=======
         while self.pairs.len() == 0
-            && self.next_page_index < self.run.page_count
+            && self.next_page_index < self.run.descriptor.page_count
             && self.last_key <= *self.keys.end()
         {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             self.read_pages()?;
         }
         Ok(self.pairs.next())
@@ -390,17 +248,8 @@ impl RunScanner {
 
     #[cold]
     fn read_pages(&mut self) -> io::Result<()> {
-<<<<<<< HEAD
-        let page_count = SCAN_PAGE_COUNT.min(self.run.descriptor.page_count - self.next_page_index);
-        let mut pages = vec![0; page_count as usize * PAGE_SIZE];
-        self.run.file.read_exact(self.next_page_index * PAGE_SIZE as u64, &mut pages)?;
-||||||| 8c602e51
-        let page_count = SCAN_PAGE_COUNT.min(self.run.page_count - self.next_page_index);
-        let mut pages = vec![0; page_count as usize * PAGE_SIZE];
-        self.run.file.read_exact(self.next_page_index * PAGE_SIZE as u64, &mut pages)?;
-=======
-        let end_index = self.run.page_count.min(self.next_page_index + self.pages_per_read);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        let end_index =
+            self.run.descriptor.page_count.min(self.next_page_index + self.pages_per_read);
         let mut pairs = Vec::new();
         for page in &self.run.file.read_pages(self.next_page_index..end_index)? {
             pairs.extend(self.run.parse_data_page(self.next_page_index, page)?.iterate_from(0));

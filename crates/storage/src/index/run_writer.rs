@@ -5,23 +5,10 @@ use std::{io, mem};
 use super::Pair;
 use super::data_page::DataPageBuilder;
 use super::filter_page::{FilterPage, PARTITIONS_PER_PAGE, Probe, get_partition};
-<<<<<<< HEAD
-use super::run::{MAGIC, Run, RunDescriptor, format_run_name};
-use super::{PAGE_SIZE, Pair};
-||||||| 8c602e51
-use super::run::{MAGIC, Run, format_run_name};
-use super::{PAGE_SIZE, Pair};
-=======
 use super::paged_file::{PageOutput, PagedFile};
-use super::run::{MAGIC, Run, format_run_name};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use super::run::{MAGIC, Run, RunDescriptor, format_run_name};
 use crate::Disk;
-<<<<<<< HEAD
-use crate::format::{HEADER_SIZE, StoredFile, store_checksum};
-||||||| 8c602e51
-use crate::format::{StoredFile, store_checksum};
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use crate::format::HEADER_SIZE;
 
 pub(super) struct RunWriter {
     run: Run,
@@ -36,24 +23,6 @@ pub(super) struct RunWriter {
     data_output: PageOutput,
 }
 
-<<<<<<< HEAD
-/// Completed pages that wait to be written to consecutive positions.
-struct PageOutput {
-    checksum_id: u64,
-    next_page_index: u64,
-    pages: Vec<[u8; PAGE_SIZE]>,
-}
-
-||||||| 8c602e51
-/// Completed pages that wait to be written to consecutive positions.
-struct PageOutput {
-    run_id: u64,
-    next_page_index: u64,
-    pages: Vec<[u8; PAGE_SIZE]>,
-}
-
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 impl RunWriter {
     /// Starts a run that will get exactly `pair_count` pairs, at least one.
     pub fn create(
@@ -64,29 +33,17 @@ impl RunWriter {
     ) -> io::Result<Self> {
         let (id, checksum_id) = (descriptor.id, descriptor.get_checksum_id());
         let name = format_run_name(index_name, id);
-<<<<<<< HEAD
-        let file = StoredFile::create(disk, &name, MAGIC, [id, pair_count])?;
+        let file = PagedFile::create(disk, &name, MAGIC, [id, pair_count], checksum_id)?;
         file.write_at(HEADER_SIZE, &descriptor.fingerprint.to_le_bytes())?;
         let run = Run { file, descriptor, pair_count };
-        let create_output =
-            |next_page_index| PageOutput { checksum_id, next_page_index, pages: Vec::new() };
-||||||| 8c602e51
-        let file = StoredFile::create(disk, &name, MAGIC, [id, pair_count])?;
-        let run = Run { file, id, pair_count, page_count: 0 };
-        let create_output =
-            |next_page_index| PageOutput { run_id: id, next_page_index, pages: Vec::new() };
-=======
-        let file = PagedFile::create(disk, &name, MAGIC, id, pair_count)?;
-        let run = Run { file, id, pair_count, page_count: 0 };
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         Ok(Self {
             filter_page_count: run.get_filter_page_count(),
             filter_page: Box::default(),
             next_partition: 0,
             data_page: DataPageBuilder::default(),
             data_page_count: 0,
-            filter_output: PageOutput::new(id, 1),
-            data_output: PageOutput::new(id, run.get_data_start()),
+            filter_output: PageOutput::new(checksum_id, 1),
+            data_output: PageOutput::new(checksum_id, run.get_data_start()),
             run,
         })
     }
@@ -115,15 +72,9 @@ impl RunWriter {
         self.advance_to_partition(self.filter_page_count * PARTITIONS_PER_PAGE - 1);
         self.filter_output.add_page(self.filter_page.0);
         self.sync_pages()?;
-<<<<<<< HEAD
-        self.run.descriptor.page_count = self.data_output.next_page_index;
-        Ok(self.run)
-||||||| 8c602e51
-        Ok(Run { page_count: self.data_output.next_page_index, ..self.run })
-=======
         self.run.file.bypass_cache();
-        Ok(Run { page_count: self.data_output.get_next_index(), ..self.run })
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        self.run.descriptor.page_count = self.data_output.get_next_index();
+        Ok(self.run)
     }
 
     fn complete_data_page(&mut self) {
@@ -142,41 +93,3 @@ impl RunWriter {
         }
     }
 }
-<<<<<<< HEAD
-
-impl PageOutput {
-    fn add_page(&mut self, mut page: [u8; PAGE_SIZE]) {
-        store_checksum([self.checksum_id, self.next_page_index], &mut page);
-        self.pages.push(page);
-        self.next_page_index += 1;
-    }
-
-    fn write_pages(&mut self, file: &StoredFile) -> io::Result<()> {
-        if !self.pages.is_empty() {
-            let first_page_index = self.next_page_index - self.pages.len() as u64;
-            file.write_at(first_page_index * PAGE_SIZE as u64, self.pages.as_flattened())?;
-            self.pages.clear();
-        }
-        Ok(())
-    }
-}
-||||||| 8c602e51
-
-impl PageOutput {
-    fn add_page(&mut self, mut page: [u8; PAGE_SIZE]) {
-        store_checksum([self.run_id, self.next_page_index], &mut page);
-        self.pages.push(page);
-        self.next_page_index += 1;
-    }
-
-    fn write_pages(&mut self, file: &StoredFile) -> io::Result<()> {
-        if !self.pages.is_empty() {
-            let first_page_index = self.next_page_index - self.pages.len() as u64;
-            file.write_at(first_page_index * PAGE_SIZE as u64, self.pages.as_flattened())?;
-            self.pages.clear();
-        }
-        Ok(())
-    }
-}
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947

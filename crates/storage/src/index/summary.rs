@@ -9,6 +9,10 @@
 //!
 //! The summary is derived from the runs alone. If it is missing or corrupted, lookups read the
 //! runs' own filters until it is rewritten.
+//!
+//! A valid page of another summary would report a stored key as new. So the summary's manifest counts
+//! only if the index's manifest has the fingerprints of all its runs, and the checksum of each page
+//! covers the fingerprints of its layer's runs.
 
 mod layer;
 mod page;
@@ -23,10 +27,10 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::rewrite::ShardRewrite;
 
-use self::layer::{Layer, LayerDescriptor, MAX_RUN_COUNT, format_layer_prefix};
+use self::layer::{Layer, LayerDescriptor, MAX_RUN_COUNT, PageCache, Scope, is_layer_name};
 use super::corruption::SummaryCorruption;
 use super::manifest::Manifest;
-use super::run::RunDescriptor;
+use super::run::RunInfo;
 use super::{Lookup, Shared, scale_to_range};
 use crate::Disk;
 use crate::error::create_corruption_error;
@@ -40,7 +44,7 @@ pub(super) const MAX_LAYER_COUNT: usize = 2;
 pub(super) struct Summary {
     next_layer_id: u64,
     /// By run number.
-    pub runs: Vec<RunDescriptor>,
+    pub runs: Vec<RunInfo>,
     /// Their count is a power of two.
     pub shards: Vec<Shard>,
 }
@@ -52,7 +56,7 @@ pub(super) struct Shard(Vec<Arc<Layer>>);
 #[derive(Serialize, Deserialize)]
 struct SummaryManifest {
     next_layer_id: u64,
-    runs: Vec<RunDescriptor>,
+    runs: Vec<RunInfo>,
     shards: Vec<Vec<LayerDescriptor>>,
 }
 
@@ -103,7 +107,7 @@ impl Summary {
         };
         if names.contains(&name) {
             let listed_runs = BTreeSet::from_iter(&manifest.runs);
-            let is_listed = |run: &RunDescriptor| listed_runs.contains(&(run.id, run.page_count));
+            let is_listed = |run: &RunInfo| listed_runs.contains(&run.descriptor);
             match corruption.absorb_corruption(SummaryManifest::read(disk, &name))? {
                 Some(stored) if stored.runs.iter().all(is_listed) => {
                     summary = Self::open(disk, index_name, stored, corruption)?;
@@ -115,9 +119,10 @@ impl Summary {
         }
         let layers = summary.shards.iter().flat_map(|shard| &shard.0);
         let used_names: BTreeSet<_> = layers.map(|layer| layer.file.get_name()).collect();
-        let prefix = format_layer_prefix(index_name);
-        (names.iter().filter(|name| name.starts_with(&prefix) && !used_names.contains(&name[..])))
-            .try_for_each(|name| disk.remove(name))?;
+        (names
+            .iter()
+            .filter(|name| is_layer_name(index_name, name) && !used_names.contains(&name[..])))
+        .try_for_each(|name| disk.remove(name))?;
         Ok(summary)
     }
 
@@ -128,10 +133,11 @@ impl Summary {
         corruption: &SummaryCorruption,
     ) -> io::Result<Self> {
         let shard_count = shards.len() as u64;
-        let open_layer = |layer| Layer::open(disk, index_name, layer, shard_count).map(Arc::new);
         let mut summary = Self { next_layer_id, runs, shards: Vec::new() };
         let mut has_lost_shard = false;
-        for layers in shards {
+        for (shard_index, layers) in shards.into_iter().enumerate() {
+            let scope = Scope { runs: &summary.runs, shard_index, shard_count };
+            let open_layer = |layer| Layer::open(disk, index_name, layer, scope).map(Arc::new);
             let layers =
                 corruption.absorb_corruption(layers.into_iter().map(open_layer).collect())?;
             has_lost_shard |= layers.is_none();
@@ -159,6 +165,10 @@ impl Summary {
         scale_to_range(key, self.shards.len() as u64) as usize
     }
 
+    fn get_scope(&self, shard_index: usize) -> Scope<'_> {
+        Scope { runs: &self.runs, shard_index, shard_count: self.shards.len() as u64 }
+    }
+
     fn get_key_range(&self, shard_index: usize) -> RangeInclusive<u64> {
         let max_offset = u64::MAX / self.shards.len() as u64;
         let first_key = max_offset.wrapping_add(1) * shard_index as u64;
@@ -179,9 +189,11 @@ impl Summary {
     pub fn lookup_key(&self, shared: &Shared, key: u64, lookup: &mut Lookup) -> io::Result<()> {
         let shard_index = self.find_shard_index(key);
         for layer in &self.shards[shard_index].0 {
-            let run_numbers = shared
-                .corruption
-                .check_shard(shard_index, layer.find_runs(key, &mut lookup.read_count))?;
+            let mut page = PageCache::default();
+            let run_numbers = shared.corruption.check_shard(
+                shard_index,
+                layer.find_runs(key, &mut page, &mut lookup.read_count),
+            )?;
             let run_numbers =
                 run_numbers.unwrap_or_else(|| layer.descriptor.run_numbers.clone().collect());
             for number in run_numbers {
@@ -204,11 +216,40 @@ impl Summary {
         let Some(layer) = self.shards[shard_index].0.get(layer_index) else { return Ok((0, 0)) };
         let page_count = layer.descriptor.page_count;
         let end = page_count.min(first_page.saturating_add(max_count));
-        let (descriptor, shard_count) = (layer.descriptor.clone(), self.shards.len() as u64);
-        let result = Layer::open(&*shared.disk, &shared.name, descriptor, shard_count)
-            .and_then(|layer| layer.file.read_pages(first_page.min(end)..end));
+        let result = Layer::open(
+            &*shared.disk,
+            &shared.name,
+            layer.descriptor.clone(),
+            self.get_scope(shard_index),
+        )
+        .and_then(|layer| layer.file.read_pages(first_page.min(end)..end));
         let is_intact = shared.corruption.check_shard(shard_index, result)?.is_some();
         Ok((if is_intact { end } else { page_count }, page_count))
+    }
+
+    /// Fails if an intact page hides one of `keys` from the lookups of the run with its number.
+    /// Returns the number of pages read.
+    pub fn verify_keys(&self, shared: &Shared, mut keys: Vec<(u64, u32)>) -> io::Result<u64> {
+        keys.sort_unstable();
+        let mut read_count = 0;
+        for keys in keys.chunk_by(|a, b| self.find_shard_index(a.0) == self.find_shard_index(b.0)) {
+            let shard_index = self.find_shard_index(keys[0].0);
+            for layer in &self.shards[shard_index].0 {
+                let mut page = PageCache::default();
+                for (key, number) in
+                    keys.iter().filter(|it| layer.descriptor.run_numbers.contains(&it.1))
+                {
+                    let result = layer.find_runs(*key, &mut page, &mut read_count);
+                    let Some(numbers) = shared.corruption.check_shard(shard_index, result)? else {
+                        break;
+                    };
+                    if !numbers.contains(number) {
+                        return Err(layer.file.create_corruption_error(0, "it hides a stored key"));
+                    }
+                }
+            }
+        }
+        Ok(read_count)
     }
 
     /// Verifies the stored manifest, and replaces it if it is corrupted.
@@ -222,6 +263,11 @@ impl Summary {
             None => self.store(&*shared.disk, &shared.name),
         }
     }
+}
+
+pub(super) fn is_summary_file_name(index_name: &str, name: &str) -> bool {
+    name.strip_suffix(".tmp").unwrap_or(name) == format_manifest_name(index_name)
+        || is_layer_name(index_name, name)
 }
 
 fn format_manifest_name(index_name: &str) -> String {

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use super::filter_cache::{FilterCacheBuilder, FilteredRun};
 use super::filter_page::Probe;
 use super::memtable::Memtable;
-use super::run::{Run, RunDescriptor};
+use super::run::{Run, RunInfo};
 use super::summary::Summary;
 use super::{IndexOptions, Lookup, PAGE_SIZE, Shared};
 use crate::run_without_waiting;
@@ -43,7 +43,7 @@ impl Version {
     ) -> io::Result<()> {
         let mut postponed = Vec::new();
         let mut look_up = |key_index: usize| {
-            let mut lookup = Lookup::default();
+            let mut lookup = Lookup { values: Vec::new(), limit, read_count: 0 };
             self.lookup_key(shared, keys[key_index], &mut lookup)?;
             if lookup.read_count > 0 {
                 shared.read_count.fetch_add(lookup.read_count, Ordering::Relaxed);
@@ -55,37 +55,10 @@ impl Version {
             return look_up(0);
         }
         for (key_index, &key) in keys.iter().enumerate() {
-<<<<<<< HEAD
-            let mut count = 0;
-            let mut on_value = |value| {
-                count += 1;
-                if count <= limit {
-                    on_match(key_index, value);
-                }
-                count < limit
-            };
-            for memtable in &self.memtables {
-                memtable.lookup_key(key, &mut on_value);
-            }
-            let probe = Probe::new(key);
-            for cached in &self.runs {
-                if let Some(first_data_page) = cached.probe_filter(key, &probe)? {
-                    cached.run.lookup_key(key, first_data_page, &mut on_value)?;
-||||||| 8c602e51
-            let mut on_value = |value| on_match(key_index, value);
-            for memtable in &self.memtables {
-                memtable.lookup_key(key, &mut on_value);
-            }
-            let probe = Probe::new(key);
-            for cached in &self.runs {
-                if let Some(first_data_page) = cached.probe_filter(key, &probe)? {
-                    cached.run.lookup_key(key, first_data_page, &mut on_value)?;
-=======
             match run_without_waiting(|| look_up(key_index)) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     self.runs.summary.prefetch_key(key);
                     postponed.push(key_index);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                 }
                 result => result?,
             }
@@ -98,7 +71,7 @@ impl Version {
 
     fn lookup_key(&self, shared: &Shared, key: u64, lookup: &mut Lookup) -> io::Result<()> {
         for memtable in &self.memtables {
-            memtable.lookup_key(key, |value| lookup.values.push(value));
+            memtable.lookup_key(key, |value| lookup.add_value(value));
         }
         let (RunSet { filtered, summary, .. }, probe) = (&*self.runs, Probe::new(key));
         summary.lookup_key(shared, key, lookup)?;
@@ -113,54 +86,26 @@ impl RunSet {
     /// `previous` has them.
     pub fn load(
         mut runs: Vec<Arc<Run>>,
-<<<<<<< HEAD
-        cache_bytes: u64,
-    ) -> Vec<CachedRun> {
-        runs.sort_by_key(|run| (run.pair_count, run.descriptor.id));
-        let mut remaining_page_count = cache_bytes / PAGE_SIZE as u64;
-        let allocate_pages = |run: Arc<Run>| {
-            let page_count = run.get_filter_page_count().min(remaining_page_count);
-            remaining_page_count -= page_count;
-            let previous =
-                self.runs.iter().find(|cached| cached.run.descriptor.id == run.descriptor.id);
-            let mut pages = previous.map_or(Vec::new(), |cached| cached.filter_pages.to_vec());
-            pages.resize_with(page_count as usize, OnceLock::new);
-            CachedRun { run, filter_pages: pages.into() }
-        };
-        runs.into_iter().map(allocate_pages).collect()
-||||||| 8c602e51
-        cache_bytes: u64,
-    ) -> Vec<CachedRun> {
-        runs.sort_by_key(|run| (run.pair_count, run.id));
-        let mut remaining_page_count = cache_bytes / PAGE_SIZE as u64;
-        let allocate_pages = |run: Arc<Run>| {
-            let page_count = run.get_filter_page_count().min(remaining_page_count);
-            remaining_page_count -= page_count;
-            let previous = self.runs.iter().find(|cached| cached.run.id == run.id);
-            let mut pages = previous.map_or(Vec::new(), |cached| cached.filter_pages.to_vec());
-            pages.resize_with(page_count as usize, OnceLock::new);
-            CachedRun { run, filter_pages: pages.into() }
-        };
-        runs.into_iter().map(allocate_pages).collect()
-=======
         summary: Arc<Summary>,
         previous: &[FilteredRun],
         options: &IndexOptions,
     ) -> io::Result<Self> {
-        let numbers: BTreeMap<_, _> = summary.runs.iter().map(|run| run.id).zip(0..).collect();
+        let numbers: BTreeMap<_, _> =
+            summary.runs.iter().map(|run| run.descriptor.id).zip(0..).collect();
         let (_, covered_count) = summary.find_oldest_shard();
-        runs.retain(|run| numbers.get(&run.id).is_none_or(|&number| number >= covered_count));
-        runs.sort_by_key(|run| (run.pair_count, run.id));
+        runs.retain(|run| {
+            numbers.get(&run.descriptor.id).is_none_or(|&number| number >= covered_count)
+        });
+        runs.sort_by_key(|run| (run.pair_count, run.descriptor.id));
         let max_page_count = options.get_max_filter_bytes() / PAGE_SIZE as u64;
         let mut cache = FilterCacheBuilder::new(&summary, previous, max_page_count);
         let filtered = runs.into_iter().map(|run| {
-            let number = numbers.get(&run.id).copied();
+            let number = numbers.get(&run.descriptor.id).copied();
             cache.add_run(run, number)
         });
         let filtered = filtered.collect::<io::Result<_>>()?;
         let needed_filter_bytes = cache.needed_page_count * PAGE_SIZE as u64;
         Ok(Self { filtered, summary, needed_filter_bytes })
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     pub fn list_open_runs(&self) -> Vec<Arc<Run>> {
@@ -171,17 +116,14 @@ impl RunSet {
         self.filtered.iter().filter(|run| run.number.is_none()).map(|filtered| &filtered.run)
     }
 
-    pub fn list_runs(&self) -> impl Iterator<Item = RunDescriptor> {
-        let unnumbered = self.list_unnumbered_runs().map(|run| run.get_descriptor());
+    pub fn list_runs(&self) -> impl Iterator<Item = RunInfo> {
+        let unnumbered = self.list_unnumbered_runs().map(|run| run.get_info());
         self.summary.runs.iter().copied().chain(unnumbered)
     }
 
     /// Returns the runs that have their final size, but no number in the summary yet.
-    pub fn list_new_final_runs(
-        &self,
-        options: &IndexOptions,
-    ) -> impl Iterator<Item = RunDescriptor> {
-        let runs = self.list_unnumbered_runs().map(|run| run.get_descriptor());
+    pub fn list_new_final_runs(&self, options: &IndexOptions) -> impl Iterator<Item = RunInfo> {
+        let runs = self.list_unnumbered_runs().map(|run| run.get_info());
         runs.filter(|run| options.is_final_size(run.pair_count))
     }
 

@@ -18,13 +18,9 @@ use super::sector::{
     PAYLOAD_SIZE, align_to_sector, decode_sector, get_file_length, get_file_offset,
 };
 use super::segment::{Segment, SegmentName};
-<<<<<<< HEAD
 use super::tail_copy::{RestoredTail, StreamTail, TailSlots, get_tail_offset, restore_tail};
 use super::writer::WriterState;
-||||||| 8c602e51
-=======
 use super::{LogOptions, LogStart};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use crate::Disk;
 use crate::disk::{PHYSICAL_SECTOR_SIZE, SECTOR_SIZE};
 use crate::error::create_corruption_error;
@@ -43,14 +39,8 @@ pub(super) fn recover_log(
     let names = list_contiguous_segments(disk, start.sequence)?;
     let mut catalog = Catalog::default();
     // The result of the previous segment, if that was scanned.
-<<<<<<< HEAD
-    let mut previous = Some((HardState::default(), Layout::default()));
-    let mut restored_damage = None;
-||||||| 8c602e51
-    let mut previous = Some((HardState::default(), Layout::default()));
-=======
     let mut previous = Some((start.get_hard_state(), Layout::new(start.previous_index)));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    let mut restored_damage = None;
     for (position, &name) in names.iter().enumerate() {
         if let Some(first_index) = name.first_index {
             catalog.add_segment(first_index, name.sequence);
@@ -70,23 +60,9 @@ pub(super) fn recover_log(
         let replay = Replay::run(&scan, hard_state, layout.last_index)?;
         if !replay.is_sealed {
             let preallocated_names = &names[position + 1..];
-<<<<<<< HEAD
             let (state, writer_state) =
-                resume_segment(disk, options, scan, replay, preallocated_names, catalog)?;
+                resume_segment(disk, options, scan, replay, preallocated_names, catalog, start)?;
             return Ok((state, WriterState { restored_damage, ..writer_state }));
-||||||| 8c602e51
-            let hard_state = replay.hard_state;
-            return Ok((
-                resume_segment(disk, options, scan, replay, preallocated_names, catalog)?,
-                hard_state,
-            ));
-=======
-            let hard_state = replay.hard_state;
-            return Ok((
-                resume_segment(disk, options, scan, replay, preallocated_names, catalog, start)?,
-                hard_state,
-            ));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
         let length = get_file_length(replay.end_offset);
         scan.rewrite_tail(replay.end_offset, length, None)?;
@@ -135,14 +111,8 @@ fn resume_segment(
     replay: Replay,
     preallocated_names: &[SegmentName],
     catalog: Catalog,
-<<<<<<< HEAD
-) -> io::Result<(DurableState, WriterState)> {
-||||||| 8c602e51
-) -> io::Result<DurableState> {
-=======
     start: LogStart,
-) -> io::Result<DurableState> {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+) -> io::Result<(DurableState, WriterState)> {
     for &name in preallocated_names {
         let spare = SectorScan::run(Segment::open(disk, name)?)?;
         if spare.written_length > get_file_length(0) || spare.slots_offset.is_some() {
@@ -167,20 +137,11 @@ fn resume_segment(
     let stream_offset = align_to_sector(replay.end_offset);
     let bytes = &scan.stream[stream_offset as usize..replay.end_offset as usize];
     let tail = Tail { stream_offset, bytes: Bytes::copy_from_slice(bytes) };
-<<<<<<< HEAD
     let segment = Arc::new(scan.segment);
-    Ok((DurableState { catalog, segment, layout: replay.layout, tail }, writer_state))
-||||||| 8c602e51
-    Ok(DurableState { catalog, segment: Arc::new(scan.segment), layout: replay.layout, tail })
-=======
-    Ok(DurableState {
-        start: Arc::new(start),
-        catalog,
-        segment: Arc::new(scan.segment),
-        layout: replay.layout,
-        tail,
-    })
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    Ok((
+        DurableState { start: Arc::new(start), catalog, segment, layout: replay.layout, tail },
+        writer_state,
+    ))
 }
 
 /// What all sectors of a segment say.

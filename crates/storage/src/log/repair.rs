@@ -1,33 +1,17 @@
 //! Rewrites a corrupted log from its intact entries and from entries that the caller supplies.
 //!
-<<<<<<< HEAD
 //! The segments from the first damaged one on are renamed to `damaged-log-*`, and new segments
 //! take their sequence numbers. The damaged ones are removed only when the new ones are complete,
 //! and are [retained](retention) if those may lack entries. So an entry that may be the last copy is
 //! never destroyed. An empty file names the phase:
-||||||| 8c602e51
-//! The segments from the first damaged one on are renamed to `damaged-log-*`, and new segments
-//! take their sequence numbers. The damaged ones are removed only when the new ones are complete,
-//! so an entry that may be the last copy is always readable. An empty file names the phase:
-=======
-//! The segments from the first corrupted one on are renamed to `corrupted-log-*`, and new segments
-//! take their sequence numbers. The corrupted ones are removed only when the new ones are complete,
-//! so an entry that may be the last copy is always readable. An empty file names the phase:
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 //!
 //! | File | A restart |
 //! |---|---|
 //! | `repair-renaming` | Renames the corrupted segments back |
 //! | `repair-copying-SEQUENCE` | First removes the new segments, from that sequence number on |
-<<<<<<< HEAD
 //! | Neither | Removes or retains any damaged segment |
 
 mod retention;
-||||||| 8c602e51
-//! | Neither | Removes any damaged segment |
-=======
-//! | Neither | Removes any corrupted segment |
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use std::io;
 use std::ops::Range;
@@ -131,22 +115,14 @@ impl LogRepair {
         self.append_entries(entries)
     }
 
-<<<<<<< HEAD
     /// Replaces the damaged log with the entries so far. Before [`RepairStep::Complete`], this
     /// drops the intact entries after the missing one. If it does, or if the tail is lost, the damaged
     /// segments stay until [`Self::remove_retained_segments`].
-||||||| 8c602e51
-    /// Replaces the damaged log with the entries so far. Before [`RepairStep::Complete`], this
-    /// discards the intact entries after the missing one.
-=======
-    /// Replaces the corrupted log with the entries so far. Before [`RepairStep::Complete`], this
-    /// discards the intact entries after the missing one.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub fn finish(&mut self) -> io::Result<()> {
         self.append_entries(&[])?;
         let salvage = &self.salvage;
         let must_retain = salvage.has_lost_tail() || self.next_index <= salvage.get_last_index();
-        let sequence = salvage.intact_count as u64;
+        let sequence = salvage.start.sequence + salvage.intact_count as u64;
         retention::commit_repair(&*salvage.disk, &self.phase_name, sequence, must_retain)
     }
 

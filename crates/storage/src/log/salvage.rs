@@ -19,21 +19,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zledger_consensus::{Entry, HardState};
 
-<<<<<<< HEAD
-use super::TermEnds;
-use super::damaged_stream::CorruptedStream;
-||||||| 8c602e51
-use super::damaged_stream::CorruptedStream;
-=======
-use super::LogStart;
 use super::corrupted_stream::CorruptedStream;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use super::layout::{Layout, MAX_SPAN_SIZE, Span};
 use super::patch::Patch;
 use super::record::{Record, decode_record, get_record_size};
 use super::recovery::remove_segments_before;
 use super::segment::{Segment, SegmentName};
 use super::tail_copy::{RestoredTail, restore_tail};
+use super::{LogStart, TermEnds};
 use crate::Disk;
 use crate::format::StoredFile;
 
@@ -105,24 +98,14 @@ impl Salvage {
             intact_count: 0,
             first_copied_index: start.previous_index + 1,
             runs: Vec::new(),
-<<<<<<< HEAD
             unconfirmed_runs: Vec::new(),
             earlier_states: Vec::new(),
-            hard_state: HardState::default(),
-||||||| 8c602e51
-            hard_state: HardState::default(),
-=======
             hard_state: start.get_hard_state(),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             position: StreamPosition::Complete,
             is_corrupted: false,
-<<<<<<< HEAD
             patches: Vec::new(),
             failed_reads: Vec::new(),
-||||||| 8c602e51
-=======
             start,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         };
         let (mut end, mut next_sequence) = (StreamEnd::Footer, salvage.start.sequence);
         for name in names {

@@ -123,7 +123,7 @@ impl Segment {
 
     pub fn prefetch_stream(&self, range: Range<u64>) {
         let start = get_file_offset(get_sector_index(range.start));
-        self.file.prefetch(start..get_file_length(range.end));
+        self.file.prefetch_range(start..get_file_length(range.end));
     }
 
     /// Reads and verifies `range` of the stream with one system call.

@@ -18,7 +18,7 @@ use std::cmp::max_by_key;
 use std::io;
 use std::ops::Range;
 
-use super::damaged_stream::{UNREADABLE_SECTOR, accept_corruption, read_sectors};
+use super::corrupted_stream::{UNREADABLE_SECTOR, accept_corruption, read_sectors};
 use super::patch::Patch;
 use super::sector::{
     PAYLOAD_SIZE, decode_sector, encode_padding, encode_sector, encode_sectors, get_file_offset,

@@ -179,16 +179,8 @@ impl Batch {
         state.tail = Tail { stream_offset, bytes };
     }
 
-<<<<<<< HEAD
-    /// Writes the batch together with the seal, and truncates the file after that. The batch needs
+    /// Writes the batch together with the footer, and truncates the file after that. The batch needs
     /// no copy, because the truncation removes the slots before it is acknowledged.
-||||||| 8c602e51
-    /// Writes the batch together with the seal. The write reaches or passes the end of the file,
-    /// so the seal ends in the file's last sector.
-=======
-    /// Writes the batch together with the footer. The write reaches or passes the end of the file,
-    /// so the footer ends in the file's last sector.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     fn seal_segment(&mut self) -> io::Result<()> {
         let next_segment = Arc::new(self.reader.get_preallocator().take_segment()?);
         let mut layout = self.reader.get_state().read().layout.clone();

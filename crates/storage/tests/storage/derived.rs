@@ -197,7 +197,6 @@ fn ranges_of_written_and_buffered_records_are_read_and_verified() {
     assert_eq!(file.read_range(0..8).unwrap_err().kind(), ErrorKind::InvalidData);
 }
 
-<<<<<<< HEAD
 #[test]
 fn open_file_that_another_owners_overwrites_is_corrupt() {
     for name in ["records", "records.offsets"] {
@@ -254,30 +253,4 @@ fn unreadable_sector_that_appends_would_change_is_reported_at_the_start() {
     disk.make_unreadable("array", 4096).unwrap();
     let result = ArrayFile::<32>::open(share_disk(&disk), "array", 200, 1);
     assert_eq!(result.err().map(|error| error.kind()), Some(ErrorKind::InvalidData));
-||||||| 8c602e51
-=======
-#[cfg(target_os = "linux")]
-#[test]
-fn sequential_read_of_evicted_records_loads_a_bounded_range_ahead() {
-    const RECORD_SIZE: u64 = 8 << 10;
-    let read_device_bytes = || {
-        let text = std::fs::read_to_string("/proc/thread-self/io").unwrap();
-        let value = text.lines().find_map(|line| line.strip_prefix("read_bytes: "));
-        value.unwrap().parse::<u64>().unwrap()
-    };
-    // The default temporary directory may be in memory.
-    let directory = tempfile::tempdir_in("/var/tmp").unwrap();
-    let disk = Arc::new(FileSystemDisk::new(directory.path()).unwrap());
-    let records = RecordFile::open(disk, "records", 0).unwrap();
-    (0..1024).for_each(|_| records.append(&[1; RECORD_SIZE as usize]).unwrap());
-    records.sync().unwrap();
-    let file = std::fs::File::open(directory.path().join("records")).unwrap();
-    rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
-    let initial_bytes = read_device_bytes();
-    for index in 0..512 {
-        assert_eq!(records.read(index).unwrap().len() as u64, RECORD_SIZE);
-        let ahead_kib = (read_device_bytes() - initial_bytes - (index + 1) * RECORD_SIZE) >> 10;
-        assert!(index < 64 || (248..=520).contains(&ahead_kib), "{ahead_kib} KiB at {index}");
-    }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }

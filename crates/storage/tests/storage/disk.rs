@@ -76,7 +76,6 @@ fn injected_faults_fail_operations_and_spare_copies() {
 }
 
 #[test]
-<<<<<<< HEAD
 fn file_that_cannot_be_opened_or_read_is_corrupt() {
     let directory = tempfile::tempdir().unwrap();
     let disk = FileSystemDisk::new(directory.path()).unwrap();
@@ -87,8 +86,9 @@ fn file_that_cannot_be_opened_or_read_is_corrupt() {
     assert_eq!(error.kind(), ErrorKind::InvalidData, "{error}");
     assert_eq!(disk.open("loop").unwrap_err().kind(), ErrorKind::InvalidData);
     assert_eq!(disk.open("missing").unwrap_err().kind(), ErrorKind::NotFound);
-||||||| 8c602e51
-=======
+}
+
+#[test]
 fn cached_listing_follows_the_own_changes_and_ends_on_request() {
     let directory = tempfile::tempdir().unwrap();
     let disk = FileSystemDisk::new(directory.path()).unwrap();
@@ -120,5 +120,4 @@ fn nonblocking_read_returns_the_data_or_would_block() {
     );
     disk.open("file").unwrap().read_at(0, &mut buffer).unwrap();
     assert_eq!(buffer, [7; 8192]);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }

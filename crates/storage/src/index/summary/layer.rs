@@ -14,7 +14,8 @@ use super::page::{CAPACITY_BITS, MAX_LOW_WIDTH, PageBuilder, SummaryPage, get_ma
 use crate::Disk;
 use crate::format::Magic;
 use crate::index::paged_file::{Page, PageOutput, PagedFile};
-use crate::index::{PAGE_SIZE, scale_to_range};
+use crate::index::run::RunInfo;
+use crate::index::{PAGE_SIZE, compute_fingerprint, scale_to_range};
 
 const MAGIC: Magic = *b"ZLIDXSUM";
 /// The other 42 bits of a key match another of 35 billion keys in 0.8% of the lookups.
@@ -65,12 +66,46 @@ pub(in crate::index) struct Layer {
     shard_count: u64,
 }
 
-pub(super) fn format_layer_prefix(index_name: &str) -> String {
-    format!("{index_name}.summary-")
+/// What a layer is derived from.
+#[derive(Clone, Copy)]
+pub(super) struct Scope<'a> {
+    /// By run number.
+    pub runs: &'a [RunInfo],
+    pub shard_index: usize,
+    pub shard_count: u64,
+}
+
+impl Scope<'_> {
+    /// Two layers have the same fingerprint only if they have the same pages.
+    fn compute_fingerprint(&self, layer: &LayerDescriptor) -> u64 {
+        let Range { start, end } = layer.run_numbers;
+        let shard = [self.shard_index as u64, self.shard_count];
+        let layout = [layer.id, start.into(), layer.low_width.into(), layer.home_page_count];
+        let runs =
+            self.runs[start as usize..end as usize].iter().map(|run| run.descriptor.fingerprint);
+        compute_fingerprint(&Vec::from_iter(shard.into_iter().chain(layout).chain(runs)))
+    }
+}
+
+/// The page of one layer that was read last.
+pub(super) struct PageCache {
+    index: Option<u64>,
+    bytes: Page,
+}
+
+impl Default for PageCache {
+    fn default() -> Self {
+        Self { index: None, bytes: [0; PAGE_SIZE] }
+    }
+}
+
+pub(super) fn is_layer_name(index_name: &str, name: &str) -> bool {
+    let id = name.rsplit_once('-').and_then(|(_, id)| id.parse().ok());
+    id.is_some_and(|id| format_layer_name(index_name, id) == name)
 }
 
 fn format_layer_name(index_name: &str, id: u64) -> String {
-    format!("{}{id:010}", format_layer_prefix(index_name))
+    format!("{index_name}.summary-{id:010}")
 }
 
 impl Layer {
@@ -78,16 +113,17 @@ impl Layer {
         disk: &dyn Disk,
         index_name: &str,
         descriptor: LayerDescriptor,
-        shard_count: u64,
+        scope: Scope<'_>,
     ) -> io::Result<Self> {
         let LayerDescriptor { id, page_count, low_width, home_page_count, .. } = descriptor;
         let name = format_layer_name(index_name, id);
-        let (file, _) = PagedFile::open(disk, &name, MAGIC, (id, page_count))?;
+        let fingerprint = scope.compute_fingerprint(&descriptor);
+        let (file, _) = PagedFile::open(disk, &name, MAGIC, (id, page_count), fingerprint)?;
         if low_width > MAX_LOW_WIDTH || !(1..page_count).contains(&home_page_count) {
             let cause = format!("low_width {low_width} or home_page_count {home_page_count}");
             return Err(file.create_corruption_error(0, format!("{cause} is invalid")));
         }
-        Ok(Self { descriptor, file, shard_count })
+        Ok(Self { descriptor, file, shard_count: scope.shard_count })
     }
 
     pub(super) fn prefetch_key(&self, key: u64) {
@@ -95,14 +131,22 @@ impl Layer {
     }
 
     /// Returns the number of each run that has a key with the prefix of `key`, once.
-    pub(super) fn find_runs(&self, key: u64, read_count: &mut u64) -> io::Result<Vec<u32>> {
+    pub(super) fn find_runs(
+        &self,
+        key: u64,
+        cache: &mut PageCache,
+        read_count: &mut u64,
+    ) -> io::Result<Vec<u32>> {
         let (descriptor, run_width) = (&self.descriptor, self.descriptor.get_run_width());
         let first_integer = (key >> RUN_NUMBER_WIDTH) << run_width;
-        let (mut bytes, mut run_numbers) = ([0; PAGE_SIZE], Vec::new());
+        let mut run_numbers = Vec::new();
         for page_index in descriptor.find_home_page(key, self.shard_count)..descriptor.page_count {
-            self.file.read_into(page_index, slice::from_mut(&mut bytes))?;
-            *read_count += 1;
-            let page = self.parse_page(page_index, &bytes)?;
+            if cache.index.take() != Some(page_index) {
+                self.file.read_into(page_index, slice::from_mut(&mut cache.bytes))?;
+                *read_count += 1;
+            }
+            cache.index = Some(page_index);
+            let page = self.parse_page(page_index, &cache.bytes)?;
             let has_reached_end = page.visit_from(first_integer, |integer| {
                 let is_match = integer >> run_width == first_integer >> run_width;
                 if is_match {
@@ -179,9 +223,10 @@ impl LayerWriter {
         disk: &dyn Disk,
         index_name: &str,
         (id, run_numbers): (u64, Range<u32>),
-        shard_count: u64,
+        scope: Scope<'_>,
         expected_count: u64,
     ) -> io::Result<Self> {
+        let shard_count = scope.shard_count;
         let mut descriptor = LayerDescriptor {
             id,
             run_numbers,
@@ -197,13 +242,15 @@ impl LayerWriter {
         descriptor.low_width = low_width;
         descriptor.home_page_count =
             (100 * bit_count).div_ceil(LOAD_PERCENT * u128::from(CAPACITY_BITS)) as u64;
-        let file = PagedFile::create(disk, &format_layer_name(index_name, id), MAGIC, id, 0)?;
+        let (name, fingerprint) =
+            (format_layer_name(index_name, id), scope.compute_fingerprint(&descriptor));
+        let file = PagedFile::create(disk, &name, MAGIC, [id, 0], fingerprint)?;
         file.bypass_cache();
         Ok(Self {
             layer: Layer { descriptor, file, shard_count },
             run_width,
             page: PageBuilder::new(low_width),
-            output: PageOutput::new(id, 1),
+            output: PageOutput::new(fingerprint, 1),
             last_entry: None,
         })
     }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use super::layer::{LayerScanner, LayerWriter, MAX_RUN_COUNT, create_entry};
 use super::{Shard, Summary};
+use crate::format::remove_obsolete_file;
 use crate::index::merge::Merge;
-use crate::index::run::{RunDescriptor, RunScanner, SCAN_PAGE_COUNT};
+use crate::index::run::{RunInfo, RunScanner, SCAN_PAGE_COUNT};
 use crate::index::{IndexOptions, Shared};
 
 /// The pages that the scanners of all runs buffer together, unless there are more runs than that.
@@ -44,7 +45,7 @@ impl ShardRewrite {
     pub fn start(
         shared: &Shared,
         summary: &Summary,
-        new_runs: impl Iterator<Item = RunDescriptor>,
+        new_runs: impl Iterator<Item = RunInfo>,
         shard_index: usize,
         is_repair: bool,
     ) -> io::Result<Self> {
@@ -77,7 +78,8 @@ impl ShardRewrite {
             .map(|source| Input { source, entries: Vec::new(), position: 0 })
             .collect();
         let layer = (summary.next_layer_id, shard.get_run_count()..summary.runs.len() as u32);
-        let writer = LayerWriter::create(disk, name, layer, shard_count, stored_count + new_count)?;
+        let scope = summary.get_scope(shard_index);
+        let writer = LayerWriter::create(disk, name, layer, scope, stored_count + new_count)?;
         summary.next_layer_id += 1;
         Ok(Self { shard_index, is_repair, summary, replaced_names, inputs, writer })
     }
@@ -124,10 +126,7 @@ impl ShardRewrite {
         if self.is_repair {
             shared.corruption.clear_shard(self.shard_index);
         }
-        self.replaced_names.iter().try_for_each(|name| match shared.disk.remove(name) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-            result => result,
-        })
+        self.replaced_names.iter().try_for_each(|name| remove_obsolete_file(&*shared.disk, name))
     }
 }
 
