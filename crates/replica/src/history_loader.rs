@@ -3,7 +3,7 @@
 //!
 //! The gateway's reads fail with [`io::ErrorKind::WouldBlock`] until the data is in memory. The
 //! executor cannot skip a block, so its channel batches are loaded ahead of the outcomes that need
-//! them. See `journal/age.md`.
+//! them. Every record is verified before it is returned. See `journal/age.md`.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
@@ -13,9 +13,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use zledger_merkle::{Hash, NodeSource};
-use zledger_storage::{RecordFile, TreeFile, run_without_waiting};
+use zledger_storage::{TreeFile, run_without_waiting};
 use zledger_types::Tree;
 
+use crate::history::HashedFile;
 use crate::read_queue::{ReadClass, ReadQueues, Requester};
 use crate::{Effect, Ports};
 
@@ -31,7 +32,7 @@ const READ_AHEAD_LOAD_COUNT: usize = 3;
 /// Per file. A proof has at most 128 nodes.
 const MAX_NODE_COUNT: usize = 1024;
 
-/// A consensus actor's level and index.
+/// A node's level and index.
 type NodeKey = (u8, u64);
 
 /// Loads by key, oldest first. The result is `None` while a load is pending.
@@ -86,7 +87,7 @@ impl FileLoads {
 }
 
 enum LoadRequest {
-    Records(RecordFile, u64),
+    Records(HashedFile, u64),
     Nodes(TreeFile, Vec<NodeKey>),
 }
 
@@ -108,7 +109,7 @@ impl State {
         &mut self.files[position]
     }
 
-    fn request_records(&mut self, tree: Tree, file: &RecordFile, first_index: u64) {
+    fn request_records(&mut self, tree: Tree, file: &HashedFile, first_index: u64) {
         let loads = &mut self.get_loads(tree).records;
         if loads.find_position(&first_index).is_none() {
             loads.add_pending(first_index, MAX_LOAD_COUNT);
@@ -128,11 +129,11 @@ impl HistoryLoader {
     }
 
     /// Returns the record at `index`, or requests its load and fails with `WouldBlock`.
-    pub fn try_read_record(&self, tree: Tree, file: &RecordFile, index: u64) -> io::Result<Bytes> {
+    pub fn try_read_record(&self, tree: Tree, file: &HashedFile, index: u64) -> io::Result<Bytes> {
         if let Some(record) = self.get_loaded_record(tree, index) {
             return Ok(record);
         }
-        let result = run_without_waiting(|| file.read(index));
+        let result = run_without_waiting(|| file.read_verified_record(index));
         if is_would_block(&result) {
             let mut state = self.0.lock();
             state.get_loads(tree).records.take_error(&index)?;
@@ -143,7 +144,7 @@ impl HistoryLoader {
 
     /// Requests the next load for a sequential reader at `index`, and frees the loads before it.
     /// Less than a batch is no backlog, so it was appended recently and is not loaded.
-    pub fn read_ahead(&self, tree: Tree, file: &RecordFile, mut index: u64) {
+    pub fn read_ahead(&self, tree: Tree, file: &HashedFile, mut index: u64) {
         let mut state = self.0.lock();
         state.get_loads(tree).records.0.retain(|(first_index, result)| match result {
             Some(Ok(records)) => first_index + records.len() as u64 > index,
@@ -155,14 +156,14 @@ impl HistoryLoader {
             if let Some(records) = loads.find_records(index) {
                 index += records.len() as u64;
             } else if loads.records.0.iter().all(|load| load.1.is_some())
-                && index + BATCH_RECORD_COUNT <= file.len()
+                && index + BATCH_RECORD_COUNT <= file.records.len()
             {
                 return state.request_records(tree, file, index);
             }
         }
     }
 
-    /// Returns the result of `prove`, or requests the load of every consensus actor that it lacked
+    /// Returns the result of `prove`, or requests the load of every node that it lacked
     /// and fails with `WouldBlock`. Which nodes `prove` reads must not depend on their hashes.
     pub fn try_prove<T>(
         &self,
@@ -249,7 +250,7 @@ impl NodeSource for AvailableNodes<'_> {
         let loads = &mut state.get_loads(self.tree).nodes;
         loads.take_error(&key)?;
         match loads.find_position(&key).map(|position| &loads.0[position].1) {
-            Some(&Some(Ok(consensus_actor))) => Ok(consensus_actor),
+            Some(&Some(Ok(node))) => Ok(node),
             _ => {
                 self.missing_keys.borrow_mut().push(key);
                 Ok(Hash::default())
@@ -263,10 +264,10 @@ fn is_would_block<T>(result: &io::Result<T>) -> bool {
 }
 
 /// Returns at least the record at `first_index`, which must exist.
-fn read_records(file: &RecordFile, first_index: u64) -> io::Result<Vec<Bytes>> {
-    let (mut records, mut byte_count, end_index) = (Vec::new(), 0, file.len());
+fn read_records(file: &HashedFile, first_index: u64) -> io::Result<Vec<Bytes>> {
+    let (mut records, mut byte_count, end_index) = (Vec::new(), 0, file.records.len());
     for index in (first_index..end_index).step_by(BATCH_RECORD_COUNT as usize) {
-        let batch = file.read_range(index..end_index.min(index + BATCH_RECORD_COUNT))?;
+        let batch = file.read_verified_range(index..end_index.min(index + BATCH_RECORD_COUNT))?;
         byte_count += batch.iter().map(Bytes::len).sum::<usize>();
         records.extend(batch);
         if byte_count >= MIN_LOAD_BYTES {

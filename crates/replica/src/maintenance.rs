@@ -12,33 +12,16 @@ use zledger_storage::{Disk, IndexMaintainer};
 use zledger_types::{DrainTimer, ProtocolVersion};
 
 use crate::activity::ActivityMaintainer;
-<<<<<<< HEAD
+use crate::archive::{ArchiverActor, is_archive_error};
 use crate::commit_record::store_commit_index;
 use crate::consensus_actor::clock::TimeRecordWriter;
-||||||| 8c602e51
-=======
-use crate::archive::{ArchiverActor, is_archive_error};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use crate::context::Context;
-<<<<<<< HEAD
 use crate::host_record::CommittedEntry;
-use crate::scrub::Scrub;
-||||||| 8c602e51
-use crate::scrub::Scrub;
-=======
 use crate::peer_copy::PeerCopy;
-use crate::range_repair::respond_to_range_request;
 use crate::scrub::{Scrub, ScrubPace};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use crate::snapshots::PendingSnapshot;
-<<<<<<< HEAD
-use crate::{Actor, DiskOrigin, Ports, SnapshotJob};
-||||||| 8c602e51
-use crate::{Actor, Ports, SnapshotJob};
-=======
 use crate::state_root::StateRootActor;
-use crate::{Actor, Effect, Ports, SnapshotJob, SnapshotMessage, StateRootInput};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use crate::{Actor, DiskOrigin, Effect, Ports, SnapshotJob, SnapshotMessage, StateRootInput};
 
 /// Maintenance resumes when one replay has lasted this long.
 const MAX_DEFERRAL_US: u64 = 600_000_000;
@@ -83,16 +66,11 @@ pub struct Maintenance {
     step_count: u64,
     next_file_sync_us: u64,
     scrub: Scrub,
-<<<<<<< HEAD
-    next_scrub_us: u64,
     drain_timer: DrainTimer,
     /// Whether work that can wait yields to the replay of a backlog.
     is_draining: bool,
     stored_commit_index: u64,
     time_record: TimeRecordWriter,
-||||||| 8c602e51
-    next_scrub_us: u64,
-=======
     scrub_pace: ScrubPace,
     roots: StateRootActor,
     archiver: ArchiverActor,
@@ -101,7 +79,6 @@ pub struct Maintenance {
     spent_until_us: u64,
     /// Whether a message or a query has caused this poll, which then must not exceed the budget.
     has_message: bool,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 impl Maintenance {
@@ -113,25 +90,17 @@ impl Maintenance {
     ) -> Self {
         let index = context.history.index.get_maintainer();
         Self {
-<<<<<<< HEAD
             scrub: Scrub::new(&*disk, &context.history),
             drain_timer: DrainTimer::new(MAX_DEFERRAL_US),
             is_draining: false,
             stored_commit_index: 0,
             time_record: TimeRecordWriter::default(),
-            next_scrub_us: 0,
-||||||| 8c602e51
-            scrub: Scrub::new(&*disk, context.history.get_height()),
-            next_scrub_us: 0,
-=======
-            scrub: Scrub::new(&*disk, context.history.get_height()),
             scrub_pace: ScrubPace::default(),
             roots: StateRootActor::default(),
             peer_copy,
             archiver: ArchiverActor::default(),
             spent_until_us: 0,
             has_message: false,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             context,
             disk,
             index,
@@ -161,19 +130,13 @@ impl Maintenance {
         {
             return Ok(0);
         }
-<<<<<<< HEAD
+        let factor = if is_urgent || !self.index.is_merging() { 1 } else { MERGE_COST_FACTOR };
         // A block can be executed before it is durable, but the index is never ahead of the log.
         let durable_height = self.get_durable_commit_index();
         let has_work = self.index.run_step(|height| {
             let compute = || self.context.history.compute_index_fingerprint(height);
             (height <= durable_height).then(compute).transpose()
         })?;
-||||||| 8c602e51
-        let has_work = self.index.run_step()?;
-=======
-        let factor = if is_urgent || !self.index.is_merging() { 1 } else { MERGE_COST_FACTOR };
-        let has_work = self.index.run_step()?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let step_bytes = self.context.settings.index.step_entries as u64 * INDEX_BYTES_PER_ENTRY;
         Ok(if has_work { factor * step_bytes } else { 0 })
     }
@@ -202,17 +165,6 @@ impl Maintenance {
     ) -> io::Result<()> {
         self.has_message = true;
         match (message, &mut self.peer_copy) {
-            (SnapshotMessage::RangeRequest(request), copy) => {
-                // The range may still be in a buffer.
-                self.context.history.files.sync_all()?;
-                let disk = copy.as_ref().and_then(PeerCopy::get_readable_disk);
-                respond_to_range_request(
-                    (from, request),
-                    disk.unwrap_or(&*self.disk),
-                    &self.context,
-                    ports,
-                );
-            }
             (reply, Some(copy)) if reply.is_reply() => {
                 copy.handle_reply((from, reply), &self.context, ports)?
             }
@@ -238,7 +190,7 @@ impl Maintenance {
     }
 
     fn get_durable_commit_index(&self) -> u64 {
-        let status = self.context.consensus_status.lock();
+        let status = self.context.consensus_actor.get().consensus;
         status.commit_index.min(status.durable_index)
     }
 
@@ -291,29 +243,16 @@ impl Maintenance {
         Ok(byte_count * DISCARD_COST_FACTOR)
     }
 
-<<<<<<< HEAD
-    /// Returns the time until the next poll. The scrub yields to the replay of a backlog.
-    fn step_scrub(&mut self, now_us: u64) -> io::Result<u64> {
-        let (context, settings) = (&self.context, &self.context.settings);
-        if self.is_draining || context.is_suspended || settings.scrub_bytes_per_second == 0 {
-            return Ok(IDLE_INTERVAL_US);
-||||||| 8c602e51
-    /// Returns the time until the next poll. The scrub yields to the replay of a backlog.
-    fn step_scrub(&mut self, now_us: u64) -> io::Result<u64> {
-        let (context, settings) = (&self.context, &self.context.settings);
-        if self.is_draining() || context.is_suspended || settings.scrub_bytes_per_second == 0 {
-            return Ok(IDLE_INTERVAL_US);
-=======
+    /// The scrub yields to the replay of a backlog.
     fn step_scrub(&mut self, now_us: u64, has_other_work: bool) -> io::Result<()> {
         let (context, pace) = (&self.context, &mut self.scrub_pace);
-        pace.refill(context, now_us, has_other_work);
+        pace.refill(context, now_us, has_other_work, self.is_draining);
         while pace.can_step() {
             match self.scrub.run_step(context, &self.disk)? {
                 Some(_) if self.scrub.has_failed => pace.pause_until(now_us + IDLE_INTERVAL_US),
                 Some(byte_count) => pace.charge_step(byte_count),
                 None => pace.pause_until(now_us + context.settings.scrub_pause_ms * 1000),
             }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
         let corruption = context.history.index.take_summary_corruption();
         corruption.map_or(Ok(()), |cause| context.health.count_corruption(cause))
@@ -362,7 +301,7 @@ impl Actor for Maintenance {
             // After a lack of space or of file descriptors, the next call tries again.
             _ = self.context.cluster_id.store_creation_time(&*self.disk);
         }
-        let is_paused = self.is_draining() && !self.context.health.is_low_on_space();
+        let is_paused = self.is_draining && !self.context.health.is_low_on_space();
         self.archiver.poll(&self.context, self.scrub.snapshot_height, is_paused, ports);
         let index_cost = match self.step_indexes(ports) {
             // Derived files are being built again from archived blocks, which may return.

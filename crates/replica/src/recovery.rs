@@ -1,8 +1,6 @@
 //! Opens the stored data, and decides what to do if some of it is corrupted.
 //!
-//! A corrupted range of a derived file is copied from the other replicas, if they have it.
-//!
-//! After any other corruption, the whole log is scanned. If the log is corrupted, it is repaired
+//! After any corruption, the whole log is scanned. If the log is corrupted, it is repaired
 //! from the other replicas. Otherwise the corruption is in derived data, which is discarded and
 //! rebuilt by execution.
 
@@ -19,36 +17,19 @@ use zledger_storage::{
     is_snapshot_name, is_unfinished_snapshot_name,
 };
 use zledger_types::encoding::Format;
-<<<<<<< HEAD
-use zledger_types::{AdminAction, Outcome, Quarantine, QuarantineKind, Request};
-||||||| 8c602e51
-use zledger_types::{Quarantine, QuarantineKind};
-=======
-use zledger_types::{CertifiedStateRoot, Quarantine, QuarantineKind};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use zledger_types::{AdminAction, CertifiedStateRoot, Outcome, Quarantine, QuarantineKind, Request};
 
-<<<<<<< HEAD
+use crate::archive::Archive;
 use crate::cluster_id::ClusterId;
 use crate::commit_record::load_commit_index;
-||||||| 8c602e51
-=======
-use crate::archive::Archive;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use crate::consensus_actor::StoredWatermark;
-<<<<<<< HEAD
 use crate::executor::may_follow_loss;
 use crate::history::{
     BlockRecord, ExecutedBlock, Files, INDEX_NAME, IndexRecovery, decode_block, is_derived_name,
 };
 use crate::rejoin_record::keep_earlier_retained_log;
-||||||| 8c602e51
-use crate::history::{DERIVED_PREFIX, Files, INDEX_NAME, SnapshotLayout};
-=======
-use crate::history::{DERIVED_PREFIX, Files, INDEX_NAME, SnapshotLayout};
 use crate::installation::{Installer, PROGRESS_NAME, Progress, WAIT_REASON};
 use crate::log_loader::LogLoader;
-use crate::range_repair::RangeRepair;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use crate::settings::TICK_US;
 use crate::snapshots::{LoadedSnapshot, load_latest_snapshot};
 use crate::{Health, ReplicaConfig};
@@ -57,13 +38,8 @@ use crate::{Health, ReplicaConfig};
 pub(crate) enum Suspension {
     Quarantine(Quarantine),
     Repair(Box<LogRepair>),
-<<<<<<< HEAD
     UnreadableIdentity,
-||||||| 8c602e51
-=======
-    Installation(Box<Installer>),
-    RangeRepair(Box<RangeRepair>),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+Installation(Box<Installer>),
 }
 
 impl Suspension {
@@ -71,13 +47,8 @@ impl Suspension {
     pub fn describe_wait(&self) -> String {
         match self {
             Self::Repair(_) => "the repair of its log".to_owned(),
-<<<<<<< HEAD
             Self::UnreadableIdentity => "a successful read of its identity".to_owned(),
-||||||| 8c602e51
-=======
-            Self::RangeRepair(repair) => repair.describe_wait(),
-            Self::Installation(_) => WAIT_REASON.to_owned(),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+Self::Installation(_) => WAIT_REASON.to_owned(),
             Self::Quarantine(Quarantine { kind: QuarantineKind::RewrittenBlock, cause }) => {
                 format!(
                     "an operator to move its data directory aside, as evidence, and run \
@@ -92,33 +63,15 @@ impl Suspension {
             ),
         }
     }
-<<<<<<< HEAD
 
     /// Returns the index that a candidate must have reached to be elected without this replica.
     pub fn get_commit_index(&self) -> Option<u64> {
         match self {
             Self::Repair(repair) => Some(repair.get_salvage().get_hard_state().commit_index),
             Self::UnreadableIdentity => Some(0),
-            Self::Quarantine(_) => None,
+            Self::Quarantine(_) | Self::Installation(_) => None,
         }
     }
-
-    pub fn into_repair(self) -> Option<Box<LogRepair>> {
-        match self {
-            Self::Repair(repair) => Some(repair),
-            Self::Quarantine(_) | Self::UnreadableIdentity => None,
-        }
-    }
-||||||| 8c602e51
-
-    pub fn into_repair(self) -> Option<Box<LogRepair>> {
-        match self {
-            Self::Repair(repair) => Some(repair),
-            Self::Quarantine(_) => None,
-        }
-    }
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// Everything that the actors start from.
@@ -168,17 +121,14 @@ pub(crate) fn recover_state(
             Progress::load(&*config.disk)?
     {
         match Installer::open(config, health, progress) {
-            Err(error) if is_corruption(&error) => health.mark_corrupted(&error)?,
+            Err(error) if is_damage(&error) => health.mark_corrupted(&error)?,
             result => return suspend(Suspension::Installation(result?.into())),
         }
     } else if !identity.is_corrupted {
         match open_intact_state(config, health) {
-            Err(error) if is_corruption(&error) => health.mark_corrupted(&error)?,
+            Err(error) if is_damage(&error) => health.mark_corrupted(&error)?,
             result => return Ok((result?, None)),
         }
-    }
-    if let Some(repair) = RangeRepair::start(&config.disk, &health.get_identity()) {
-        return suspend(Suspension::RangeRepair(repair.into()));
     }
     let salvage = Salvage::scan(config.disk.clone())?;
     if salvage.is_corrupted() {
@@ -188,7 +138,7 @@ pub(crate) fn recover_state(
     remove_derived(&*config.disk, health)?;
     match open_intact_state(config, health) {
         // Rewriting the log also resolves a contradiction between intact sectors.
-        Err(error) if is_corruption(&error) => suspend(begin_repair(config, salvage)?),
+        Err(error) if is_damage(&error) => suspend(begin_repair(config, salvage)?),
         result => {
             let state = result?;
             health.update_identity(|identity| identity.is_corrupted = false)?;
@@ -197,27 +147,13 @@ pub(crate) fn recover_state(
     }
 }
 
-<<<<<<< HEAD
-||||||| 8c602e51
-fn is_damage(error: &io::Error) -> bool {
-    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
-}
-
-=======
-pub(crate) fn is_corruption(error: &io::Error) -> bool {
-    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-    matches!(error.kind(), InvalidData | NotFound | UnexpectedEof)
-}
-
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 fn begin_repair(config: &ReplicaConfig, salvage: Salvage) -> io::Result<Suspension> {
     let (last_index, has_lost_tail) = (salvage.get_last_index(), salvage.has_lost_tail());
     tracing::warn!(last_index, has_lost_tail, "repairing the log");
     let find_term =
         |index| Ok(salvage.find_intact_entry(index).filter(|it| it.0 == index).map(|it| it.1));
-    // The marker records the last vote and the last entry that the replica has acknowledged.
-    let has_all_acknowledged = match decode_marker(config) {
+    // The watermark records the last vote and the last entry that the replica has acknowledged.
+    let has_all_acknowledged = match decode_watermark(config) {
         Some(watermark) => watermark.0.is_covered_by(salvage.get_hard_state(), find_term)?,
         None => false,
     };
@@ -231,16 +167,8 @@ fn begin_repair(config: &ReplicaConfig, salvage: Salvage) -> io::Result<Suspensi
 /// Also stores that the replica is behind, because a reboot erases the watermark that shows it.
 fn open_intact_state(config: &ReplicaConfig, health: &Health) -> io::Result<StoredState> {
     health.update_identity(|identity| {
-<<<<<<< HEAD
         // Only the other voters can tell a new cluster from a member that was formatted by mistake.
         if std::mem::take(&mut identity.is_unused) {
-||||||| 8c602e51
-        // The marker is from before the format: of an earlier cluster, or of this one.
-        if std::mem::take(&mut identity.is_unused) && decode_marker(config).is_some() {
-=======
-        // The watermark is from before the format: of an earlier cluster, or of this one.
-        if std::mem::take(&mut identity.is_unused) && decode_watermark(config).is_some() {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             identity.origin = DiskOrigin::Reformatted;
         }
     })?;
@@ -296,25 +224,11 @@ fn open_state(
     (writer, log): (LogWriter, LogReader),
     origin: DiskOrigin,
 ) -> io::Result<StoredState> {
-<<<<<<< HEAD
-    let (LoadedSnapshot { ledger, base_height, .. }, files, index) =
+    let (LoadedSnapshot { ledger, base_height, layout, .. }, files, index) =
         load_derived(config, &disk, &log, &health.get_identity().index_secret)?;
-||||||| 8c602e51
-    // An unfinished snapshot is useless, and may be what filled the disk.
-    remove_files(&*disk, is_unfinished_snapshot_name)?;
-    let (writer, log) = Log::open(disk.clone(), config.settings.log)?;
-    let (LoadedSnapshot { ledger, base_height, .. }, files, index) =
-        load_derived(config, &disk, &log)?;
-=======
-    // An unfinished snapshot is useless, and may be what filled the disk.
-    remove_files(&*disk, is_unfinished_snapshot_name)?;
-    let (writer, log) = Log::open(disk.clone(), config.settings.log)?;
-    let (LoadedSnapshot { ledger, base_height, layout }, files, index) =
-        load_derived(config, &disk, &log)?;
     let (settings, region) = (config.settings.archive.clone(), config.signer.region);
     let archive = Arc::new(Archive::new(settings, &config.genesis, region, files.clone()));
     log.set_archive(archive.clone());
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let recovered = Recovered {
         hard_state: writer.get_hard_state(),
         last_index: log.get_last_index(),
@@ -396,8 +310,7 @@ fn load_derived(
         );
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
-    let owner = hash_leaf(index_secret).0;
-    let owner = u64::from_le_bytes(*owner.first_chunk().expect("a hash has 32 bytes"));
+    let owner = compute_owner(index_secret);
     let mut files = Files::open(disk, genesis.regions().len(), &layout.lengths, owner)?;
     if !snapshot.matches_files(&files)? || !is_last_header_from_log(ledger, &files, log)? {
         let message = format!(
@@ -406,6 +319,7 @@ fn load_derived(
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
     files.verify_roots(ledger)?;
+    files.load_record_hashes(ledger);
     IndexRecovery::new(&index, index_secret, height).check_files(&files)?;
     files.discard_resolved_holds(&ledger.get_first_unresolved_channel_batches(), u64::MAX)?;
     let read_block = |height: u64| {
@@ -423,6 +337,7 @@ fn load_derived(
         tracing::warn!("the activity index is of another history; building it again");
         let lengths = layout.lengths.without_activity();
         files = Files::open(disk, genesis.regions().len(), &lengths, owner)?;
+        files.load_record_hashes(ledger);
         files.discard_resolved_holds(&ledger.get_first_unresolved_channel_batches(), u64::MAX)?;
     }
     if !snapshot.has_fingerprint()
@@ -432,6 +347,11 @@ fn load_derived(
         snapshot.ledger.stop_local_writes();
     }
     Ok((snapshot, files, index))
+}
+
+/// Returns the tag of the derived files of the directory that has `index_secret`.
+pub(crate) fn compute_owner(index_secret: &[u8; 16]) -> u64 {
+    u64::from_le_bytes(*hash_leaf(index_secret).0.first_chunk().expect("a hash has 32 bytes"))
 }
 
 /// Returns whether execution up to `height` ends the last [`AdminAction::ResumeLocalWrites`]. Release
@@ -477,21 +397,13 @@ fn is_last_header_from_log(ledger: &Ledger, files: &Files, log: &LogReader) -> i
 /// The flag makes a start after a crash remove the rest.
 fn remove_derived(disk: &dyn Disk, health: &Health) -> io::Result<()> {
     health.update_identity(|identity| identity.needs_rebuild = true)?;
-<<<<<<< HEAD
-    remove_files(disk, |name| is_derived_name(name) || is_snapshot_name(name))?;
-    disk.sync_directory()?;
-||||||| 8c602e51
-    remove_files(disk, |name| name.starts_with(DERIVED_PREFIX) || is_snapshot_name(name))?;
-    disk.sync_directory()?;
-=======
     remove_files(disk, |name| name == PROGRESS_NAME)?;
     remove_derived_files(disk)?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     health.update_identity(|identity| identity.needs_rebuild = false)
 }
 
 pub(crate) fn remove_derived_files(disk: &dyn Disk) -> io::Result<()> {
-    remove_files(disk, |name| name.starts_with(DERIVED_PREFIX) || is_snapshot_name(name))?;
+    remove_files(disk, |name| is_derived_name(name) || is_snapshot_name(name))?;
     disk.sync_directory()
 }
 

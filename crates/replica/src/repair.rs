@@ -13,12 +13,8 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
-<<<<<<< HEAD
-use std::sync::atomic::Ordering;
-||||||| 8c602e51
-=======
 use std::sync::Arc;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
 use zledger_consensus::{DiskOrigin, Entry, LogSource};
@@ -28,12 +24,8 @@ use zledger_types::ProtocolVersion;
 use crate::archive::is_archive_error;
 use crate::context::Context;
 use crate::message::find_entry_version;
-<<<<<<< HEAD
-use crate::read_wait::ReadWait;
-||||||| 8c602e51
-=======
 use crate::read_queue::{ReadClass, Requester};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use crate::read_wait::ReadWait;
 use crate::{PeerMessage, Ports};
 
 const MAX_REPLY_BYTES: u64 = 512 << 10;
@@ -128,7 +120,6 @@ impl RepairActor {
         ports: &impl Ports,
     ) -> io::Result<()> {
         match message {
-<<<<<<< HEAD
             RepairMessage::ClusterRequest(time_ms, gap) => {
                 self.identify_cluster(context)?;
                 if !context.cluster_id.admit_message(from, Some(time_ms)) {
@@ -141,29 +132,6 @@ impl RepairActor {
                 if !context.cluster_id.has_foreign_peer() || context.get_leader().is_some() =>
             {
                 self.answer_request(from, gap, context, ports)
-||||||| 8c602e51
-            RepairMessage::Request(gap) if gap.indexes.start > 0 && !gap.indexes.is_empty() => {
-                let reply = match &self.repair {
-                    Some(repair) => read_from_salvage(repair.get_salvage(), &gap)?,
-                    None => match read_from_log(context, &gap) {
-                        // A leader has replaced the entries with fewer ones during the read.
-                        Err(error) if error.kind() == io::ErrorKind::InvalidInput => return Ok(()),
-                        result => result?,
-                    },
-                };
-                ports.send((from, PeerMessage::Repair(RepairMessage::Reply(gap, reply))));
-                Ok(())
-=======
-            RepairMessage::Request(gap) if gap.indexes.start > 0 && !gap.indexes.is_empty() => {
-                match &self.repair {
-                    Some(repair) => {
-                        let reply = read_from_salvage(repair.get_salvage(), &gap)?;
-                        ports.send((from, PeerMessage::Repair(RepairMessage::Reply(gap, reply))));
-                    }
-                    None => start_log_read(from, gap, context, ports),
-                }
-                Ok(())
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             }
             RepairMessage::Reply(gap, reply) if self.gap.as_ref() == Some(&gap) => {
                 self.handle_reply(from, &gap, reply, context, ports)
@@ -185,7 +153,7 @@ impl RepairActor {
         &self,
         from: u8,
         gap: Gap,
-        context: &Context,
+        context: &Arc<Context>,
         ports: &impl Ports,
     ) -> io::Result<()> {
         if gap.indexes.start == 0 || gap.indexes.is_empty() {
@@ -197,11 +165,10 @@ impl RepairActor {
                 ports.send((from, PeerMessage::Repair(terms)));
                 read_from_salvage(repair.get_salvage(), &gap)?
             }
-            None => match read_from_log(context, &gap) {
-                // A leader has replaced the entries with fewer ones during the read.
-                Err(error) if error.kind() == io::ErrorKind::InvalidInput => return Ok(()),
-                result => result?,
-            },
+            None => {
+                start_log_read(from, gap, context, ports);
+                return Ok(());
+            }
         };
         ports.send((from, PeerMessage::Repair(RepairMessage::Reply(gap, reply))));
         Ok(())
@@ -260,18 +227,7 @@ impl RepairActor {
         } else {
             return Ok(Some(self.request_timeout_at_us));
         }
-<<<<<<< HEAD
-        let mut peers = context.heard_replicas.lock().clone();
-        peers.extend(0..context.replica_count().max(context.replica()));
-        peers.extend(context.peer_versions.list_replicas());
-        peers.remove(&context.replica());
-||||||| 8c602e51
-        let mut peers = context.heard_replicas.lock().clone();
-        peers.extend(0..context.replica_count().max(context.replica()));
-        peers.remove(&context.replica());
-=======
         let peers = context.list_known_peers();
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         if let Some(&peer) = peers.range(self.peer..).next().or(peers.first()) {
             self.peer = peer;
             self.identify_cluster(context)?;

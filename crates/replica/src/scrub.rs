@@ -1,26 +1,12 @@
 //! The background verification of everything that the replica stores.
 //!
-<<<<<<< HEAD
-//! Damage in rarely read history would otherwise accumulate until no replica has an intact copy.
+//! Corruption in rarely read history would otherwise accumulate until no replica has an intact copy.
 //! Checksums cannot show a deliberate rewrite, so every block is also hashed again and compared
 //! with the header chain, whose end the replica has compared with a certified head. The
 //! other derived files are compared with those blocks, or with a root that the head covers.
-||||||| 8c602e51
-//! Damage in rarely read history would otherwise accumulate until no replica has an intact copy.
-//! Checksums cannot show a deliberate rewrite, so every block is also hashed again and compared
-//! with the header chain, whose end the replica has compared with a certified head.
-=======
-//! Corruption in rarely read history would otherwise accumulate until no replica has an intact
-//! copy. Checksums cannot show a deliberate rewrite, so every block is also hashed again and
-//! compared with the header chain, whose end the replica has compared with a certified head.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
-<<<<<<< HEAD
 mod derivation;
-||||||| 8c602e51
-=======
 mod pace;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 mod position;
 mod replay;
 
@@ -39,28 +25,14 @@ use zledger_storage::{Disk, ScrubCursor, SnapshotReader, verify_header};
 use zledger_types::Hash;
 use zledger_types::encoding::Format;
 
-<<<<<<< HEAD
 use self::derivation::{Derivation, KeyScan};
-||||||| 8c602e51
-=======
 pub(crate) use self::pace::ScrubPace;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use self::position::{load_position, remove_position, store_position};
-<<<<<<< HEAD
 use self::replay::Replay;
-use crate::activity::ActivityVerifier;
-||||||| 8c602e51
-=======
+use crate::activity::{ActivityVerifier, FlowVerifier, TreeKind};
 use crate::archive::run_without_archive;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use crate::context::Context;
-<<<<<<< HEAD
-use crate::history::{ExecutedBlock, HashedFile, History, create_rewritten_block_error};
-||||||| 8c602e51
-use crate::history::{ExecutedBlock, HashedFile, create_rewritten_block_error};
-=======
-use crate::history::{BlockRecord, ExecutedBlock, HashedFile, create_rewritten_block_error};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use crate::history::{BlockRecord, ExecutedBlock, History, create_rewritten_block_error};
 
 /// The least cost of reading one small item, in bytes of the scrub's budget.
 const ITEM_COST_BYTES: u64 = 512;
@@ -98,6 +70,8 @@ enum Stage {
     Headers,
     Keys(KeyScan),
     Activity(Box<ActivityVerifier>),
+    Search(Box<ActivityVerifier>),
+    Flows(Box<FlowVerifier>),
 }
 
 /// What the log and the derived files hold for one block.
@@ -222,8 +196,10 @@ impl Scrub {
                     end_index: lengths.fold(history.files.activity.get_max_item_count(), u64::max),
                 }
             }
-            Stage::Items { .. } => Stage::Activity(Box::new(ActivityVerifier::new(history))),
-            Stage::Activity(_) => Stage::Index(ScrubCursor::default()),
+            Stage::Items { .. } => Stage::Activity(Box::new(ActivityVerifier::new(history, TreeKind::Balances))),
+            Stage::Activity(_) => Stage::Search(Box::new(ActivityVerifier::new(history, TreeKind::Search))),
+            Stage::Search(_) => Stage::Flows(Box::new(FlowVerifier::new(history))),
+            Stage::Flows(_) => Stage::Index(ScrubCursor::default()),
             Stage::Index(_) => Stage::Snapshot(None),
             Stage::Snapshot(_) => Stage::Mirror(MirrorCursor::default()),
             Stage::Mirror(_) => Stage::Headers,
@@ -250,8 +226,11 @@ impl Scrub {
                 let result = verify_next_block(history, chain, derivation, &block);
                 result.map(Some).inspect_err(|_| blocks.clear())
             }
+            Stage::Keys(_) | Stage::Activity(_) | Stage::Search(_) | Stage::Flows(_) if !has_all_blocks(history) => Ok(None),
             Stage::Keys(scan) => scan.verify_next(history),
-            Stage::Activity(verifier) => verifier.verify_next(history),
+            Stage::Activity(verifier) => verifier.verify_next(history, TreeKind::Balances),
+            Stage::Search(verifier) => verifier.verify_next(history, TreeKind::Search),
+            Stage::Flows(verifier) => verifier.verify_next(history),
             Stage::Items { item_index, end_index } if *item_index < *end_index => {
                 let indexes = *item_index..(*item_index + BATCH_ITEM_COUNT).min(*end_index);
                 let byte_count = verify_items(context, indexes.clone())?;
@@ -283,15 +262,14 @@ impl Scrub {
     }
 }
 
+/// Without the archived blocks, the indexes cannot be derived again, and only their checksums are
+/// verified. That is a reason why users cannot select the archive.
+fn has_all_blocks(history: &History) -> bool {
+    history.log.get_first_index() == 1
+}
+
 /// Returns the first blocks of `heights`, with about `STEP_BYTES` of payload, in a few reads.
 fn read_stored_blocks(context: &Context, heights: Range<u64>) -> io::Result<VecDeque<StoredBlock>> {
-<<<<<<< HEAD
-    let HashedFile { records, tree, .. } = &context.history.files.blocks;
-    let entries = context.history.log.read_entries(heights.start, heights.end, STEP_BYTES)?;
-||||||| 8c602e51
-    let HashedFile { records, tree } = &context.history.files.blocks;
-    let entries = context.history.log.read_entries(heights.start, heights.end, STEP_BYTES)?;
-=======
     let (records, tree) =
         (&context.history.files.blocks.records, &context.history.files.blocks.tree);
     let (log, Range { start, end }) = (&context.history.log, heights);
@@ -302,7 +280,6 @@ fn read_stored_blocks(context: &Context, heights: Range<u64>) -> io::Result<VecD
             .collect(),
         count => vec![None; count as usize],
     };
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     if entries.is_empty() {
         return Ok(VecDeque::new());
     }
@@ -324,38 +301,17 @@ fn verify_next_block(
     stored_block: &StoredBlock,
 ) -> io::Result<u64> {
     let index = chain.headers.size();
-<<<<<<< HEAD
-    let stored = ExecutedBlock::decode(&stored_block.entry, &stored_block.record)?;
-    stored.get_tree()?;
-    stored.verify_time_and_seal(chain.time_ms)?;
-    let header = &stored.record.header;
-    if header.previous != chain.last_hash {
-||||||| 8c602e51
-    let stored = ExecutedBlock::decode(&stored_block.entry, &stored_block.record)?;
-    stored.get_tree()?;
-    let (block, header) = (&stored.block, &stored.record.header);
-    let time_ms = chain.time_ms.max(block.time_ms);
-    if (header.previous, header.time_ms, header.is_signing_point)
-        != (chain.last_hash, time_ms, block.is_signing_point)
-    {
-=======
-    let (header, (time_ms, is_signing_point), weight) = if let Some(entry) = &stored_block.entry {
-        let stored = ExecutedBlock::decode(entry, &stored_block.record)?;
-        stored.get_tree()?;
-        (
-            stored.record.header,
-            (stored.block.time_ms, stored.block.is_signing_point),
-            stored.get_weight(),
-        )
-    } else {
-        let header = BlockRecord::decode(&stored_block.record)?.header;
-        (header, (header.time_ms, header.is_signing_point), 0)
+    let decode = |entry| ExecutedBlock::decode(entry, &stored_block.record);
+    let stored = stored_block.entry.as_ref().map(decode).transpose()?;
+    let header = match &stored {
+        Some(stored) => {
+            stored.get_tree()?;
+            stored.verify_time_and_seal(chain.time_ms)?;
+            stored.record.header
+        }
+        None => BlockRecord::decode(&stored_block.record)?.header,
     };
-    let time_ms = chain.time_ms.max(time_ms);
-    if (header.previous, header.time_ms, header.is_signing_point)
-        != (chain.last_hash, time_ms, is_signing_point)
-    {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    if header.previous != chain.last_hash {
         return Err(create_rewritten_block_error(
             index + 1,
             "its header does not continue the chain",
@@ -370,50 +326,20 @@ fn verify_next_block(
             "its header is not in the header tree",
         ));
     }
-<<<<<<< HEAD
-    *derivation = derivation.add_block(history, &stored)?;
+    if let Some(stored) = stored.as_ref().filter(|_| has_all_blocks(history)) {
+        *derivation = derivation.add_block(history, stored)?;
+    }
     *chain = Chain { headers, last_hash, time_ms: header.time_ms };
-    Ok(BLOCK_COST_BYTES + EVENT_COST_BYTES * stored.get_weight() as u64)
-||||||| 8c602e51
-    *chain = Chain { headers, last_hash, time_ms };
-    Ok(BLOCK_COST_BYTES + EVENT_COST_BYTES * stored.get_weight() as u64)
-=======
-    *chain = Chain { headers, last_hash, time_ms };
-    Ok(BLOCK_COST_BYTES + EVENT_COST_BYTES * weight as u64)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    Ok(BLOCK_COST_BYTES + EVENT_COST_BYTES * stored.map_or(0, |it| it.get_weight() as u64))
 }
 
 fn verify_items(context: &Context, indexes: Range<u64>) -> io::Result<u64> {
     let (files, mut byte_count) = (&context.history.files, 0);
     let limit_indexes = |length: u64| indexes.start.min(length)..indexes.end.min(length);
-<<<<<<< HEAD
     for file in files.list_channel_batch_and_checkpoint_files() {
         let Range { start, end } = limit_indexes(file.records.len());
         // Resolved hold parcels are discarded, by the thread that runs the scrub.
         byte_count += ITEM_COST_BYTES * (end - start) + file.verify_items(start..end)?;
-||||||| 8c602e51
-    for HashedFile { records, tree } in files.list_channel_batch_and_checkpoint_files() {
-        let Range { start, end } = limit_indexes(records.len());
-        tree.read_nodes(start..end)?;
-        byte_count += ITEM_COST_BYTES * (end - start);
-        // Resolved hold parcels are discarded, by the thread that runs the scrub.
-        let retained = start.max(records.get_first_index())..end;
-        if !retained.is_empty() {
-            let records = records.read_range(retained)?;
-            byte_count += records.iter().map(|record| record.len() as u64).sum::<u64>();
-        }
-=======
-    for HashedFile { records, tree } in files.list_channel_batch_and_checkpoint_files() {
-        let Range { start, end } = limit_indexes(records.len());
-        tree.read_nodes(limit_indexes(tree.len()))?;
-        byte_count += ITEM_COST_BYTES * (end - start);
-        // Resolved hold batches are discarded, by the thread that runs the scrub.
-        let retained = start.max(records.get_first_index())..end;
-        if !retained.is_empty() {
-            let records = records.read_range(retained)?;
-            byte_count += records.iter().map(|record| record.len() as u64).sum::<u64>();
-        }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
     for peer in &files.peers {
         peer.resolutions.verify_items(limit_indexes(peer.resolutions.len()))?;

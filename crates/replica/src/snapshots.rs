@@ -10,15 +10,7 @@ use std::sync::atomic::Ordering;
 
 use zledger_state::{Ledger, Snapshot};
 use zledger_storage::{Disk, SnapshotReader, SnapshotWriter};
-<<<<<<< HEAD
-use zledger_types::encoding::Format;
 use zledger_types::{Genesis, Hash};
-||||||| 8c602e51
-use zledger_types::Genesis;
-use zledger_types::encoding::Format;
-=======
-use zledger_types::Genesis;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use crate::context::Context;
 use crate::history::{Files, History, SnapshotLayout};
@@ -133,23 +125,13 @@ impl PendingSnapshot {
 
     /// Makes the snapshot the latest one, and returns the height of its base.
     pub fn publish(self, history: &History) -> io::Result<u64> {
-<<<<<<< HEAD
-        history.files.sync()?;
-        history.files.activity.sync()?;
+        history.files.sync_all()?;
         let Position { layout, first_unresolved_channel_batches, .. } = &self.position;
         let trailer = [
             history.files.read_header_hash(self.position.height)?.0,
             history.files.compute_fingerprint(&layout.lengths, first_unresolved_channel_batches)?.0,
         ];
         self.writer.finish_with_trailer(Some(trailer.as_flattened()))?;
-||||||| 8c602e51
-        history.files.sync()?;
-        history.files.activity.sync()?;
-        self.writer.finish()?;
-=======
-        history.files.sync_all()?;
-        self.writer.finish()?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         tracing::info!(height = self.position.height, "wrote a snapshot");
         Ok(self.base_height)
     }

@@ -151,6 +151,11 @@ impl Ledger {
         self.cross_region.channels.iter().map(Channel::resolving_index).collect()
     }
 
+    /// Iterates over the hashes of the closed hold batches for `peer` that have no leaf yet.
+    pub fn list_unsent_hashes(&self, peer: RegionId) -> impl Iterator<Item = Hash> {
+        self.cross_region.channels[peer.index()].unsent.channel_batches.iter().map(|it| it.1)
+    }
+
     /// Returns the accounts at this height, without copying them.
     pub fn freeze_accounts(&mut self) -> FrozenAccounts {
         self.balances.accounts.freeze()

@@ -163,16 +163,8 @@ pub(super) fn visit_entries(block: &ExecutedBlock, mut visit: impl FnMut(Borrowe
     });
 }
 
-<<<<<<< HEAD
-/// Returns the time that its parcel records for the hold of each decision in `block`.
-fn list_hold_times(block: &ExecutedBlock) -> impl Iterator<Item = u64> {
-||||||| 8c602e51
-/// Returns the time of the parcel of each decision in `block`.
-fn list_hold_times(block: &ExecutedBlock) -> impl Iterator<Item = u64> {
-=======
-/// Returns the time of the channel batch of each decision in `block`.
+/// Returns the time that its channel batch records for the hold of each decision in `block`.
 pub(super) fn list_hold_times(block: &ExecutedBlock) -> impl Iterator<Item = u64> {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let commands = block.block.commands.iter().zip(&block.record.results.commands);
     let channel_batches = commands.filter_map(|pair| match pair {
         (Command::DeliverHolds(_, channel_batch), CommandResult::Decided(_)) => Some(channel_batch),

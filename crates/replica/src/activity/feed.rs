@@ -2,14 +2,9 @@
 
 use std::io;
 
-<<<<<<< HEAD
-use zledger_types::{BankId, EntryKind, FeedPage, encoding::Format};
-||||||| 8c602e51
-use zledger_types::{BankId, EntryKind, FeedPage};
-=======
 use zledger_types::BankId;
+use zledger_types::encoding::Format;
 use zledger_types::service::{EntryKind, FeedPage};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use super::ActivityReader;
 use super::entries::{Activity, BorrowedEntry, visit_activity};

@@ -8,12 +8,8 @@ use zledger_types::service::EntryKind;
 
 use super::entries::{Activity, visit_activity};
 use super::holds::HoldFinder;
-<<<<<<< HEAD
-use super::reader::Segment;
-||||||| 8c602e51
-=======
 use super::node::Posting;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use super::reader::Segment;
 use super::tree::FANOUT;
 use super::{ActivityIndex, ActivityReader, BalanceChange, Boundary, NAME_PREFIX, Version};
 use crate::history::{ExecutedBlock, History};
@@ -110,34 +106,7 @@ impl ActivityIndex {
     }
 
     fn append_leaf(&self, version: &Version, segments: &[Arc<[BalanceChange]>]) -> io::Result<()> {
-<<<<<<< HEAD
-        let mut writer = NodeWriter::new(version.tree.levels[0].clone());
-        list_leaf_postings(segments)
-            .into_iter()
-            .try_for_each(|posting| writer.add_posting(posting))?;
-        writer.finish()?;
-        self.count_written_bytes(writer.byte_count);
-||||||| 8c602e51
-        let mut postings = Vec::with_capacity(segments.iter().map(|changes| changes.len()).sum());
-        for (child, changes) in segments.iter().enumerate() {
-            let create_posting =
-                |&(account, change)| Posting { account, children: 1 << child, change };
-            postings.extend(changes.iter().map(create_posting));
-        }
-        postings.sort_by_key(|posting| posting.account);
-        let mut writer = NodeWriter::new(version.tree.levels[0].clone());
-        postings.into_iter().try_for_each(|posting| writer.add_posting(posting))?;
-        writer.finish()?;
-        self.count_written_bytes(writer.byte_count);
-=======
-        let mut postings = Vec::with_capacity(segments.iter().map(|changes| changes.len()).sum());
-        for (child, changes) in segments.iter().enumerate() {
-            let create_posting =
-                |&(account, change)| Posting { account, children: 1 << child, change };
-            postings.extend(changes.iter().map(create_posting));
-        }
-        self.count_written_bytes(version.tree.append_leaf(postings)?);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        self.count_written_bytes(version.tree.append_leaf(list_leaf_postings(segments))?);
         Ok(())
     }
 }

@@ -87,10 +87,10 @@ pub(super) struct ChildPostings {
 
 impl ChildPostings {
     /// `child_level` is the level below that of `node`.
-    pub fn open(child_level: &Level, consensus_actor: u64) -> io::Result<Self> {
+    pub fn open(child_level: &Level, node: u64) -> io::Result<Self> {
         let (mut children, mut heads) = (Vec::new(), BinaryHeap::new());
         for child in 0..FANOUT {
-            let mut postings = child_level.read_postings(consensus_actor * FANOUT + child)?;
+            let mut postings = child_level.read_postings(node * FANOUT + child)?;
             let first = postings.next().transpose()?;
             heads.extend(first.map(|first| Reverse(Posting { children: 1 << child, ..first })));
             children.push(postings);
@@ -122,43 +122,13 @@ impl Merge {
         let output = match tree.levels.get(level) {
             Some(output) => output.clone(),
             None => {
-<<<<<<< HEAD
-                let output = Level::open(&index.disk, level, 0, index.owner)?;
-                index.update_version(|version| version.tree.levels.push(output.clone()));
-||||||| 8c602e51
-                let output = Level::open(&index.disk, level, 0)?;
-                index.update_version(|version| version.tree.levels.push(output.clone()));
-=======
-                let output = Level::open(&index.disk, kind, level, 0)?;
+                let output = Level::open(&index.disk, kind, level, 0, index.owner)?;
                 index.update_tree(kind, |tree| tree.levels.push(output.clone()));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                 output
             }
         };
-<<<<<<< HEAD
-        let postings = ChildPostings::open(&version.tree.levels[level - 1], output.node_count)?;
-        Ok(Some(Self { level, postings, writer: NodeWriter::new(output) }))
-||||||| 8c602e51
-        let (mut children, mut heads) = (Vec::new(), BinaryHeap::new());
-        for child in 0..FANOUT {
-            let consensus_actor = output.node_count * FANOUT + child;
-            let mut postings = version.tree.levels[level - 1].read_postings(consensus_actor)?;
-            let first = postings.next().transpose()?;
-            heads.extend(first.map(|first| Reverse(Posting { children: 1 << child, ..first })));
-            children.push(postings);
-        }
-        Ok(Some(Self { level, children, heads, writer: NodeWriter::new(output) }))
-=======
-        let (mut children, mut heads) = (Vec::new(), BinaryHeap::new());
-        for child in 0..FANOUT {
-            let node = output.node_count * FANOUT + child;
-            let mut postings = tree.levels[level - 1].read_postings(node)?;
-            let first = postings.next().transpose()?;
-            heads.extend(first.map(|first| Reverse(Posting { children: 1 << child, ..first })));
-            children.push(postings);
-        }
-        Ok(Some(Self { kind, level, children, heads, writer: NodeWriter::new(output) }))
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        let postings = ChildPostings::open(&tree.levels[level - 1], output.node_count)?;
+        Ok(Some(Self { kind, level, postings, writer: NodeWriter::new(output) }))
     }
 
     /// Returns whether the node is complete.

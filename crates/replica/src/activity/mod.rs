@@ -23,6 +23,7 @@ mod feed;
 mod flows;
 mod holds;
 mod indexer;
+mod length_file;
 mod maintainer;
 mod node;
 mod reader;
@@ -41,15 +42,17 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use zledger_storage::{Disk, RecordFile};
+use zledger_merkle::NodeSource;
+use zledger_storage::{Disk, RecordFile, TreeFile};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{AccountId, BankId, Hash, MAX_REGION_COUNT};
 
 use self::flows::FlowIndex;
-pub(crate) use self::flows::FlowReader;
+pub(crate) use self::flows::{FlowReader, FlowVerifier};
 use self::indexer::Indexer;
 pub(crate) use self::maintainer::ActivityMaintainer;
-use self::node::{Level, TreeKind};
+use self::node::Level;
+pub(crate) use self::node::TreeKind;
 pub(crate) use self::reader::{ActivityReader, MAX_FOREGROUND_ITEM_COUNT};
 use self::search::SearchIndex;
 pub(crate) use self::search::{Match, SearchReader};
@@ -132,22 +135,16 @@ impl ActivityIndex {
     /// Opens the index as of `node_counts`, a synced result of [`Self::get_node_counts`] or empty.
     pub fn open(disk: &Arc<dyn Disk>, node_counts: &[u64], owner: u64) -> io::Result<Self> {
         let node_counts = if node_counts.is_empty() { &[0] } else { node_counts };
-<<<<<<< HEAD
-        let open_level = |(level, &node_count)| Level::open(disk, level, node_count, owner);
-||||||| 8c602e51
-        let open_level = |(level, &node_count)| Level::open(disk, level, node_count);
-=======
         let open_level =
-            |(level, &node_count)| Level::open(disk, TreeKind::Balances, level, node_count);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            |(level, &node_count)| Level::open(disk, TreeKind::Balances, level, node_count, owner);
         let levels = node_counts.iter().enumerate().map(open_level).collect::<io::Result<_>>()?;
         Level::remove_from(&**disk, TreeKind::Balances, node_counts.len())?;
         let segment_count = node_counts[0] * FANOUT;
         let name = format!("{NAME_PREFIX}-segments");
         let boundaries = RecordFile::open(disk.clone(), &name, segment_count, owner)?;
         let last_boundary = read_boundary_before(&boundaries, segment_count)?;
-        let flows = FlowIndex::open(disk, last_boundary.height)?;
-        let search = SearchIndex::open(disk, &boundaries)?;
+        let flows = FlowIndex::open(disk, last_boundary.height, owner)?;
+        let search = SearchIndex::open(disk, &boundaries, owner)?;
         let version = Version { last_boundary, tree: Tree { levels }, recent_segments: Vec::new() };
         Ok(Self {
             disk: disk.clone(),
@@ -161,12 +158,23 @@ impl ActivityIndex {
         })
     }
 
+    /// Fails unless the files that no snapshot describes were derived from the chain of `headers`.
+    pub fn verify_headers(&self, headers: &TreeFile) -> io::Result<()> {
+        let ends = [("search", self.search.read_last_header()?), ("flows", self.flows.get_last_header())];
+        for (name, (height, hash)) in ends.into_iter().filter(|(_, (height, _))| *height > 0) {
+            if height > headers.len() || headers.get_node(0, height - 1)? != hash {
+                let message = format!("{NAME_PREFIX}-{name} at height {height} belongs to another history");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the number of nodes on each level of the tree.
     pub fn get_node_counts(&self) -> Vec<u64> {
         self.get_version().tree.levels.iter().map(|level| level.node_count).collect()
     }
 
-<<<<<<< HEAD
     /// Returns a hash of the end of each file, as of an earlier [`Self::get_node_counts`].
     pub fn hash_tails(&self, node_counts: &[u64]) -> io::Result<Vec<Hash>> {
         let segment_count = node_counts.first().map_or(0, |count| count * FANOUT);
@@ -175,12 +183,11 @@ impl ActivityIndex {
             hashes.extend(level.hash_tails(node_count)?);
         }
         Ok(hashes)
-||||||| 8c602e51
-=======
+    }
+
     /// Returns a height up to which the index has read the blocks.
     pub fn get_indexed_height(&self) -> u64 {
         self.flows.get_height().min(self.search.get_height())
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     /// Makes every earlier result of [`Self::get_node_counts`] durable.
@@ -208,6 +215,7 @@ impl ActivityIndex {
             self.flows.verify_length()?;
             self.search.verify_lengths()?;
         }
+        self.search.verify_header_item(index)?;
         for file in [&self.boundaries, &self.flows.tables].iter().filter(|file| index < file.len())
         {
             byte_count += file.read(index)?.len() as u64;

@@ -62,7 +62,7 @@ impl Format for KeyPage {
 
 /// The use of a tree, which determines the names and the format of its files.
 #[derive(Clone, Copy)]
-pub(super) enum TreeKind {
+pub(crate) enum TreeKind {
     Balances,
     /// The accounts of its postings are search keys, and every change is 0.
     Search,
@@ -146,28 +146,16 @@ impl Level {
     /// Opens the files and truncates them to `node_count` nodes, or creates them if that is 0.
     pub fn open(
         disk: &Arc<dyn Disk>,
-<<<<<<< HEAD
-        level: usize,
-        node_count: u64,
-        owner: u64,
-    ) -> io::Result<Self> {
-        let name = format!("{NAME_PREFIX}-level-{level}");
-        let node_ends = ArrayFile::open(disk.clone(), &format!("{name}.nodes"), node_count, owner)?;
-||||||| 8c602e51
-    pub fn open(disk: &Arc<dyn Disk>, level: usize, node_count: u64) -> io::Result<Self> {
-        let name = format!("{NAME_PREFIX}-level-{level}");
-        let node_ends = ArrayFile::open(disk.clone(), &format!("{name}.nodes"), node_count)?;
-=======
         kind: TreeKind,
         level: usize,
         node_count: u64,
+owner: u64,
     ) -> io::Result<Self> {
         let name = format!("{}{level}", kind.get_name_prefix());
-        let node_ends = ArrayFile::open(disk.clone(), &format!("{name}.nodes"), node_count)?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        let node_ends = ArrayFile::open(disk.clone(), &format!("{name}.nodes"), node_count, owner)?;
         let page_count = read_first_page_index(&node_ends, node_count)?;
         Ok(Self {
-<<<<<<< HEAD
+kind,
             pages: RecordFile::open(disk.clone(), &name, page_count, owner)?,
             last_accounts: ArrayFile::open(
                 disk.clone(),
@@ -175,14 +163,6 @@ impl Level {
                 page_count,
                 owner,
             )?,
-||||||| 8c602e51
-            pages: RecordFile::open(disk.clone(), &name, page_count)?,
-            last_accounts: ArrayFile::open(disk.clone(), &format!("{name}.keys"), page_count)?,
-=======
-            kind,
-            pages: RecordFile::open(disk.clone(), &name, page_count)?,
-            last_accounts: ArrayFile::open(disk.clone(), &format!("{name}.keys"), page_count)?,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             node_ends,
             node_count,
         })
@@ -227,9 +207,9 @@ impl Level {
             return Ok(0);
         }
         let (key, bytes) = (self.last_accounts.read(index)?, self.pages.read(index)?);
-        let last_run = Page::decode(&bytes)?.into_runs().last();
+        let last_run = self.kind.decode_page(&bytes)?.into_runs().last();
         if last_run.map(|(_, last, _)| last) != Some(u64::from_le_bytes(key)) {
-            let message = format!("page {index} of a {NAME_PREFIX}-level file has another's key");
+            let message = format!("page {index} of a {}* file has another's key", self.kind.get_name_prefix());
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
         Ok(bytes.len() as u64)
@@ -304,20 +284,8 @@ impl NodeWriter {
 
     /// Adds postings in the order of their accounts. Those of one account are combined.
     pub fn add_posting(&mut self, posting: Posting) -> io::Result<()> {
-<<<<<<< HEAD
         if let Some(pending) = self.pending.as_mut().filter(|it| it.account == posting.account) {
             pending.add_posting(posting);
-||||||| 8c602e51
-        if let Some(pending) = self.pending.as_mut().filter(|it| it.account == posting.account) {
-            pending.children |= posting.children;
-            pending.change = pending.change.wrapping_add(posting.change);
-=======
-        if let Some(pending) =
-            self.pending.as_mut().filter(|pending| pending.account == posting.account)
-        {
-            pending.children |= posting.children;
-            pending.change = pending.change.wrapping_add(posting.change);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             return Ok(());
         }
         self.pending.replace(posting).map_or(Ok(()), |complete| self.append_posting(complete))

@@ -8,14 +8,9 @@ use std::io;
 use std::ops::RangeInclusive;
 
 use parking_lot::Mutex;
-<<<<<<< HEAD
-use zledger_types::{AccountEntry, AccountId, EntryKind, RegionId, RegionView};
-||||||| 8c602e51
-use zledger_types::{AccountEntry, AccountId, EntryKind, RegionId};
-=======
 use zledger_types::service::{AccountEntry, EntryKind};
 use zledger_types::{AccountId, RegionId};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use zledger_types::view::RegionView;
 
 use super::entries::{BorrowedEntry, Subject, visit_entries};
 use super::reader::{MAX_FOREGROUND_ITEM_COUNT, MAX_PAGE_WEIGHT};
@@ -32,22 +27,13 @@ pub(super) struct ItemFilter<'a> {
     pub account: AccountId,
     /// Present in the section of the open holds.
     pub resolved_counts: Option<ChannelCounts>,
-<<<<<<< HEAD
     /// Tells which holds below those counts were skipped. Such a hold never ends.
     pub view: &'a RegionView,
-||||||| 8c602e51
-=======
     /// The last block of the statement.
     pub last_height: u64,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
-<<<<<<< HEAD
 impl ItemFilter<'_> {
-||||||| 8c602e51
-impl ItemFilter {
-=======
-impl ItemFilter {
     /// Returns whether the selected `entry` is in the section of the open holds, but is cancelled.
     fn is_cancelled(
         &self,
@@ -63,7 +49,6 @@ impl ItemFilter {
         Ok(position.is_some_and(|position| position.height <= self.last_height))
     }
 
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     fn is_selected(&self, entry: &BorrowedEntry<'_>) -> bool {
         entry.account == self.account
             && entry.get_movement().is_some()

@@ -79,16 +79,10 @@ impl ActivityReader<'_> {
         }
         let mut page = builder.page;
         let epochs = self.list_epoch_starts(page.cursor.last_height)?;
-<<<<<<< HEAD
         page.revision = page.cursor.query.to_ms.map_or(0, |it| epochs.count_reopenings(it));
-        for entry in page.entries.iter_mut().map(|it| &mut it.entry).chain(&mut page.open_holds) {
-||||||| 8c602e51
-        for entry in page.entries.iter_mut().map(|it| &mut it.entry).chain(&mut page.open_holds) {
-=======
         for entry in
             page.entries.iter_mut().map(|entry| &mut entry.entry).chain(&mut page.open_holds)
         {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             entry.time_ms = epochs.get_booking_time_ms(entry.time_ms);
             entry.original_time_ms =
                 entry.original_time_ms.map(|original_time_ms| original_time_ms.min(entry.time_ms));
@@ -143,19 +137,8 @@ impl ActivityReader<'_> {
         let first_index = self.find_segment(0, |end| end.height >= next_height)?.index;
         let mut segments =
             self.list_account_segments(query.account, first_index, next_height..=last_height);
-<<<<<<< HEAD
         let (resolved_counts, view) = (builder.resolved_counts, &*self.get_view());
-        let filter = ItemFilter { account: query.account, resolved_counts, view };
-||||||| 8c602e51
-        let filter =
-            ItemFilter { account: query.account, resolved_counts: builder.resolved_counts };
-=======
-        let filter = ItemFilter {
-            account: query.account,
-            resolved_counts: builder.resolved_counts,
-            last_height,
-        };
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        let filter = ItemFilter { account: query.account, resolved_counts, view, last_height };
         loop {
             // With a `direction`, most items may be unlisted, and short scans would be many.
             let listed_count = if query.direction.is_none() { builder.count_items() } else { 0 };

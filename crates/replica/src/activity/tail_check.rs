@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use super::consensus_actor::{Level, Posting};
+use super::node::{Level, Posting};
 use super::entries::{Activity, visit_activity};
 use super::tree::FANOUT;
 use super::{ActivityIndex, read_boundary_before};
@@ -58,20 +58,20 @@ impl ActivityIndex {
 
 /// Compares the first postings of the last node of `level` with its keys, and with its children.
 fn is_last_node_consistent(level: &Level, child_level: Option<&Level>) -> io::Result<bool> {
-    let Some(consensus_actor) = level.node_count.checked_sub(1) else { return Ok(true) };
-    for stored in level.read_postings(consensus_actor)?.take(SAMPLE_POSTING_COUNT) {
+    let Some(node) = level.node_count.checked_sub(1) else { return Ok(true) };
+    for stored in level.read_postings(node)?.take(SAMPLE_POSTING_COUNT) {
         let mut expected = stored?;
         if let Some(child_level) = child_level {
             (expected.children, expected.change) = (0, 0);
             for child in 0..FANOUT {
                 if let Some(it) =
-                    child_level.find_posting(consensus_actor * FANOUT + child, expected.account)?
+                    child_level.find_posting(node * FANOUT + child, expected.account)?
                 {
                     add_change(&mut expected, child, it.change);
                 }
             }
         }
-        if level.find_posting(consensus_actor, expected.account)? != Some(expected) {
+        if level.find_posting(node, expected.account)? != Some(expected) {
             return Ok(false);
         }
     }

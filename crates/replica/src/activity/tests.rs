@@ -8,14 +8,10 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use zledger_state::{BlockResults, CommandResult, Ledger};
 use zledger_storage::{Disk, Index, IndexOptions, Log, LogOptions, MemoryDisk};
-<<<<<<< HEAD
 use zledger_types::encoding::Format;
-||||||| 8c602e51
-=======
 use zledger_types::service::{
     AccountEntry, Direction, EntryKind, StatementEntry, StatementQuery, StatementSection,
 };
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use zledger_types::*;
 
 use super::{ActivityIndex, ActivityMaintainer, ActivityReader, ActivityVerifier};
@@ -67,16 +63,10 @@ impl Model {
         let index = Index::open(disk.clone(), "ids", IndexOptions::default()).unwrap();
         let replica_keys = vec![(&SigningKey::from_bytes(&[1; 32])).into()];
         let region = Region { name: "a".to_owned(), banks: BANKS.into(), replica_keys };
-<<<<<<< HEAD
         let genesis = Arc::new(Genesis::new(vec![region]).unwrap());
-        let view = Ledger::new(genesis.clone(), HOME).get_view();
-||||||| 8c602e51
-        let view = Ledger::new(Arc::new(Genesis::new(vec![region]).unwrap()), HOME).get_view();
-=======
-        let mut view = Ledger::new(Arc::new(Genesis::new(vec![region]).unwrap()), HOME).get_view();
+        let mut view = Ledger::new(genesis.clone(), HOME).get_view();
         view.peers.resize_with(3, Default::default);
         view.channels.resize_with(3, Default::default);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         Self {
             rng: SmallRng::seed_from_u64(1),
             history: History::new(genesis, log, files, index, &[0; 16], usize::MAX, view),
@@ -184,13 +174,7 @@ impl Model {
         self.add_command(
             Command::DeliverHolds(
                 RegionId(1),
-<<<<<<< HEAD
                 HoldBatch { time_ms, transfers, ..HoldBatch::default() },
-||||||| 8c602e51
-            Command::DeliverHolds(RegionId(1), HoldBatch { first_sequence: 0, time_ms, transfers }),
-=======
-                HoldBatch { first_sequence: 0, time_ms, transfers, mask: None },
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             ),
             CommandResult::Decided(vec![Refusal { offset: 0, reason: Reason::AccountClosed }]),
         );

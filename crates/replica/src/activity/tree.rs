@@ -20,7 +20,7 @@ pub(super) struct Tree {
 }
 
 /// Returns the number of leaves below a node of `level`.
-fn get_width(level: usize) -> u64 {
+pub(super) fn get_width(level: usize) -> u64 {
     FANOUT.pow(level as u32)
 }
 
@@ -66,9 +66,9 @@ impl Tree {
         cover
     }
 
-    /// Writes the next leaf, and returns its size. The caller then raises the level's `node_count`.
-    pub fn append_leaf(&self, mut postings: Vec<Posting>) -> io::Result<u64> {
-        postings.sort_by_key(|posting| posting.account);
+    /// Writes the next leaf from sorted `postings`, and returns its size. The caller then raises the
+    /// level's `node_count`.
+    pub fn append_leaf(&self, postings: Vec<Posting>) -> io::Result<u64> {
         let mut writer = NodeWriter::new(self.levels[0].clone());
         postings.into_iter().try_for_each(|posting| writer.add_posting(posting))?;
         writer.finish().map(|()| writer.byte_count)

@@ -7,18 +7,19 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::consensus_actor::{Posting, Postings};
+use super::node::{Posting, Postings, TreeKind};
 use super::holds::HoldFinder;
 use super::indexer::{list_leaf_postings, verify_segment};
 use super::maintainer::ChildPostings;
+use super::search::derive_keys;
 use super::tree::FANOUT;
-use super::{ActivityReader, BalanceChange, NAME_PREFIX};
+use super::{ActivityReader, BalanceChange};
 use crate::history::History;
 
 /// The postings that one step compares.
 const STEP_POSTING_COUNT: u64 = 4096;
 /// What reading one unit of weight, and comparing one posting, count as in the scrub's budget.
-const WEIGHT_COST_BYTES: u64 = 64;
+pub(super) const WEIGHT_COST_BYTES: u64 = 64;
 const POSTING_COST_BYTES: u64 = 16;
 
 /// The position of a verification. After a restart it continues at the start of its node.
@@ -27,7 +28,7 @@ pub(crate) struct ActivityVerifier {
     /// The nodes on each level at the start of the verification.
     node_counts: Vec<u64>,
     level: usize,
-    consensus_actor: u64,
+    node: u64,
     #[serde(skip)]
     progress: Progress,
 }
@@ -50,14 +51,15 @@ impl Default for Progress {
 }
 
 impl ActivityVerifier {
-    pub fn new(history: &History) -> Self {
-        let node_counts = history.files.activity.get_node_counts();
-        Self { node_counts, level: 0, consensus_actor: 0, progress: Progress::default() }
+    pub fn new(history: &History, kind: TreeKind) -> Self {
+        let levels = history.files.activity.get_tree(kind).levels;
+        let node_counts = levels.iter().map(|level| level.node_count).collect();
+        Self { node_counts, level: 0, node: 0, progress: Progress::default() }
     }
 
-    /// Returns the cost in bytes, or `None` at the end.
-    pub fn verify_next(&mut self, history: &History) -> io::Result<Option<u64>> {
-        let result = self.run_step(&ActivityReader::new(history), history);
+    /// Returns the cost in bytes, or `None` at the end. `kind` is the one that [`Self::new`] got.
+    pub fn verify_next(&mut self, history: &History, kind: TreeKind) -> io::Result<Option<u64>> {
+        let result = self.run_step(&ActivityReader::new(history), history, kind);
         // A stored offset that is out of range.
         let result = result.map_err(|error| match error.kind() {
             io::ErrorKind::InvalidInput => io::Error::new(io::ErrorKind::InvalidData, error),
@@ -76,16 +78,18 @@ impl ActivityVerifier {
         &mut self,
         reader: &ActivityReader<'_>,
         history: &History,
+        kind: TreeKind,
     ) -> io::Result<Option<u64>> {
-        let (levels, level, consensus_actor) =
-            (&reader.version.tree.levels, self.level, self.consensus_actor);
+        let (levels, level, node) =
+            (&history.files.activity.get_tree(kind).levels, self.level, self.node);
         let (Some(nodes), Some(&node_count)) = (levels.get(level), self.node_counts.get(level))
         else {
             return Ok(None);
         };
-        // A restart truncates the index.
-        if consensus_actor >= node_count.min(nodes.node_count) {
-            (self.level, self.consensus_actor) = (level + 1, 0);
+        // A restart truncates the index, and the search index can be ahead of the boundaries.
+        let max_count = if level == 0 { reader.version.tree.get_leaf_count() } else { u64::MAX };
+        if node >= node_count.min(nodes.node_count).min(max_count) {
+            (self.level, self.node) = (level + 1, 0);
             return Ok(Some(0));
         }
         let expected: Postings = match &mut self.progress {
@@ -97,35 +101,38 @@ impl ActivityVerifier {
                     let posting = stored.next().transpose()?;
                     if posting != combine_next_postings(expected)? {
                         let message = format!(
-                            "node {node} of {NAME_PREFIX}-level-{level} was not derived from the blocks"
+                            "node {node} of {}{level} was not derived from the blocks", kind.get_name_prefix()
                         );
                         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
                     }
                     if posting.is_none() {
-                        (self.consensus_actor, self.progress) =
-                            (consensus_actor + 1, Progress::default());
+                        (self.node, self.progress) =
+                            (node + 1, Progress::default());
                         return Ok(Some(count * POSTING_COST_BYTES));
                     }
                 }
                 return Ok(Some(STEP_POSTING_COUNT * POSTING_COST_BYTES));
             }
             Progress::Deriving(..) if level > 0 => {
-                Box::new(ChildPostings::open(&levels[level - 1], consensus_actor)?)
+                Box::new(ChildPostings::open(&levels[level - 1], node)?)
             }
             Progress::Deriving(segments, _) if segments.len() as u64 == FANOUT => {
                 Box::new(list_leaf_postings(segments).into_iter().map(Ok))
             }
             Progress::Deriving(segments, holds) => {
                 let segment =
-                    reader.read_segment(consensus_actor * FANOUT + segments.len() as u64)?;
-                let (changes, weight) = verify_segment(history, reader, segment, holds)?;
+                    reader.read_segment(node * FANOUT + segments.len() as u64)?;
+                let (changes, weight) = match kind {
+                    TreeKind::Balances => verify_segment(history, reader, segment, holds)?,
+                    TreeKind::Search => derive_keys(history, reader.get_heights(&segment))?,
+                };
                 segments.push(changes.into());
                 return Ok(Some(weight as u64 * WEIGHT_COST_BYTES));
             }
         };
         self.progress = Progress::Comparing {
             expected: expected.peekable(),
-            stored: nodes.read_postings(consensus_actor)?,
+            stored: nodes.read_postings(node)?,
         };
         Ok(Some(0))
     }

@@ -35,7 +35,7 @@ impl Format for ObjectIndex {
     const TAG: Tag = Tag::ArchiveIndex;
 
     fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::V2
+        ProtocolVersion::V4
     }
 }
 

@@ -26,7 +26,7 @@ impl ReadAheadOutbox {
     /// Starts to load the channel batches that the outcomes after `view` resolve.
     pub fn read_ahead(&self, view: &RegionView, queues: &ReadQueues, ports: &impl Ports) {
         for (peer, channel) in (0..).map(RegionId).zip(&view.channels) {
-            let file = &self.files.get_stream(peer, Stream::Holds).records;
+            let file = self.files.get_stream(peer, Stream::Holds);
             self.loader.read_ahead(
                 Tree::Stream(peer, Stream::Holds),
                 file,

@@ -22,7 +22,7 @@ pub(super) struct HistoryStore {
 
 impl GatewayStore for HistoryStore {
     fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
-        let file = &self.context.history.files.get_stream(peer, stream).records;
+        let file = self.context.history.files.get_stream(peer, stream);
         self.loader.try_read_record(Tree::Stream(peer, stream), file, index)
     }
 
@@ -68,7 +68,7 @@ impl GatewayStore for HistoryStore {
     /// Any other error stops the replica. [`Self::read_checkpoint`] could miss it, because a load
     /// also has the later checkpoints.
     fn prepare_checkpoint(&self, number: u64) -> bool {
-        let file = &self.context.history.files.checkpoints.records;
+        let file = &self.context.history.files.checkpoints;
         let result = self.loader.try_read_record(Tree::Checkpoints, file, number - 1);
         if let Err(error) = &result
             && error.kind() != io::ErrorKind::WouldBlock

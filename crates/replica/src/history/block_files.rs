@@ -1,7 +1,7 @@
 //! The results and the header tree of the blocks.
 //!
 //! A block of unbatched transfers has only a few of them, so hashes that are stored once per block
-//! are a large part of a transfer's size. From protocol version 2 on, after which no earlier release
+//! are a large part of a transfer's size. From protocol version 4 on, after which no earlier release
 //! opens the directory, two kinds are computed when they are read: the low nodes of the header
 //! tree, and a header's `previous` hash.
 
@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use zledger_merkle::compute_tree_head;
 use zledger_storage::{Disk, LeafSource, RecordFile, TreeFile};
 use zledger_types::encoding::Format;
 use zledger_types::{BlockHeader, Hash};
@@ -40,11 +41,11 @@ pub(crate) struct BlockFiles {
 pub(crate) struct BlockRecords(RecordFile);
 
 impl BlockFiles {
-    pub fn open(disk: &Arc<dyn Disk>, name: &str, length: u64) -> io::Result<Self> {
-        let records = BlockRecords(RecordFile::open(disk.clone(), name, length)?);
+    pub fn open(disk: &Arc<dyn Disk>, name: &str, length: u64, owner: u64) -> io::Result<Self> {
+        let records = BlockRecords(RecordFile::open(disk.clone(), name, length, owner)?);
         let (tree_name, leaves) = (format!("{name}.tree"), Arc::new(records.clone()));
-        let tree = TreeFile::open_with_leaves(disk.clone(), &tree_name, length, leaves)?;
-        // A restart must not change the stored bytes, because replicas repair each other's.
+        let tree = TreeFile::open_with_leaves(disk.clone(), &tree_name, length, owner, leaves)?;
+        // A restart must not change the stored bytes, which the fingerprint of a snapshot covers.
         let last = length.checked_sub(1).map(|index| records.read(index)).transpose()?;
         let last = last.filter(|record| record.len() <= MAX_CHAINED_BYTES);
         let chained_hash = last.map(|record| hash_header(&record, length - 1)).transpose()?;
@@ -70,6 +71,11 @@ impl BlockFiles {
             });
         self.tree.append(header_hash)?;
         self.records.0.append(chained.as_deref().unwrap_or(record))
+    }
+
+    /// Returns the root of the tree and a hash of the last records, as of `length` blocks.
+    pub fn hash_tails(&self, length: u64) -> io::Result<[Hash; 2]> {
+        Ok([compute_tree_head(&self.tree, length)?.root, self.records.0.hash_tail(0..length)?])
     }
 
     pub fn sync(&self) -> io::Result<()> {
@@ -139,7 +145,7 @@ fn create_record_error(index: u64) -> io::Error {
 
 #[cfg(test)]
 mod tests {
-    use zledger_merkle::{MemoryTree, compute_tree_head, prove_inclusion};
+    use zledger_merkle::{MemoryTree, prove_inclusion};
     use zledger_state::BlockResults;
     use zledger_storage::MemoryDisk;
     use zledger_types::{RegionId, TreeHead};
@@ -186,7 +192,7 @@ mod tests {
                 let (memory, mut length) = (MemoryDisk::new(), 0);
                 let disk: Arc<dyn Disk> = Arc::new(memory.clone());
                 for _ in 0..2 {
-                    let files = BlockFiles::open(&disk, "blocks", length as u64).unwrap();
+                    let files = BlockFiles::open(&disk, "blocks", length as u64, 1).unwrap();
                     check_contents(&files, &chain[..length]);
                     for (index, (record, hash)) in chain.iter().enumerate().skip(length) {
                         if index >= switch_index {
@@ -209,7 +215,7 @@ mod tests {
     fn compact_layout_saves_over_90_bytes_per_block() {
         let [full_bytes, compact_bytes] = [false, true].map(|is_compact| {
             let memory = MemoryDisk::new();
-            let files = BlockFiles::open(&(Arc::new(memory.clone()) as _), "blocks", 0).unwrap();
+            let files = BlockFiles::open(&(Arc::new(memory.clone()) as _), "blocks", 0, 1).unwrap();
             if is_compact {
                 files.start_compact_layout().unwrap();
             }

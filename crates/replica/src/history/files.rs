@@ -6,34 +6,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-<<<<<<< HEAD
 use zledger_merkle::{
     NodeSource, compute_root, compute_tree_head, hash_leaf, prove_range, verify_range,
 };
 use zledger_state::{Ledger, Outbox, TreeHeads};
 use zledger_storage::{Disk, RecordFile, TreeFile, is_index_file_name};
-use zledger_types::encoding::{Format, Tag};
 use zledger_types::{Hash, OutcomeBatch, RegionId, Stream};
-||||||| 8c602e51
-use zledger_state::Outbox;
-use zledger_storage::{Disk, RecordFile, TreeFile};
-use zledger_types::encoding::{Format, Tag};
-use zledger_types::{Hash, RegionId, Stream};
-=======
-use zledger_state::Outbox;
-use zledger_storage::{Disk, RecordFile, TreeFile};
-use zledger_types::{Hash, RegionId, Stream};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
-<<<<<<< HEAD
 use super::ExecutedBlock;
-use super::resolutions::{Resolution, Resolutions};
-||||||| 8c602e51
-use super::resolutions::Resolutions;
-=======
 use super::block_files::BlockFiles;
-use super::resolutions::Resolutions;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use super::record_hashes::RecordHashes;
+use super::resolutions::{Resolution, Resolutions};
 use crate::activity::ActivityIndex;
 
 /// Starts the name of every file that can be rebuilt by executing the log.
@@ -43,10 +26,13 @@ pub(crate) const INDEX_NAME: &str = "derived-ids";
 /// A derived file without a header.
 pub(crate) const SCRUB_POSITION_NAME: &str = "derived-scrub-position";
 
-<<<<<<< HEAD
 /// Returns whether a replica gives `name` to a derived file. It leaves all other files alone.
 pub(crate) fn is_derived_name(name: &str) -> bool {
-    is_append_only_name(name) || is_index_file_name(INDEX_NAME, name) || name == SCRUB_POSITION_NAME
+    is_append_only_name(name) || name.strip_suffix(".tmp").is_some_and(is_length_name) || is_index_file_name(INDEX_NAME, name) || name == SCRUB_POSITION_NAME
+}
+
+fn is_length_name(name: &str) -> bool {
+ is_append_only_name(name) && (name.ends_with(".length") || name.ends_with(".start"))
 }
 
 /// Returns whether `name` is that of one of the [`Files`].
@@ -55,30 +41,21 @@ fn is_append_only_name(name: &str) -> bool {
     let (stem, extension) = name.split_once('.').unwrap_or((name, ""));
     let is_known_stem = match stem.rsplit_once('-').filter(|it| it.1.parse::<u8>().is_ok()) {
         Some((kind, _)) => {
-            matches!(kind, "holds" | "outcomes" | "resolutions" | "received" | "activity-level")
+            matches!(kind, "holds" | "outcomes" | "resolutions" | "received" | "activity-level" | "activity-search")
         }
-        None => matches!(stem, "blocks" | "checkpoints" | "activity-segments"),
+        None => matches!(stem, "blocks" | "checkpoints" | "sections" | "activity-segments" | "activity-flows" | "activity-search-headers"),
     };
-    is_known_stem && matches!(extension, "" | "offsets" | "tree" | "keys" | "nodes")
-}
-
-/// Records, each with one leaf in a Merkle tree.
-||||||| 8c602e51
-/// Records, each with one leaf in a Merkle tree.
-=======
-/// Returns whether `name` is that of the records of hold batches, or of their offsets.
-pub(crate) fn is_outbox_name(name: &str) -> bool {
-    name.starts_with(&format!("{DERIVED_PREFIX}holds-")) && !name.contains(".tree")
+    is_known_stem && matches!(extension, "" | "offsets" | "tree" | "keys" | "nodes" | "tree.start" | "length")
 }
 
 /// Records, each with one leaf in a Merkle tree. A batch of holds gets its leaf once it may be
 /// sent.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 #[derive(Clone)]
 pub(crate) struct HashedFile {
     pub records: RecordFile,
     pub tree: TreeFile,
     name: Arc<str>,
+    record_hashes: Arc<RecordHashes>,
 }
 
 fn report_foreign_item(name: &str, index: u64) -> io::Error {
@@ -87,13 +64,8 @@ fn report_foreign_item(name: &str, index: u64) -> io::Error {
 }
 
 impl HashedFile {
-<<<<<<< HEAD
     fn open(disk: &Arc<dyn Disk>, name: &str, length: u64, owner: u64) -> io::Result<Self> {
-||||||| 8c602e51
-    fn open(disk: &Arc<dyn Disk>, name: &str, length: u64) -> io::Result<Self> {
-=======
-    fn open(disk: &Arc<dyn Disk>, name: &str, length: u64) -> io::Result<Self> {
-        Self::open_with_leaf_count(disk, name, length, length)
+        Self::open_with_leaf_count(disk, name, length, length, owner)
     }
 
     fn open_with_leaf_count(
@@ -101,10 +73,10 @@ impl HashedFile {
         name: &str,
         length: u64,
         leaf_count: u64,
+owner: u64,
     ) -> io::Result<Self> {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         Ok(Self {
-<<<<<<< HEAD
+record_hashes: Arc::default(),
             name: name.into(),
             records: RecordFile::open(
                 disk.clone(),
@@ -115,18 +87,8 @@ impl HashedFile {
             tree: TreeFile::open(
                 disk.clone(),
                 &format!("{DERIVED_PREFIX}{name}.tree"),
-                length,
+ leaf_count,
                 owner,
-||||||| 8c602e51
-            records: RecordFile::open(disk.clone(), &format!("{DERIVED_PREFIX}{name}"), length)?,
-            tree: TreeFile::open(disk.clone(), &format!("{DERIVED_PREFIX}{name}.tree"), length)?,
-=======
-            records: RecordFile::open(disk.clone(), &format!("{DERIVED_PREFIX}{name}"), length)?,
-            tree: TreeFile::open(
-                disk.clone(),
-                &format!("{DERIVED_PREFIX}{name}.tree"),
-                leaf_count,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             )?,
         })
     }
@@ -136,35 +98,69 @@ impl HashedFile {
         self.records.append(record)
     }
 
-<<<<<<< HEAD
-    /// Returns the record at `index` of a file whose leaves are the hashes of its records, if it
-    /// leads to the root of the tree, which is in memory.
+    /// Returns the record at `index`, if it leads to the root of the tree, which is in memory, or has
+    /// the hash that execution gave it.
     pub fn read_verified_record(&self, index: u64) -> io::Result<Bytes> {
         let record = self.records.read(index)?;
-        self.verify_leaves(index, &[hash_leaf(&record)])?;
+        self.verify_records(index, std::slice::from_ref(&record))?;
         Ok(record)
     }
 
-    /// Verifies the nodes and the retained records at `indexes` of such a file, and returns the size
-    /// of those records. No other thread may discard records meanwhile.
+    /// Like [`Self::read_verified_record`], for consecutive records.
+    pub fn read_verified_range(&self, indexes: Range<u64>) -> io::Result<Vec<Bytes>> {
+        let records = self.records.read_range(indexes.clone())?;
+        self.verify_records(indexes.start, &records)?;
+        Ok(records)
+    }
+
+    /// Verifies the nodes and the retained records at `indexes`, and returns the size of those
+    /// records. No other thread may discard records meanwhile.
     pub fn verify_items(&self, indexes: Range<u64>) -> io::Result<u64> {
-        if indexes.is_empty() {
-            return Ok(0);
+        let leaf_indexes = indexes.start..indexes.end.min(self.tree.len());
+        if !leaf_indexes.is_empty() {
+            let leaves = self.tree.read_consistent_leaves(leaf_indexes)?;
+            let leaves = leaves.ok_or_else(|| self.create_mismatch_error(indexes.start))?;
+            self.verify_leaves(indexes.start, &leaves)?;
         }
-        let leaves = self.tree.read_consistent_leaves(indexes.clone())?;
-        let mut leaves = leaves.ok_or_else(|| self.create_mismatch_error(indexes.start))?;
-        self.verify_leaves(indexes.start, &leaves)?;
         let retained = indexes.start.max(self.records.get_first_index())..indexes.end;
-        let records =
-            if retained.is_empty() { Vec::new() } else { self.records.read_range(retained)? };
-        if records.iter().rev().any(|record| Some(hash_leaf(record)) != leaves.pop()) {
-            return Err(self.create_mismatch_error(indexes.start));
-        }
+        let records = if retained.is_empty() { Vec::new() } else { self.read_verified_range(retained)? };
         Ok(records.iter().map(|record| record.len() as u64).sum())
+    }
+
+    fn verify_records(&self, first_index: u64, records: &[Bytes]) -> io::Result<()> {
+        let result = self.compare_records(first_index, records);
+        // A discard since the read has removed the hashes. A second read reports that.
+        if result.is_err() && first_index < self.records.get_first_index() {
+            self.records.read(first_index)?;
+        }
+        result
+    }
+
+    fn compare_records(&self, first_index: u64, records: &[Bytes]) -> io::Result<()> {
+        let (mut start, mut leaves) = (first_index, Vec::new());
+        for (index, record) in (first_index..).zip(records) {
+            let hash = hash_leaf(record);
+            let Some(expected) = self.record_hashes.get_hash(index) else {
+                leaves.push(self.record_hashes.compute_leaf(record, hash));
+                continue;
+            };
+            if hash != expected {
+                return Err(self.create_mismatch_error(index));
+            }
+            self.verify_leaves(start, &std::mem::take(&mut leaves))?;
+            start = index + 1;
+        }
+        self.verify_leaves(start, &leaves)
     }
 
     fn verify_leaves(&self, first_index: u64, leaves: &[Hash]) -> io::Result<()> {
         let (head, end_index) = (self.tree.head(), first_index + leaves.len() as u64);
+        if leaves.is_empty() {
+            return Ok(());
+        }
+        if end_index > head.size {
+            return Err(self.create_mismatch_error(first_index));
+        }
         let proof = prove_range(&self.tree, first_index..end_index, head.size)?;
         verify_range(leaves, first_index, &proof, &head)
             .map_err(|_| self.create_mismatch_error(first_index))
@@ -174,17 +170,12 @@ impl HashedFile {
         report_foreign_item(&self.name, index)
     }
 
-    /// Returns the root of the tree and a hash of the last records, as of the end of `indexes`.
-    fn hash_tails(&self, indexes: Range<u64>) -> io::Result<[Hash; 2]> {
-        Ok([compute_tree_head(&self.tree, indexes.end)?.root, self.records.hash_tail(indexes)?])
+    /// Returns the root of the first `leaf_count` leaves, and a hash of the last records of `indexes`.
+    fn hash_tails(&self, indexes: Range<u64>, leaf_count: u64) -> io::Result<[Hash; 2]> {
+        Ok([compute_tree_head(&self.tree, leaf_count)?.root, self.records.hash_tail(indexes)?])
     }
 
-    fn sync(&self) -> io::Result<()> {
-||||||| 8c602e51
-    fn sync(&self) -> io::Result<()> {
-=======
     pub fn sync(&self) -> io::Result<()> {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         self.tree.sync()?;
         self.records.sync()
     }
@@ -208,47 +199,24 @@ pub(crate) struct FileLengths {
     peers: Vec<[u64; 4]>,
     /// The nodes on each level of the activity index.
     activity: Vec<u64>,
-<<<<<<< HEAD
-}
-
-impl FileLengths {
-    /// Returns these lengths with an empty activity index.
-    pub fn without_activity(&self) -> Self {
-        Self { activity: Vec::new(), ..self.clone() }
-    }
-}
-
-/// The first chunk of a snapshot: what the other files must have for it to be usable.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct SnapshotLayout {
-    /// The term of the last executed entry.
-    pub term: u64,
-    pub lengths: FileLengths,
-}
-
-impl Format for SnapshotLayout {
-    const TAG: Tag = Tag::SnapshotLayout;
-||||||| 8c602e51
-}
-
-/// The first chunk of a snapshot: what the other files must have for it to be usable.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct SnapshotLayout {
-    /// The term of the last executed entry.
-    pub term: u64,
-    pub lengths: FileLengths,
-}
-
-impl Format for SnapshotLayout {
-    const TAG: Tag = Tag::SnapshotLayout;
-=======
     /// Version 1 lacks it, so [`SnapshotLayout`](super::SnapshotLayout) stores it.
     #[serde(skip)]
     pub sections: u64,
     /// The same for the leaves of each region's holds. Empty if every channel batch has its leaf.
     #[serde(skip)]
     pub hold_leaves: Vec<u64>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+}
+
+impl FileLengths {
+    fn get_hold_leaf_count(&self, region_index: usize) -> u64 {
+        let record_count = self.peers.get(region_index).map_or(0, |lengths| lengths[0]);
+        self.hold_leaves.get(region_index).copied().unwrap_or(record_count)
+    }
+
+    /// Returns these lengths with an empty activity index.
+    pub fn without_activity(&self) -> Self {
+        Self { activity: Vec::new(), ..self.clone() }
+    }
 }
 
 /// Clones share the files.
@@ -276,15 +244,17 @@ impl Files {
         lengths: &FileLengths,
         owner: u64,
     ) -> io::Result<Self> {
+        let blocks = BlockFiles::open(disk, &format!("{DERIVED_PREFIX}blocks"), lengths.blocks, owner)?;
+        let activity = ActivityIndex::open(disk, &lengths.activity, owner)?;
+        activity.verify_headers(&blocks.tree)?;
         let peers = (0..region_count).map(|index| {
             let [holds, outcomes, resolutions, received] =
                 lengths.peers.get(index).copied().unwrap_or_default();
             let resolutions_name = format!("{DERIVED_PREFIX}resolutions-{index}");
-            let leaf_count = *lengths.hold_leaves.get(index).unwrap_or(&holds);
+            let leaf_count = lengths.get_hold_leaf_count(index);
             let holds_name = format!("holds-{index}");
             Ok(PeerFiles {
-<<<<<<< HEAD
-                holds: HashedFile::open(disk, &format!("holds-{index}"), holds, owner)?,
+                holds: HashedFile::open_with_leaf_count(disk, &holds_name, holds, leaf_count, owner)?,
                 outcomes: HashedFile::open(disk, &format!("outcomes-{index}"), outcomes, owner)?,
                 resolutions: Resolutions::open(
                     disk.clone(),
@@ -298,57 +268,15 @@ impl Files {
                     received,
                     owner,
                 )?,
-||||||| 8c602e51
-                holds: HashedFile::open(disk, &format!("holds-{index}"), holds)?,
-                outcomes: HashedFile::open(disk, &format!("outcomes-{index}"), outcomes)?,
-                resolutions: Resolutions::open(disk.clone(), &resolutions_name, resolutions)?,
-                received_outcomes: HashedFile::open(disk, &format!("received-{index}"), received)?,
-=======
-                holds: HashedFile::open_with_leaf_count(disk, &holds_name, holds, leaf_count)?,
-                outcomes: HashedFile::open(disk, &format!("outcomes-{index}"), outcomes)?,
-                resolutions: Resolutions::open(disk.clone(), &resolutions_name, resolutions)?,
-                received_outcomes: HashedFile::open(disk, &format!("received-{index}"), received)?,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             })
         });
-<<<<<<< HEAD
-||||||| 8c602e51
-        let is_own_name = |name: &String| {
-            name.starts_with(DERIVED_PREFIX)
-                && !name.starts_with(INDEX_NAME)
-                && name != SCRUB_POSITION_NAME
-        };
-=======
-        let is_own_name = |name: &String| {
-            name.starts_with(DERIVED_PREFIX)
-                && !name.starts_with(INDEX_NAME)
-                && !name.ends_with(".tmp")
-                && name != SCRUB_POSITION_NAME
-        };
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         Ok(Self {
-<<<<<<< HEAD
-            blocks: HashedFile::open(disk, "blocks", lengths.blocks, owner)?,
+            blocks: blocks,
             checkpoints: HashedFile::open(disk, "checkpoints", lengths.checkpoints, owner)?,
-||||||| 8c602e51
-            blocks: HashedFile::open(disk, "blocks", lengths.blocks)?,
-            checkpoints: HashedFile::open(disk, "checkpoints", lengths.checkpoints)?,
-=======
-            blocks: BlockFiles::open(disk, &format!("{DERIVED_PREFIX}blocks"), lengths.blocks)?,
-            checkpoints: HashedFile::open(disk, "checkpoints", lengths.checkpoints)?,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             peers: peers.collect::<io::Result<_>>()?,
-<<<<<<< HEAD
-            activity: Arc::new(ActivityIndex::open(disk, &lengths.activity, owner)?),
+            activity: Arc::new(activity),
+sections: HashedFile::open(disk, "sections", lengths.sections, owner)?,
             names: disk.list()?.into_iter().filter(|name| is_append_only_name(name)).collect(),
-||||||| 8c602e51
-            activity: Arc::new(ActivityIndex::open(disk, &lengths.activity)?),
-            names: disk.list()?.into_iter().filter(is_own_name).collect(),
-=======
-            activity: Arc::new(ActivityIndex::open(disk, &lengths.activity)?),
-            sections: HashedFile::open(disk, "sections", lengths.sections)?,
-            names: disk.list()?.into_iter().filter(is_own_name).collect(),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         })
     }
 
@@ -366,9 +294,10 @@ impl Files {
         first_unresolved_channel_batches: &[u64],
         max_count: u64,
     ) -> io::Result<u64> {
-        let outboxes = self.peers.iter().map(|peer| &peer.holds.records);
-        let discard = |(outbox, &end_index): (&RecordFile, &u64)| {
-            outbox.discard_before(end_index.min(outbox.get_first_index().saturating_add(max_count)))
+        let outboxes = self.peers.iter().map(|peer| &peer.holds);
+        let discard = |(HashedFile { records, record_hashes, .. }, &end_index): (&HashedFile, &u64)| {
+            let end_index = end_index.min(records.get_first_index().saturating_add(max_count));
+            records.discard_before(end_index).inspect(|_| record_hashes.remove_before(end_index))
         };
         outboxes.zip(first_unresolved_channel_batches).map(discard).sum()
     }
@@ -408,7 +337,6 @@ impl Files {
         }
     }
 
-<<<<<<< HEAD
     /// Returns a hash that tells these files, as of `lengths`, from those of another history. It
     /// reads only their ends, and no hold parcel before `first_unresolved_parcels`.
     pub fn compute_fingerprint(
@@ -417,14 +345,18 @@ impl Files {
         first_unresolved_channel_batches: &[u64],
     ) -> io::Result<Hash> {
         let mut hashes = self.activity.hash_tails(&lengths.activity)?;
-        hashes.extend(self.blocks.hash_tails(0..lengths.blocks)?);
-        hashes.extend(self.checkpoints.hash_tails(0..lengths.checkpoints)?);
+        hashes.extend(self.blocks.hash_tails(lengths.blocks)?);
+        hashes.extend(self.checkpoints.hash_tails(0..lengths.checkpoints, lengths.checkpoints)?);
         let peers = self.peers.iter().zip(&lengths.peers).zip(first_unresolved_channel_batches);
-        for ((peer, &[holds, outcomes, resolutions, received]), &first_unresolved) in peers {
-            hashes.extend(peer.holds.hash_tails(first_unresolved..holds)?);
-            hashes.extend(peer.outcomes.hash_tails(0..outcomes)?);
+        for (index, ((peer, &[holds, outcomes, resolutions, received]), &first_unresolved)) in peers.enumerate() {
+            hashes.extend(peer.holds.hash_tails(first_unresolved..holds, lengths.get_hold_leaf_count(index))?);
+            hashes.extend(peer.outcomes.hash_tails(0..outcomes, outcomes)?);
             hashes.push(peer.resolutions.hash_tail(resolutions)?);
-            hashes.extend(peer.received_outcomes.hash_tails(0..received)?);
+            hashes.extend(peer.received_outcomes.hash_tails(0..received, received)?);
+        }
+        // Without sections, the result is that of release 0.3.
+        if lengths.sections > 0 {
+            hashes.extend(self.sections.hash_tails(0..lengths.sections, lengths.sections)?);
         }
         Ok(compute_root(&hashes))
     }
@@ -435,9 +367,22 @@ impl Files {
         let streams = (self.peers.iter().zip(&channels)).flat_map(|(peer, channel)| {
             [(&peer.holds, channel.holds), (&peer.outcomes, channel.outcomes)]
         });
-        let mut pairs = streams.chain([(&self.blocks, blocks), (&self.checkpoints, checkpoints)]);
+        if self.blocks.tree.head() != blocks {
+            return Err(report_foreign_item("blocks", blocks.size));
+        }
+        let mut pairs = streams.chain([(&self.checkpoints, checkpoints)]);
         let mismatch = pairs.find(|(file, head)| file.tree.head() != *head);
         mismatch.map_or(Ok(()), |(file, head)| Err(file.create_mismatch_error(head.size)))
+    }
+
+    /// Takes what verifies the hold batches whose leaves are missing or masked from `ledger`, at whose
+    /// height the files end.
+    pub fn load_record_hashes(&self, ledger: &Ledger) {
+        let channels = ledger.get_view().channels.into_iter();
+        for ((peer, files), channel) in (0..).map(RegionId).zip(&self.peers).zip(channels) {
+            let hashes = (files.holds.tree.len()..).zip(ledger.list_unsent_hashes(peer));
+            files.holds.record_hashes.load(hashes, channel.cancellations.masks);
+        }
     }
 
     /// Compares the last item of each parcel, checkpoint and resolution file with its tree or with
@@ -504,14 +449,13 @@ impl Files {
     /// Returns the hash of the header at `height`, which is at least 1.
     pub fn read_header_hash(&self, height: u64) -> io::Result<Hash> {
         self.blocks.tree.get_node(0, height - 1)
-||||||| 8c602e51
-=======
+    }
+
     /// Also syncs the files that are built in the background.
     pub fn sync_all(&self) -> io::Result<()> {
         self.sync()?;
         self.activity.sync()?;
         self.sections.sync()
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     pub fn sync(&self) -> io::Result<()> {
@@ -533,11 +477,14 @@ impl Outbox for Files {
         stream: Stream,
         channel_batch: &[u8],
     ) -> io::Result<()> {
-        self.get_stream(peer, stream).records.append(channel_batch)
+        let HashedFile { records, record_hashes, .. } = self.get_stream(peer, stream);
+        record_hashes.insert_hash(records.len(), hash_leaf(channel_batch));
+        records.append(channel_batch)
     }
 
     fn append_leaf(&mut self, peer: RegionId, stream: Stream, leaf: Hash) -> io::Result<()> {
-        self.get_stream(peer, stream).tree.append(leaf)
+        let HashedFile { tree, record_hashes, .. } = self.get_stream(peer, stream);
+        tree.append(leaf).map(|()| record_hashes.remove_if_leaf(tree.len() - 1, leaf))
     }
 
     fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {

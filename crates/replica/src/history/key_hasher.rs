@@ -32,6 +32,15 @@ impl KeyHasher {
         }
     }
 
+    pub fn get_secret(&self) -> [u8; 16] {
+        self.hasher.key()
+    }
+
+    /// Hashes a secondary key, whose length must differ from that of any other key.
+    pub(super) fn hash_bytes(&self, bytes: &[u8]) -> u64 {
+        self.hasher.hash(bytes)
+    }
+
     pub(super) fn hash_fingerprint(&self, fingerprint: IdFingerprint) -> u64 {
         assert!(self.fingerprint_key.is_some(), "the index is not keyed by fingerprints");
         self.hasher.hash(&fingerprint.0)

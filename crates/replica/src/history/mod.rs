@@ -7,31 +7,20 @@ mod block;
 mod block_files;
 mod event_path;
 mod files;
-<<<<<<< HEAD
 mod index_recovery;
-||||||| 8c602e51
-=======
 mod key_hasher;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 mod outcomes;
-<<<<<<< HEAD
 mod payments;
-||||||| 8c602e51
-=======
 mod preparer;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 mod reader;
+mod record_hashes;
 mod resolutions;
 mod scan;
-<<<<<<< HEAD
-#[cfg(test)]
-mod tests;
-||||||| 8c602e51
-=======
 mod section;
 mod section_copy;
 mod snapshot_layout;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::io;
@@ -39,55 +28,25 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-<<<<<<< HEAD
-use siphasher::sip::SipHasher13;
 use zledger_consensus::LogSource;
-||||||| 8c602e51
-use siphasher::sip::SipHasher13;
-use zledger_consensus::{Entry, LogSource};
-=======
-use zledger_consensus::{Entry, LogSource};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use zledger_storage::{Index, LogReader};
 use zledger_types::encoding::Format;
-<<<<<<< HEAD
-use zledger_types::{Checkpoint, Genesis, Hash, Position, RegionView, RequestKey};
-||||||| 8c602e51
-use zledger_types::{Checkpoint, Event, Hash, Position, RegionView, RequestKey};
-=======
 use zledger_types::view::RegionView;
 use zledger_types::{
-    CertifiedStateRoot, Checkpoint, Event, Hash, Position, ProtocolVersion, RegionId, RequestKey,
+    CertifiedStateRoot, Checkpoint, Genesis, Hash, Position, ProtocolVersion, RequestKey,
 };
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 pub use self::block::decode_block;
 pub(crate) use self::block::{BlockRecord, ExecutedBlock, create_rewritten_block_error};
 pub(crate) use self::files::{
-<<<<<<< HEAD
-    Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, SnapshotLayout, is_derived_name,
-||||||| 8c602e51
-    DERIVED_PREFIX, Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, SnapshotLayout,
-=======
-    DERIVED_PREFIX, FileLengths, Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, is_outbox_name,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+FileLengths, Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, is_derived_name,
 };
-<<<<<<< HEAD
 pub(crate) use self::index_recovery::IndexRecovery;
-||||||| 8c602e51
-=======
 pub(crate) use self::key_hasher::KeyHasher;
 use self::preparer::Preparer;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 pub(crate) use self::reader::{HistoryReader, LoadedBlock, Side};
-<<<<<<< HEAD
-||||||| 8c602e51
-use self::resolutions::Resolution;
-=======
-use self::resolutions::{Resolution, ResolutionKind};
 pub(crate) use self::section::{RunningTotals, Section, SectionBuilder, find_capture};
 pub(crate) use self::snapshot_layout::SnapshotLayout;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 const EVENT_INDEX_BITS: u32 = 17;
 
@@ -116,16 +75,10 @@ pub(crate) struct History {
     /// Maps the keyed hash of a side and a request key to the position of its first event, and
     /// that of a secondary key to the position of each of its events.
     pub index: Index,
-<<<<<<< HEAD
-    index_hasher: SipHasher13,
-    genesis: Arc<Genesis>,
-    pub index_recovery: IndexRecovery,
-||||||| 8c602e51
-    index_hasher: SipHasher13,
-=======
     pub preparer: Preparer,
     index_hasher: KeyHasher,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    genesis: Arc<Genesis>,
+    pub index_recovery: IndexRecovery,
     cache: Mutex<BlockCache>,
     max_cache_weight: usize,
     /// Stored after the block is in `files`, `index` and `cache`, and under the lock of `view` if
@@ -146,13 +99,14 @@ impl History {
         max_cache_weight: usize,
         view: RegionView,
     ) -> Self {
+        let index_hasher = index_hasher.into();
         Self {
             genesis,
-            index_recovery: IndexRecovery::new(&index, index_secret, view.height),
+            index_recovery: IndexRecovery::new(&index, &index_hasher.get_secret(), view.height),
             log,
             files,
             index,
-            index_hasher: index_hasher.into(),
+            index_hasher,
             preparer: Preparer::default(),
             cache: Mutex::default(),
             max_cache_weight,
@@ -212,7 +166,7 @@ impl History {
             self.files.checkpoints.append(&checkpoint.encode(), checkpoint.compute_hash())?;
         }
         let version = new_view.as_ref().map(|view| view.administration.protocol_version);
-        if version.is_some_and(|version| version > ProtocolVersion::V1) {
+        if version.is_some_and(|version| version >= ProtocolVersion::V4) {
             self.files.blocks.start_compact_layout()?;
         }
         self.files.blocks.append(&block.record.encode(), header_hash)?;
@@ -273,7 +227,6 @@ impl History {
         self.index_hasher.hash_key(side, key)
     }
 
-<<<<<<< HEAD
     fn insert_keys(&self, block: &ExecutedBlock) {
         self.index.insert(block.height(), &self.list_pairs(block));
     }
@@ -286,33 +239,6 @@ impl History {
             let hash = Side::get_key(&event).map(|(side, key)| self.hash_key(side, key));
             let hashes = hash.into_iter().chain(self.hash_payment_keys(&event));
             pairs.extend(hashes.map(|hash| (hash, position)));
-||||||| 8c602e51
-    fn index_events(&self, block: &ExecutedBlock) -> io::Result<()> {
-        let event_count = block.record.header.events.size as usize;
-        let (mut pairs, mut resolutions) = (Vec::with_capacity(event_count), Vec::new());
-        block.visit_events(|index, event| {
-            let position = Position { height: block.height(), index };
-            match event {
-                Event::Release { destination, first_sequence, count } => {
-                    let resolution = Resolution { position, is_refund: false };
-                    resolutions.push((destination, first_sequence + u64::from(count), resolution));
-                }
-                Event::Refund { sequence, transfer, .. } => {
-                    let resolution = Resolution { position, is_refund: true };
-                    resolutions.push((transfer.credit_account.region(), sequence + 1, resolution));
-                }
-                event => pairs.extend(
-                    Side::get_key(&event)
-                        .map(|(side, key)| (self.hash_key(side, key), pack_position(position))),
-                ),
-            }
-=======
-    fn index_events(&self, block: &ExecutedBlock) -> io::Result<()> {
-        let event_count = block.record.header.events.size as usize;
-        let (mut pairs, height) = (Vec::with_capacity(event_count), block.height());
-        let resolutions = visit_indexed_events(block, |index, side, key| {
-            pairs.push((self.hash_key(side, key), pack_position(Position { height, index })));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         });
         pairs
     }
@@ -324,32 +250,4 @@ impl History {
             },
         )
     }
-}
-
-/// Calls `visit_key` with the index, the side and the key of each event of `block` that has a key.
-/// Returns the resolutions, each with its destination and the sequence number after its holds.
-fn visit_indexed_events(
-    block: &ExecutedBlock,
-    mut visit_key: impl FnMut(u32, Side, RequestKey),
-) -> Vec<(RegionId, u64, Resolution)> {
-    let mut resolutions = Vec::new();
-    block.visit_events(|index, event| {
-        let position = Position { height: block.height(), index };
-        match event {
-            Event::Release { destination, first_sequence, count } => {
-                let resolution = Resolution { position, kind: ResolutionKind::Release };
-                resolutions.push((destination, first_sequence + u64::from(count), resolution));
-            }
-            Event::Skip { destination, first_sequence, count } => {
-                let resolution = Resolution { position, kind: ResolutionKind::Skip };
-                resolutions.push((destination, first_sequence + u64::from(count), resolution));
-            }
-            Event::Refund { sequence, transfer, .. } => {
-                let resolution = Resolution { position, kind: ResolutionKind::Refund };
-                resolutions.push((transfer.credit_account.region(), sequence + 1, resolution));
-            }
-            event => _ = Side::get_key(&event).map(|(side, key)| visit_key(index, side, key)),
-        }
-    });
-    resolutions
 }

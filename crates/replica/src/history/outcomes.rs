@@ -22,7 +22,7 @@ impl ExecutedBlock {
     ) -> impl DoubleEndedIterator<Item = (RegionId, &OutcomeBatch)> {
         self.block.commands.iter().zip(&self.record.results.commands).filter_map(
             |pair| match pair {
-                (Command::DeliverOutcomes(peer, channel_batch), CommandResult::Resolved(_)) => {
+                (Command::DeliverOutcomes(peer, channel_batch), result) if result.is_resolution() => {
                     Some((*peer, channel_batch))
                 }
                 _ => None,
@@ -35,28 +35,10 @@ impl History {
     /// Appends the outcome batches that `block` applied. The state machine applies each channel
     /// batch of a stream once and in order, so the copy has the same leaves as the original.
     pub(super) fn append_received_outcomes(&self, block: &ExecutedBlock) -> io::Result<()> {
-<<<<<<< HEAD
         block.list_received_outcomes().try_for_each(|(peer, channel_batch)| {
             let copy = &self.files.peers[peer.index()].received_outcomes;
             copy.append(&channel_batch.encode(), channel_batch.compute_hash())
         })
-||||||| 8c602e51
-        for pair in block.block.commands.iter().zip(&block.record.results.commands) {
-            if let (Command::DeliverOutcomes(peer, channel_batch), CommandResult::Resolved(_)) =
-                pair
-            {
-                let copy = &self.files.peers[peer.index()].received_outcomes;
-                copy.append(&channel_batch.encode(), channel_batch.compute_hash())?;
-            }
-        }
-        Ok(())
-=======
-        for (peer, channel_batch) in list_received_outcomes(block) {
-            let copy = &self.files.peers[peer.index()].received_outcomes;
-            copy.append(&channel_batch.encode(), channel_batch.compute_hash())?;
-        }
-        Ok(())
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     /// Proves the decision on `transfer`, which this region holds as `sequence`, against the root
@@ -107,18 +89,6 @@ impl History {
         let copy = &self.files.peers[peer.index()].received_outcomes;
         Ok(OutcomeBatch::decode(&copy.read_verified_record(index)?)?)
     }
-}
-
-/// Iterates over the outcome batches that `block` applied, each with the region that sent it.
-pub(super) fn list_received_outcomes(
-    block: &ExecutedBlock,
-) -> impl Iterator<Item = (RegionId, &OutcomeBatch)> {
-    block.block.commands.iter().zip(&block.record.results.commands).filter_map(|pair| match pair {
-        (Command::DeliverOutcomes(peer, channel_batch), result) if result.is_resolution() => {
-            Some((*peer, channel_batch))
-        }
-        _ => None,
-    })
 }
 
 /// Returns the first index for which `predicate` is false, or the end of the range. It must be true

@@ -4,34 +4,14 @@ use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-<<<<<<< HEAD
 use zledger_merkle::{prove_inclusion, prove_range};
-||||||| 8c602e51
-use zledger_merkle::prove_inclusion;
-=======
-use zledger_merkle::prove_inclusion;
 use zledger_types::service::{Status, TransferRecord};
 use zledger_types::view::RegionView;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use zledger_types::{
-<<<<<<< HEAD
-    CredentialId, Event, EventProof, EventRangeProof, MAX_CHANNEL_BATCH_SIZE, MAX_REGION_COUNT,
-    Outcome, Position, RegionId, RegionView, RequestKey, Status,
-||||||| 8c602e51
-    CredentialId, Event, EventProof, MAX_REGION_COUNT, Outcome, Position, RegionId, RegionView,
-    RequestKey, Status, Transfer,
-=======
-    CredentialId, Event, EventProof, MAX_REGION_COUNT, Outcome, Position, Reason, RegionId,
-    RequestKey, Transfer,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+CredentialId, Event, EventProof, EventRangeProof, MAX_CHANNEL_BATCH_SIZE, MAX_REGION_COUNT, Outcome, Position, Reason, RegionId, RequestKey, Transfer,
 };
 
-<<<<<<< HEAD
-||||||| 8c602e51
-use super::resolutions::Resolution;
-=======
 use super::resolutions::{Resolution, ResolutionKind};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use super::{ExecutedBlock, History, unpack_position};
 
 /// The number of blocks that one reader keeps, which suits lookups in about the order of the chain.
@@ -244,42 +224,16 @@ impl<'a> HistoryReader<'a> {
     pub fn get_status(&mut self, event: &Event<'_>) -> io::Result<Status> {
         Ok(match *event {
             Event::Request { outcome: Outcome::Rejected(reason), .. } => Status::Rejected(reason),
-<<<<<<< HEAD
-            Event::Request { outcome: Outcome::Held { .. }, .. } => {
-                match self.find_resolution(event)? {
-                    None => Status::Held,
-                    Some((_, status)) => status,
-                }
-||||||| 8c602e51
-            Event::Request { outcome: Outcome::Held { .. }, .. } => {
-                match self.find_resolution(event)? {
-                    None => Status::Held,
-                    Some(Resolution { is_refund: false, .. }) => Status::Settled,
-                    Some(Resolution { position, .. }) => {
-                        match self.read_block(position)?.get_event(position.index)? {
-                            Event::Refund { reason, .. } => Status::Refunded(reason),
-                            other => unreachable!("{other:?} is indexed as a refund"),
-                        }
-                    }
-                }
-=======
             Event::Request { outcome: Outcome::Held { sequence }, .. } => {
                 let transfer = event.get_transfer().expect("only a transfer is held");
                 self.get_hold_status(transfer, sequence)?
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             }
             Event::Decision { sequence, ref transfer, refusal: Some(reason) } => {
-<<<<<<< HEAD
-                let source = transfer.debit_account.region();
-                let is_refunded = self.view.is_refusal_refunded(source, sequence);
-||||||| 8c602e51
-                let is_refunded = self.is_resolved_at_source(transfer, sequence);
-=======
+let source = transfer.debit_account.region();
                 // An operator's verdict has the same reason, but precedes the source's refund.
                 let is_cancelled =
                     reason == Reason::Cancelled && !self.was_indeterminate(transfer, sequence);
-                let is_refunded = is_cancelled || self.is_resolved_at_source(transfer, sequence);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+                let is_refunded = is_cancelled || self.view.is_refusal_refunded(source, sequence);
                 if is_refunded { Status::Refunded(reason) } else { Status::Held }
             }
             _ => Status::Settled,
@@ -350,6 +304,10 @@ impl<'a> HistoryReader<'a> {
     }
 
     fn locate_cancellation(&mut self, transfer: &Transfer) -> io::Result<Position> {
+        // Until a start has verified the index, lookups find nothing.
+        if self.height < self.view.height {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
         let found = self.find_first_event(Side::Cancellation, None, transfer.get_key())?;
         found.map(|(position, _)| position).ok_or_else(|| {
             let message =
@@ -382,13 +340,6 @@ impl<'a> HistoryReader<'a> {
         (position, event): &(Position, Event<'_>),
         height: u64,
     ) -> io::Result<Vec<EventProof>> {
-<<<<<<< HEAD
-        let resolution = self.find_resolution(event)?.map(|(position, _)| position);
-        (std::iter::once(*position).chain(resolution))
-||||||| 8c602e51
-        let resolution = self.find_resolution(event)?.map(|resolution| resolution.position);
-        (std::iter::once(*position).chain(resolution))
-=======
         let ending = match (event, event.get_transfer()) {
             (&Event::Request { outcome: Outcome::Held { sequence }, .. }, Some(transfer)) => {
                 let resolution = self.find_resolution(transfer, sequence)?;
@@ -398,7 +349,6 @@ impl<'a> HistoryReader<'a> {
             _ => None,
         };
         (std::iter::once(*position).chain(ending))
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             .filter(|position| position.height <= height)
             .map(|position| self.prove_event(position, height))
             .collect()
@@ -459,31 +409,13 @@ impl<'a> HistoryReader<'a> {
         })
     }
 
-<<<<<<< HEAD
-    /// Returns the position of the release or refund of `event`, and the resulting status, if that
-    /// is a hold and is resolved. The status comes from the verified event at that position.
-    fn find_resolution(&mut self, event: &Event<'_>) -> io::Result<Option<(Position, Status)>> {
-        let (&Event::Request { outcome: Outcome::Held { sequence }, .. }, Some(transfer)) =
-            (event, event.get_transfer())
-        else {
-            return Ok(None);
-        };
-||||||| 8c602e51
-    /// Returns the release or refund of `event`, if that is a hold and is resolved.
-    fn find_resolution(&mut self, event: &Event<'_>) -> io::Result<Option<Resolution>> {
-        let (&Event::Request { outcome: Outcome::Held { sequence }, .. }, Some(transfer)) =
-            (event, event.get_transfer())
-        else {
-            return Ok(None);
-        };
-=======
-    /// Returns the event that resolved the hold `sequence`, if its outcome has arrived.
+    /// Returns the event that resolved the hold `sequence`, if its outcome has arrived. The result
+    /// comes from the verified event at the stored position.
     fn find_resolution(
         &mut self,
         transfer: &Transfer,
         sequence: u64,
     ) -> io::Result<Option<Resolution>> {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let peer = transfer.credit_account.region().index();
         let resolutions = &self.history.files.peers[peer].resolutions;
         if !self.view.is_resolved(transfer.credit_account.region(), sequence) {
@@ -498,20 +430,15 @@ impl<'a> HistoryReader<'a> {
         if !(1..=self.history.get_height()).contains(&position.height) {
             return Err(create_mismatch_error());
         }
-        let status = match self.read_block(position)?.get_event(position.index)? {
-            Event::Release { destination, first_sequence: first, count }
-                if destination.index() == peer
-                    && (first..first + u64::from(count)).contains(&sequence) =>
-            {
-                Status::Settled
-            }
-            Event::Refund { transfer: refunded, reason, .. }
-                if refunded.get_key() == transfer.get_key() =>
-            {
-                Status::Refunded(reason)
-            }
+        let has_hold = |destination: RegionId, first: u64, count: u32| {
+            destination.index() == peer && (first..first + u64::from(count)).contains(&sequence)
+        };
+        let kind = match self.read_block(position)?.get_event(position.index)? {
+            Event::Release { destination, first_sequence, count } if has_hold(destination, first_sequence, count) => ResolutionKind::Release,
+            Event::Skip { destination, first_sequence, count } if has_hold(destination, first_sequence, count) => ResolutionKind::Skip,
+            Event::Refund { transfer: refunded, .. } if refunded.get_key() == transfer.get_key() => ResolutionKind::Refund,
             _ => return Err(create_mismatch_error()),
         };
-        Ok(Some((position, status)))
+        Ok(Some(Resolution { position, kind }))
     }
 }

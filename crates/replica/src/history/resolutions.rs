@@ -36,18 +36,22 @@ pub(crate) struct Resolution {
 }
 
 impl ExecutedBlock {
-    /// Returns the destination, the end sequence and the resolution of each release and refund.
+    /// Returns the destination, the end sequence and the resolution of each release, refund and skip.
     pub fn list_resolutions(&self) -> Vec<(RegionId, u64, Resolution)> {
         let mut resolutions = Vec::new();
         self.visit_events(|index, event| {
             let position = Position { height: self.height(), index };
             match event {
                 Event::Release { destination, first_sequence, count } => {
-                    let resolution = Resolution { position, is_refund: false };
+                    let resolution = Resolution { position, kind: ResolutionKind::Release };
+                    resolutions.push((destination, first_sequence + u64::from(count), resolution));
+                }
+                Event::Skip { destination, first_sequence, count } => {
+                    let resolution = Resolution { position, kind: ResolutionKind::Skip };
                     resolutions.push((destination, first_sequence + u64::from(count), resolution));
                 }
                 Event::Refund { sequence, transfer, .. } => {
-                    let resolution = Resolution { position, is_refund: true };
+                    let resolution = Resolution { position, kind: ResolutionKind::Refund };
                     resolutions.push((transfer.credit_account.region(), sequence + 1, resolution));
                 }
                 _ => {}

@@ -5,13 +5,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use zledger_consensus::{Entry, LogSource};
-<<<<<<< HEAD
 use zledger_merkle::{prove_range, verify_range};
 use zledger_types::encoding::Format;
-||||||| 8c602e51
-use zledger_consensus::LogSource;
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use super::{ExecutedBlock, History, create_rewritten_block_error};
 
@@ -54,7 +49,6 @@ impl History {
         drop(cache);
         // A block that is not cached is durable.
         let end_height = first_cached_height.min(first_height + max_count);
-<<<<<<< HEAD
         self.decode_entries(&self.log.read_entries(first_height, end_height, MAX_BATCH_BYTES)?)
     }
 
@@ -73,27 +67,10 @@ impl History {
     }
 
     /// Returns the verified blocks of consecutive executed `entries`, at least one.
-    fn decode_entries(&self, entries: &[Entry]) -> io::Result<Vec<Arc<ExecutedBlock>>> {
+    pub(super) fn decode_entries(&self, entries: &[Entry]) -> io::Result<Vec<Arc<ExecutedBlock>>> {
         let indexes = entries[0].index - 1..entries[entries.len() - 1].index;
         let records = self.files.blocks.records.read_range(indexes)?;
-||||||| 8c602e51
-        let entries = self.log.read_entries(first_height, end_height, MAX_BATCH_BYTES)?;
-        let indexes = first_height - 1..first_height - 1 + entries.len() as u64;
-        let records = self.files.blocks.records.read_range(indexes)?;
-=======
-        let entries = self.log.read_entries(first_height, end_height, MAX_BATCH_BYTES)?;
-        Ok(self.read_all_results(&entries)?.into_iter().map(Arc::new).collect())
-    }
-
-    /// Like [`Self::read_results`], for consecutive `entries`.
-    pub(super) fn read_all_results(&self, entries: &[Entry]) -> io::Result<Vec<ExecutedBlock>> {
-        let (Some(first), Some(last)) = (entries.first(), entries.last()) else {
-            return Ok(Vec::new());
-        };
-        let records = self.files.blocks.records.read_range(first.index - 1..last.index)?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let pairs = entries.iter().zip(&records);
-<<<<<<< HEAD
         let blocks =
             pairs.map(|(entry, record)| ExecutedBlock::decode(entry, record).map(Arc::new));
         let blocks = blocks.collect::<io::Result<Vec<_>>>()?;
@@ -113,10 +90,5 @@ impl History {
             let cause = format!("a header up to height {last_height} is not in the header tree");
             create_rewritten_block_error(first_index + 1, cause)
         })
-||||||| 8c602e51
-        pairs.map(|(entry, record)| ExecutedBlock::decode(entry, record).map(Arc::new)).collect()
-=======
-        pairs.map(|(entry, record)| ExecutedBlock::decode(entry, record)).collect()
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 }

@@ -19,9 +19,8 @@ use zledger_types::{
     Block, Control, Hash, IdFingerprint, IdLink, OutcomeBatch, ProtocolVersion, RegionId,
 };
 
-use super::outcomes::list_received_outcomes;
 use super::resolutions::Resolution;
-use super::{BlockRecord, ExecutedBlock, Files, History, visit_indexed_events};
+use super::{BlockRecord, ExecutedBlock, Files, History, Side};
 use crate::LogPage;
 
 /// A section ends once its blocks have this size, or at a capture.
@@ -71,7 +70,7 @@ impl Format for Section {
     const TAG: Tag = Tag::Section;
 
     fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::V2
+        ProtocolVersion::V4
     }
 }
 
@@ -83,9 +82,12 @@ impl Section {
     fn add_block(&mut self, ledger: &Hash, entry: &Entry, block: &ExecutedBlock) {
         let (height, height_offset) = (entry.index, (entry.index - self.first_height) as u32);
         let mut link = IdLink { previous: self.totals.ids, height, ids: Vec::new() };
-        self.resolutions.extend(visit_indexed_events(block, |index, side, key| {
-            link.ids.push((index, IdFingerprint::compute(ledger, side as u8, key)));
-        }));
+        block.visit_events(|index, event| {
+            if let Some((side, key)) = Side::get_key(&event) {
+                link.ids.push((index, IdFingerprint::compute(ledger, side as u8, key)));
+            }
+        });
+        self.resolutions.extend(block.list_resolutions());
         let runs = link.ids.chunk_by(|first, second| first.0 + 1 == second.0);
         self.key_runs.extend(runs.map(|run| KeyRun {
             height_offset,
@@ -93,7 +95,7 @@ impl Section {
             count: run.len() as u32,
         }));
         self.fingerprints.extend(link.ids.iter().map(|&(_, fingerprint)| fingerprint));
-        let outcomes = list_received_outcomes(block);
+        let outcomes = block.list_received_outcomes();
         self.received_outcomes
             .extend(outcomes.map(|(peer, channel_batch)| (peer, channel_batch.clone())));
         let totals = &mut self.totals;
@@ -116,7 +118,7 @@ impl Format for RecordPage {
     const TAG: Tag = Tag::RecordPage;
 
     fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::V2
+        ProtocolVersion::V4
     }
 }
 
@@ -131,7 +133,7 @@ pub(crate) fn find_capture(block: &Block, results: &BlockResults) -> Option<bool
 
 impl Files {
     pub fn read_section(&self, index: u64) -> io::Result<Section> {
-        Ok(Section::decode(&self.sections.records.read(index)?)?)
+        Ok(Section::decode(&self.sections.read_verified_record(index)?)?)
     }
 
     /// Returns the index of the section that has the block at `height`, or the number of sections.
@@ -174,14 +176,14 @@ impl SectionBuilder {
         let first_height = self.section.totals.height + 1;
         let end_height = (last_height + 1).min(first_height + MAX_BLOCK_COUNT);
         let entries = history.log.read_entries(first_height, end_height, SECTION_BYTES as u64)?;
-        let blocks = history.read_all_results(&entries)?;
+        let blocks = if entries.is_empty() { Vec::new() } else { history.decode_entries(&entries)? };
         let (mut read_count, mut appended_count) = (0, 0);
         for (entry, block) in entries.into_iter().zip(blocks) {
             let block_bytes = entry.payload.len() + BLOCK_OVERHEAD_BYTES;
             let is_captured = find_capture(&block.block, &block.record.results).is_some();
             self.section.add_block(&self.ledger, &entry, &block);
             self.entries.0.push(entry);
-            self.records.0.push(block.record);
+            self.records.0.push(block.record.clone());
             self.byte_count += block_bytes;
             read_count += block_bytes as u64;
             if is_captured {

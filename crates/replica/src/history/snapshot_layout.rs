@@ -27,13 +27,13 @@ impl Format for LayoutV1 {
 
 /// Adds the number of sections, the root, and the numbers of leaves in the trees of holds.
 #[derive(Serialize, Deserialize)]
-struct LayoutV2(LayoutV1, u64, Option<Arc<CertifiedStateRoot>>, Vec<u64>);
+struct LayoutV4(LayoutV1, u64, Option<Arc<CertifiedStateRoot>>, Vec<u64>);
 
-impl Format for LayoutV2 {
+impl Format for LayoutV4 {
     const TAG: Tag = Tag::SnapshotLayout;
 
     fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::V2
+        ProtocolVersion::V4
     }
 }
 
@@ -43,16 +43,16 @@ impl SnapshotLayout {
         match (self.lengths.sections, &self.state_root, &self.lengths.hold_leaves[..]) {
             (0, None, []) => first.encode(),
             (section_count, root, hold_leaves) => {
-                LayoutV2(first, section_count, root.clone(), hold_leaves.to_vec()).encode()
+                LayoutV4(first, section_count, root.clone(), hold_leaves.to_vec()).encode()
             }
         }
     }
 
     pub fn decode_chunk(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let LayoutV2(LayoutV1(term, mut lengths), section_count, state_root, hold_leaves) =
+        let LayoutV4(LayoutV1(term, mut lengths), section_count, state_root, hold_leaves) =
             match ProtocolVersion::of_encoding(bytes) {
-                ProtocolVersion::V1 => LayoutV2(LayoutV1::decode(bytes)?, 0, None, Vec::new()),
-                _ => LayoutV2::decode(bytes)?,
+                ProtocolVersion::V1 => LayoutV4(LayoutV1::decode(bytes)?, 0, None, Vec::new()),
+                _ => LayoutV4::decode(bytes)?,
             };
         (lengths.sections, lengths.hold_leaves) = (section_count, hold_leaves);
         Ok(Self { term, lengths, state_root })

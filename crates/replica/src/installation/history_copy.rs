@@ -9,7 +9,7 @@ use zledger_types::RegionId;
 use super::fetcher::{Fetcher, VerifiedPart};
 use super::log_copy::LogCopy;
 use super::progress::{HistoryPlan, Progress};
-use crate::history::{Files, KeyHasher, SnapshotLayout};
+use crate::history::{Files, IndexRecovery, KeyHasher, SnapshotLayout};
 use crate::state_root::PartTree;
 
 pub(super) struct HistoryCopy {
@@ -74,13 +74,14 @@ impl HistoryCopy {
     }
 
     /// Does one step of the index's flushes and merges, and returns whether there was any.
-    pub fn maintain_index(&mut self) -> io::Result<bool> {
-        self.maintainer.run_step()
+    pub fn maintain_index(&self, files: &Files) -> io::Result<bool> {
+        let recovery = IndexRecovery::new(&self.index, &self.hasher.get_secret(), 0);
+        self.maintainer.run_step(|height| Ok(Some(recovery.compute_fingerprint(files.read_header_hash(height)?))))
     }
 
     /// Does some steps of the index's summary, after the last part. Returns whether lookups would be
     /// slow without further steps.
-    pub fn summarize_index(&mut self) -> io::Result<bool> {
+    pub fn summarize_index(&self, files: &Files) -> io::Result<bool> {
         /// About 13 MB, between which the replica answers its peers.
         const SUMMARY_STEP_COUNT: usize = 64;
         self.index.set_summary_deferred(false);
@@ -88,7 +89,7 @@ impl HistoryCopy {
             if !self.index.is_backlogged() {
                 return Ok(false);
             }
-            self.maintainer.run_step()?;
+            self.maintain_index(files)?;
         }
         Ok(true)
     }
@@ -103,7 +104,7 @@ impl HistoryCopy {
         let height = files.blocks.records.len();
         self.index.request_flush(height);
         while self.index.get_durable_height() < height {
-            self.maintainer.run_step()?;
+            self.maintain_index(files)?;
         }
         files.sync_all()?;
         let layout = SnapshotLayout { lengths: files.get_lengths(), ..SnapshotLayout::default() };

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use zledger_consensus::DiskOrigin;
-use zledger_storage::{Disk, Index, Log, SnapshotReader};
+use zledger_storage::{Disk, Index, Log, SnapshotReader, is_damage};
 use zledger_types::ProtocolVersion;
 
 use super::archive_check::{ArchiveCheck, CheckResult};
@@ -17,7 +17,7 @@ use super::state_copy::StateCopy;
 use crate::archive::Archive;
 use crate::context::Context;
 use crate::history::{FileLengths, Files, INDEX_NAME, KeyHasher, SnapshotLayout};
-use crate::recovery::{is_corruption, remove_derived_files};
+use crate::recovery::{compute_owner, remove_derived_files};
 use crate::state_root::SnapshotMessage;
 use crate::{Health, Ports, ReplicaConfig, Settings};
 
@@ -53,7 +53,7 @@ impl Installer {
         // With a stored commit index, a replaced disk would count as rejoined.
         health.update_identity(|identity| {
             identity.origin = DiskOrigin::RolledBack;
-            identity.version = identity.version.max(ProtocolVersion::V2);
+            identity.version = identity.version.max(ProtocolVersion::V4);
         })?;
         let (disk, genesis) = (config.disk.clone(), &config.genesis);
         let log = LogCopy::new(Log::open(disk.clone(), config.settings.log)?);
@@ -71,7 +71,7 @@ impl Installer {
         if let Progress::History(plan, layout) = progress {
             // The next start would find the corruption too, and then execute the whole log.
             match verify_snapshot(&installer.disk) {
-                Err(error) if is_corruption(&error) => {
+                Err(error) if is_damage(&error) => {
                     tracing::warn!(%error, "the installation starts again");
                     Progress::Started.store(&*installer.disk)?;
                     return Ok(installer);
@@ -79,7 +79,8 @@ impl Installer {
                 result => result?,
             }
             let lengths = SnapshotLayout::decode_chunk(&layout)?.lengths;
-            let files = Files::open(&installer.disk, genesis.regions().len(), &lengths)?;
+let owner = compute_owner(&health.get_identity().index_secret);
+            let files = Files::open(&installer.disk, genesis.regions().len(), &lengths, owner)?;
             let (fetcher, hasher) =
                 (Fetcher::new(plan.peers.clone(), None), KeyHasher::new(&health.get_identity()));
             installer.start_history(*plan, (files, fetcher), hasher, &config.settings)?;
@@ -144,8 +145,9 @@ impl Installer {
         tracing::info!(offer.certified.root.height, "installing a snapshot");
         remove_derived_files(&*self.disk)?;
         context.health.update_identity(|identity| identity.is_index_by_fingerprint = true)?;
+let owner = compute_owner(&context.health.get_identity().index_secret);
         let files =
-            Files::open(&self.disk, context.genesis.regions().len(), &FileLengths::default())?;
+            Files::open(&self.disk, context.genesis.regions().len(), &FileLengths::default(), owner)?;
         let (copy, fetcher) = StateCopy::start(offer);
         self.phase = Phase::State(copy.into(), files, fetcher);
         Ok(())
@@ -220,9 +222,9 @@ impl Installer {
                     copy.store_progress(&self.disk, files)?;
                 }
                 if !fetcher.is_empty() {
-                    return copy.maintain_index();
+                    return copy.maintain_index(files);
                 }
-                if copy.summarize_index()? {
+                if copy.summarize_index(files)? {
                     return Ok(true);
                 }
                 Progress::remove(&*self.disk)?;

@@ -40,7 +40,7 @@ impl Format for Progress {
     const TAG: Tag = Tag::InstallationProgress;
 
     fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::V2
+        ProtocolVersion::V4
     }
 }
 

@@ -1,6 +1,6 @@
 //! How fast the scrub reads: at its configured rate, or faster if a pass would take too long.
 
-use zledger_flow_control::{DrainDeferral, TokenBucket};
+use zledger_flow_control::TokenBucket;
 
 use super::{BLOCK_COST_BYTES, EVENT_COST_BYTES, ITEM_COST_BYTES};
 use crate::context::Context;
@@ -19,13 +19,12 @@ pub(crate) struct ScrubPace {
     credit: TokenBucket,
     bytes_per_second: u64,
     paused_until_us: u64,
-    deferral: DrainDeferral,
 }
 
 impl ScrubPace {
     /// Adds the budget since the last call. While the replica `has_other_work` in the background,
     /// that is only what a pass needs to end in time.
-    pub fn refill(&mut self, context: &Context, now_us: u64, has_other_work: bool) {
+    pub fn refill(&mut self, context: &Context, now_us: u64, has_other_work: bool, is_draining: bool) {
         let (settings, required_rate) = (&context.settings, get_required_rate(context));
         let bytes_per_second = match settings.scrub_bytes_per_second {
             0 => 0,
@@ -33,12 +32,11 @@ impl ScrubPace {
             _ if has_other_work => required_rate,
             configured_rate => required_rate.max(configured_rate),
         };
-        self.add_credit(now_us, bytes_per_second, context.history.get_view().is_reconciling());
+        self.add_credit(now_us, bytes_per_second, is_draining);
     }
 
     fn add_credit(&mut self, now_us: u64, bytes_per_second: u64, is_draining: bool) {
-        self.deferral.record_state(now_us, is_draining);
-        let is_paused = now_us < self.paused_until_us || self.deferral.should_defer(now_us);
+        let is_paused = now_us < self.paused_until_us || is_draining;
         self.bytes_per_second = if is_paused { 0 } else { bytes_per_second };
         let capacity = self.bytes_per_second.saturating_mul(MAX_CREDIT_MS) / 1000;
         self.credit.refill(now_us, self.bytes_per_second, capacity);
@@ -89,11 +87,11 @@ mod tests {
     }
 
     #[test]
-    fn scrub_yields_to_each_drain_for_a_minute_only() {
+    fn scrub_yields_to_each_drain_and_gains_no_credit_from_it() {
         let mut pace = ScrubPace::default();
         for start in [0, 80] {
             assert_eq!(count_steps(&mut pace, start..start + 60, true), 0);
-            assert!(count_steps(&mut pace, start + 60..start + 70, true).abs_diff(100) <= 1);
+            assert!(count_steps(&mut pace, start + 60..start + 70, false).abs_diff(100) <= 1);
             assert!(count_steps(&mut pace, start + 70..start + 80, false).abs_diff(100) <= 1);
         }
     }

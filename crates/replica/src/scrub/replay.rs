@@ -8,7 +8,7 @@ use std::io;
 use zledger_consensus::LogSource;
 use zledger_state::{Ledger, OpenHolds};
 
-use super::{BLOCK_COST_BYTES, EVENT_COST_BYTES, STEP_BYTES, get_stored_height};
+use super::{BLOCK_COST_BYTES, EVENT_COST_BYTES, STEP_BYTES};
 use crate::account_check::Sample;
 use crate::context::Context;
 use crate::executor::may_follow_loss;
@@ -35,7 +35,7 @@ impl Replay {
     pub fn run_step(&mut self, context: &Context) -> io::Result<Option<u64>> {
         let Sample { height, header_hash, digest } = self.expected;
         let first = self.ledger.height() + 1;
-        let end = (height.min(get_stored_height(context)) + 1).min(first + MAX_BATCH_ENTRIES);
+        let end = (height.min(context.get_stored_height()) + 1).min(first + MAX_BATCH_ENTRIES);
         // The other stages report a log that cannot be read.
         let entries = context.history.log.read_entries(first, end.max(first), STEP_BYTES);
         let mut byte_count = BLOCK_COST_BYTES;

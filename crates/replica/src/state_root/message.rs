@@ -1,4 +1,4 @@
-//! The messages about state roots, snapshots and derived files between the replicas of one region.
+//! The messages about state roots and snapshots between the replicas of one region.
 
 use std::sync::Arc;
 
@@ -8,9 +8,7 @@ use zledger_types::{
     CertifiedStateRoot, EndorsedMemberSet, Hash, RegionId, ReplicaSignature, StateRoot,
 };
 
-use crate::range_repair::RangeRequest;
-
-/// A message of protocol version 2. Each may be lost, and is then repeated.
+/// A message of protocol version 4. Each may be lost, and is then repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SnapshotMessage {
     /// The sender's root, for the leader.
@@ -36,10 +34,6 @@ pub enum SnapshotMessage {
         /// The region's leader, which should serve only if no follower can.
         leader: Option<u8>,
     },
-    /// Asks for a range of a derived file.
-    RangeRequest(RangeRequest),
-    /// The answer, which ends early at the end of the file.
-    RangeReply(RangeRequest, Bytes),
 }
 
 impl SnapshotMessage {
@@ -51,7 +45,6 @@ impl SnapshotMessage {
                 | Self::CaptureRequest
                 | Self::OfferRequest
                 | Self::PartRequest(_)
-                | Self::RangeRequest(_)
         )
     }
 }

@@ -27,7 +27,7 @@ impl Format for ReplicaSummary {
     const TAG: Tag = Tag::ReplicaSummary;
 
     fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::V2
+        ProtocolVersion::V4
     }
 }
 

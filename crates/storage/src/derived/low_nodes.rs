@@ -47,10 +47,10 @@ impl LowNodes {
         source: Arc<dyn LeafSource>,
     ) -> io::Result<Self> {
         let name = format!("{tree_name}.start");
-        let start = match read_length_file(&*disk, &name)?.checked_sub(1) {
+        let start = match read_length_file(&*disk, &name)?.0.checked_sub(1) {
             Some(start) if start.is_multiple_of(GROUP_SIZE) => start,
             Some(start) => return Err(create_corruption_error(&name, 0, format!("start {start}"))),
-            None => write_length_file(&*disk, &name, 0).map(|()| u64::MAX)?,
+            None => write_length_file(&*disk, &name, 0, 0).map(|()| u64::MAX)?,
         };
         Ok(Self { disk, name, source, start: start.into(), groups: Mutex::default() })
     }
@@ -63,7 +63,7 @@ impl LowNodes {
     pub fn start_omitting(&self, leaf_count: u64) -> io::Result<()> {
         if self.get_start() == u64::MAX {
             let start = leaf_count.next_multiple_of(GROUP_SIZE);
-            write_length_file(&*self.disk, &self.name, start + 1)?;
+            write_length_file(&*self.disk, &self.name, start + 1, 0)?;
             self.start.store(start, Ordering::Release);
         }
         Ok(())

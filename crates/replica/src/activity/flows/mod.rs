@@ -13,17 +13,21 @@ mod report;
 mod table;
 #[cfg(test)]
 mod tests;
+mod verifier;
 
 use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use zledger_storage::{Disk, RecordFile, read_length_file, verify_header, write_length_file};
+use zledger_storage::{Disk, RecordFile, verify_header};
+use zledger_types::Hash;
 use zledger_types::encoding::Format;
 
 pub(crate) use self::report::FlowReader;
 use self::table::Table;
+pub(crate) use self::verifier::FlowVerifier;
 use super::indexer::{Progress, STEP_WEIGHT};
+use super::length_file::{open_at_length, store_length};
 use super::reader::find_first;
 use crate::history::{ExecutedBlock, History};
 
@@ -46,12 +50,15 @@ pub(super) struct FlowIndex {
 
 impl FlowIndex {
     /// Opens the synced tables that end at or below `max_height`.
-    pub fn open(disk: &Arc<dyn Disk>, max_height: u64) -> io::Result<Self> {
-        let open_tables = |length| RecordFile::open(disk.clone(), TABLES_NAME, length);
-        let synced = open_tables(read_length_file(&**disk, LENGTH_NAME)?)?;
+    pub fn open(disk: &Arc<dyn Disk>, max_height: u64, owner: u64) -> io::Result<Self> {
+        let open_tables = |length| RecordFile::open(disk.clone(), TABLES_NAME, length, owner);
+        let synced = open_at_length(&**disk, LENGTH_NAME, |length| {
+            let tables = open_tables(length)?;
+            tables.hash_tail(0..length).map(|tail| (tables, vec![tail]))
+        })?;
         let is_above = |index| Ok(read_table_before(&synced, index + 1)?.height > max_height);
         let length = find_first(0..synced.len(), is_above)?;
-        write_length_file(&**disk, LENGTH_NAME, length)?;
+        store_length(&**disk, LENGTH_NAME, length, &[synced.hash_tail(0..length)?])?;
         let tables = open_tables(length)?;
         let mut table = read_table_before(&tables, length)?;
         table.cancellations.clear();
@@ -63,6 +70,12 @@ impl FlowIndex {
         self.current.lock().0.height
     }
 
+    /// Returns the height and the header hash of the last stored table. No block may have been added.
+    pub fn get_last_header(&self) -> (u64, Hash) {
+        let table = &self.current.lock().0;
+        (table.height, table.header_hash)
+    }
+
     /// Indexes `block` if it is the next one. Returns the number of bytes written.
     pub fn add_block(&self, history: &History, block: &ExecutedBlock) -> io::Result<u64> {
         let (table, weight) = &mut *self.current.lock();
@@ -71,7 +84,7 @@ impl FlowIndex {
         }
         table.add_block(history, block, |_| true);
         *weight += block.get_weight();
-        if *weight < MIN_TABLE_WEIGHT.max(ROW_WEIGHT * table.count_rows()) {
+        if !finish_table(table, *weight, block) {
             return Ok(0);
         }
         let record = table.encode();
@@ -101,11 +114,20 @@ impl FlowIndex {
         let (mut synced_length, length) = (self.synced_length.lock(), self.tables.len());
         if length > *synced_length {
             self.tables.sync()?;
-            write_length_file(&*self.disk, LENGTH_NAME, length)?;
+            store_length(&*self.disk, LENGTH_NAME, length, &[self.tables.hash_tail(0..length)?])?;
             *synced_length = length;
         }
         Ok(())
     }
+}
+
+/// Returns whether `table` is stored after its last `block`, when its blocks have `weight`.
+fn finish_table(table: &mut Table, weight: usize, block: &ExecutedBlock) -> bool {
+    let is_full = weight >= MIN_TABLE_WEIGHT.max(ROW_WEIGHT * table.count_rows());
+    if is_full {
+        table.header_hash = block.record.header.compute_hash();
+    }
+    is_full
 }
 
 /// Returns the table at which the blocks of the table `index` start.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{MAX_REGION_COUNT, RegionId, Tally};
+use zledger_types::{Hash, MAX_REGION_COUNT, RegionId, Tally};
 
 use super::items::{Item, ItemKind, ItemReader, TallyKey};
 use crate::history::{ExecutedBlock, History};
@@ -15,6 +15,8 @@ pub(super) type Tallies = BTreeMap<TallyKey, Tally>;
 pub(super) struct Table {
     pub height: u64,
     pub time_ms: u64,
+    /// In a stored table, the hash of the header at `height`.
+    pub header_hash: Hash,
     reader: ItemReader,
     /// By region, and then by [`ItemKind`].
     series: [[Series; 4]; MAX_REGION_COUNT],

@@ -5,25 +5,31 @@
 //!
 //! The activity indexer passes on each block that it reads. If this index is behind it, as on a
 //! ledger of release 0.1 or after a drain, it advances by a scan of its own. No snapshot describes
-//! it: each level has a file with its synced node count. `journal/search-index.md` has the
+//! it: each level has a file with its synced node count and a fingerprint.
+//! `journal/search-index.md` has the
 //! alternatives.
 
 mod keys;
 mod reader;
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use zledger_storage::{Disk, RecordFile, read_length_file, verify_header, write_length_file};
+use zledger_storage::{ArrayFile, Disk, RecordFile, read_length_file, verify_header};
+use zledger_types::Hash;
 
 use self::keys::Key;
 pub(crate) use self::reader::{Match, SearchReader};
-use super::indexer::{Progress, SEGMENT_WEIGHT, STEP_WEIGHT};
-use super::node::{Level, Posting, TreeKind};
-use super::read_boundary_before;
-use super::tree::{FANOUT, Tree};
+use super::indexer::{Progress, SEGMENT_WEIGHT, STEP_WEIGHT, list_leaf_postings};
+use super::length_file::{open_at_length, store_length};
+use super::node::{Level, TreeKind};
+use super::{BalanceChange, read_boundary_before};
+use super::tree::{FANOUT, Tree, get_width};
 use crate::history::{ExecutedBlock, History};
+
+const HEADERS_NAME: &str = "derived-activity-search-headers";
 
 /// An immutable, consistent state of the index.
 #[derive(Clone)]
@@ -44,6 +50,8 @@ struct OpenSegment {
 
 pub(super) struct SearchIndex {
     disk: Arc<dyn Disk>,
+    /// The hash of the last header of each leaf, which ties the index to one chain.
+    headers: ArrayFile<32>,
     /// Never locked during I/O.
     version: Mutex<Arc<Version>>,
     open_segment: Mutex<OpenSegment>,
@@ -53,31 +61,45 @@ pub(super) struct SearchIndex {
 
 impl SearchIndex {
     /// Opens the synced nodes whose segments are all in `boundaries`.
-    pub fn open(disk: &Arc<dyn Disk>, boundaries: &RecordFile) -> io::Result<Self> {
-        let (mut levels, mut max_count) = (Vec::new(), boundaries.len() / FANOUT);
-        while levels.is_empty() || max_count > 0 {
-            let name = format_length_name(levels.len());
-            let synced_count = read_length_file(&**disk, &name)?;
-            if synced_count > max_count {
-                write_length_file(&**disk, &name, max_count)?;
+    pub fn open(disk: &Arc<dyn Disk>, boundaries: &RecordFile, owner: u64) -> io::Result<Self> {
+        let open_headers = |count| ArrayFile::open(disk.clone(), HEADERS_NAME, count, owner);
+        let open_level = |level, count| Level::open(disk, TreeKind::Search, level, count, owner);
+        let headers = open_headers(read_length_file(&**disk, &format_length_name(0))?.0)?;
+        let (mut synced_levels, mut max_count) = (Vec::new(), u64::MAX);
+        while let name = format_length_name(synced_levels.len())
+            && let (count, _) = read_length_file(&**disk, &name)?
+            && (synced_levels.is_empty() || count > 0)
+        {
+            let number = synced_levels.len();
+            if count > max_count {
+                let message = format!("{name} has {count} nodes; expected at most {max_count}");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }
-            let node_count = synced_count.min(max_count);
-            levels.push(Level::open(disk, TreeKind::Search, levels.len(), node_count)?);
-            max_count = node_count / FANOUT;
+            synced_levels.push(open_at_length(&**disk, &name, |count| {
+                let level = open_level(number, count)?;
+                hash_tails(&level, number, &headers).map(|tails| (level, tails))
+            })?);
+            max_count = count / FANOUT;
         }
-        // A removal need not be durable, so a length file that a crash brings back must have 0.
-        for name in (levels.len()..).map(format_length_name) {
-            if read_length_file(&**disk, &name)? == 0 {
-                break;
+        // From the top down, so that a crash leaves no node without its children.
+        let leaf_count = boundaries.len() / FANOUT;
+        for (number, level) in synced_levels.iter_mut().enumerate().rev() {
+            if level.node_count > leaf_count / get_width(number) {
+                level.node_count = leaf_count / get_width(number);
+                store_level_length(&**disk, level, number, &headers)?;
             }
-            write_length_file(&**disk, &name, 0)?;
         }
+        let counts = synced_levels.iter().map(|level| level.node_count).enumerate();
+        let levels = counts.take_while(|&(number, count)| number == 0 || count > 0);
+        let levels: Vec<_> = levels.map(|(number, count)| open_level(number, count)).collect::<io::Result<_>>()?;
+        let headers = open_headers(levels[0].node_count)?;
         Level::remove_from(&**disk, TreeKind::Search, levels.len())?;
         let height = read_boundary_before(boundaries, levels[0].node_count * FANOUT)?.height;
         let synced_counts = Mutex::new(levels.iter().map(|level| level.node_count).collect());
         let version = Version { tree: Tree { levels }, recent_segments: Vec::new() };
         Ok(Self {
             disk: disk.clone(),
+            headers,
             version: Mutex::new(Arc::new(version)),
             open_segment: Mutex::new(OpenSegment { height, ..OpenSegment::default() }),
             synced_counts,
@@ -86,6 +108,17 @@ impl SearchIndex {
 
     pub fn get_height(&self) -> u64 {
         self.open_segment.lock().height
+    }
+
+    /// Returns the height and the header hash of the last leaf. No block may have been added.
+    pub fn read_last_header(&self) -> io::Result<(u64, Hash)> {
+        let hash = self.headers.len().checked_sub(1).map(|index| self.headers.read(index));
+        Ok((self.get_height(), Hash(hash.transpose()?.unwrap_or_default())))
+    }
+
+    /// Verifies the checksum of the header hash of the leaf `index`, if there is one.
+    pub fn verify_header_item(&self, index: u64) -> io::Result<()> {
+        (index < self.headers.len()).then(|| self.headers.read(index)).transpose().map(drop)
     }
 
     pub fn get_tree(&self) -> Tree {
@@ -109,7 +142,7 @@ impl SearchIndex {
             (segment.height, segment.weight) = (height, weight);
             return Ok(0);
         }
-        let byte_count = self.append_segment(segment.keys.sort_keys().into())?;
+        let byte_count = self.append_segment(segment.keys.sort_keys().into(), block)?;
         *segment = OpenSegment { height, ..OpenSegment::default() };
         Ok(byte_count)
     }
@@ -138,7 +171,8 @@ impl SearchIndex {
         for (number, (level, synced_count)) in levels.iter().zip(&mut *synced_counts).enumerate() {
             if level.node_count > *synced_count {
                 level.sync()?;
-                write_length_file(&*self.disk, &format_length_name(number), level.node_count)?;
+                self.headers.sync()?;
+                store_level_length(&*self.disk, level, number, &self.headers)?;
                 *synced_count = level.node_count;
             } else if number > 0 {
                 // A long merge has buffered pages, but no complete node.
@@ -149,18 +183,14 @@ impl SearchIndex {
     }
 
     /// A failed append fails all later ones, so no version ever includes a partial result.
-    fn append_segment(&self, keys: Arc<[Key]>) -> io::Result<u64> {
+    fn append_segment(&self, keys: Arc<[Key]>, last_block: &ExecutedBlock) -> io::Result<u64> {
         let Version { tree, recent_segments: mut segments } = Version::clone(&self.version.lock());
         segments.push(keys);
         let (is_leaf_full, mut byte_count) = (segments.len() as u64 == FANOUT, 0);
         if is_leaf_full {
-            let mut postings = Vec::with_capacity(segments.iter().map(|keys| keys.len()).sum());
-            for (child, keys) in segments.drain(..).enumerate() {
-                let create_posting =
-                    |&account| Posting { account, children: 1 << child, change: 0 };
-                postings.extend(keys.iter().map(create_posting));
-            }
-            byte_count = tree.append_leaf(postings)?;
+            let changes = segments.drain(..).map(|keys| keys.iter().map(|&key| (key, 0)).collect());
+            byte_count = tree.append_leaf(list_leaf_postings(&Vec::from_iter(changes)))?;
+            self.headers.append(&last_block.record.header.compute_hash().0)?;
         }
         let mut guard = self.version.lock();
         let version = Arc::make_mut(&mut guard);
@@ -168,6 +198,28 @@ impl SearchIndex {
         version.recent_segments = segments;
         Ok(byte_count)
     }
+}
+
+/// Derives the keys of the complete segment of `heights` again, each with a change of 0. Also returns
+/// its weight.
+pub(super) fn derive_keys(history: &History, heights: RangeInclusive<u64>) -> io::Result<(Vec<BalanceChange>, usize)> {
+    let (mut keys, mut weight) = (keys::KeyCollector::default(), 0);
+    for block in history.scan_blocks(heights) {
+        let block = block?;
+        keys.add_block(&block);
+        weight += block.get_weight();
+    }
+    Ok((keys.sort_keys().iter().map(|&key| (key, 0)).collect(), weight))
+}
+
+/// Returns the hashes of the ends of the files of `level`, and that of its last header.
+fn hash_tails(level: &Level, number: usize, headers: &ArrayFile<32>) -> io::Result<Vec<Hash>> {
+    let header_tail = headers.hash_tail(level.node_count * get_width(number))?;
+    Ok(level.hash_tails(level.node_count)?.into_iter().chain([header_tail]).collect())
+}
+
+fn store_level_length(disk: &dyn Disk, level: &Level, number: usize, headers: &ArrayFile<32>) -> io::Result<()> {
+    store_length(disk, &format_length_name(number), level.node_count, &hash_tails(level, number, headers)?)
 }
 
 fn format_length_name(level: usize) -> String {
