@@ -370,7 +370,10 @@ impl Channel {
         let index = (self.view.resolved_count - oldest.first_sequence) as usize;
         self.view.oldest_held_time_ms =
             (!oldest.transfers.is_empty()).then(|| oldest.get_time_ms(index));
-        Ok(self.complete_resolution(refunded, skips))
+        let first_sequence = oldest.first_sequence;
+        let result = self.complete_resolution(refunded, skips);
+        self.unsent.clear_masks_before(first_sequence);
+        Ok(result)
     }
 
     fn complete_resolution(&mut self, refunded: Vec<Transfer>, skips: Vec<u32>) -> CommandResult {

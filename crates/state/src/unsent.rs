@@ -82,7 +82,15 @@ impl UnsentHolds {
         self.tallies.retain(|_, tally| tally.count > 0);
         self.bank_counts.retain(|_, count| *count > 0);
         self.masks.remove_resolved(resolved_count);
-        if self.tallies.is_empty() && !self.masks.is_empty() {
+    }
+
+    /// Empties the masks once all are of channel batches before the one at `first_sequence`. A mask
+    /// outlives its holds, because the leaf of a stored channel batch cannot be verified without it.
+    pub fn clear_masks_before(&mut self, first_sequence: u64) {
+        if self.tallies.is_empty()
+            && !self.masks.is_empty()
+            && self.masks.list_masks().all(|(&start, _)| start < first_sequence)
+        {
             self.masks = MaskTable::default();
         }
     }
