@@ -286,6 +286,7 @@ type returnDetails struct {
 	ReturnID         string
 	ReasonCode, Text *string
 	Payment          *payment
+	IsFlagged        bool
 }
 
 type payment struct {

@@ -9,16 +9,8 @@ use zledger_api::{
 };
 
 use crate::{
-<<<<<<< HEAD
     Client, Error, client::parse_path, operations::build_json_write, receipts::Sent,
-    region::PriorityClass, replies::accept_reply, retry::Call,
-||||||| 8c602e51
-    Client, Error, operations::build_json_write, receipts::Sent, region::PriorityClass,
-    replies::accept_reply, retry::Call,
-=======
-    Client, Error, operations::build_json_write, receipts::Sent, region::ConnectionClass,
-    replies::accept_reply, retry::Call,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    region::ConnectionClass, replies::accept_reply, retry::Call,
 };
 
 /// The operator's commands. Each region records its own.
@@ -72,16 +64,7 @@ impl Client {
         region: &str,
         path: &str,
     ) -> Result<Reply, Error> {
-<<<<<<< HEAD
         let (path, body) = (parse_path(path.to_owned())?, Bytes::new());
-        let call =
-            Call { method: Method::GET, path, body, lane: PriorityClass::Single, is_write: false };
-||||||| 8c602e51
-        let (path, body) = (PathAndQuery::from_static(path), Bytes::new());
-        let call =
-            Call { method: Method::GET, path, body, lane: PriorityClass::Single, is_write: false };
-=======
-        let (path, body) = (PathAndQuery::from_static(path), Bytes::new());
         let call = Call {
             method: Method::GET,
             path,
@@ -89,7 +72,6 @@ impl Client {
             connection_class: ConnectionClass::Single,
             is_write: false,
         };
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         self.send_call(region, call).await
     }
 }

@@ -21,16 +21,8 @@ use crate::{
     ClientConfig, Error,
     checkpoint_file::CheckpointFile,
     receipts::Verifier,
-<<<<<<< HEAD
-    region::{PriorityClass, Region},
-    retry::{Call, RetryPolicy},
-||||||| 8c602e51
-    region::{PriorityClass, Region},
-    retry::Call,
-=======
     region::{ConnectionClass, Region},
-    retry::Call,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    retry::{Call, RetryPolicy},
 };
 
 /// A client for one credential. Clones are cheap, and share connections and `min_checkpoint`.

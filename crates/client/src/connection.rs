@@ -77,17 +77,7 @@ impl Dialer {
 
     /// Returns a dialer whose connections tolerate a link that is slow.
     pub fn adapt_to_slow_link(&self) -> Self {
-<<<<<<< HEAD
         Self { is_for_slow_link: true, ..self.clone() }
-||||||| 8c602e51
-        let liveness_timeout =
-            self.liveness_timeout.map(|it| it.saturating_mul(SLOW_CONNECT_FACTOR));
-        Self { liveness_timeout, is_for_slow_link: true, ..self.clone() }
-=======
-        let liveness_timeout =
-            self.liveness_timeout.map(|duration| duration.saturating_mul(SLOW_CONNECT_FACTOR));
-        Self { liveness_timeout, is_for_slow_link: true, ..self.clone() }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     async fn connect_with_timeout(&self) -> io::Result<Sender> {

@@ -115,12 +115,13 @@ async fn ask_for_leader(
         is_write: false,
     };
     let connection = region.replicas[asked_index].get_connection(ConnectionClass::Single);
-    let request = call.build_request(&connection.dialer.authority);
-    let response = connection.send_request(request, || ()).await.ok()?;
+    let (request, _) = call.build_request(&connection.dialer.authority);
+    let sender = connection.get_sender().await.ok()?;
+    let response = connection.send_request(sender, request).await.ok()?;
     if let Some(url) = response.headers().get(LEADER_HEADER)
         && let Some(index) =
             region.find_replica(url.as_bytes()).filter(|&replica| replica != silent_index)
-        && region.replicas[index].get_connection(connection_class).wait_until_open().await.is_ok()
+        && region.replicas[index].get_connection(connection_class).get_sender().await.is_ok()
     {
         region.report_leader(url.as_bytes(), connection_class);
     }

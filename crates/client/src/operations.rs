@@ -329,7 +329,6 @@ impl Client {
         accept_reply(status, |status: &Status| self.check_region(&status.region, region))
     }
 
-<<<<<<< HEAD
     /// Like [`Self::get_status`], but not of a replica that is isolated, removed or catching up.
     pub async fn get_current_status(&self, region: &str) -> Result<Status, Error> {
         // A linearizable read makes the client prefer a replica that can answer one.
@@ -340,40 +339,7 @@ impl Client {
         Ok(status)
     }
 
-    async fn read_reconciliation(
-        &self,
-        region: &str,
-        path: String,
-        bank: Option<u16>,
-    ) -> Result<Reconciliation, Error> {
-        accept_reply(self.send_read(region, path).await?, |report: &Reconciliation| {
-            report.banks.iter().try_for_each(|row| {
-                check_option("bank", row.bank, bank)?;
-                self.check_region(&row.source, region)
-            })
-        })
-    }
-
-    async fn send_read<Reply: DeserializeOwned>(
-||||||| 8c602e51
-    async fn read_reconciliation(
-        &self,
-        region: &str,
-        path: String,
-        bank: Option<u16>,
-    ) -> Result<Reconciliation, Error> {
-        accept_reply(self.send_read(region, path).await?, |report: &Reconciliation| {
-            report.banks.iter().try_for_each(|row| {
-                check_option("bank", row.bank, bank)?;
-                self.check_region(&row.source, region)
-            })
-        })
-    }
-
-    async fn send_read<Reply: DeserializeOwned>(
-=======
     pub(crate) async fn send_read<Reply: DeserializeOwned>(
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         &self,
         region: &str,
         path: String,

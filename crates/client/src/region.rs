@@ -87,19 +87,13 @@ impl Region {
         self.liveness_timeout.is_some_and(|timeout| duration >= timeout)
     }
 
-<<<<<<< HEAD
     /// Returns the time after which a call also connects to the next replica. TCP and TLS 1.3 take
     /// one round trip each.
     pub fn get_connect_delay(&self) -> Duration {
         self.liveness_timeout.map_or(Duration::MAX, |timeout| timeout.saturating_mul(2))
     }
 
-    /// Keeps batches on [`Lane::SlowBatch`] for as long as they take too long for pings.
-||||||| 8c602e51
-    /// Keeps batches on [`Lane::SlowBatch`] for as long as they take too long for pings.
-=======
     /// Keeps batches on [`ConnectionClass::SlowBatch`] for as long as they take too long for pings.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub fn report_slow_batch(&self, duration: Duration) {
         self.is_link_slow.store(self.exceeds_liveness_timeout(duration), Relaxed);
     }

@@ -3,12 +3,13 @@
 //! A replica that is cut off from its peers answers pings, and takes seconds to refuse a request.
 //! So each replica gets an equal share of the call's timeout, after which the request is *hedged*:
 //! it also goes to the next replica, and the first final reply counts. A minority thus costs less
-//! than half of any timeout, and a request that is only slow still finishes.
+//! than half of any timeout, and a request that is only slow still finishes. A request is hedged
+//! at once if its replica is silent while another one leads.
 //!
 //! An attempt that the timeout interrupts has an unknown outcome. So a write that a whole majority
 //! has failed without effect starts none whose refusal would come too late.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
@@ -22,17 +23,9 @@ use zledger_api::{LEADER_HEADER, Problem, ProblemCode};
 
 use crate::{
     Error,
-<<<<<<< HEAD
     connection::{TransportError, compute_slow_upload_duration},
     failure::{Failure, classify_response},
-    region::{PriorityClass, Region},
-||||||| 8c602e51
-    connection::TransportError,
-    region::{PriorityClass, Region},
-=======
-    connection::TransportError,
     region::{ConnectionClass, Region},
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 };
 
 const MIN_BACKOFF: Duration = Duration::from_millis(2);
@@ -51,7 +44,6 @@ pub(crate) struct Call {
     pub is_write: bool,
 }
 
-<<<<<<< HEAD
 /// When a call makes another attempt.
 #[derive(Clone, Copy)]
 pub(crate) struct RetryPolicy {
@@ -59,51 +51,6 @@ pub(crate) struct RetryPolicy {
     pub retries_enabled: bool,
     /// Returns whether the timeout starts again after the `Retry-After` of this problem.
     pub restarts_timeout: fn(&Problem) -> bool,
-||||||| 8c602e51
-/// Why an attempt did not succeed.
-enum Failure {
-    /// Every attempt would get this reply.
-    Refused(Box<Problem>),
-    /// The replica asked for a delay.
-    Throttled(Box<Problem>, Duration),
-    /// Another replica, or a later attempt, may succeed.
-    Transient { cause: String, may_have_applied: bool, has_reply: bool },
-}
-
-/// What a call has learned so far. It outlives an attempt that the timeout cancels.
-#[derive(Default)]
-struct Progress {
-    /// The index of the replica that the pending attempt addresses.
-    pending_index: Option<usize>,
-    /// Whether the pending attempt has been sent.
-    is_sent: bool,
-    /// Whether a finished attempt may have been applied.
-    may_have_applied: bool,
-    last_cause: Option<String>,
-=======
-/// Why an attempt did not succeed.
-enum Failure {
-    /// Every attempt would get this reply.
-    Refused(Box<Problem>),
-    /// The replica asked for a delay.
-    Throttled(Box<Problem>, Duration),
-    /// The replica is silent, and the region now prefers another, which leads.
-    Superseded,
-    /// Another replica, or a later attempt, may succeed.
-    Transient { cause: String, may_have_applied: bool, has_reply: bool },
-}
-
-/// What a call has learned so far. It outlives an attempt that the timeout cancels.
-#[derive(Default)]
-struct Progress {
-    /// The index of the replica that the pending attempt addresses.
-    pending_index: Option<usize>,
-    /// Whether the pending attempt has been sent.
-    is_sent: bool,
-    /// Whether a finished attempt may have been applied.
-    may_have_applied: bool,
-    last_cause: Option<String>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 impl Call {
@@ -116,18 +63,32 @@ impl Call {
     /// Returns `None` after a final failure, which `progress` describes.
     async fn run_attempts(&self, progress: &mut Progress<'_>) -> Option<Bytes> {
         let region = progress.region;
-        let get_connection = |it: Attempt| region.replicas[it.index].get_connection(it.lane);
+        let get_connection =
+            |it: Attempt| region.replicas[it.index].get_connection(it.connection_class);
         let (mut connections, mut responses) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut upload_end = None;
+        // It watches the replica of the latest attempt.
+        let mut probe = pin!(None);
+        let create_probe = |attempt: Attempt| {
+            region.leader_probe.wait_for_other_leader(
+                region,
+                attempt.index,
+                attempt.connection_class,
+            )
+        };
         while !progress.has_failed() {
             if let Some(attempt) = progress.start_attempt_if_due() {
                 let connection = get_connection(attempt);
                 connections.push(async move { (attempt, connection.get_sender().await) });
+                probe.set(progress.policy.retries_enabled.then(|| create_probe(attempt)));
             }
-<<<<<<< HEAD
             tokio::select! {
                 biased;
                 Some((attempt, head)) = responses.next() => {
+                    let Attempt { index, .. } = attempt;
+                    if index == progress.latest_index {
+                        probe.set(None);
+                    }
                     let reply = tokio::select! {
                         biased;
                         reply = get_connection(attempt).read_reply(head) => reply,
@@ -136,224 +97,56 @@ impl Call {
                     if let Some(body) = progress.finish_attempt(attempt, reply) {
                         return Some(body);
                     }
-||||||| 8c602e51
-            error => error,
-        })
-    }
-
-    async fn run_attempts(
-        &self,
-        region: &Region,
-        call_timeout: Duration,
-        retries_enabled: bool,
-        progress: &mut Progress,
-    ) -> Result<Bytes, Error> {
-        let mut start_time = Instant::now();
-        let mut lane = region.select_connection_class(self.lane);
-        let mut is_timeout_extended = false;
-        while let Some(remaining) = call_timeout.checked_sub(start_time.elapsed()) {
-            let (index, attempt_time) = (region.get_preferred_index(), Instant::now());
-            progress.pending_index = Some(index);
-            // One transmission over a slow link has its own timeouts, and does not count.
-            let is_exempt = lane == PriorityClass::SlowBatch && !is_timeout_extended;
-            let on_send = || progress.is_sent = true;
-            let result = if is_exempt {
-                let connection = region.replicas[index].get_connection(lane);
-                match timeout(remaining, connection.wait_until_open()).await {
-                    Ok(Ok(())) => self.run_attempt(region, index, lane, on_send).await,
-                    Ok(Err(error)) => Err(error.into()),
-                    Err(_) => break,
-=======
-            error => error,
-        })
-    }
-
-    async fn run_attempts(
-        &self,
-        region: &Region,
-        call_timeout: Duration,
-        retries_enabled: bool,
-        progress: &mut Progress,
-    ) -> Result<Bytes, Error> {
-        let mut start_time = Instant::now();
-        let mut connection_class = region.select_connection_class(self.connection_class);
-        let mut is_timeout_extended = false;
-        while let Some(remaining) = call_timeout.checked_sub(start_time.elapsed()) {
-            let (index, attempt_time) = (region.get_preferred_index(), Instant::now());
-            progress.pending_index = Some(index);
-            // One transmission over a slow link has its own timeouts, and does not count.
-            let is_exempt = connection_class == ConnectionClass::SlowBatch && !is_timeout_extended;
-            let on_send = || progress.is_sent = true;
-            let result = if is_exempt {
-                let connection = region.replicas[index].get_connection(connection_class);
-                match timeout(remaining, connection.wait_until_open()).await {
-                    Ok(Ok(())) => self.run_attempt(region, index, connection_class, on_send).await,
-                    Ok(Err(error)) => Err(error.into()),
-                    Err(_) => break,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                 }
-<<<<<<< HEAD
                 Some((attempt, sender)) = connections.next() => match sender {
                     Ok(sender) => {
                         // Connections that open at the same time must not all carry the request.
                         connections.clear();
+                        if attempt.index != progress.latest_index {
+                            probe.set(Some(create_probe(attempt)));
+                        }
                         progress.record_transmission(attempt);
                         let connection = get_connection(attempt);
                         let (request, end) = self.build_request(&connection.dialer.authority);
                         // Only pings bound the time that a body spends in the socket's buffer.
-                        upload_end = (attempt.lane != PriorityClass::SlowBatch).then_some(end);
+                        upload_end = (attempt.connection_class != ConnectionClass::SlowBatch).then_some(end);
                         responses.push(async move {
                             (attempt, connection.send_request(sender, request).await)
                         });
                     }
-                    Err(error) => _ = progress.finish_attempt(attempt, Err(error)),
+                    Err(error) => {
+                        if attempt.index == progress.latest_index {
+                            probe.set(None);
+                        }
+                        progress.finish_attempt(attempt, Err(error));
+                    }
                 },
                 Some(_) = OptionFuture::from(upload_end.as_mut()) => {
                     upload_end = None;
                     progress.record_upload_end();
-||||||| 8c602e51
-            } else {
-                match timeout(remaining, self.run_attempt(region, index, lane, on_send)).await {
-                    Ok(result) => result,
-                    Err(_) => break,
-=======
-            } else {
-                let leader_change =
-                    region.leader_probe.wait_for_other_leader(region, index, connection_class);
-                tokio::select! {
-                    biased;
-                    result = self.run_attempt(region, index, connection_class, on_send) => result,
-                    () = sleep(remaining) => break,
-                    () = leader_change, if retries_enabled => Err(Failure::Superseded),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+                }
+                Some(()) = OptionFuture::from(probe.as_mut().as_pin_mut()) => {
+                    probe.set(None);
+                    upload_end = None;
+                    progress.record_leader_change();
                 }
                 Some(()) = sleep_until_some(progress.get_deadline()) => return None,
                 Some(()) = sleep_until_some(progress.get_next_attempt_time()) => {}
             }
-<<<<<<< HEAD
-||||||| 8c602e51
-            (progress.pending_index, progress.is_sent) = (None, false);
-            let delay = match result {
-                Ok(body) => {
-                    if lane == PriorityClass::SlowBatch {
-                        region.report_slow_batch(attempt_time.elapsed());
-                    }
-                    return Ok(body);
-                }
-                Err(Failure::Refused(problem)) => return Err(Error::Refused(problem)),
-                Err(Failure::Throttled(problem, retry_after)) => {
-                    let delay = retry_after.mul_f64(rand::random_range(1.0..1.25));
-                    if !retries_enabled || start_time.elapsed() + delay >= call_timeout {
-                        return Err(Error::Refused(problem));
-                    }
-                    progress.last_cause = Some(problem.to_string());
-                    delay
-                }
-                Err(Failure::Transient { cause, may_have_applied, has_reply }) => {
-                    let has_timed_out =
-                        !has_reply && region.exceeds_liveness_timeout(attempt_time.elapsed());
-                    if has_timed_out && lane == PriorityClass::Batch {
-                        lane = PriorityClass::SlowBatch;
-                    }
-                    region.report_failure(index);
-                    progress.may_have_applied |= may_have_applied;
-                    let cause = format!("{}: {cause}", region.replicas[index].url);
-                    if !retries_enabled {
-                        return Err(Error::Unavailable(cause));
-                    }
-                    progress.last_cause = Some(cause);
-                    compute_backoff(start_time.elapsed())
-                }
-            };
-            sleep(delay.min(call_timeout.saturating_sub(start_time.elapsed()))).await;
-=======
-            progress.pending_index = None;
-            let was_sent = std::mem::take(&mut progress.is_sent);
-            let delay = match result {
-                Ok(body) => {
-                    region.leader_probe.record_success(attempt_time);
-                    if connection_class == ConnectionClass::SlowBatch {
-                        region.report_slow_batch(attempt_time.elapsed());
-                    }
-                    return Ok(body);
-                }
-                Err(Failure::Refused(problem)) => return Err(Error::Refused(problem)),
-                Err(Failure::Superseded) => {
-                    progress.may_have_applied |= was_sent;
-                    let url = &region.replicas[index].url;
-                    progress.last_cause =
-                        Some(format!("{url}: silent while another replica leads"));
-                    continue;
-                }
-                Err(Failure::Throttled(problem, retry_after)) => {
-                    let delay = retry_after.mul_f64(rand::random_range(1.0..1.25));
-                    if !retries_enabled || start_time.elapsed() + delay >= call_timeout {
-                        return Err(Error::Refused(problem));
-                    }
-                    progress.last_cause = Some(problem.to_string());
-                    delay
-                }
-                Err(Failure::Transient { cause, may_have_applied, has_reply }) => {
-                    let has_timed_out =
-                        !has_reply && region.exceeds_liveness_timeout(attempt_time.elapsed());
-                    if has_timed_out && connection_class == ConnectionClass::Batch {
-                        connection_class = ConnectionClass::SlowBatch;
-                    }
-                    region.report_failure(index);
-                    progress.may_have_applied |= may_have_applied;
-                    let cause = format!("{}: {cause}", region.replicas[index].url);
-                    if !retries_enabled {
-                        return Err(Error::Unavailable(cause));
-                    }
-                    progress.last_cause = Some(cause);
-                    compute_backoff(start_time.elapsed())
-                }
-            };
-            sleep(delay.min(call_timeout.saturating_sub(start_time.elapsed()))).await;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
         None
     }
 
     /// Also returns a channel that closes once the body is written to the socket.
-    fn build_request(
+    pub fn build_request(
         &self,
-<<<<<<< HEAD
         authority: &uri::Authority,
     ) -> (Request<Full<Bytes>>, oneshot::Receiver<()>) {
         struct BodyBuffer {
             bytes: Bytes,
             _sender: oneshot::Sender<()>,
-||||||| 8c602e51
-        region: &Region,
-        index: usize,
-        lane: PriorityClass,
-        on_send: impl FnOnce(),
-    ) -> Result<Bytes, Failure> {
-        let connection = region.replicas[index].get_connection(lane);
-        let request = self.build_request(&connection.dialer.authority);
-        let response = connection.send_request(request, on_send).await?;
-        if !response.status().is_server_error()
-            && let Some(leader_url) = response.headers().get(LEADER_HEADER)
-        {
-            region.report_leader(leader_url.as_bytes(), lane);
-=======
-        region: &Region,
-        index: usize,
-        connection_class: ConnectionClass,
-        on_send: impl FnOnce(),
-    ) -> Result<Bytes, Failure> {
-        let connection = region.replicas[index].get_connection(connection_class);
-        let request = self.build_request(&connection.dialer.authority);
-        let response = connection.send_request(request, on_send).await?;
-        if !response.status().is_server_error()
-            && let Some(leader_url) = response.headers().get(LEADER_HEADER)
-        {
-            region.report_leader(leader_url.as_bytes(), connection_class);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
 
-<<<<<<< HEAD
         impl AsRef<[u8]> for BodyBuffer {
             fn as_ref(&self) -> &[u8] {
                 &self.bytes
@@ -362,11 +155,6 @@ impl Call {
 
         let (_sender, receiver) = oneshot::channel();
         let body = Bytes::from_owner(BodyBuffer { bytes: self.body.clone(), _sender });
-||||||| 8c602e51
-    fn build_request(&self, authority: &uri::Authority) -> Request<Full<Bytes>> {
-=======
-    pub fn build_request(&self, authority: &uri::Authority) -> Request<Full<Bytes>> {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let mut parts = uri::Parts::default();
         parts.scheme = Some(uri::Scheme::HTTPS);
         parts.authority = Some(authority.clone());
@@ -390,7 +178,7 @@ struct Attempt {
     index: usize,
     /// The region's preferred replica at `start_time`.
     preferred_index: usize,
-    lane: PriorityClass,
+    connection_class: ConnectionClass,
     start_time: Instant,
 }
 
@@ -421,8 +209,8 @@ struct Progress<'a> {
     call: &'a Call,
     region: &'a Region,
     policy: RetryPolicy,
-    /// The lane of the next attempt.
-    lane: PriorityClass,
+    /// The connection class of the next attempt.
+    connection_class: ConnectionClass,
     states: Vec<ReplicaState>,
     /// The replica of the latest attempt.
     latest_index: usize,
@@ -450,7 +238,7 @@ impl<'a> Progress<'a> {
             call,
             region,
             policy: RetryPolicy { timeout: policy.timeout.min(MAX_TIMEOUT), ..policy },
-            lane: region.select_connection_class(call.lane),
+            connection_class: region.select_connection_class(call.connection_class),
             states: vec![ReplicaState::Untried; region.replicas.len()],
             latest_index: 0,
             start_time: now,
@@ -532,12 +320,17 @@ impl<'a> Progress<'a> {
         if let pending_count @ 1.. = self.count_pending_attempts() {
             // The handshakes of further hedges overlap this attempt's share of the timeout.
             for index in indexes.take(self.get_majority_count() - pending_count - 1) {
-                self.region.replicas[index].get_connection(self.lane).ensure_open();
+                self.region.replicas[index].get_connection(self.connection_class).ensure_open();
             }
         }
         (self.states[index], self.latest_index) = (ReplicaState::Connecting, index);
         self.next_attempt_time = now + self.get_hedge_delay().min(self.region.get_connect_delay());
-        Some(Attempt { index, preferred_index, lane: self.lane, start_time: now })
+        Some(Attempt {
+            index,
+            preferred_index,
+            connection_class: self.connection_class,
+            start_time: now,
+        })
     }
 
     fn reset_states(&mut self, old_state: ReplicaState) {
@@ -545,13 +338,17 @@ impl<'a> Progress<'a> {
         states.for_each(|state| *state = ReplicaState::Untried);
     }
 
-    fn record_transmission(&mut self, Attempt { index, lane, start_time, .. }: Attempt) {
+    fn record_transmission(
+        &mut self,
+        Attempt { index, connection_class, start_time, .. }: Attempt,
+    ) {
         let (now, hedge_delay) = (Instant::now(), self.get_hedge_delay());
         let upload_duration = compute_slow_upload_duration(self.call.body.len() as u64);
         // A transmission over a slow link has its own timeouts. One does not count, and a large
         // body gets as many as it needs to pass a minority.
         let max_count = if upload_duration > hedge_delay { self.get_majority_count() } else { 1 };
-        let is_exempt = lane == PriorityClass::SlowBatch && self.exemption_count < max_count;
+        let is_exempt =
+            connection_class == ConnectionClass::SlowBatch && self.exemption_count < max_count;
         if is_exempt {
             self.exemption_count += 1;
             self.suspension_time.get_or_insert(now);
@@ -572,6 +369,14 @@ impl<'a> Progress<'a> {
         }
     }
 
+    /// The silent attempt stays pending, because it may still take effect.
+    fn record_leader_change(&mut self) {
+        let state = &mut self.states[self.region.get_preferred_index()];
+        if !state.is_pending() {
+            (*state, self.next_attempt_time) = (ReplicaState::Untried, Instant::now());
+        }
+    }
+
     /// Returns the body of a successful `reply`.
     fn finish_attempt(
         &mut self,
@@ -587,12 +392,13 @@ impl<'a> Progress<'a> {
         if let Some(response) = reply.as_ref().ok().filter(|it| !it.status().is_server_error()) {
             self.region.report_reply(attempt.index, attempt.preferred_index);
             if let Some(leader_url) = response.headers().get(LEADER_HEADER) {
-                self.region.report_leader(leader_url.as_bytes(), attempt.lane);
+                self.region.report_leader(leader_url.as_bytes(), attempt.connection_class);
             }
         }
         let failure = match reply {
             Ok(response) if response.status() == StatusCode::OK => {
-                if attempt.lane == PriorityClass::SlowBatch {
+                self.region.leader_probe.record_success(attempt.start_time);
+                if attempt.connection_class == ConnectionClass::SlowBatch {
                     self.region.report_slow_batch(attempt.start_time.elapsed());
                 }
                 return Some(response.into_body());
@@ -627,8 +433,8 @@ impl<'a> Progress<'a> {
             Failure::Transient { cause, may_have_applied, has_reply } => {
                 let has_timed_out =
                     !has_reply && self.region.exceeds_liveness_timeout(now - attempt.start_time);
-                if has_timed_out && self.lane == PriorityClass::Batch {
-                    self.lane = PriorityClass::SlowBatch;
+                if has_timed_out && self.connection_class == ConnectionClass::Batch {
+                    self.connection_class = ConnectionClass::SlowBatch;
                 }
                 self.region.report_failure(attempt.index);
                 self.may_have_applied |= may_have_applied;

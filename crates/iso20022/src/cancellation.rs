@@ -1,11 +1,12 @@
 //! Reads a camt.056, which names each payment as a status query does.
 
+use zledger_types::MAX_BATCH_SIZE;
 use zledger_types::service::TransferRecord;
-use zledger_types::{Genesis, MAX_BATCH_SIZE};
 
 use crate::envelope::Envelope;
 use crate::identification::{is_bic, read_id};
 use crate::payment::{check_count, check_totals};
+use crate::quotation::{QueryContext, QueryType};
 use crate::resolution::{CancellationReport, CancellationStatus};
 use crate::status_query::{read_group, read_query};
 use crate::xml::Element;
@@ -46,22 +47,22 @@ impl Case {
 }
 
 impl Cancellation {
-    /// Finds the payment among the sender's `records` of [`StatusQuery::list_transfer_ids`]. The
+    /// Finds the payment among the sender's `records` of the query's ids and keys. The
     /// report's status is that of a payment which was not found, until the caller replaces it.
     pub fn create_report(
         self,
         records: &[&TransferRecord],
-        genesis: &Genesis,
+        context: QueryContext<'_>,
     ) -> CancellationReport {
-        let (transfer_id, status) = match self.query.select_record(records, genesis) {
+        let (transfer_id, status) = match self.query.select_record(records, context) {
             Ok(record) => (Some(record.transfer.id), CancellationStatus::NotFound),
             Err(reason) if reason.code == ReasonCode::PaymentNotReceived => {
                 (None, CancellationStatus::NotFound)
             }
             Err(reason) => (None, CancellationStatus::Ambiguous(reason.detail)),
         };
-        let Self { id, case_id, query: StatusQuery { ids, original, .. } } = self;
-        CancellationReport { id, case_id, ids, original, transfer_id, status }
+        let Self { id, case_id, query: StatusQuery { quotation, original, .. } } = self;
+        CancellationReport { id, case_id, ids: quotation.ids, original, transfer_id, status }
     }
 }
 
@@ -111,7 +112,7 @@ pub(crate) fn read_cancellations(
         Ok(Cancellation {
             id: read_id(transaction, "CxlId")?,
             case_id: read_id(transaction, "Case/Id")?,
-            query: read_query(transaction, group, "OrgnlClrSysRef")?,
+            query: read_query(transaction, group, QueryType::Cancellation)?,
         })
     };
     transactions.into_iter().map(read_cancellation).collect()

@@ -1,7 +1,6 @@
 //! The elements around a message that change what its payments mean.
 
 use crate::xml::Element;
-use crate::{ReasonCode, StatusReason};
 
 /// What `AppHdr`, a network's own header, or the group header says about a message.
 #[derive(Default)]
@@ -20,21 +19,6 @@ impl<'a> Envelope<'a> {
         let mut envelope = Self::default();
         envelope.visit_element(root, message);
         envelope
-    }
-
-    /// Returns the outcome of a transaction whose id is not recorded. Unless it has the element
-    /// `id_name`, which outranks its other ids, a duplicate's original may be recorded under any id.
-    pub fn check_duplicate_flags(&self, has_id: bool, id_name: &str) -> Result<(), StatusReason> {
-        match self.duplicate_flag {
-            Some(flag) if !has_id => Err(ReasonCode::Duplication.with_detail(format!(
-                "{flag} is set and there is no {id_name}, so the original may have settled under \
-                 another id; this copy is not paid. Query the original with its own ids"
-            ))),
-            _ if self.is_copy => Err(ReasonCode::TransactionNotSupported.with_detail(
-                "CpyDplct marks the message as a copy for information, and no original is recorded",
-            )),
-            _ => Ok(()),
-        }
     }
 
     fn visit_element(&mut self, element: &'a Element, message: &'a Element) {

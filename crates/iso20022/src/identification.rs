@@ -1,18 +1,8 @@
 //! The ids in a message, and the ledger's transfer id that follows from them.
 
 use uuid::Uuid;
-<<<<<<< HEAD
-use zledger_api::Iso20022Payment;
-use zledger_types::{
-    MAX_PAYMENT_ID_LENGTH, PaymentDetails, PaymentType, TransferId, is_placeholder,
-};
-||||||| 8c602e51
-use zledger_api::Iso20022Payment;
-use zledger_types::{MAX_PAYMENT_ID_LENGTH, PaymentDetails, PaymentType, TransferId};
-=======
 use zledger_api::{Iso20022Payment, ReturnLink};
-use zledger_types::{MAX_PAYMENT_ID_LENGTH, PaymentType, Reference, TransferId};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use zledger_types::{MAX_PAYMENT_ID_LENGTH, PaymentType, Reference, TransferId, is_placeholder};
 
 use crate::digest::Digester;
 use crate::xml::Element;
@@ -68,12 +58,12 @@ impl PaymentIds {
     }
 }
 
-/// Returns the payment in the `reference` of the transfer `id`, as the API shows it.
+/// Returns the payment or the pacs.004 in the `reference` of the transfer `id`, as the API shows it.
 pub fn convert_payment(
     id: TransferId,
     reference: Option<&Reference>,
 ) -> Option<Box<Iso20022Payment>> {
-    let payment = reference?.get_payment(id)?.into_owned();
+    let payment = reference?.get_payment_or_return(id)?.into_owned();
     Some(Box::new(Iso20022Payment {
         message_type: payment.payment_type.as_str().to_owned(),
         end_to_end_id: Some(payment.end_to_end_id).filter(|id| !id.is_empty()),
@@ -81,7 +71,6 @@ pub fn convert_payment(
         transaction_id: payment.transaction_id,
         uetr: payment.uetr.map(Uuid::from_bytes),
         rejection_code: payment.rejection_code,
-        attempt: reference?.get_attempt().map(|attempt| attempt.number),
     }))
 }
 
@@ -96,27 +85,6 @@ pub fn convert_return(reference: Option<&Reference>) -> Option<Box<ReturnLink>> 
     }))
 }
 
-<<<<<<< HEAD
-||||||| 8c602e51
-/// Returns whether `id` stands for the absence of an id, as `NOTPROVIDED`, `n/a`, `-` and `000` do.
-/// Transfer ids depend on the result, so it must never change.
-pub(crate) fn is_placeholder(id: &str) -> bool {
-    let characters = id.chars().filter(|it| !it.is_ascii_punctuation() && *it != ' ');
-    let word: String = characters.map(|it| it.to_ascii_uppercase()).collect();
-    word.bytes().all(|byte| byte == b'0') || PLACEHOLDERS.contains(&word.as_str())
-}
-
-=======
-/// Returns whether `id` stands for the absence of an id, as `NOTPROVIDED`, `n/a`, `-` and `000` do.
-/// Transfer ids depend on the result, so it must never change.
-pub(crate) fn is_placeholder(id: &str) -> bool {
-    let characters =
-        id.chars().filter(|character| !character.is_ascii_punctuation() && *character != ' ');
-    let word: String = characters.map(|character| character.to_ascii_uppercase()).collect();
-    word.bytes().all(|byte| byte == b'0') || PLACEHOLDERS.contains(&word.as_str())
-}
-
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 fn hash_transaction_id(payment_type: PaymentType, id: &str) -> TransferId {
     hash_ids(&[payment_type.as_str(), "TxId", id])
 }

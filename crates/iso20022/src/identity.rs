@@ -23,9 +23,10 @@ use zledger_types::PaymentAttribute::{
     Content, InstructionId, MessageContent, MessageWithoutOwnId, SummaryWithUetr, TransactionId,
     UnknownContent,
 };
+use zledger_types::service::{ServiceError, TransferRecord};
 use zledger_types::{
     Amount, DebitScope, PaymentKey, PaymentLookup, PaymentRecords, PaymentType, ProtocolVersion,
-    RegionId, ServiceError, Transfer, TransferId, TransferRecord,
+    RegionId, Transfer, TransferId,
 };
 
 use crate::{Instruction, Payment, PaymentStatus, ReasonCode, StatusReason};

@@ -90,7 +90,7 @@ pub fn parse_message(bytes: &[u8]) -> Result<Message, MessageError> {
     let envelope = Envelope::read(&root, element);
     let body = match message_type {
         MessageType::Payment(PaymentType::Return) => {
-            read_returns(element, &envelope, &id).map(Body::Returns)
+            read_returns(element, &envelope).map(Body::Returns)
         }
         MessageType::Payment(payment_type) => {
             read_payments(element, &envelope, payment_type, &id).map(Body::Payments)

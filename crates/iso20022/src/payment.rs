@@ -34,7 +34,6 @@ pub(crate) fn read_payments(
     let amounts =
         transactions.iter().map(|transaction| transaction.require_element("IntrBkSttlmAmt"));
     check_totals(header, &amounts.collect::<Result<Vec<_>, _>>()?)?;
-<<<<<<< HEAD
     let group_terms = Terms::read_group(header, envelope);
     let accounts = group_terms.iter().flat_map(|terms| &terms.settlement_accounts);
     let details = MessageDetails {
@@ -46,36 +45,11 @@ pub(crate) fn read_payments(
     let reader = PaymentReader {
         message: Arc::new(details),
         payment_type,
-        group_agents: [
-            read_group_agent(header, "InstgAgt")?,
-            read_group_agent(header, "InstdAgt")?,
-        ],
+        group_agents: GroupAgents::read(header)?,
         group_date: read_id(header, "IntrBkSttlmDt")?,
         group_terms,
-||||||| 8c602e51
-    let reader = PaymentReader {
-        envelope,
-        payment_type,
-        group_agents: [header.find_element("InstgAgt")?, header.find_element("InstdAgt")?],
-        group_date: read_id(header, "IntrBkSttlmDt")?,
-        group_terms: Terms::read_group(header, envelope),
-=======
-    let reader = PaymentReader {
-        envelope,
-        payment_type,
-        group_agents: read_group_agents(header)?,
-        group_date: read_id(header, "IntrBkSttlmDt")?,
-        group_terms: Terms::read_group(header, envelope),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     };
-<<<<<<< HEAD
     let all_ids = transactions.iter().map(|it| read_payment_ids(it));
-||||||| 8c602e51
-    reader.check_group_agents()?;
-    let all_ids = transactions.iter().map(|it| read_payment_ids(it));
-=======
-    let all_ids = transactions.iter().map(|element| read_payment_ids(element));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let all_ids = all_ids.collect::<Result<Vec<_>, _>>()?;
     let mut counts = HashMap::<Option<String>, usize>::new();
     let payments = transactions.into_iter().zip(all_ids).map(|(transaction, ids)| {
@@ -94,55 +68,6 @@ fn read_payment_ids(transaction: &Element) -> Result<PaymentIds, StatusReason> {
     is_complete.then_some(ids).ok_or_else(|| transaction.describe_absence("PmtId/EndToEndId"))
 }
 
-<<<<<<< HEAD
-||||||| 8c602e51
-/// Payments with a placeholder in `TxId` are counted last, so that those without a `TxId` have the
-/// ids that release 0.1 gave them.
-fn assign_transfer_ids(
-    all_ids: &[PaymentIds],
-    payment_type: PaymentType,
-    message_id: &str,
-) -> Vec<TransferId> {
-    let mut transfer_ids: Vec<_> =
-        all_ids.iter().map(|it| it.derive_transfer_id(payment_type)).collect();
-    let mut indexes: Vec<_> = (0..all_ids.len()).filter(|&it| transfer_ids[it].is_none()).collect();
-    indexes.sort_by_key(|&index| all_ids[index].transaction_id.is_some());
-    let mut repeat_counts = HashMap::new();
-    for index in indexes {
-        let end_to_end_id = all_ids[index].end_to_end_id.as_deref().unwrap_or_default();
-        let count = repeat_counts.entry(end_to_end_id).or_default();
-        transfer_ids[index] =
-            Some(derive_fallback_id(payment_type, message_id, end_to_end_id, *count));
-        *count += 1;
-    }
-    transfer_ids.into_iter().flatten().collect()
-}
-
-=======
-/// Payments with a placeholder in `TxId` are counted last, so that those without a `TxId` have the
-/// ids that release 0.1 gave them.
-fn assign_transfer_ids(
-    all_ids: &[PaymentIds],
-    payment_type: PaymentType,
-    message_id: &str,
-) -> Vec<TransferId> {
-    let mut transfer_ids: Vec<_> =
-        all_ids.iter().map(|all_id| all_id.derive_transfer_id(payment_type)).collect();
-    let mut indexes: Vec<_> =
-        (0..all_ids.len()).filter(|&index| transfer_ids[index].is_none()).collect();
-    indexes.sort_by_key(|&index| all_ids[index].transaction_id.is_some());
-    let mut repeat_counts = HashMap::new();
-    for index in indexes {
-        let end_to_end_id = all_ids[index].end_to_end_id.as_deref().unwrap_or_default();
-        let count = repeat_counts.entry(end_to_end_id).or_default();
-        transfer_ids[index] =
-            Some(derive_fallback_id(payment_type, message_id, end_to_end_id, *count));
-        *count += 1;
-    }
-    transfer_ids.into_iter().flatten().collect()
-}
-
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 /// The ledger would take a second payment with one id for a resend, and report it as settled too.
 fn reject_repeats(payments: &mut [Payment]) {
     let mut used_ids = HashSet::new();
@@ -198,7 +123,32 @@ pub(crate) fn check_totals(header: &Element, amounts: &[&Element]) -> Result<(),
     Ok(())
 }
 
-<<<<<<< HEAD
+/// The instructing and instructed agents of transactions that name none.
+pub(crate) struct GroupAgents<'a>([Option<(&'a Element, EncodedElement)>; 2]);
+
+impl<'a> GroupAgents<'a> {
+    pub fn read(header: &'a Element) -> Result<Self, StatusReason> {
+        Ok(Self([read_group_agent(header, "InstgAgt")?, read_group_agent(header, "InstdAgt")?]))
+    }
+
+    /// Returns `InstgAgt` and `InstdAgt` of `transaction`, and the encodings of the inherited ones.
+    pub fn select_agents(
+        &self,
+        transaction: &'a Element,
+    ) -> Result<([Option<&'a Element>; 2], Vec<EncodedElement>), StatusReason> {
+        let mut agents =
+            [transaction.find_element("InstgAgt")?, transaction.find_element("InstdAgt")?];
+        let mut inherited_agents = Vec::new();
+        for (agent, group_agent) in agents.iter_mut().zip(&self.0) {
+            if let (None, Some((element, encoded))) = (&agent, group_agent) {
+                *agent = Some(element);
+                inherited_agents.push(encoded.clone());
+            }
+        }
+        Ok((agents, inherited_agents))
+    }
+}
+
 /// Every transaction hashes the group's agents, so their size multiplies the work.
 fn read_group_agent<'a>(
     header: &'a Element,
@@ -211,50 +161,20 @@ fn read_group_agent<'a>(
         return Err(ReasonCode::InvalidFileFormat.with_detail(detail));
     }
     Ok(agent.map(|agent| (agent, EncodedElement::new(agent))))
-||||||| 8c602e51
-=======
-/// Returns `InstgAgt` and `InstdAgt`. Every transaction hashes them, so their size is limited.
-pub(crate) fn read_group_agents(header: &Element) -> Result<[Option<&Element>; 2], StatusReason> {
-    const MAX_AGENT_BYTES: usize = 4096;
-    let agents = [header.find_element("InstgAgt")?, header.find_element("InstdAgt")?];
-    let large_agent =
-        agents.into_iter().flatten().find(|agent| agent.compute_size() > MAX_AGENT_BYTES);
-    large_agent.map_or(Ok(agents), |agent| {
-        let detail = format!("GrpHdr/{} exceeds {MAX_AGENT_BYTES} bytes", agent.name);
-        Err(ReasonCode::InvalidFileFormat.with_detail(detail))
-    })
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 struct PaymentReader<'a> {
     message: Arc<MessageDetails>,
     payment_type: PaymentType,
-    /// The instructing and instructed agents of transactions that name none.
-    group_agents: [Option<(&'a Element, EncodedElement)>; 2],
+    group_agents: GroupAgents<'a>,
     /// The settlement date of transactions that have none.
     group_date: Option<String>,
     group_terms: Result<Terms, StatusReason>,
 }
 
 impl PaymentReader<'_> {
-<<<<<<< HEAD
     /// A structural error rejects the whole message, and an invalid amount only its payment. `index`
     /// is the number of earlier payments with its `EndToEndId`.
-||||||| 8c602e51
-    /// Every transaction hashes the group's agents, so their size multiplies the work.
-    fn check_group_agents(&self) -> Result<(), StatusReason> {
-        const MAX_AGENT_BYTES: usize = 4096;
-        let mut agents = self.group_agents.into_iter().flatten();
-        agents.find(|agent| agent.compute_size() > MAX_AGENT_BYTES).map_or(Ok(()), |agent| {
-            let detail = format!("GrpHdr/{} exceeds {MAX_AGENT_BYTES} bytes", agent.name);
-            Err(ReasonCode::InvalidFileFormat.with_detail(detail))
-        })
-    }
-
-    /// A structural error rejects the whole message, and an invalid amount only its payment.
-=======
-    /// A structural error rejects the whole message, and an invalid amount only its payment.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     fn read_payment(
         &self,
         transaction: &Element,
@@ -262,51 +182,12 @@ impl PaymentReader<'_> {
         index: usize,
     ) -> Result<Payment, StatusReason> {
         let payment_type = self.payment_type;
-        let mut agents =
-            [transaction.find_element("InstgAgt")?, transaction.find_element("InstdAgt")?];
-        let mut inherited_agents = Vec::new();
-        for (agent, group_agent) in agents.iter_mut().zip(&self.group_agents) {
-            if let (None, Some((element, encoded))) = (&agent, group_agent) {
-                *agent = Some(element);
-                inherited_agents.push(encoded.clone());
-            }
-        }
+        let (agents, inherited_agents) = self.group_agents.select_agents(transaction)?;
         let debtor = Party::read_debtor(transaction, agents[0])?;
         let creditor = Party::read_creditor(transaction, agents[1])?;
         let date = transaction.find_text("IntrBkSttlmDt")?.or(self.group_date.as_deref());
-<<<<<<< HEAD
-||||||| 8c602e51
-        let date = date.filter(|_| ids.uetr.is_none());
-        let hash_content = |id| compute_digest(id, &end_to_end_id, transaction, agents, date);
-        let summary_digest = hash_content(id);
-        let placeholder_key =
-            ids.derive_placeholder_id(payment_type).map(|id| (id, hash_content(id)));
-        let has_own_id = ids.derive_transfer_id(payment_type).is_some();
-        // Without any other id, `InstrId` is all that tells two equal payments apart.
-        let instruction_id =
-            ids.instruction_id.as_deref().filter(|_| !has_own_id && is_placeholder(&end_to_end_id));
-        let accounts = self.group_terms.iter().flat_map(|terms| &terms.settlement_accounts);
-        let digest =
-            extend_digest(summary_digest, accounts.map(|it| it.id.as_str()).chain(instruction_id));
-=======
-        let date = date.filter(|_| ids.uetr.is_none());
-        let hash_content = |id| compute_digest(id, &end_to_end_id, transaction, agents, date);
-        let summary_digest = hash_content(id);
-        let placeholder_key =
-            ids.derive_placeholder_id(payment_type).map(|id| (id, hash_content(id)));
-        let has_own_id = ids.derive_transfer_id(payment_type).is_some();
-        // Without any other id, `InstrId` is all that tells two equal payments apart.
-        let instruction_id =
-            ids.instruction_id.as_deref().filter(|_| !has_own_id && is_placeholder(&end_to_end_id));
-        let accounts = self.group_terms.iter().flat_map(|terms| &terms.settlement_accounts);
-        let digest = extend_digest(
-            summary_digest,
-            accounts.map(|account| account.id.as_str()).chain(instruction_id),
-        );
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let terms = self.group_terms.as_ref().map_err(Clone::clone);
         let amount = read_amount(transaction.require_element("IntrBkSttlmAmt")?);
-<<<<<<< HEAD
         let instruction = amount.map(|(amount, currency)| {
             let content = Content::new(transaction, inherited_agents.into_iter());
             let end_to_end_id = ids.end_to_end_id.clone().unwrap_or_default();
@@ -351,55 +232,6 @@ impl PaymentReader<'_> {
                 placeholder_id: ids.derive_placeholder_id(payment_type),
                 resolution: Resolution::New,
             }
-||||||| 8c602e51
-        let instruction = amount.map(|(amount, currency)| Instruction {
-            id,
-            amount,
-            currency,
-            debtor,
-            creditor,
-            terms: terms.and_then(|terms| terms.add_transaction(transaction)),
-            duplicate_rejection: self.check_duplicate_flags(has_own_id).err(),
-            id_without_uetr: (self.envelope.duplicate_flag)
-                .and_then(|_| ids.derive_id_without_uetr(payment_type)),
-            details: PaymentDetails {
-                payment_type,
-                end_to_end_id,
-                instruction_id: ids.instruction_id.clone(),
-                transaction_id: ids.transaction_id.clone(),
-                uetr: ids.uetr.map(Uuid::into_bytes),
-                digest,
-                rejection_code: None,
-            },
-            summary_digest,
-            placeholder_key,
-=======
-        let instruction = amount.map(|(amount, currency)| Instruction {
-            id,
-            attempt: None,
-            amount,
-            currency,
-            debtor,
-            creditor,
-            terms: terms.and_then(|terms| terms.add_transaction(transaction)),
-            duplicate_rejection: self
-                .envelope
-                .check_duplicate_flags(ids.uetr.is_some(), "UETR")
-                .err(),
-            id_without_uetr: (self.envelope.duplicate_flag)
-                .and_then(|_| ids.derive_id_without_uetr(payment_type)),
-            details: PaymentDetails {
-                payment_type,
-                end_to_end_id,
-                instruction_id: ids.instruction_id.clone(),
-                transaction_id: ids.transaction_id.clone(),
-                uetr: ids.uetr.map(Uuid::into_bytes),
-                digest,
-                rejection_code: None,
-            },
-            summary_digest,
-            placeholder_key,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         });
         Ok(Payment { ids, instruction })
     }

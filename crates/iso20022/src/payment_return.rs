@@ -1,6 +1,19 @@
 //! Reads a pacs.004, which names each original payment as a status query does.
 //!
 //! A return always reverses the accounts of its original, so the message can only contradict them.
+//!
+//! A return is identified among those of its original by `RtrId`, with the rules of a payment. The
+//! first row that applies wins.
+//!
+//! | The return | Result |
+//! |---|---|
+//! | Has no `RtrId` | `RJCT FF01` |
+//! | Names no original | `RJCT`, or `PDNG AG09` while a link is delayed |
+//! | Names an original, but not it alone | `PDNG NARR` |
+//! | Has the `RtrId` of a record | That record's status; `RJCT AM05` for other content |
+//! | Is a copy, or has malformed terms | `RJCT` |
+//! | Has the amount of a record that is not in its message, and either is flagged | `PDNG DUPL` |
+//! | Any other | It is recorded |
 
 use std::collections::HashSet;
 
@@ -8,15 +21,17 @@ use uuid::Uuid;
 use zledger_types::service::{ReturnCursor, ReturnRequest, TransferRecord};
 use zledger_types::{
     BankId, MAX_RETURN_COUNT, MAX_RETURN_ID_BYTES, PaymentDetails, PaymentType, ReturnContent,
-    Transfer, TransferId, is_reason_code,
+    Transfer, TransferId, is_placeholder, is_reason_code,
 };
 
 use crate::amount::read_amount;
-use crate::digest::compute_digest;
+use crate::digest::Content;
 use crate::envelope::Envelope;
-use crate::identification::{hash_ids, is_placeholder, read_id};
+use crate::identification::read_id;
 use crate::party::Party;
-use crate::payment::{check_count, check_totals, list_transactions, read_group_agents};
+use crate::payment::{GroupAgents, check_count, check_totals, list_transactions};
+use crate::quotation::{QueryContext, QueryType};
+use crate::spelling::Spelling;
 use crate::status_query::{read_group, read_query};
 use crate::terms::Terms;
 use crate::xml::Element;
@@ -35,11 +50,55 @@ pub struct PaymentReturn {
     request: Result<ReturnRequest, StatusReason>,
     /// A failure is recorded, so that an earlier outcome under the same key takes precedence.
     terms: Result<Terms, StatusReason>,
+    is_copy: bool,
     instructing_agent: Party,
     instructed_agent: Party,
 }
 
-/// What the ledger has for a [`ReturnRequest`].
+/// A return whose original is known.
+#[derive(Debug)]
+pub struct ReturnSubmission {
+    /// The state before the original's first return.
+    pub cursor: ReturnCursor,
+    /// What to record.
+    pub request: ReturnRequest,
+    /// The result unless the return is recorded already. It leaves the key to a later message.
+    pub unrecorded_rejection: Option<StatusReason>,
+}
+
+impl ReturnSubmission {
+    /// Returns the result that follows from the original's `returns`, or `None` if the request is to
+    /// be recorded. `is_in_message` says whether a return of this message has a given `return_id`.
+    pub fn resolve_result(
+        &self,
+        returns: &[&TransferRecord],
+        is_in_message: impl Fn(&str) -> bool,
+    ) -> Option<ReturnResult> {
+        let request = &self.request;
+        if let Some(&record) = returns.iter().find(|record| request.has_key_of(&record.transfer)) {
+            return Some(match request.is_recorded_as(&record.transfer) {
+                true => ReturnResult::Recorded(record.clone()),
+                false => ReturnResult::Conflict,
+            });
+        }
+        if let Some(reason) = &self.unrecorded_rejection {
+            return Some(ReturnResult::Rejected(reason.clone()));
+        }
+        let can_be_copy = |transfer: &&Transfer| {
+            transfer.get_return().is_some_and(|details| {
+                (details.content.is_flagged || request.content.is_flagged)
+                    && (transfer.amount, transfer.currency) == (request.amount, request.currency)
+                    && !is_in_message(&details.content.return_id)
+            })
+        };
+        // A JSON request has no delayed copy under another key.
+        request.content.payment.as_ref()?;
+        let copy = returns.iter().map(|record| &record.transfer).find(can_be_copy)?;
+        Some(ReturnResult::PossibleDuplicate(copy.id))
+    }
+}
+
+/// What the ledger has for a [`ReturnSubmission`].
 #[derive(Clone, Debug)]
 pub enum ReturnResult {
     /// The request is in the chain, from this submission or an earlier one.
@@ -48,6 +107,10 @@ pub enum ReturnResult {
     Conflict,
     /// The original has [`MAX_RETURN_COUNT`] other returns.
     LimitReached,
+    /// It has no record, and gets [`ReturnSubmission::unrecorded_rejection`].
+    Rejected(StatusReason),
+    /// It has no record, but can be a copy of the return with this transfer id.
+    PossibleDuplicate(TransferId),
 }
 
 impl PaymentReturn {
@@ -61,7 +124,7 @@ impl PaymentReturn {
         self.terms.iter().all(|terms| terms.schedule.has_same_result_at(times_ms))
     }
 
-    /// Finds the original among the `records` of [`StatusQuery::list_transfer_ids`] that `bank` may
+    /// Finds the original among the `records` of the query's ids and keys that `bank` may
     /// read. A failure is the return's status, and is not recorded. `has_delayed_link` says that
     /// another region may be holding payments for this one.
     pub fn select_original<'a>(
@@ -85,22 +148,29 @@ impl PaymentReturn {
                 return Err(describe_failure(ReasonCode::Narrative.with_detail(detail)));
             }
         }
-        self.query.select_record(&records, context.genesis).map_err(describe_failure)
+        let context = QueryContext { genesis: context.genesis, directory: context.directory, bank };
+        self.query.select_record(&records, context).map_err(|reason| {
+            // A match that is ambiguous now can have been the only one for an earlier copy.
+            match records.iter().any(|record| self.query.is_match(&record.transfer, context)) {
+                true => withhold_return(reason.code, &reason.detail),
+                false => describe_failure(reason),
+            }
+        })
     }
 
     /// Returns what to record as a return of `original`.
-    pub fn create_request(
+    pub fn create_submission(
         &self,
         original: &TransferRecord,
         context: RoutingContext<'_>,
-    ) -> Result<(ReturnCursor, ReturnRequest), PaymentStatus> {
+    ) -> Result<ReturnSubmission, PaymentStatus> {
         let cursor = ReturnCursor::new(original.clone()).ok_or_else(|| {
             let detail = "the original payment was refused, and never credited";
             PaymentStatus::Rejected(ReasonCode::WrongAmount.with_detail(detail))
         })?;
         let (mut request, original) = (self.get_request()?.clone(), &original.transfer);
         let payment = request.content.payment.as_mut().expect("a pacs.004 has a digest");
-        if let Some(ids) = original.get_payment() {
+        if let Some(ids) = original.get_payment_or_return() {
             payment.end_to_end_id.clone_from(&ids.end_to_end_id);
             payment.transaction_id.clone_from(&ids.transaction_id);
             payment.uetr = ids.uetr;
@@ -109,7 +179,19 @@ impl PaymentReturn {
             Ok(deadline_ms) => request.deadline_ms = deadline_ms,
             Err(reason) => payment.rejection_code = Some(reason.as_str().to_owned()),
         }
-        Ok((cursor, request))
+        Ok(ReturnSubmission { cursor, request, unrecorded_rejection: self.check_message() })
+    }
+
+    /// Returns the rejection of a message that shares its `RtrId` with one that is still to come.
+    fn check_message(&self) -> Option<StatusReason> {
+        match &self.terms {
+            _ if self.is_copy => Some(ReasonCode::TransactionNotSupported.with_detail(
+                "CpyDplct marks the message as a copy for information; its original is not \
+                 recorded under this RtrId, and may be paid",
+            )),
+            Err(reason) => (reason.code == ReasonCode::InvalidFileFormat).then(|| reason.clone()),
+            Ok(_) => None,
+        }
     }
 
     /// Returns whether `transfer` is the record of this return.
@@ -169,13 +251,26 @@ pub fn report_returns(
                 let detail = format!("the payment already has {MAX_RETURN_COUNT} recorded returns");
                 (reject(ReasonCode::WrongAmount, &detail), None)
             }
+            Ok(ReturnResult::Rejected(reason)) => (PaymentStatus::Rejected(reason), None),
+            Ok(ReturnResult::PossibleDuplicate(id)) => {
+                let cause = format!(
+                    "this may be the return with ClrSysRef {}. If it is not, send it as JSON",
+                    Uuid::from(id).simple()
+                );
+                (withhold_return(ReasonCode::DuplicatePayment, &cause), None)
+            }
             Err(status) => (status, None),
         };
-        let StatusQuery { ids, original, .. } = item.query;
+        let (ids, original) = (item.query.quotation.ids, item.query.original);
         let transfer_id = record.as_ref().map(|record| record.transfer.id);
         TransactionReport { ids, original, transfer_id, status, record, is_received: false }
     };
     items.map(create_report).collect()
+}
+
+/// Neither `ACSC` nor `RJCT` is known to be true of the return.
+fn withhold_return(code: ReasonCode, cause: &str) -> PaymentStatus {
+    PaymentStatus::Unknown(code.with_detail(format!("nothing was returned now: {cause}")))
 }
 
 /// The return is rejected, unless its original may be waiting for a delayed link.
@@ -196,7 +291,6 @@ fn describe_unknown_original(reason: StatusReason, has_delayed_link: bool) -> Pa
 pub(crate) fn read_returns(
     message: &Element,
     envelope: &Envelope<'_>,
-    message_id: &str,
 ) -> Result<Vec<PaymentReturn>, StatusReason> {
     let header = message.require_element("GrpHdr")?;
     if !matches!(header.find_text("GrpRtr")?, None | Some("false" | "0")) {
@@ -213,41 +307,45 @@ pub(crate) fn read_returns(
     let group = group_element.map(read_group).transpose()?;
     let group_code = group_element.map(read_reason_code).transpose()?.flatten();
     let (group_agents, group_terms) =
-        (read_group_agents(header)?, Terms::read_group(header, envelope));
+        (GroupAgents::read(header)?, Terms::read_group(header, envelope));
     let read_return = |(index, transaction): (usize, &Element)| {
-        let query = read_query(transaction, group.clone(), "OrgnlClrSysRef")?;
-        let own_id = read_return_id(transaction)?;
-        let terms = (envelope.check_duplicate_flags(own_id.is_some(), "RtrId"))
-            .and(group_terms.as_ref().map_err(Clone::clone))
-            .and_then(|terms| terms.add_transaction(transaction));
-        let return_id = own_id.unwrap_or_else(|| {
-            let id = hash_ids(&["pacs.004", message_id, &index.to_string()]);
-            Uuid::from(id).simple().to_string()
+        let query = read_query(transaction, group.clone(), QueryType::Return)?;
+        let return_id = read_return_id(transaction)?.ok_or_else(|| {
+            ReasonCode::InvalidFileFormat
+                .with_detail("a return needs an RtrId that is no placeholder")
         });
-        let instructing_agent = transaction.find_element("InstgAgt")?.or(group_agents[0]);
-        let instructed_agent = transaction.find_element("InstdAgt")?.or(group_agents[1]);
-        let agents = [instructing_agent, instructed_agent];
+        let terms = group_terms.as_ref().map_err(Clone::clone);
+        let terms = terms.and_then(|terms| terms.add_transaction(transaction));
+        let ([instructing_agent, instructed_agent], inherited_agents) =
+            group_agents.select_agents(transaction)?;
+        let content = Content::new(transaction, inherited_agents.into_iter());
         let payment = PaymentDetails {
             payment_type: PaymentType::Return,
             end_to_end_id: String::new(),
             instruction_id: None,
             transaction_id: None,
-            uetr: query.ids.uetr.map(Uuid::into_bytes),
-            digest: compute_digest(TransferId([0; 16]), &return_id, transaction, agents, None),
+            uetr: query.quotation.ids.uetr.map(Uuid::into_bytes),
+            digest: content.compute_digest(TransferId([0; 16]), [], Spelling::New),
             rejection_code: None,
+            origin: None,
+            summary: None,
         };
         let reason_code = read_reason_code(transaction)?.or(group_code.clone());
-        let content = ReturnContent { return_id, reason_code, text: None, payment: Some(payment) };
-        let request = read_amount(amounts[index]).map(|(amount, currency)| ReturnRequest {
-            amount,
-            currency,
-            deadline_ms: None,
-            content,
+        let request = read_amount(amounts[index]).and_then(|(amount, currency)| {
+            let content = ReturnContent {
+                return_id: return_id?,
+                reason_code,
+                text: None,
+                payment: Some(payment),
+                is_flagged: envelope.is_flagged,
+            };
+            Ok(ReturnRequest { amount, currency, deadline_ms: None, content })
         });
         Ok(PaymentReturn {
             query,
             request,
             terms,
+            is_copy: envelope.is_copy,
             instructing_agent: Party::read_agent(transaction, instructing_agent)?,
             instructed_agent: Party::read_agent(transaction, instructed_agent)?,
         })

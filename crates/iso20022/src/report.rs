@@ -1,24 +1,11 @@
 //! The payment status report, pacs.002.001.10.
 
-<<<<<<< HEAD
-use std::collections::BTreeSet;
-||||||| 8c602e51
-=======
-use std::collections::HashMap;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use std::collections::{BTreeSet, HashMap};
 
 use jiff::Timestamp;
 use uuid::Uuid;
-<<<<<<< HEAD
-use zledger_types::{
-    Genesis, ProtocolVersion, RegionId, Status, Transfer, TransferId, TransferRecord,
-};
-||||||| 8c602e51
-use zledger_types::{Genesis, RegionId, Status, Transfer, TransferId, TransferRecord};
-=======
 use zledger_types::service::{Status, TransferRecord};
-use zledger_types::{Genesis, Position, RegionId, Transfer, TransferId};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use zledger_types::{Genesis, Position, ProtocolVersion, RegionId, Transfer, TransferId};
 
 use crate::statement::write_account_id;
 use crate::xml::XmlWriter;
@@ -35,7 +22,8 @@ pub struct StatusReport {
     pub original: MessageHeader,
     /// One item per transaction, in order, or the reason why the whole message is rejected.
     pub transactions: Result<Vec<TransactionReport>, StatusReason>,
-    /// The settlement time of each settled record, by its position.
+    /// The settlement time of each settled record, by its position. It must be empty before protocol
+    /// version 4, because release 0.3 refuses a saved report that has one.
     pub settlement_times: HashMap<Position, Timestamp>,
     /// The receipts that cover the record of each transaction, in base64.
     pub receipts: Vec<String>,
@@ -87,19 +75,10 @@ impl StatusReport {
             writer.end_line();
             writer.write_element("OrgnlGrpInfAndSts", |writer| {
                 write_original(writer, &self.original);
-<<<<<<< HEAD
                 let codes = self.transactions.iter().flatten().map(|it| it.status.get_code());
                 // Clients of release 0.3, which may be in use before version 4, require `PART`.
                 let default = (context.version < ProtocolVersion::V4).then_some("PART");
                 writer.write_optional_text("GrpSts", get_group_status(codes).or(default));
-||||||| 8c602e51
-                let codes = self.transactions.iter().flatten().map(|it| it.status.get_code());
-                writer.write_text("GrpSts", get_group_status(codes));
-=======
-                let codes =
-                    self.transactions.iter().flatten().map(|report| report.status.get_code());
-                writer.write_text("GrpSts", get_group_status(codes));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                 write_reason(writer, self.transactions.as_ref().err());
             });
             writer.end_line();
@@ -211,36 +190,11 @@ pub(crate) fn write_outcome(
 
 fn write_reason(writer: &mut XmlWriter<'_>, reason: Option<&StatusReason>) {
     let Some(StatusReason { code, detail }) = reason else { return };
-<<<<<<< HEAD
     // The command of release 0.1 takes any `PDNG` for a hold, but fails on a second `StsRsnInf`.
     if *code == ReasonCode::DuplicatePayment {
         writer.write_text("StsRsnInf/Rsn/Cd", code.as_str());
         return write_reason(writer, Some(&ReasonCode::Narrative.with_detail(detail)));
     }
-    writer.write_element("StsRsnInf", |writer| {
-        writer.write_text("Rsn/Cd", code.as_str());
-        let mut rest = detail.as_str();
-        while !rest.is_empty() {
-            let limit = rest.char_indices().nth(MAX_INFORMATION_LENGTH).map(|(offset, _)| offset);
-            let end = limit.map(|limit| rest[..limit].rfind(' ').map_or(limit, |space| space + 1));
-            let (line, remainder) = rest.split_at(end.unwrap_or(rest.len()));
-            writer.write_text("AddtlInf", line);
-            rest = remainder;
-        }
-    });
-||||||| 8c602e51
-    writer.write_element("StsRsnInf", |writer| {
-        writer.write_text("Rsn/Cd", code.as_str());
-        let mut rest = detail.as_str();
-        while !rest.is_empty() {
-            let limit = rest.char_indices().nth(MAX_INFORMATION_LENGTH).map(|(offset, _)| offset);
-            let end = limit.map(|limit| rest[..limit].rfind(' ').map_or(limit, |space| space + 1));
-            let (line, remainder) = rest.split_at(end.unwrap_or(rest.len()));
-            writer.write_text("AddtlInf", line);
-            rest = remainder;
-        }
-    });
-=======
     writer.write_element("StsRsnInf", |writer| write_information(writer, code.as_str(), detail));
 }
 
@@ -255,5 +209,4 @@ pub(crate) fn write_information(writer: &mut XmlWriter<'_>, code: &str, detail: 
         writer.write_text("AddtlInf", line);
         rest = remainder;
     }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }

@@ -5,19 +5,7 @@
 //! rejection: otherwise a resend could settle a payment that the bank already knows as rejected.
 //! It is recorded as a transfer to the *null account*, `REGION:0:0`, which no bank can open.
 
-<<<<<<< HEAD
 use zledger_types::{AccountId, BankId, Directory, Genesis, RegionId, Transfer};
-||||||| 8c602e51
-use zledger_types::{
-    AccountId, BankId, Directory, Genesis, PaymentDetails, ProtocolVersion, Reference, RegionId,
-    Transfer,
-};
-=======
-use zledger_types::{
-    AccountId, AttemptDetails, BankId, Directory, Genesis, PaymentDetails, ProtocolVersion,
-    Reference, RegionId, Transfer,
-};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use crate::identity::Resolution;
 use crate::party::{NamedAccount, Party};
@@ -237,33 +225,9 @@ impl Route {
         let credit_account = (self.credit_account.as_ref().map_err(|reason| reason.code))
             .and_then(|&account| has_debit_account.then_some(account).ok_or(INVALID_DEBIT));
         let null_account = create_zero_account(self.debit_account.region(), BankId::TREASURY);
-<<<<<<< HEAD
         let reference = instruction.create_reference(credit_account.err());
-||||||| 8c602e51
-        let rejection_code = credit_account.err().map(|code| code.as_str().to_owned());
-        let payment = PaymentDetails { rejection_code, ..instruction.details.clone() };
-        let reference = match self.version < ProtocolVersion::V2 {
-            true => Reference::Text(instruction.format_summary(payment).into()),
-            false => Reference::Payment(payment.into()),
-        };
-=======
-        let rejection_code = credit_account.err().map(|code| code.as_str().to_owned());
-        let payment = PaymentDetails { rejection_code, ..instruction.details.clone() };
-        let reference = match instruction.attempt {
-            Some((number, first_position)) => {
-                let first_id = instruction.id;
-                Reference::Attempt(
-                    AttemptDetails { first_id, first_position, number, payment }.into(),
-                )
-            }
-            None if self.version < ProtocolVersion::V2 => {
-                Reference::Text(instruction.format_summary(payment).into())
-            }
-            None => Reference::Payment(payment.into()),
-        };
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         Transfer {
-            id: instruction.get_transfer_id(),
+            id: instruction.id,
             debit_account: self.debit_account,
             credit_account: credit_account.unwrap_or(null_account),
             amount: instruction.amount,

@@ -3,9 +3,8 @@
 use serde::Deserialize;
 use serde::de::value::{Error, U32Deserializer};
 use zledger_api::OutcomeStatus;
-use zledger_types::{
-    Genesis, PaymentDetails, PaymentType, Reason, Status, Transfer, is_placeholder,
-};
+use zledger_types::service::Status;
+use zledger_types::{Genesis, PaymentDetails, PaymentType, Reason, Transfer, is_placeholder};
 
 use crate::report::INCOMING_NOTE_PREFIX;
 use crate::xml::{Element, parse_document};

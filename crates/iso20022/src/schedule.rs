@@ -28,12 +28,7 @@ struct LocalTime {
 pub(crate) struct Schedule {
     /// The UTC offset of `CreDtTm`.
     sender_offset_ms: Option<i64>,
-<<<<<<< HEAD
     /// `CreDtTm` in local time.
-||||||| 8c602e51
-=======
-    /// `CreDtTm` in local time, which the sender's clock has therefore reached.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     creation_local_ms: Option<i64>,
     /// The dates before which the payment must not settle.
     start_dates: Vec<LocalTime>,
@@ -49,17 +44,8 @@ impl Schedule {
         header: &Element,
         processing_dates: &[&Element],
     ) -> Result<Self, StatusReason> {
-<<<<<<< HEAD
         let creation_time = header.find_text("CreDtTm")?;
         let (local_text, sender_offset_ms) = split_offset(creation_time.unwrap_or_default());
-||||||| 8c602e51
-        let creation_time = header.find_text("CreDtTm")?;
-        let sender_offset_ms = creation_time.and_then(|text| split_offset(text).1);
-        let mut schedule = Self { sender_offset_ms, ..Self::default() };
-=======
-        let (local_text, sender_offset_ms) =
-            split_offset(header.find_text("CreDtTm")?.unwrap_or(""));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let creation_local_ms = parse_date_time(local_text);
         let mut schedule = Self { sender_offset_ms, creation_local_ms, ..Self::default() };
         let dates = processing_dates.iter().map(|element| {
@@ -110,22 +96,9 @@ impl Schedule {
     /// Returns the deadline of a payment that may settle at the Unix time `now_ms`.
     pub fn get_deadline_ms(&self, now_ms: u64) -> Result<Option<u64>, StatusReason> {
         let now_ms = now_ms as i64;
-<<<<<<< HEAD
         let stated_offset_ms = self.find_default_offset_ms();
         let default_offset_ms = stated_offset_ms.unwrap_or(0);
         let get_offset_ms = |time: &LocalTime| time.offset_ms.unwrap_or(default_offset_ms);
-||||||| 8c602e51
-        let date_offset_ms = self.settlement_date.and_then(|date| date.offset_ms);
-        let time_offset_ms = self.times.iter().find_map(|time| time.offset_ms);
-        let default_offset_ms =
-            date_offset_ms.or(time_offset_ms).or(self.sender_offset_ms).unwrap_or(0);
-        let get_offset_ms = |time: &LocalTime| time.offset_ms.unwrap_or(default_offset_ms);
-=======
-        let date_offset_ms = self.settlement_date.and_then(|date| date.offset_ms);
-        let time_offset_ms = self.times.iter().find_map(|time| time.offset_ms);
-        let default_offset_ms = date_offset_ms.or(time_offset_ms).or(self.sender_offset_ms);
-        let get_offset_ms = |time: &LocalTime| time.offset_ms.or(default_offset_ms).unwrap_or(0);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let resolve_date = |time: &LocalTime| (time.local_ms - get_offset_ms(time), time.name);
         let resolve_in_day = |time: &LocalTime| {
             let offset_ms = get_offset_ms(time);
@@ -157,27 +130,12 @@ impl Schedule {
         let reached_ms = self.creation_local_ms.min(Some(now_ms + MAX_OFFSET_MS));
         let has_begun = |local_ms| stated_offset_ms.is_none() && reached_ms >= Some(local_ms);
         let times = self.times.iter().map(resolve_time);
-<<<<<<< HEAD
         let start_times =
             times.clone().filter(|&(time_ms, name)| name == START_TIME_NAME && !has_begun(time_ms));
         let start_dates =
             self.start_dates.iter().filter(|it| it.offset_ms.is_some() || !has_begun(it.local_ms));
         let start = start_times.chain(start_dates.map(resolve_date)).max();
         if let Some((start_ms, name)) = start.filter(|&(start_ms, _)| start_ms > now_ms) {
-||||||| 8c602e51
-        let start_times = times.clone().filter(|&(_, name)| name == START_TIME_NAME);
-        let start = start_times.chain(self.start_dates.iter().map(resolve_date)).max();
-        if let Some((start_ms, name)) = start.filter(|&(start_ms, _)| start_ms > now_ms) {
-=======
-        let start_times = times.clone().filter(|&(_, name)| name == START_TIME_NAME);
-        let start = start_times.chain(self.start_dates.iter().map(resolve_date)).max();
-        // Without any offset, `CreDtTm` shows how far east of UTC the sender is at least.
-        let is_local = default_offset_ms.is_none()
-            && self.start_dates.iter().all(|date| date.offset_ms.is_none());
-        let local_ms = self.creation_local_ms.filter(|_| is_local).unwrap_or(now_ms);
-        let reached_ms = local_ms.clamp(now_ms, now_ms + MAX_OFFSET_MS);
-        if let Some((start_ms, name)) = start.filter(|&(start_ms, _)| start_ms > reached_ms) {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             return Err(ReasonCode::FutureDateNotSupported.with_detail(format!(
                 "{name} begins at {}, and the ledger settles on arrival; send the payment then, \
                  with a new id",

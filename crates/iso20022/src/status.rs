@@ -151,7 +151,7 @@ impl PaymentStatus {
             Status::Refunded(reason) => (reason, "refunded: "),
             Status::Rejected(reason) => (reason, ""),
         };
-        let payment = transfer.get_payment();
+        let payment = transfer.get_payment_or_return();
         if let Some(code) = payment.as_ref().and_then(|payment| payment.rejection_code.as_deref()) {
             let code = ReasonCode::parse(code).unwrap_or(ReasonCode::Narrative);
             return Self::Rejected(code.with_detail(code.describe_rejection()));

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use uuid::Uuid;
 use zledger_api::{self as api, OutcomeStatus};
-use zledger_types::Transfer;
+use zledger_types::{PaymentType, Transfer};
 
 use crate::report::get_group_status;
 use crate::resolution::get_resolution_status;
@@ -12,14 +12,9 @@ use crate::xml::{Element, parse_document};
 use crate::{Body, MessageError, ReasonCode, StatusReason, parse_message};
 
 /// The rejections that can follow from a message alone, and so have no record.
-<<<<<<< HEAD
 const UNRECORDED_CODES: [&str; 7] = ["AG03", "AM01", "AM02", "AM05", "AM11", "AM12", "FF01"];
-||||||| 8c602e51
-const UNRECORDED_CODES: [&str; 6] = ["AM01", "AM02", "AM05", "AM11", "AM12", "FF01"];
-=======
-const UNRECORDED_CODES: [&str; 7] = ["AM01", "AM02", "AM05", "AM09", "AM11", "AM12", "FF01"];
-/// The reasons for which a status query or a return names no single payment.
-const NOT_FOUND_CODES: [&str; 2] = ["AG09", "NARR"];
+/// The further such rejections of a return, whose original is unknown or can take no return.
+const UNRECORDED_RETURN_CODES: [&str; 3] = ["AG09", "AM09", "NARR"];
 
 /// The elements that differ between a pacs.002 and a camt.029.
 struct ElementNames {
@@ -41,13 +36,14 @@ const RESOLUTION_NAMES: ElementNames = ElementNames {
     reason: "CxlStsRsnInf",
     transfer_id: "OrgnlClrSysRef",
 };
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 /// What a client reads from a report.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReportSummary {
     /// Whether it is a camt.029, whose outcomes are those of cancellations.
     pub is_resolution: bool,
+    /// Whether it answers a pacs.004.
+    pub answers_returns: bool,
     /// The message as a whole.
     pub group: TransactionSummary,
     /// Its transactions, in order.
@@ -61,13 +57,8 @@ pub struct ReportSummary {
 pub struct TransactionSummary {
     /// `OrgnlEndToEndId`, `OrgnlTxId`, `OrgnlUETR` or `OrgnlMsgId`, whichever comes first.
     pub original_id: String,
-<<<<<<< HEAD
-    /// `TxSts` or `GrpSts`. It is empty for a mix of pending and rejected payments.
-||||||| 8c602e51
-    /// `TxSts` or `GrpSts`.
-=======
-    /// `TxSts` or `GrpSts`; in a camt.029, `TxCxlSts` or `GrpCxlSts`.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    /// `TxSts` or `GrpSts`; in a camt.029, `TxCxlSts` or `GrpCxlSts`. It is empty for a mix of
+    /// pending and rejected payments.
     pub status: String,
     /// The reason code.
     pub reason: Option<String>,
@@ -92,21 +83,10 @@ pub struct ReportMismatch {
 impl ReportSummary {
     /// Parses an encoded [`StatusReport`](crate::StatusReport) or [`Resolution`](crate::Resolution).
     pub fn parse(bytes: &[u8]) -> Result<Self, MessageError> {
-<<<<<<< HEAD
         Self::read_document(&parse_document(bytes)?)
     }
 
     pub(crate) fn read_document(document: &Element) -> Result<Self, MessageError> {
-        let report = document.require_element("FIToFIPmtStsRpt")?;
-        let transactions = report.list_children("TxInfAndSts").map(|it| read_summary(it, "TxSts"));
-        let receipts = report.find_element("SplmtryData/Envlp/Receipts")?.into_iter();
-||||||| 8c602e51
-        let document = parse_document(bytes)?;
-        let report = document.require_element("FIToFIPmtStsRpt")?;
-        let transactions = report.list_children("TxInfAndSts").map(|it| read_summary(it, "TxSts"));
-        let receipts = report.find_element("SplmtryData/Envlp/Receipts")?.into_iter();
-=======
-        let document = parse_document(bytes)?;
         let resolution = document.find_element("RsltnOfInvstgtn")?;
         let (report, details, names) = match resolution {
             Some(report) => (report, report.require_element("CxlDtls")?, &RESOLUTION_NAMES),
@@ -130,9 +110,9 @@ impl ReportSummary {
             transactions.push(summary);
         }
         let group = details.require_element("OrgnlGrpInfAndSts")?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         Ok(Self {
             is_resolution: resolution.is_some(),
+            answers_returns: group.find_text("OrgnlMsgNmId")?.is_some_and(is_return_name),
             group: read_summary(group, names.group_status, names)?,
             transactions,
             receipts: list_evidence("Receipt").map(|element| element.get_text().into()).collect(),
@@ -168,16 +148,12 @@ impl ReportSummary {
         };
         if (&message.header.id, message.case.is_some(), transaction_count)
             != (&self.group.original_id, self.is_resolution, self.transactions.len())
+            || is_return_name(&message.header.name) != self.answers_returns
         {
             return Err(other_message());
         }
         let mut paid_ids = HashSet::new();
         for (index, transaction) in self.transactions.iter().enumerate() {
-            if transaction.rejects_unknown_original()
-                && !matches!(message.body, Ok(Body::Returns(_)))
-            {
-                return Err(transaction.create_mismatch_error("it has no receipt"));
-            }
             let Some(outcome) = &transaction.outcome else { continue };
             let is_own = find_transfer(outcome).is_some_and(|transfer| match &message.body {
                 Ok(Body::Payments(payments)) => {
@@ -205,31 +181,25 @@ impl ReportSummary {
     }
 
     fn check_statuses(&self) -> Result<(), ReportMismatch> {
-<<<<<<< HEAD
         let statuses = self.transactions.iter().map(|it| it.status.as_str());
         let status = self.group.status.as_str();
         // Before protocol version 4, every mix is `PART`.
-        if !get_group_status(statuses).map_or(matches!(status, "" | "PART"), |it| it == status) {
+        let is_consistent = match self.is_resolution {
+            true => get_resolution_status(statuses) == status,
+            false => {
+                get_group_status(statuses).map_or(matches!(status, "" | "PART"), |it| it == status)
+            }
+        };
+        if !is_consistent {
             return Err(self.group.create_mismatch_error("GrpSts is not that of the transactions"));
-||||||| 8c602e51
-        let statuses = self.transactions.iter().map(|it| it.status.as_str());
-        if self.group.status != get_group_status(statuses) {
-            return Err(self.group.create_mismatch_error("GrpSts is not that of the transactions"));
-=======
-        let statuses = self.transactions.iter().map(|summary| summary.status.as_str());
-        let get_status = if self.is_resolution { get_resolution_status } else { get_group_status };
-        if self.group.status != get_status(statuses) {
-            return Err(self
-                .group
-                .create_mismatch_error("the group status is not that of the transactions"));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
-        self.transactions.iter().try_for_each(|summary| summary.check_status(self.is_resolution))
+        self.transactions.iter().try_for_each(|summary| summary.check_status(self))
     }
 }
 
 impl TransactionSummary {
-    fn check_status(&self, is_resolution: bool) -> Result<(), ReportMismatch> {
+    fn check_status(&self, report: &ReportSummary) -> Result<(), ReportMismatch> {
+        let is_resolution = report.is_resolution;
         let expected = match (&self.outcome, self.reason.as_deref()) {
             (Some(outcome), _) if is_resolution && outcome.status == OutcomeStatus::Refunded => {
                 "ACCR"
@@ -243,14 +213,14 @@ impl TransactionSummary {
                 OutcomeStatus::Held => "PDNG",
                 _ => "RJCT",
             },
-<<<<<<< HEAD
+            (None, Some(code))
+                if report.answers_returns
+                    && self.status == "RJCT"
+                    && UNRECORDED_RETURN_CODES.contains(&code) =>
+            {
+                "RJCT"
+            }
             (None, Some("AG09" | "DUPL" | "NARR")) => "PDNG",
-||||||| 8c602e51
-            (None, Some("AG09" | "NARR")) => "PDNG",
-=======
-            _ if self.rejects_unknown_original() => "RJCT",
-            (None, Some(code)) if NOT_FOUND_CODES.contains(&code) => "PDNG",
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             (None, Some(code)) if UNRECORDED_CODES.contains(&code) => "RJCT",
             (None, _) => {
                 return Err(self.create_mismatch_error("it has no receipt"));
@@ -262,16 +232,13 @@ impl TransactionSummary {
             .ok_or_else(|| self.create_mismatch_error("the status contradicts its outcome"))
     }
 
-    /// Only the report of a pacs.004 may have such a status.
-    fn rejects_unknown_original(&self) -> bool {
-        let is_not_found =
-            self.reason.as_deref().is_some_and(|reason| NOT_FOUND_CODES.contains(&reason));
-        is_not_found && self.status == "RJCT" && self.outcome.is_none()
-    }
-
     pub(crate) fn create_mismatch_error(&self, cause: &str) -> ReportMismatch {
         ReportMismatch { original_id: self.original_id.clone(), cause: cause.to_owned() }
     }
+}
+
+fn is_return_name(message_name: &str) -> bool {
+    message_name.starts_with(PaymentType::Return.as_str())
 }
 
 fn read_summary(
@@ -284,36 +251,21 @@ fn read_summary(
     let read_detail = |reason: &Element| {
         reason.list_children("AddtlInf").map(Element::get_text).collect::<Vec<_>>().join(" ")
     };
-<<<<<<< HEAD
-    let (reason, explanation) = match Vec::from_iter(element.list_children("StsRsnInf"))[..] {
+    let (reason, explanation) = match Vec::from_iter(element.list_children(names.reason))[..] {
         [first, second] if first.find_text("Rsn/Cd")? == Some("DUPL") => {
             (Some("DUPL"), Some(second))
         }
-        _ => (element.find_text("StsRsnInf/Rsn/Cd")?, element.find_element("StsRsnInf")?),
+        _ => (
+            element.find_text(&format!("{}/Rsn/Cd", names.reason))?,
+            element.find_element(names.reason)?,
+        ),
     };
-    let transfer_id = element.find_text("ClrSysRef")?.and_then(|id| id.parse().ok());
-    let outcome = element.find_element("SplmtryData/Envlp/Outcome")?.zip(transfer_id);
-||||||| 8c602e51
-    let transfer_id = element.find_text("ClrSysRef")?.and_then(|id| id.parse().ok());
-    let outcome = element.find_element("SplmtryData/Envlp/Outcome")?.zip(transfer_id);
-=======
     let transfer_id = element.find_text(names.transfer_id)?.and_then(|id| id.parse().ok());
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     Ok(TransactionSummary {
         original_id: ids.next().map_or("", Element::get_text).to_owned(),
-<<<<<<< HEAD
         status: element.find_text(status_name)?.unwrap_or_default().to_owned(),
         reason: reason.map(str::to_owned),
         detail: explanation.map(read_detail),
-||||||| 8c602e51
-        status: element.require_element(status_name)?.get_text().to_owned(),
-        reason: element.find_text("StsRsnInf/Rsn/Cd")?.map(str::to_owned),
-        detail: element.find_element("StsRsnInf")?.map(read_detail),
-=======
-        status: element.require_element(status_name)?.get_text().to_owned(),
-        reason: element.find_text(&format!("{}/Rsn/Cd", names.reason))?.map(str::to_owned),
-        detail: element.find_element(names.reason)?.map(read_detail),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         transfer_id,
         settlement_time: element
             .find_text("FctvIntrBkSttlmDt/DtTm")?

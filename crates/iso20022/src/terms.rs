@@ -60,16 +60,7 @@ impl Terms {
     }
 }
 
-<<<<<<< HEAD
 fn check_method(method: Option<&str>, cover_agent: Option<&Element>) -> Result<(), StatusReason> {
-||||||| 8c602e51
-fn check_method(information: &Element, method: Option<&str>) -> Result<(), StatusReason> {
-    let cover_agent = information.children.iter().find(|it| it.name.contains("RmbrsmntAgt"));
-=======
-fn check_method(information: &Element, method: Option<&str>) -> Result<(), StatusReason> {
-    let cover_agent =
-        information.children.iter().find(|element| element.name.contains("RmbrsmntAgt"));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let detail = match (method, cover_agent) {
         (Some("COVE"), _) | (_, Some(_)) => format!(
             "{} says that a separate cover payment moves the money; send that pacs.009",

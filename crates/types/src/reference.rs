@@ -164,13 +164,20 @@ impl Reference {
         if let Self::Return(details) = self { Some(details) } else { None }
     }
 
-    /// Returns the payment, if the transfer `id` came from an ISO 20022 message.
+    /// Returns the payment, if the transfer `id` came from a pacs.008 or pacs.009.
     pub fn get_payment(&self, id: TransferId) -> Option<Cow<'_, PaymentDetails>> {
         match self {
             Self::Text(text) => PaymentDetails::parse_summary(id, text).map(Cow::Owned),
             Self::Payment(payment) => Some(Cow::Borrowed(payment)),
-            Self::Literal(_) => None,
+            Self::Literal(_) | Self::Return(_) => None,
+        }
+    }
+
+    /// Also returns the details of a pacs.004. Its ids are its original's, so they identify nothing.
+    pub fn get_payment_or_return(&self, id: TransferId) -> Option<Cow<'_, PaymentDetails>> {
+        match self {
             Self::Return(details) => details.content.payment.as_ref().map(Cow::Borrowed),
+            _ => self.get_payment(id),
         }
     }
 }
@@ -351,6 +358,7 @@ mod tests {
             reason_code: Some("AC04".to_owned()),
             text: None,
             payment: Some(PaymentDetails { instruction_id: None, origin: None, ..payment.clone() }),
+            is_flagged: true,
         };
         let details = ReturnDetails {
             original_id: id,

@@ -175,9 +175,14 @@ impl Transfer {
         self.reference.as_deref().and_then(Reference::get_text)
     }
 
-    /// Returns the payment, if the transfer came from an ISO 20022 message.
+    /// Returns the payment, if the transfer came from a pacs.008 or pacs.009.
     pub fn get_payment(&self) -> Option<Cow<'_, PaymentDetails>> {
         self.reference.as_ref()?.get_payment(self.id)
+    }
+
+    /// See [`Reference::get_payment_or_return`].
+    pub fn get_payment_or_return(&self) -> Option<Cow<'_, PaymentDetails>> {
+        self.reference.as_ref()?.get_payment_or_return(self.id)
     }
 
     /// Returns the idempotency key.

@@ -138,6 +138,7 @@ fn list_reference_events(transfer: &Transfer) -> Vec<Value> {
         reason_code: Some("AC04".to_owned()),
         text: None,
         payment: Some(PaymentDetails { payment_type: PaymentType::Return, ..payment.clone() }),
+        is_flagged: true,
     };
     let details = ReturnDetails {
         original_id: transfer.id,

@@ -15,7 +15,6 @@ fn add_header(message: &str, content: &str) -> String {
 }
 
 #[test]
-<<<<<<< HEAD
 fn a_payment_without_uetr_and_transaction_id_is_refused_and_not_recorded() {
     let placeholders = ["NOTPROVIDED", "not provided", "NONREF", "N/A", "-", "0000", "Unknown"];
     let ids = placeholders.map(|it| format!("<TxId>{it}</TxId>"));
@@ -30,27 +29,6 @@ fn a_payment_without_uetr_and_transaction_id_is_refused_and_not_recorded() {
             assert_eq!(chain.submit_message(&ledger, &message), expected, "{ids}");
             assert_eq!(chain.records.len(), 1);
         }
-||||||| 8c602e51
-fn a_placeholder_is_no_id() {
-    for placeholder in ["NOTPROVIDED", "not provided", "NONREF", "N/A", "-", "0000", "Unknown"] {
-        let transaction =
-            replace_uetr(&format_transaction(), &format!("<TxId>{placeholder}</TxId>"));
-        let message = format_message(&[transaction.clone(), transaction]);
-        let payments =
-            [message.replace("M-1", "M-2"), message].map(|it| parse_payments(it).unwrap());
-        let ids = payments.into_iter().flatten().map(|payment| payment.instruction.unwrap().id);
-        assert_eq!(HashSet::<_>::from_iter(ids).len(), 4, "{placeholder}");
-=======
-fn a_placeholder_is_no_id() {
-    for placeholder in ["NOTPROVIDED", "not provided", "NONREF", "N/A", "-", "0000", "Unknown"] {
-        let transaction =
-            replace_uetr(&format_transaction(), &format!("<TxId>{placeholder}</TxId>"));
-        let message = format_message(&[transaction.clone(), transaction]);
-        let payments =
-            [message.replace("M-1", "M-2"), message].map(|text| parse_payments(text).unwrap());
-        let ids = payments.into_iter().flatten().map(|payment| payment.instruction.unwrap().id);
-        assert_eq!(HashSet::<_>::from_iter(ids).len(), 4, "{placeholder}");
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 }
 
@@ -99,49 +77,7 @@ fn a_duplicate_flag_counts_in_any_header() {
 }
 
 #[test]
-<<<<<<< HEAD
 fn a_copy_never_pays() {
-||||||| 8c602e51
-fn a_possible_duplicate_is_paid_only_under_its_own_id() {
-    let (ledger, with_uetr) = (Ledger::new(), edit_message(&[]));
-    let [without_id, with_placeholder, with_transaction_id] =
-        ["", "<TxId>NOTPROVIDED</TxId>", "<TxId>T-1</TxId>"]
-            .map(|ids| replace_uetr(&with_uetr, ids));
-    for flag in
-        ["<PssblDplct>true</PssblDplct>", "<PssblDplct>1</PssblDplct>", "<CpyDplct>DUPL</CpyDplct>"]
-    {
-        let messages = [&with_uetr, &with_transaction_id, &without_id, &with_placeholder];
-        let routes = messages.map(|message| ledger.route_message(&add_header(message, flag)));
-        assert_eq!(routes, [DEFAULT_ROUTE, DEFAULT_ROUTE, "AM05", "AM05"], "{flag}");
-        let in_group = without_id.replace("</GrpHdr>", &format!("{flag}</GrpHdr>"));
-        assert_eq!(ledger.route_message(&in_group), "AM05");
-        let original = ledger.create_transfer(&parse_instruction(&without_id).unwrap());
-        assert_eq!(get_resend_status(&add_header(&without_id, flag), &original), "ACSC");
-    }
-    for header in ["<PssblDplct>false</PssblDplct>", "<Rltd><CpyDplct>DUPL</CpyDplct></Rltd>"] {
-        assert_eq!(ledger.route_message(&add_header(&without_id, header)), DEFAULT_ROUTE);
-    }
-=======
-fn a_possible_duplicate_is_paid_only_under_its_uetr() {
-    let (ledger, with_uetr) = (Ledger::new(), edit_message(&[]));
-    let [without_id, with_placeholder, with_transaction_id] =
-        ["", "<TxId>NOTPROVIDED</TxId>", "<TxId>T-1</TxId>"]
-            .map(|ids| replace_uetr(&with_uetr, ids));
-    for flag in
-        ["<PssblDplct>true</PssblDplct>", "<PssblDplct>1</PssblDplct>", "<CpyDplct>DUPL</CpyDplct>"]
-    {
-        let messages = [&with_uetr, &with_transaction_id, &without_id, &with_placeholder];
-        let routes = messages.map(|message| ledger.route_message(&add_header(message, flag)));
-        assert_eq!(routes, [DEFAULT_ROUTE, "AM05", "AM05", "AM05"], "{flag}");
-        let in_group = without_id.replace("</GrpHdr>", &format!("{flag}</GrpHdr>"));
-        assert_eq!(ledger.route_message(&in_group), "AM05");
-        let original = ledger.create_transfer(&parse_instruction(&without_id).unwrap());
-        assert_eq!(get_resend_status(&add_header(&without_id, flag), &original), "ACSC");
-    }
-    for header in ["<PssblDplct>false</PssblDplct>", "<Rltd><CpyDplct>DUPL</CpyDplct></Rltd>"] {
-        assert_eq!(ledger.route_message(&add_header(&without_id, header)), DEFAULT_ROUTE);
-    }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     for code in ["COPY", "CODU"] {
         let (ledger, mut chain, original) = (Ledger::new(), Chain::default(), edit_message(&[]));
         let copy = add_header(&original, &format!("<CpyDplct>{code}</CpyDplct>"));

@@ -1,11 +1,7 @@
 //! Messages in, transfers and reports out.
 
-<<<<<<< HEAD
-mod chain;
-||||||| 8c602e51
-=======
 mod cancellation;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+mod chain;
 mod directory;
 mod forms;
 mod identity;

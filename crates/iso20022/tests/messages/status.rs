@@ -6,16 +6,8 @@ use zledger_iso20022::{
     Body, PaymentStatus, ReportContext, ReportSummary, SavedReport, StatusQuery, StatusReport,
     parse_message,
 };
-use zledger_types::{
-    Position, ProtocolVersion, Reason, RegionId, Status, Transfer, TransferRecord,
-};
-<<<<<<< HEAD
-||||||| 8c602e51
-use zledger_types::{BankId, Position, Reason, RegionId, Status, Transfer, TransferRecord};
-=======
 use zledger_types::service::{Status, TransferRecord};
-use zledger_types::{BankId, Position, Reason, RegionId, Transfer};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use zledger_types::{Position, ProtocolVersion, Reason, RegionId, Transfer};
 
 use crate::support::{
     Ledger, UETR, edit_message, format_account, format_message, format_status, format_transaction,

@@ -8,16 +8,8 @@ use zledger_iso20022::{
 use zledger_state::rules::change_directory;
 use zledger_types::service::Status;
 use zledger_types::{
-<<<<<<< HEAD
     BankId, Directory, DirectoryChange, Genesis, ProtocolVersion, PublicKey, Reason, Reference,
-    Region, Status, Transfer,
-||||||| 8c602e51
-    BankId, Directory, DirectoryChange, Genesis, ProtocolVersion, PublicKey, Reason, Region,
-    Status, Transfer,
-=======
-    BankId, Directory, DirectoryChange, Genesis, ProtocolVersion, PublicKey, Reason, Region,
-    Transfer,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    Region, Transfer,
 };
 
 pub const UETR: &str = "0f8fad5b-d9cb-469f-a165-70867728950e";

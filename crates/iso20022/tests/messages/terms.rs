@@ -88,7 +88,6 @@ fn a_date_without_an_offset_is_in_the_zone_of_the_creation_time() {
 }
 
 #[test]
-<<<<<<< HEAD
 fn a_time_in_another_zone_falls_within_the_settlement_date() {
     for (now, date, name, time, expected) in [
         ("2026-03-02T23:30:00Z", "2026-03-03+08:00", "RjctTm", "23:25:00Z", "TM01"),
@@ -130,8 +129,10 @@ fn a_date_in_an_unknown_zone_begins_by_the_clock_of_the_sender() {
         let message =
             format_limited_message("", &limits).replace("2026-03-01T10:00:00", creation_time);
         assert_eq!(ledger.route_message(&message), expected, "{creation_time} {limits}");
-||||||| 8c602e51
-=======
+    }
+}
+
+#[test]
 fn without_any_offset_a_date_has_begun_once_the_creation_time_has_reached_it() {
     let ledger = Ledger { time: "2026-03-02T23:30:00Z".parse().unwrap(), ..Ledger::new() };
     let today = format_date("2026-03-03");
@@ -146,7 +147,6 @@ fn without_any_offset_a_date_has_begun_once_the_creation_time_has_reached_it() {
         let message = format_limited_message("", &limits);
         let message = message.replace("2026-03-01T10:00:00", creation_time);
         assert_eq!(ledger.route_message(&message), expected, "{creation_time}, {limits}");
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 }
 

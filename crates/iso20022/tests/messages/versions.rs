@@ -79,7 +79,6 @@ pub fn create_placeholder_transfer() -> Transfer {
         id: "1645a717-0722-87cc-9d31-26913a0ea276".parse::<uuid::Uuid>().unwrap().into(),
         reference: Some("E-1 [pacs.008 digest=084e4a751f1abe8f]".into()),
         ..Ledger::new().create_transfer(&parse_instruction(edit_message(&[])).unwrap())
-<<<<<<< HEAD
     }
 }
 
@@ -100,7 +99,8 @@ fn a_statement_has_the_long_id_of_a_summary_as_in_release_0_1() {
         amount: "1.00".into(),
         balance: "1.00".into(),
         reference: Some(text),
-        iso20022: reference.get_payment(id.into()).map(convert_payment),
+        iso20022: convert_payment(id.into(), Some(&reference)),
+        return_of: None,
         reason: None,
     };
     let mut output = Vec::new();
@@ -287,31 +287,4 @@ fn a_resend_does_not_depend_on_the_time() {
         instructions.map(|it| it.unwrap().has_same_schedule_at([0, 1 << 42])),
         [false, true]
     );
-||||||| 8c602e51
-    };
-    let list_ids = |message: &str| {
-        let mut payments = parse_payments(message).unwrap();
-        adopt_placeholder_record(&mut payments, &original);
-        let ids = payments.into_iter().map(|it| it.instruction.map(|it| it.id));
-        Vec::from_iter(ids.map(|id| id.map_err(|reason| reason.code.as_str())))
-    };
-    let fallback_id = parse_instruction(format_message(&[without_id])).unwrap().id;
-    assert_eq!(list_ids(&message), [Ok(original.id), Ok(fallback_id), Err("AM05")]);
-    let other_ids = list_ids(&message.replace("Erika", "Max"));
-    assert!(other_ids.iter().all(|id| id.is_ok_and(|id| id != original.id)), "{other_ids:?}");
-=======
-    };
-    let list_ids = |message: &str| {
-        let mut payments = parse_payments(message).unwrap();
-        adopt_placeholder_record(&mut payments, &original);
-        let ids = payments
-            .into_iter()
-            .map(|payment| payment.instruction.map(|instruction| instruction.id));
-        Vec::from_iter(ids.map(|id| id.map_err(|reason| reason.code.as_str())))
-    };
-    let fallback_id = parse_instruction(format_message(&[without_id])).unwrap().id;
-    assert_eq!(list_ids(&message), [Ok(original.id), Ok(fallback_id), Err("AM05")]);
-    let other_ids = list_ids(&message.replace("Erika", "Max"));
-    assert!(other_ids.iter().all(|id| id.is_ok_and(|id| id != original.id)), "{other_ids:?}");
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }

@@ -49,7 +49,7 @@ fn create_return(original: &Transfer) -> Transfer {
     let (status, position) = (Status::Settled, Position { height: 9, index: 0 });
     let record = TransferRecord { transfer: original.clone(), status, position, time_ms: 0 };
     let content =
-        ReturnContent { return_id: "R".into(), reason_code: None, text: None, payment: None };
+        ReturnContent { return_id: "R".into(), reason_code: None, text: None, payment: None, is_flagged: false };
     let Transfer { amount, currency, .. } = *original;
     let request = ReturnRequest { amount, currency, deadline_ms: None, content };
     ReturnCursor::new(record).unwrap().create_transfer(&request).unwrap()

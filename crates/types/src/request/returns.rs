@@ -36,6 +36,8 @@ pub struct ReturnContent {
     pub text: Option<Box<str>>,
     /// For a pacs.004: its digest and rejection code, and the original's ids.
     pub payment: Option<PaymentDetails>,
+    /// Whether the pacs.004 was flagged as a possible duplicate, so that its original may follow.
+    pub is_flagged: bool,
 }
 
 /// Returns whether `code` has the form of an ISO 20022 return reason.

@@ -160,8 +160,13 @@ mod tests {
             reference: None,
             deadline_ms: None,
         };
-        let content =
-            ReturnContent { return_id: "R".into(), reason_code: None, text: None, payment: None };
+        let content = ReturnContent {
+            return_id: "R".into(),
+            reason_code: None,
+            text: None,
+            payment: None,
+            is_flagged: false,
+        };
         let request = ReturnRequest { amount, currency, deadline_ms: None, content };
         let mut cursor = ReturnCursor::new(create_record(original)).unwrap();
         let mut after_first = cursor.clone();

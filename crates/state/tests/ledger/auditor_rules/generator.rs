@@ -340,6 +340,7 @@ impl Generator {
                 reason_code: None,
                 text: None,
                 payment,
+                is_flagged: false,
             },
         };
         let reference = Some(Reference::Return(details.into()).into());
