@@ -331,6 +331,7 @@ fn build_settings(config: &ServerConfig, genesis: &Genesis) -> Settings {
             filter_cache_bytes: config.index_cache_bytes.unwrap_or(DEFAULT_INDEX_CACHE_BYTES),
             ..defaults.index
         },
+        is_readmission_enabled: cfg!(feature = "unfinished"),
         ..defaults
     }
 }
