@@ -26,7 +26,6 @@ use crate::members::{KeyFile, MemberFollower, PeerDirectory};
 use crate::peers::{PROXY_CLOSE_TIMEOUT, PeerNetwork};
 use crate::ports::{Receivers, ServerPorts, create_queues};
 use crate::resolver::Resolver;
-use crate::scheduling::ThreadClass;
 use crate::shutdown::{ApiServer, shut_down};
 use crate::threads::{Failure, start_actors};
 use crate::watermark::WatermarkFile;
@@ -216,10 +215,6 @@ impl Process<'_> {
             }),
             genesis: self.genesis.clone(),
             api_urls: config.peers.iter().map(|peer| peer.api_url.clone()).collect(),
-            // The light runtime saves a leader about 0.35 cores. It is off on a shared host, where
-            // it is the suspect for intervals of high p99. See `journal/drain-cost.md`.
-            on_light_thread_start: (!config.shared_host)
-                .then_some(|| ThreadClass::Foreground.enter()),
         };
         let listener = bind_api_listener(config.api_address)
             .with_context(|| format!("cannot listen on api_address {}", config.api_address))?;

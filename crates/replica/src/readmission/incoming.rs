@@ -142,11 +142,9 @@ fn deliver_holds(
     peer: RegionId,
     deliveries: &[Delivery<'_>],
 ) -> io::Result<()> {
-    // A channel batch never spans two seconds.
-    let get_group = |delivery: &Delivery<'_>| (delivery.is_dictated, delivery.time_ms / 1000);
-    let groups = deliveries.chunk_by(|first, second| get_group(first) == get_group(second));
+    let groups = deliveries.chunk_by(|first, second| first.is_dictated == second.is_dictated);
     for group in groups.flat_map(|group| group.chunks(MAX_CHANNEL_BATCH_SIZE)) {
-        let (first_sequence, time_ms) = (group[0].hold.sequence, group[0].time_ms);
+        let first_sequence = group[0].hold.sequence;
         let mut commands = Vec::new();
         if group[0].is_dictated {
             let credits = group
@@ -167,11 +165,12 @@ fn deliver_holds(
             commands
                 .push(Command::Control(Control::Rebuild(RebuildStep::DictateOutcomes(outcomes))));
         }
-        let transfers = group.iter().map(|delivery| delivery.hold.transfer.clone()).collect();
-        commands.push(Command::DeliverHolds(
-            peer,
-            HoldBatch { first_sequence, time_ms, transfers, mask: None },
-        ));
+        let mut channel_batch = HoldBatch { first_sequence, ..HoldBatch::default() };
+        let version = builder.ledger.administration().protocol_version;
+        for Delivery { hold, time_ms, .. } in group {
+            channel_batch.push_hold(&hold.transfer, *time_ms, version);
+        }
+        commands.push(Command::DeliverHolds(peer, channel_batch));
         builder.push_commands(commands)?;
     }
     Ok(())

@@ -6,9 +6,43 @@ use zledger_state::Outbox;
 use zledger_types::encoding::Format;
 use zledger_types::{
     Command, Control, HoldBatch, LinkState, NumberedHold, Reason, RebuildStep, Request, Stream,
+    Transfer,
 };
 
 use super::{Advances, BlockBuilder, EvidenceCollector, require_agreement};
+
+/// Consecutive holds of one channel batch that have the same time.
+struct Run<'a> {
+    time_ms: u64,
+    evidence: &'a EvidenceCollector,
+    starts_channel_batch: bool,
+    /// With their sequence numbers.
+    holds: Vec<(u64, &'a Transfer)>,
+}
+
+/// Splits the channel batches that a peer has received. The time can decrease after a reset, but
+/// the order within one channel must not change, so no run has an earlier time than the last.
+fn list_runs(evidence: &EvidenceCollector) -> Vec<Run<'_>> {
+    let mut runs = Vec::<Run<'_>>::new();
+    for channel_batch in &evidence.received_holds {
+        for (index, hold) in
+            (channel_batch.first_sequence..).zip(&channel_batch.transfers).enumerate()
+        {
+            let time_ms =
+                channel_batch.get_time_ms(index).max(runs.last().map_or(0, |run| run.time_ms));
+            match runs.last_mut().filter(|run| index > 0 && run.time_ms == time_ms) {
+                Some(run) => run.holds.push(hold),
+                None => runs.push(Run {
+                    time_ms,
+                    evidence,
+                    starts_channel_batch: index == 0,
+                    holds: vec![hold],
+                }),
+            }
+        }
+    }
+    runs
+}
 
 /// Repeats the holds that the peers have decided and the backup lacks, in the same channel batches
 /// and at the same times.
@@ -19,28 +53,15 @@ pub(super) fn repeat_holds(
 ) -> io::Result<()> {
     let peers =
         || peers.iter().filter(|peer| peer.get_summary().decided_count >= peer.base.sent_count);
-    let channel_batches = peers().flat_map(|collector| {
-        collector.received_holds.iter().map(move |channel_batch| (collector, channel_batch))
-    });
-    // The time can decrease after a reset, but the order within one channel must not change.
-    let timed = channel_batches.scan(
-        [0; zledger_types::MAX_REGION_COUNT],
-        |times_ms, (evidence, channel_batch)| {
-            let time_ms = &mut times_ms[evidence.peer.index()];
-            *time_ms = channel_batch.time_ms.max(*time_ms);
-            Some((*time_ms, evidence, channel_batch))
-        },
-    );
-    let mut timed: Vec<_> = timed.collect();
-    timed.sort_by_key(|pair| pair.0);
-    for (time_ms, evidence, channel_batch) in timed {
+    let mut runs: Vec<_> = peers().flat_map(list_runs).collect();
+    runs.sort_by_key(|run| run.time_ms);
+    for Run { time_ms, evidence, starts_channel_batch, holds } in runs {
         let (peer, sent_count) = (evidence.peer, evidence.base.sent_count);
-        if channel_batch.first_sequence >= sent_count {
+        if starts_channel_batch && holds[0].0 >= sent_count {
             builder.push_step(RebuildStep::CloseChannelBatch(peer, Stream::Holds))?;
         }
         builder.set_time(time_ms);
-        let holds = (channel_batch.first_sequence..).zip(&channel_batch.transfers);
-        let lost: Vec<_> = holds.filter(|&(sequence, _)| sequence >= sent_count).collect();
+        let lost: Vec<_> = holds.into_iter().filter(|hold| hold.0 >= sent_count).collect();
         builder.open_missing_accounts(
             lost.iter().map(|(_, transfer)| (transfer.debit_account, transfer.currency)),
         )?;

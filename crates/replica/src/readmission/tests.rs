@@ -48,8 +48,13 @@ fn create_payment(id: u8, payer_bank: u16, payee_bank: u16) -> Transfer {
 fn create_return(original: &Transfer) -> Transfer {
     let (status, position) = (Status::Settled, Position { height: 9, index: 0 });
     let record = TransferRecord { transfer: original.clone(), status, position, time_ms: 0 };
-    let content =
-        ReturnContent { return_id: "R".into(), reason_code: None, text: None, payment: None, is_flagged: false };
+    let content = ReturnContent {
+        return_id: "R".into(),
+        reason_code: None,
+        text: None,
+        payment: None,
+        is_flagged: false,
+    };
     let Transfer { amount, currency, .. } = *original;
     let request = ReturnRequest { amount, currency, deadline_ms: None, content };
     ReturnCursor::new(record).unwrap().create_transfer(&request).unwrap()
@@ -196,6 +201,9 @@ impl Fixture {
         {
             restored.execute(decode_block(&entry).unwrap());
         }
+        let sent = restored.outbox.get_channel_batches(FRA, Stream::Holds).iter();
+        let sent = Vec::from_iter(sent.map(|bytes| HoldBatch::decode(bytes).unwrap()));
+        assert_eq!(sent, self.peer.traffic.received_holds);
         self.peer.receive(&mut restored, Some(Stream::Outcomes));
         let sequences = Vec::from_iter(list_indeterminate_holds(&peers).map(|hold| hold.sequence));
         let decisions = &restored.ledger.administration().readmissions.records[0].decisions;
@@ -238,4 +246,20 @@ fn holds_beyond_the_lost_head_stay_indeterminate() {
     fixture.peer.submit(Request::Transfer(create_payment(8, 2, 1)));
     let balances = [[(1100, 0), (1000, 0)], [(900, 0), (1000, 0)]];
     assert_eq!(fixture.readmit(Some(HoldVerdict::Refund)), (vec![1], balances));
+}
+
+#[test]
+fn rebuilt_holds_keep_their_times_within_one_channel_batch() {
+    let mut fixture = Fixture::new(&[&create_payment(7, 1, 1)]);
+    for (id, time_ms) in [(1, 100), (2, 100), (3, 1700)] {
+        fixture.lost.execute(Block { time_ms, ..Block::default() });
+        fixture.lost.submit(Request::Transfer(Transfer {
+            debit_account: create_account(SG, 2),
+            credit_account: create_account(FRA, 2),
+            ..create_payment(id, 1, 1)
+        }));
+    }
+    fixture.peer.receive(&mut fixture.lost, Some(Stream::Holds));
+    assert_eq!(fixture.peer.traffic.received_holds[0].time_changes.len(), 1);
+    assert_eq!(fixture.readmit(None), (vec![], [[(1100, 0), (700, 0)], [(900, 0), (1300, 0)]]));
 }
