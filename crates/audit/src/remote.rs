@@ -270,8 +270,11 @@ impl Remote {
         let subject = "the state root";
         let certified = CertifiedStateRoot::decode_canonical(&reply)
             .map_err(|cause| self.reject_reply(subject, cause))?;
-        self.verify_signed(subject, |genesis| verify_state_root(genesis, self.region, &certified))
-            .await?;
+        if verify_state_root(&self.genesis, self.region, &certified).is_err() {
+            self.merge_member_sets().await?;
+        }
+        verify_state_root(&self.genesis, self.region, &certified)
+            .map_err(|cause| self.describe_foreign_reply(subject, cause))?;
         Ok(certified)
     }
 

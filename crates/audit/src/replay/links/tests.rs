@@ -29,8 +29,13 @@ fn create_original() -> Transfer {
 
 /// Every return states that all of the original is still returnable.
 fn create_return(amount: u64, original_position: Position) -> Transfer {
-    let content =
-        ReturnContent { return_id: "R".into(), reason_code: None, text: None, payment: None, is_flagged: false };
+    let content = ReturnContent {
+        return_id: "R".into(),
+        reason_code: None,
+        text: None,
+        payment: None,
+        is_flagged: false,
+    };
     let original_id = create_original().id;
     let details = ReturnDetails {
         original_id,

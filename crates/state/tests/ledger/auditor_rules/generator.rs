@@ -322,6 +322,8 @@ impl Generator {
     /// Returns a local return of 2 minor units.
     pub fn create_return(&mut self) -> Transfer {
         let payment = self.draw_option(|this| PaymentDetails {
+            origin: None,
+            summary: None,
             payment_type: PaymentType::Customer,
             end_to_end_id: "E".into(),
             instruction_id: None,
