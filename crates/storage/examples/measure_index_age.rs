@@ -126,7 +126,7 @@ fn main() -> io::Result<()> {
         index.insert(height, &pairs);
         if index.has_urgent_work() {
             let start = Instant::now();
-            while index.get_maintainer().run_step()? {}
+            while index.get_maintainer().run_step(|height| Ok(Some(height)))? {}
             maintenance += start.elapsed();
         }
         samples.push(pairs[0]);

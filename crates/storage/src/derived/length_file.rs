@@ -16,7 +16,12 @@ pub fn read_length_file(disk: &dyn Disk, name: &str) -> io::Result<(u64, u64)> {
 }
 
 /// Replaces the file `name`, durably and atomically.
-pub fn write_length_file(disk: &dyn Disk, name: &str, length: u64, fingerprint: u64) -> io::Result<()> {
+pub fn write_length_file(
+    disk: &dyn Disk,
+    name: &str,
+    length: u64,
+    fingerprint: u64,
+) -> io::Result<()> {
     StoredFile::create(disk, &format!("{name}.tmp"), MAGIC, [length, fingerprint])?
         .publish_as(disk, name.to_owned())
 }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::run::{RunDescriptor, format_run_name, parse_run_name};
 use super::summary::is_summary_file_name;
 use crate::Disk;
+use crate::error::create_corruption_error;
 use crate::format::{
     CHECKSUM_SIZE, HEADER_SIZE, Magic, StoredFile, compute_checksum, decode_value, encode_value,
     remove_obsolete_file,
@@ -74,7 +75,13 @@ impl Manifest {
                 }
             }
         }
-        let is_unlisted = |id| !run_ids.contains(&id);
+        // A start does not open the runs that the summary covers.
+        let mut run_names = manifest.runs.iter().map(|run| format_run_name(index_name, run.id));
+        if let Some(name) = run_names.find(|name| names.binary_search(name).is_err()) {
+            return Err(create_corruption_error(&name, 0, "the file is missing"));
+        }
+        run_ids.sort_unstable();
+        let is_unlisted = |id| run_ids.binary_search(&id).is_err();
         for name in
             names.iter().filter(|it| parse_run_name(index_name, it).is_some_and(is_unlisted))
         {

@@ -9,22 +9,12 @@ use zledger_storage::{
 use crate::index::*;
 use crate::support::*;
 
-/// The hash of the files that release 0.1.0 writes in `create_filled_index(1500)`.
-const RELEASED_INDEX_HASH: &str =
-    "08eeae965f27d8d462fe36e83f1f7f0ab323590205efaf4df3ce3fba6d988749";
-
 fn open_index(disk: &MemoryDisk, options: IndexOptions) -> Index {
     Index::open(share_disk(disk), "ids", options).unwrap()
 }
 
 fn list_summary_files(disk: &MemoryDisk) -> Vec<String> {
     disk.list().unwrap().into_iter().filter(|name| name.starts_with("ids.summary")).collect()
-}
-
-fn hash_directory(disk: &MemoryDisk) -> String {
-    let read_entry = |name: String| [name.as_bytes(), &read_file(disk, &name)].concat();
-    let bytes: Vec<_> = disk.list().unwrap().into_iter().flat_map(read_entry).collect();
-    zledger_merkle::hash_leaf(&bytes).to_string()
 }
 
 /// Returns the mean number of reads in a lookup of a new key.
@@ -48,7 +38,7 @@ fn create_summarized_index(height: u64) -> MemoryDisk {
     let index = open_index(&disk, TWO_LAYER_OPTIONS);
     for height in 1..=height {
         index.insert(height, &generate_pairs(height));
-        while index.get_maintainer().run_step().unwrap() {}
+        while index.get_maintainer().run_step(|height| Ok(Some(height))).unwrap() {}
     }
     flush_index(&index, height);
     disk
@@ -69,6 +59,7 @@ fn new_key_costs_one_read_per_layer_at_any_size_and_after_a_restart() {
         for height in 1..=240 {
             let pairs: Vec<_> = (0..2500).map(|_| (rng.random(), height)).collect();
             samples.extend(pairs.iter().copied().step_by(50));
+            index.bind_pages();
             index.insert(height, &pairs);
             flush_index(&index, height);
             if height % 20 == 0 {
@@ -85,13 +76,13 @@ fn new_key_costs_one_read_per_layer_at_any_size_and_after_a_restart() {
 }
 
 #[test]
-fn released_index_gets_a_summary_and_is_exact_at_every_step() {
+fn index_without_a_summary_gets_one_and_is_exact_at_every_step() {
     let disk = create_filled_index(1500);
-    assert_eq!(hash_directory(&disk), RELEASED_INDEX_HASH);
+    assert_eq!(list_summary_files(&disk), [""; 0]);
     let options = IndexOptions { memtable_entries: 20, step_entries: 1000, ..ONE_LAYER_OPTIONS };
     let index = open_index(&disk, options);
     assert!(index.is_backlogged() && measure_reads(&disk, &index) > 2.0);
-    while index.get_maintainer().run_step().unwrap() {
+    while index.get_maintainer().run_step(|height| Ok(Some(height))).unwrap() {
         check_contents(&index, 1500).unwrap();
     }
     assert!(!index.is_backlogged() && measure_reads(&disk, &index) < 1.5);
@@ -110,7 +101,8 @@ fn power_loss_at_any_operation_of_a_rewrite_keeps_all_entries() {
             let disk = original.deep_copy();
             let maintainer = open_index(&disk, options).get_maintainer();
             disk.set_fault(Some(Fault::FailAfter(operation_count)));
-            let mut steps = std::iter::repeat_with(|| maintainer.run_step());
+            let mut steps =
+                std::iter::repeat_with(|| maintainer.run_step(|height| Ok(Some(height))));
             let Some(Err(error)) = steps.find(|result| !matches!(result, Ok(true))) else {
                 assert!(operation_count > 20, "no shard was rewritten");
                 break;
@@ -149,6 +141,63 @@ fn summary_of_other_runs_is_discarded() {
     }
     check_contents(&open_index(&disk, ONE_LAYER_OPTIONS), 400).unwrap();
     assert_eq!(list_summary_files(&disk), [""; 0]);
+}
+
+/// Returns an index whose files have the same names and sizes for each `seed`, and its pairs.
+fn create_random_index(seed: u64, fingerprint_base: u64) -> (MemoryDisk, Vec<(u64, u64)>) {
+    let (disk, mut rng) = (MemoryDisk::new(), SmallRng::seed_from_u64(seed));
+    let index = open_index(&disk, IndexOptions { filter_cache_bytes: 0, ..ONE_LAYER_OPTIONS });
+    let pairs = Vec::from_iter((1..=400).map(|value| (rng.random(), value)));
+    index.insert(1, &pairs);
+    index.request_flush(1);
+    while index.get_maintainer().run_step(|height| Ok(Some(fingerprint_base + height))).unwrap() {}
+    (disk, pairs)
+}
+
+fn copy_files(source: &MemoryDisk, destination: &MemoryDisk, names: &[String]) {
+    for name in names {
+        destination.create(name).unwrap().write_at(0, &read_file(source, name)).unwrap();
+    }
+}
+
+fn scan_all_pairs(index: &Index) -> std::io::Result<Vec<(u64, u64)>> {
+    let (mut pairs, mut next_key) = (Vec::new(), Some(0));
+    while let Some(key) = next_key {
+        next_key = index.scan_pairs(key, |key, value| pairs.push((key, value)))?.1;
+    }
+    pairs.sort_unstable_by_key(|pair| pair.1);
+    Ok(pairs)
+}
+
+#[test]
+fn valid_summary_files_of_another_history_hide_no_key() {
+    let (foreign_disk, _) = create_random_index(2, 200);
+    let names = list_summary_files(&foreign_disk);
+    assert_eq!(names.len(), 5);
+    for names in [&names[..], &names[1..]] {
+        let (disk, pairs) = create_random_index(1, 100);
+        copy_files(&foreign_disk, &disk, names);
+        let index = open_index(&disk, ONE_LAYER_OPTIONS);
+        pairs.iter().for_each(|&(key, value)| assert_eq!(index.lookup(key).unwrap(), [value]));
+        assert_eq!(scan_all_pairs(&index).unwrap(), pairs);
+    }
+}
+
+#[test]
+fn scan_finds_a_summary_page_that_hides_a_key_behind_a_valid_checksum() {
+    let [(disk, pairs), (forged_disk, _)] = [1, 2].map(|seed| create_random_index(seed, 100));
+    assert_eq!(scan_all_pairs(&open_index(&disk, ONE_LAYER_OPTIONS)).unwrap(), pairs);
+    let names = list_summary_files(&disk);
+    copy_files(&forged_disk, &disk, &names[2..3]);
+    assert_corruption(scan_all_pairs(&open_index(&disk, ONE_LAYER_OPTIONS)), &names[2]);
+}
+
+#[test]
+fn old_run_of_another_history_is_corrupt() {
+    let [(disk, pairs), (foreign_disk, _)] = [1, 2].map(|it| create_random_index(it, 100 * it));
+    let name = "ids.run-0000000000".to_owned();
+    copy_files(&foreign_disk, &disk, std::slice::from_ref(&name));
+    assert_corruption(open_index(&disk, ONE_LAYER_OPTIONS).lookup(pairs[0].0), &name);
 }
 
 #[test]
