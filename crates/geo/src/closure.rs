@@ -173,7 +173,7 @@ impl<S: GatewayStore> Context<'_, S> {
         HoldBatch::read_holds(
             first_sequence..channel.closed_count.min(first_sequence + max_count as u64),
             channel.resolving_index..channel.closed_parcel_count,
-            |index| self.store.read_channel_batch(self.peer, Stream::Holds, index),
+            |index| self.store.read_channel_batch_blocking(self.peer, Stream::Holds, index),
         )
     }
 

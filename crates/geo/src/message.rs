@@ -75,7 +75,8 @@ impl Format for Message {
             | Self::Consistency(_)
             | Self::MemberCursors(_)
             | Self::MemberSet(_) => ProtocolVersion::V1,
-            Self::KnownHead(_) | Self::RollbackAdmission(_) => ProtocolVersion::V2,
+            Self::KnownHead(certified) => certified.head.get_version().max(ProtocolVersion::V2),
+            Self::RollbackAdmission(_) => ProtocolVersion::V2,
             Self::ClosureQuery(_) => ProtocolVersion::V3,
             Self::ClosureAnswer(response) => response.get_version(),
         }

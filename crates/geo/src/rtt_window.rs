@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 /// Bounds memory if probes are far more frequent than the window assumes.
 const MAX_SAMPLE_COUNT: usize = 1024;
 /// The interval at which the transport sends probes.
-const PROBE_INTERVAL_MS: u64 = 100;
+pub(crate) const PROBE_INTERVAL_MS: u64 = 100;
 
 /// A sliding window of round trips. All times are monotonic.
 #[derive(Default)]

@@ -33,6 +33,12 @@ pub trait GatewayStore: Clone {
     /// `0 < old_size < new_size`.
     fn prove_prefix(&self, tree: Tree, old_size: u64, new_size: u64) -> io::Result<PrefixProof>;
 
+    /// Like [`Self::read_channel_batch`], but waits for the disk. The closure of a stopped channel
+    /// searches the whole outbox, and cannot resume that search after each load.
+    fn read_channel_batch_blocking(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+        self.read_channel_batch(peer, stream, index)
+    }
+
     /// Returns checkpoint `number`, counted from 1.
     fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint>;
 

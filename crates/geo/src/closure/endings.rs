@@ -45,10 +45,13 @@ impl Evidence<'_> {
         };
         let identify = |it: &Transfer| (it.debit_account.region(), it.get_key());
         (identify(transfer) == identify(hold)).then(|| {
+            let masks = &self.view.channels[self.head.region.index()].cancellations.masks;
             if **transfer != *hold {
                 Verdict::Skip("the destination decided another transfer with this id")
             } else if *decided_sequence != sequence && !self.is_source_stopped() {
                 Verdict::Skip("both regions have lost history")
+            } else if refusal.is_none() && masks.find_reason(sequence).is_some() {
+                Verdict::Skip("the destination credited this cancelled hold, which a lost block sent")
             } else {
                 Verdict::End(*refusal)
             }

@@ -74,7 +74,8 @@ impl ClosureAnswer {
 
     pub(crate) fn get_version(&self) -> ProtocolVersion {
         let events = self.decisions.iter().flat_map(|proof| &proof.events);
-        ProtocolVersion::find_highest(events.map(Format::get_version)).max(ProtocolVersion::V3)
+        let versions = events.map(Format::get_version).chain([self.certified.head.get_version()]);
+        ProtocolVersion::find_highest(versions).max(ProtocolVersion::V3)
     }
 
     /// Returns the number of the holds of `recipient` that `sender` decided, if all is authentic.

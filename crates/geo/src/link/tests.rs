@@ -1,6 +1,7 @@
 use std::collections::VecDeque;
 
 use super::*;
+use crate::rtt_window::PROBE_INTERVAL_MS;
 
 const STEP_MS: u64 = 10;
 /// The time from sending a hold until it is final.

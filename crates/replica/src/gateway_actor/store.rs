@@ -26,6 +26,10 @@ impl GatewayStore for HistoryStore {
         self.loader.try_read_record(Tree::Stream(peer, stream), file, index)
     }
 
+    fn read_channel_batch_blocking(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+        self.context.history.files.read_channel_batch(peer, stream, index)
+    }
+
     fn prove_channel_batches(
         &self,
         peer: RegionId,
