@@ -11,11 +11,13 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum RecoveryState {
     /// The disk is known to be empty or rolled back.
+    #[serde(rename = "Behind")]
     DataLost,
     /// The disk is probably current, but there is no watermark to prove it, as after a power cut.
     Unverified,
     /// The disk matches its watermark, the member has rejoined, or an operator has attested the
     /// disk.
+    #[serde(rename = "Proven")]
     Recovered,
 }
 

@@ -45,9 +45,6 @@ pub struct GatewayConfig {
     pub restore_height: u64,
 }
 
-/// The size of a hold without a reference, by which a rate of holds limits the bytes sent.
-const HOLD_BYTES: u64 = 32;
-
 /// What the region's drain pacer needs to know.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct DrainDemand {
@@ -333,7 +330,7 @@ impl<S: GatewayStore> Gateway<S> {
         let senders = self.peers.values().filter_map(Peer::get_hold_sender);
         let sender_count =
             senders.filter(|sender| sender.has_unsent_channel_batches).count().max(1);
-        let max_bytes_per_second = self.drain_rate.saturating_mul(HOLD_BYTES) / sender_count as u64;
+        let max_holds_per_second = self.drain_rate / sender_count as u64;
         let Self { store, view, cut, peers, heads, router, global, outputs, .. } = self;
         for (&id, peer) in peers {
             let is_detour_allowed =
@@ -356,7 +353,7 @@ impl<S: GatewayStore> Gateway<S> {
             peer.poll_status(now, heads, || router.create_advertisement(id), outputs);
             peer.poll_heads(now, cut, store, outputs)?;
             if is_verified {
-                peer.poll_ranges(now, max_bytes_per_second, view, store, outputs)?;
+                peer.poll_ranges(now, max_holds_per_second, view, store, outputs)?;
             }
             if self.acceptance.is_accepted_by(id) {
                 peer.poll_confirmation(view, outputs);

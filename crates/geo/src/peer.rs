@@ -336,7 +336,7 @@ impl Peer {
     pub fn poll_ranges(
         &mut self,
         now: Now,
-        max_bytes_per_second: u64,
+        max_holds_per_second: u64,
         view: &RegionView,
         store: &impl GatewayStore,
         outputs: &mut Outputs,
@@ -360,7 +360,7 @@ impl Peer {
             now,
             (end_index, summary.holds.size),
             masks,
-            (rtt_ms, max_bytes_per_second),
+            (rtt_ms, max_holds_per_second),
             store,
             outputs,
         )

@@ -35,7 +35,12 @@ pub trait GatewayStore: Clone {
 
     /// Like [`Self::read_channel_batch`], but waits for the disk. The closure of a stopped channel
     /// searches the whole outbox, and cannot resume that search after each load.
-    fn read_channel_batch_blocking(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+    fn read_channel_batch_blocking(
+        &self,
+        peer: RegionId,
+        stream: Stream,
+        index: u64,
+    ) -> io::Result<Bytes> {
         self.read_channel_batch(peer, stream, index)
     }
 

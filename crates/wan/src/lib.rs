@@ -276,14 +276,13 @@ impl Wan {
         }
     }
 
-    /// Returns what the session with `region` shows, or else the last 6 s of [`Self::probe_region`].
+    /// Returns what the session or the detour with `region` shows, or else the last 6 s of
+    /// [`Self::probe_region`].
     pub fn get_reachability(&self, region: u8) -> Reachability {
-        match self.links.get(&region).and_then(|link| link.get_statistics(region, 0).session) {
-            Some(_) => Reachability::Active,
-            None => {
-                self.probers.get(&region).map_or(Reachability::None, |it| it.get_reachability())
-            }
+        if self.links.get(&region).is_some_and(LinkHandle::has_full_session) {
+            return Reachability::Active;
         }
+        self.probers.get(&region).map_or(Reachability::None, |it| it.get_reachability())
     }
 
     fn set_activation(&self, term: Option<u64>) {

@@ -114,6 +114,12 @@ impl LinkHandle {
         }
     }
 
+    /// Returns whether there is a detour, or a direct session with a replica that is not retired.
+    pub fn has_full_session(&self) -> bool {
+        let state = self.0.lock();
+        state.detour.is_some() || (state.session.is_some() && !state.is_peer_retired)
+    }
+
     /// Records one connection of an attempt. On a saturated link, all three seldom arrive.
     pub fn record_arrival(&self) {
         self.0.lock().arrivals.record_arrival(Instant::now());

@@ -51,7 +51,9 @@ impl Evidence<'_> {
             } else if *decided_sequence != sequence && !self.is_source_stopped() {
                 Verdict::Skip("both regions have lost history")
             } else if refusal.is_none() && masks.find_reason(sequence).is_some() {
-                Verdict::Skip("the destination credited this cancelled hold, which a lost block sent")
+                Verdict::Skip(
+                    "the destination credited this cancelled hold, which a lost block sent",
+                )
             } else {
                 Verdict::End(*refusal)
             }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 
 use zledger_types::encoding::Format;
-use zledger_types::{HoldBatch, MaskTable, Now, RegionId, Stream};
+use zledger_types::{HoldBatch, MAX_CHANNEL_BATCH_SIZE, MaskTable, Now, RegionId, Stream};
 
 use super::credit::MIN_WINDOW_BYTES;
 use super::get_profile;
@@ -18,6 +18,8 @@ const MAX_RANGES_PER_POLL: usize = 16;
 const MAX_BURST_US: u64 = 10_000;
 /// An idle sender with unacknowledged ranges announces its position this often.
 const POSITION_INTERVAL_MS: u64 = 500;
+/// The size of a hold without a reference, by which the sender estimates the holds in a range.
+const HOLD_BYTES: u64 = 32;
 
 /// The state of one session's stream.
 pub(crate) struct StreamSender {
@@ -83,7 +85,7 @@ impl StreamSender {
         now: Now,
         (end_index, tree_size): (u64, u64),
         masks: &MaskTable,
-        (rtt_ms, max_bytes_per_second): (u64, u64),
+        (rtt_ms, max_holds_per_second): (u64, u64),
         store: &impl GatewayStore,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
@@ -112,7 +114,11 @@ impl StreamSender {
             let duration_us =
                 rtt_ms * 1000 * range.get_window_cost() / window_bytes.max(MIN_WINDOW_BYTES);
             self.paced_until_us = self.paced_until_us.max(now.monotonic_us) + duration_us;
-            let duration_us = 1_000_000 * range.get_window_cost() / max_bytes_per_second.max(1);
+            // A channel batch counts as at most its holds, or large ones could arrive faster than
+            // the pacer's floor lets them leave.
+            let max_count = (range.lengths.len() * MAX_CHANNEL_BATCH_SIZE) as u64;
+            let hold_count = range.get_window_cost().div_ceil(HOLD_BYTES).min(max_count);
+            let duration_us = 1_000_000 * hold_count / max_holds_per_second.max(1);
             self.limited_until_us = self.limited_until_us.max(now.monotonic_us) + duration_us;
             self.send_range(now, range, outputs);
         }

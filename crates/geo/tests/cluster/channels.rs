@@ -311,3 +311,18 @@ fn heads_are_rare_while_holds_lag() {
     let [normal, lagging] = [false, true].map(count_bytes);
     assert!(lagging < normal / 3, "{lagging} bytes while lagging, {normal} otherwise");
 }
+
+#[test]
+fn drain_rate_limits_the_holds_sent_whatever_their_size() {
+    for reference in [None, Some("x".repeat(140))] {
+        let mut cluster = Cluster::start();
+        cluster.regions[0].gateway.set_drain_rate(5000);
+        (0..20_000).for_each(|_| cluster.submit_transfer(0, 1));
+        for request in &mut cluster.regions[0].pending.requests {
+            let zledger_types::Request::Transfer(transfer) = request else { unreachable!() };
+            transfer.reference = reference.as_deref().map(Into::into);
+        }
+        let elapsed_ms = cluster.drain_and_check(5000);
+        assert!(elapsed_ms > 2000, "20,000 holds at 5,000 per second took {elapsed_ms} ms");
+    }
+}

@@ -418,7 +418,8 @@ impl Model for Closure {
             let steps =
                 [SendHold, RecordHead, SendOutcome, CheckpointWithSource, ReplaceHead, Close];
             for source in 0..state.sources.len() {
-                let steps = steps.into_iter().chain(self.list_cancellation_steps().map(Cancellation));
+                let steps =
+                    steps.into_iter().chain(self.list_cancellation_steps().map(Cancellation));
                 actions.extend(steps.map(|step| (source, destination, step)));
             }
         }
@@ -491,7 +492,8 @@ impl Model for Closure {
                     || state.list_endings().filter(|it| it.2 == Skipped).all(|(source, id, _)| {
                         let destinations = state.destinations.iter();
                         let mut lost = destinations.filter(|it| !it.is_selected);
-                        source.is_cancelled(id) || lost.any(|it| it.decisions.iter().any(|it| it.0 == id))
+                        source.is_cancelled(id)
+                            || lost.any(|it| it.decisions.iter().any(|it| it.0 == id))
                     })
             }),
             Property::sometimes(

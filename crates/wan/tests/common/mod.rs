@@ -98,7 +98,7 @@ impl Network {
             region: id.0,
             replica: id.1,
             min_version: 1,
-            max_version: 2,
+            max_version: 4,
             authenticator: None,
             peers: peers.collect(),
             client_tls: rustls::ClientConfig::builder_with_provider(provider.clone())
@@ -117,6 +117,10 @@ impl Network {
                 identities.iter().find(|(_, known)| known == presented).map(|(id, _)| *id)
             }),
         }
+    }
+
+    pub fn get_certificate(&self, id: ReplicaId) -> CertificateDer<'static> {
+        self.credentials.iter().find(|(other, ..)| *other == id).unwrap().1.clone()
     }
 
     /// Cuts or heals the link between regions 0 and 1.

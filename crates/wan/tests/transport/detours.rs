@@ -3,7 +3,8 @@
 use std::sync::Mutex;
 
 use quinn::crypto::rustls::QuicClientConfig;
-use zledger_wan::DetourPolicy;
+use rustls::pki_types::CertificateDer;
+use zledger_wan::{Authenticate, DetourPolicy, Reachability, Standing};
 
 use super::*;
 
@@ -162,9 +163,9 @@ async fn detour_follows_new_leaders_of_the_relay_and_of_an_end() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn region_of_version_1_gets_no_frame() {
+async fn region_of_version_3_gets_no_frame() {
     let network = create_cut_network(create_conditions(20.0, 0.0));
-    let config = zledger_wan::WanConfig { max_version: 1, ..network.create_config((RELAY, 1)) };
+    let config = zledger_wan::WanConfig { max_version: 3, ..network.create_config((RELAY, 1)) };
     let mut relay = Leader::start(config, 5);
     let [mut first, _second] = start_ends(&network);
     relay.expect_connected().await;
@@ -184,10 +185,53 @@ async fn retired_replica_is_not_relayed() {
     assert!(relay.wan.get_statistics().iter().all(|link| link.relayed_bytes == 0));
 }
 
+/// A follower that reached the region directly would otherwise replace this leader.
+#[tokio::test(flavor = "multi_thread")]
+async fn region_behind_a_detour_is_reachable() {
+    let network = create_cut_network(create_conditions(20.0, 0.0));
+    let _relay = start_relay(&network);
+    let [mut first, second] = connect_ends(&network).await;
+    assert_eq!(first.wan.get_reachability(1), Reachability::Active);
+    second.wan.set_detour_policy(0, DetourPolicy::Forbidden);
+    expect_disconnected(&mut first).await;
+    expect_no_event(&mut first).await;
+    assert_eq!(first.wan.get_reachability(1), Reachability::None);
+}
+
+/// Lets one certificate expire a second after each handshake.
+struct ExpiringCertificate(CertificateDer<'static>);
+
+impl Authenticate for ExpiringCertificate {
+    fn create_proof(&self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn check_proof(&self, _replica: (u8, u8), _certificate: &[u8], _proof: &[u8]) -> Standing {
+        Standing::Current
+    }
+
+    fn get_remaining_validity(&self, certificate: &[u8]) -> Duration {
+        if certificate == &*self.0 { Duration::from_secs(1) } else { TIMEOUT * 10 }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn detour_ends_when_the_certificate_of_its_peer_expires() {
+    let network = create_cut_network(create_conditions(20.0, 0.0));
+    let _relay = start_relay(&network);
+    let _second = start_leader(&network, (1, 1), 5, DetourPolicy::Accept);
+    let mut config = network.create_config((0, 1));
+    config.authenticator = Some(Arc::new(ExpiringCertificate(network.get_certificate((1, 1)))));
+    let mut first = Leader::start(config, 5);
+    first.wan.set_detour_policy(1, DetourPolicy::Use(RELAY));
+    expect_detour(&mut first).await;
+    expect_disconnected(&mut first).await;
+}
+
 /// Opens a session as the relay's replica, without its transport. Returns the three connections.
 async fn dial_as_relay(network: &Network, region: usize) -> [quinn::Connection; 3] {
     let mut config = network.create_config((RELAY, 1));
-    config.client_tls.alpn_protocols = vec![b"zledger-wan/2".to_vec()];
+    config.client_tls.alpn_protocols = vec![b"zledger-wan/4".to_vec()];
     let tls = Arc::new(QuicClientConfig::try_from(config.client_tls).unwrap());
     let mut transport = quinn::TransportConfig::default();
     transport.initial_mtu(1400);

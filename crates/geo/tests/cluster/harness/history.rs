@@ -31,6 +31,7 @@ struct Files {
     first_hold_indexes: Vec<u64>,
     checkpoints: Vec<Checkpoint>,
     checkpoint_tree: MemoryTree,
+    is_outbox_cold: bool,
 }
 
 impl History {
@@ -67,6 +68,11 @@ impl History {
         *tree = MemoryTree::from_leaves(decoded.iter().map(Format::compute_hash).collect());
     }
 
+    /// Makes each read of a hold batch that may not wait for the disk fail with `WouldBlock`.
+    pub fn evict_outbox(&self) {
+        self.0.borrow_mut().is_outbox_cold = true;
+    }
+
     pub fn get_hold_tree(&self, peer: RegionId) -> TreeHead {
         let streams = &self.0.borrow().streams;
         streams.get(&(peer, Stream::Holds)).map(|(_, tree)| tree.head()).unwrap_or_default()
@@ -91,12 +97,24 @@ impl Outbox for History {
     }
 
     fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
-        GatewayStore::read_channel_batch(self, peer, stream, index)
+        self.read_channel_batch_blocking(peer, stream, index)
     }
 }
 
 impl GatewayStore for History {
     fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+        if stream == Stream::Holds && self.0.borrow().is_outbox_cold {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        self.read_channel_batch_blocking(peer, stream, index)
+    }
+
+    fn read_channel_batch_blocking(
+        &self,
+        peer: RegionId,
+        stream: Stream,
+        index: u64,
+    ) -> io::Result<Bytes> {
         let files = self.0.borrow();
         if stream == Stream::Holds && index < files.first_hold_indexes[peer.index()] {
             return Err(io::ErrorKind::NotFound.into());

@@ -53,7 +53,7 @@ pub struct Region {
     pub has_keys: bool,
     /// Blocks commit only at multiples of this, as on slow disks.
     pub commit_interval_ms: u64,
-    history: History,
+    pub history: History,
     /// The previous leader, and the time at which it stops.
     deposed: Option<(Gateway<History>, u64)>,
     signing_point_at_ms: u64,

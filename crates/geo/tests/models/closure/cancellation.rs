@@ -145,15 +145,17 @@ impl Closure {
                 let decisions = state.destinations.iter().flat_map(|it| &it.decisions);
                 decisions.filter(|(_, is_credited)| *is_credited).all(|&(id, _)| {
                     let mut sources = state.sources.iter();
-                    !sources.any(|it| it.cancellations.branch != Branch::Lost && it.is_cancelled(id))
+                    !sources
+                        .any(|it| it.cancellations.branch != Branch::Lost && it.is_cancelled(id))
                 })
             }),
             Property::sometimes("the closure ends a refused cancellation", |_, state: &State| {
                 state.has_cancelled_ending(Ending::Refused)
             }),
-            Property::sometimes("the closure ends an undecided cancellation", |_, state: &State| {
-                state.has_cancelled_ending(Ending::Undecided)
-            }),
+            Property::sometimes(
+                "the closure ends an undecided cancellation",
+                |_, state: &State| state.has_cancelled_ending(Ending::Undecided),
+            ),
         ]
     }
 }
@@ -166,7 +168,8 @@ impl Source {
 
 impl State {
     fn has_cancelled_ending(&self, expected: Ending) -> bool {
-        self.list_endings().any(|(source, id, ending)| ending == expected && source.is_cancelled(id))
+        self.list_endings()
+            .any(|(source, id, ending)| ending == expected && source.is_cancelled(id))
     }
 }
 

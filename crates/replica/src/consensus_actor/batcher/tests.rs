@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use zledger_types::{
     AccountId, AdminAction, AdminRequest, Administration, Alarm, AlarmKind, Amount, BankId,
-    CredentialId, HoldBatch, MemberChange, PaymentDetails, PaymentKey, PaymentOrigin,
+    CredentialId, HoldBatch, MemberChange, NumberedHold, PaymentDetails, PaymentKey, PaymentOrigin,
     ProtocolVersion, Reference, Transfer, TransferId,
 };
 
@@ -283,6 +283,30 @@ fn undecidable_deadline_defers_only_the_holds_from_its_source() {
     assert_eq!(take_deliveries(&mut batcher, LAST_HEIGHT + 1, now), [other]);
     batcher.set_time(Some(RoundTime::default()));
     assert_eq!(take_deliveries(&mut batcher, LAST_HEIGHT + 2, now), deferred);
+}
+
+#[test]
+fn expiry_waits_while_its_deadline_is_undecidable() {
+    let create_expiry = |deadline_ms| {
+        let get_account = |region| AccountId::new(RegionId(region), BankId(1), 1).unwrap();
+        let transfer = Transfer {
+            id: TransferId([1; 16]),
+            debit_account: get_account(0),
+            credit_account: get_account(1),
+            amount: Amount::MAX,
+            currency: "EUR".parse().unwrap(),
+            reference: None,
+            deadline_ms: Some(deadline_ms),
+        };
+        Command::ExpireHolds(vec![NumberedHold { sequence: deadline_ms, transfer }])
+    };
+    let (mut batcher, now) = (create_batcher(), Now { monotonic_us: 1_000_000, ..NOW });
+    batcher.advance_time(now, LAST_HEIGHT);
+    [150, 50].into_iter().for_each(|it| push_command(&mut batcher, &create_expiry(it)));
+    batcher.set_time(create_time(100..200));
+    assert_eq!(take_deliveries(&mut batcher, LAST_HEIGHT + 1, now), [create_expiry(50)]);
+    batcher.set_time(create_time(0..0));
+    assert_eq!(take_deliveries(&mut batcher, LAST_HEIGHT + 2, now), [create_expiry(150)]);
 }
 
 fn create_drain_pause(id: u8) -> Submission {
