@@ -90,6 +90,7 @@ impl<P: Ports> Replica<P> {
             Some(Suspension::Repair(repair)) => (Some(repair), None),
             Some(Suspension::Installation(installer)) => (None, Some(PeerCopy::Install(installer))),
             Some(Suspension::Quarantine(_)) => (None, None),
+            None if !config.settings.are_state_roots_enabled => (None, None),
             None => (
                 None,
                 Probe::start(&disk, consensus.get_recovery_state(), ledger.height())?

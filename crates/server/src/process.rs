@@ -326,6 +326,9 @@ fn build_settings(config: &ServerConfig, genesis: &Genesis) -> Settings {
             filter_cache_bytes: config.index_cache_bytes.unwrap_or(DEFAULT_INDEX_CACHE_BYTES),
             ..defaults.index
         },
+        // The tests of everything else must run without them, as users do.
+        are_state_roots_enabled: cfg!(feature = "unfinished")
+            && (config.archive.is_some() || std::env::var_os("ZLEDGER_STATE_ROOTS").is_some()),
         is_readmission_enabled: cfg!(feature = "unfinished"),
         ..defaults
     }
