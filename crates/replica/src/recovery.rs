@@ -17,7 +17,9 @@ use zledger_storage::{
     is_snapshot_name, is_unfinished_snapshot_name,
 };
 use zledger_types::encoding::Format;
-use zledger_types::{AdminAction, CertifiedStateRoot, Outcome, Quarantine, QuarantineKind, Request};
+use zledger_types::{
+    AdminAction, CertifiedStateRoot, Outcome, Quarantine, QuarantineKind, Request,
+};
 
 use crate::archive::Archive;
 use crate::cluster_id::ClusterId;
@@ -27,9 +29,9 @@ use crate::executor::may_follow_loss;
 use crate::history::{
     BlockRecord, ExecutedBlock, Files, INDEX_NAME, IndexRecovery, decode_block, is_derived_name,
 };
-use crate::rejoin_record::keep_earlier_retained_log;
 use crate::installation::{Installer, PROGRESS_NAME, Progress, WAIT_REASON};
 use crate::log_loader::LogLoader;
+use crate::rejoin_record::keep_earlier_retained_log;
 use crate::settings::TICK_US;
 use crate::snapshots::{LoadedSnapshot, load_latest_snapshot};
 use crate::{Health, ReplicaConfig};
@@ -39,7 +41,7 @@ pub(crate) enum Suspension {
     Quarantine(Quarantine),
     Repair(Box<LogRepair>),
     UnreadableIdentity,
-Installation(Box<Installer>),
+    Installation(Box<Installer>),
 }
 
 impl Suspension {
@@ -48,7 +50,7 @@ impl Suspension {
         match self {
             Self::Repair(_) => "the repair of its log".to_owned(),
             Self::UnreadableIdentity => "a successful read of its identity".to_owned(),
-Self::Installation(_) => WAIT_REASON.to_owned(),
+            Self::Installation(_) => WAIT_REASON.to_owned(),
             Self::Quarantine(Quarantine { kind: QuarantineKind::RewrittenBlock, cause }) => {
                 format!(
                     "an operator to move its data directory aside, as evidence, and run \

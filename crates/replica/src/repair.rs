@@ -295,11 +295,11 @@ impl RepairActor {
             && entries.iter().map(|entry| entry.index).eq(expected_indexes)
         {
             (self.gap, self.peer) = (None, from);
-            context.peers_lacking_gap.lock().clear();
+            context.call_actor.update(|status| status.peers_lacking_gap.clear());
             return repair.append_missing(&entries);
         }
         if !has_next_entry {
-            context.peers_lacking_gap.lock().insert(from);
+            context.call_actor.update(|status| _ = status.peers_lacking_gap.insert(from));
         }
         if is_leader && !has_next_entry && gap.indexes.start > own_commit_index {
             // The entries after the gap were not committed when that leader was elected, and may

@@ -89,7 +89,7 @@ impl<P: Ports> Replica<P> {
         let (repair, peer_copy) = match suspension {
             Some(Suspension::Repair(repair)) => (Some(repair), None),
             Some(Suspension::Installation(installer)) => (None, Some(PeerCopy::Install(installer))),
-            Some(Suspension::Quarantine(_)) => (None, None),
+            Some(Suspension::Quarantine(_) | Suspension::UnreadableIdentity) => (None, None),
             None if !config.settings.are_state_roots_enabled => (None, None),
             None => (
                 None,

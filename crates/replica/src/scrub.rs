@@ -196,8 +196,12 @@ impl Scrub {
                     end_index: lengths.fold(history.files.activity.get_max_item_count(), u64::max),
                 }
             }
-            Stage::Items { .. } => Stage::Activity(Box::new(ActivityVerifier::new(history, TreeKind::Balances))),
-            Stage::Activity(_) => Stage::Search(Box::new(ActivityVerifier::new(history, TreeKind::Search))),
+            Stage::Items { .. } => {
+                Stage::Activity(Box::new(ActivityVerifier::new(history, TreeKind::Balances)))
+            }
+            Stage::Activity(_) => {
+                Stage::Search(Box::new(ActivityVerifier::new(history, TreeKind::Search)))
+            }
             Stage::Search(_) => Stage::Flows(Box::new(FlowVerifier::new(history))),
             Stage::Flows(_) => Stage::Index(ScrubCursor::default()),
             Stage::Index(_) => Stage::Snapshot(None),
@@ -226,7 +230,11 @@ impl Scrub {
                 let result = verify_next_block(history, chain, derivation, &block);
                 result.map(Some).inspect_err(|_| blocks.clear())
             }
-            Stage::Keys(_) | Stage::Activity(_) | Stage::Search(_) | Stage::Flows(_) if !has_all_blocks(history) => Ok(None),
+            Stage::Keys(_) | Stage::Activity(_) | Stage::Search(_) | Stage::Flows(_)
+                if !has_all_blocks(history) =>
+            {
+                Ok(None)
+            }
             Stage::Keys(scan) => scan.verify_next(history),
             Stage::Activity(verifier) => verifier.verify_next(history, TreeKind::Balances),
             Stage::Search(verifier) => verifier.verify_next(history, TreeKind::Search),

@@ -7,7 +7,12 @@ use zledger_storage::{Disk, read_length_file, write_length_file};
 use zledger_types::Hash;
 
 /// Stores `length`, and the hashes of the files' ends as of it.
-pub(super) fn store_length(disk: &dyn Disk, name: &str, length: u64, tails: &[Hash]) -> io::Result<()> {
+pub(super) fn store_length(
+    disk: &dyn Disk,
+    name: &str,
+    length: u64,
+    tails: &[Hash],
+) -> io::Result<()> {
     write_length_file(disk, name, length, compute_fingerprint(tails))
 }
 

@@ -160,10 +160,12 @@ impl ActivityIndex {
 
     /// Fails unless the files that no snapshot describes were derived from the chain of `headers`.
     pub fn verify_headers(&self, headers: &TreeFile) -> io::Result<()> {
-        let ends = [("search", self.search.read_last_header()?), ("flows", self.flows.get_last_header())];
+        let ends =
+            [("search", self.search.read_last_header()?), ("flows", self.flows.get_last_header())];
         for (name, (height, hash)) in ends.into_iter().filter(|(_, (height, _))| *height > 0) {
             if height > headers.len() || headers.get_node(0, height - 1)? != hash {
-                let message = format!("{NAME_PREFIX}-{name} at height {height} belongs to another history");
+                let message =
+                    format!("{NAME_PREFIX}-{name} at height {height} belongs to another history");
                 return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }
         }

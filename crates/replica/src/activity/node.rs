@@ -149,13 +149,13 @@ impl Level {
         kind: TreeKind,
         level: usize,
         node_count: u64,
-owner: u64,
+        owner: u64,
     ) -> io::Result<Self> {
         let name = format!("{}{level}", kind.get_name_prefix());
         let node_ends = ArrayFile::open(disk.clone(), &format!("{name}.nodes"), node_count, owner)?;
         let page_count = read_first_page_index(&node_ends, node_count)?;
         Ok(Self {
-kind,
+            kind,
             pages: RecordFile::open(disk.clone(), &name, page_count, owner)?,
             last_accounts: ArrayFile::open(
                 disk.clone(),
@@ -209,7 +209,10 @@ kind,
         let (key, bytes) = (self.last_accounts.read(index)?, self.pages.read(index)?);
         let last_run = self.kind.decode_page(&bytes)?.into_runs().last();
         if last_run.map(|(_, last, _)| last) != Some(u64::from_le_bytes(key)) {
-            let message = format!("page {index} of a {}* file has another's key", self.kind.get_name_prefix());
+            let message = format!(
+                "page {index} of a {}* file has another's key",
+                self.kind.get_name_prefix()
+            );
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
         Ok(bytes.len() as u64)

@@ -4,7 +4,8 @@ use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use zledger_types::{AccountId, RegionView};
+use zledger_types::AccountId;
+use zledger_types::view::RegionView;
 
 use super::tree::{FANOUT, list_children};
 use super::{Boundary, Version, read_boundary_before};

@@ -9,8 +9,8 @@ use std::ops::RangeInclusive;
 
 use parking_lot::Mutex;
 use zledger_types::service::{AccountEntry, EntryKind};
-use zledger_types::{AccountId, RegionId};
 use zledger_types::view::RegionView;
+use zledger_types::{AccountId, RegionId};
 
 use super::entries::{BorrowedEntry, Subject, visit_entries};
 use super::reader::{MAX_FOREGROUND_ITEM_COUNT, MAX_PAGE_WEIGHT};

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use super::node::{Level, Posting};
 use super::entries::{Activity, visit_activity};
+use super::node::{Level, Posting};
 use super::tree::FANOUT;
 use super::{ActivityIndex, read_boundary_before};
 use crate::history::ExecutedBlock;

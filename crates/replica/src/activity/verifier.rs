@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::node::{Posting, Postings, TreeKind};
 use super::holds::HoldFinder;
 use super::indexer::{list_leaf_postings, verify_segment};
 use super::maintainer::ChildPostings;
+use super::node::{Posting, Postings, TreeKind};
 use super::search::derive_keys;
 use super::tree::FANOUT;
 use super::{ActivityReader, BalanceChange};
@@ -101,13 +101,13 @@ impl ActivityVerifier {
                     let posting = stored.next().transpose()?;
                     if posting != combine_next_postings(expected)? {
                         let message = format!(
-                            "node {node} of {}{level} was not derived from the blocks", kind.get_name_prefix()
+                            "node {node} of {}{level} was not derived from the blocks",
+                            kind.get_name_prefix()
                         );
                         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
                     }
                     if posting.is_none() {
-                        (self.node, self.progress) =
-                            (node + 1, Progress::default());
+                        (self.node, self.progress) = (node + 1, Progress::default());
                         return Ok(Some(count * POSTING_COST_BYTES));
                     }
                 }
@@ -120,8 +120,7 @@ impl ActivityVerifier {
                 Box::new(list_leaf_postings(segments).into_iter().map(Ok))
             }
             Progress::Deriving(segments, holds) => {
-                let segment =
-                    reader.read_segment(node * FANOUT + segments.len() as u64)?;
+                let segment = reader.read_segment(node * FANOUT + segments.len() as u64)?;
                 let (changes, weight) = match kind {
                     TreeKind::Balances => verify_segment(history, reader, segment, holds)?,
                     TreeKind::Search => derive_keys(history, reader.get_heights(&segment))?,

@@ -19,7 +19,7 @@ use super::event_path;
 use crate::health::create_quarantine_error;
 
 /// What is stored about a block besides its log entry.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct BlockRecord {
     pub header: BlockHeader,
     pub results: BlockResults,

@@ -11,6 +11,7 @@ use zledger_merkle::{
 };
 use zledger_state::{Ledger, Outbox, TreeHeads};
 use zledger_storage::{Disk, RecordFile, TreeFile, is_index_file_name};
+use zledger_types::encoding::Format;
 use zledger_types::{Hash, OutcomeBatch, RegionId, Stream};
 
 use super::ExecutedBlock;
@@ -28,11 +29,14 @@ pub(crate) const SCRUB_POSITION_NAME: &str = "derived-scrub-position";
 
 /// Returns whether a replica gives `name` to a derived file. It leaves all other files alone.
 pub(crate) fn is_derived_name(name: &str) -> bool {
-    is_append_only_name(name) || name.strip_suffix(".tmp").is_some_and(is_length_name) || is_index_file_name(INDEX_NAME, name) || name == SCRUB_POSITION_NAME
+    is_append_only_name(name)
+        || name.strip_suffix(".tmp").is_some_and(is_length_name)
+        || is_index_file_name(INDEX_NAME, name)
+        || name == SCRUB_POSITION_NAME
 }
 
 fn is_length_name(name: &str) -> bool {
- is_append_only_name(name) && (name.ends_with(".length") || name.ends_with(".start"))
+    is_append_only_name(name) && (name.ends_with(".length") || name.ends_with(".start"))
 }
 
 /// Returns whether `name` is that of one of the [`Files`].
@@ -41,11 +45,28 @@ fn is_append_only_name(name: &str) -> bool {
     let (stem, extension) = name.split_once('.').unwrap_or((name, ""));
     let is_known_stem = match stem.rsplit_once('-').filter(|it| it.1.parse::<u8>().is_ok()) {
         Some((kind, _)) => {
-            matches!(kind, "holds" | "outcomes" | "resolutions" | "received" | "activity-level" | "activity-search")
+            matches!(
+                kind,
+                "holds"
+                    | "outcomes"
+                    | "resolutions"
+                    | "received"
+                    | "activity-level"
+                    | "activity-search"
+            )
         }
-        None => matches!(stem, "blocks" | "checkpoints" | "sections" | "activity-segments" | "activity-flows" | "activity-search-headers"),
+        None => matches!(
+            stem,
+            "blocks"
+                | "checkpoints"
+                | "sections"
+                | "activity-segments"
+                | "activity-flows"
+                | "activity-search-headers"
+        ),
     };
-    is_known_stem && matches!(extension, "" | "offsets" | "tree" | "keys" | "nodes" | "tree.start" | "length")
+    is_known_stem
+        && matches!(extension, "" | "offsets" | "tree" | "keys" | "nodes" | "tree.start" | "length")
 }
 
 /// Records, each with one leaf in a Merkle tree. A batch of holds gets its leaf once it may be
@@ -73,10 +94,10 @@ impl HashedFile {
         name: &str,
         length: u64,
         leaf_count: u64,
-owner: u64,
+        owner: u64,
     ) -> io::Result<Self> {
         Ok(Self {
-record_hashes: Arc::default(),
+            record_hashes: Arc::default(),
             name: name.into(),
             records: RecordFile::open(
                 disk.clone(),
@@ -87,7 +108,7 @@ record_hashes: Arc::default(),
             tree: TreeFile::open(
                 disk.clone(),
                 &format!("{DERIVED_PREFIX}{name}.tree"),
- leaf_count,
+                leaf_count,
                 owner,
             )?,
         })
@@ -123,7 +144,8 @@ record_hashes: Arc::default(),
             self.verify_leaves(indexes.start, &leaves)?;
         }
         let retained = indexes.start.max(self.records.get_first_index())..indexes.end;
-        let records = if retained.is_empty() { Vec::new() } else { self.read_verified_range(retained)? };
+        let records =
+            if retained.is_empty() { Vec::new() } else { self.read_verified_range(retained)? };
         Ok(records.iter().map(|record| record.len() as u64).sum())
     }
 
@@ -244,7 +266,8 @@ impl Files {
         lengths: &FileLengths,
         owner: u64,
     ) -> io::Result<Self> {
-        let blocks = BlockFiles::open(disk, &format!("{DERIVED_PREFIX}blocks"), lengths.blocks, owner)?;
+        let blocks =
+            BlockFiles::open(disk, &format!("{DERIVED_PREFIX}blocks"), lengths.blocks, owner)?;
         let activity = ActivityIndex::open(disk, &lengths.activity, owner)?;
         activity.verify_headers(&blocks.tree)?;
         let peers = (0..region_count).map(|index| {
@@ -254,7 +277,13 @@ impl Files {
             let leaf_count = lengths.get_hold_leaf_count(index);
             let holds_name = format!("holds-{index}");
             Ok(PeerFiles {
-                holds: HashedFile::open_with_leaf_count(disk, &holds_name, holds, leaf_count, owner)?,
+                holds: HashedFile::open_with_leaf_count(
+                    disk,
+                    &holds_name,
+                    holds,
+                    leaf_count,
+                    owner,
+                )?,
                 outcomes: HashedFile::open(disk, &format!("outcomes-{index}"), outcomes, owner)?,
                 resolutions: Resolutions::open(
                     disk.clone(),
@@ -275,7 +304,7 @@ impl Files {
             checkpoints: HashedFile::open(disk, "checkpoints", lengths.checkpoints, owner)?,
             peers: peers.collect::<io::Result<_>>()?,
             activity: Arc::new(activity),
-sections: HashedFile::open(disk, "sections", lengths.sections, owner)?,
+            sections: HashedFile::open(disk, "sections", lengths.sections, owner)?,
             names: disk.list()?.into_iter().filter(|name| is_append_only_name(name)).collect(),
         })
     }
@@ -295,10 +324,13 @@ sections: HashedFile::open(disk, "sections", lengths.sections, owner)?,
         max_count: u64,
     ) -> io::Result<u64> {
         let outboxes = self.peers.iter().map(|peer| &peer.holds);
-        let discard = |(HashedFile { records, record_hashes, .. }, &end_index): (&HashedFile, &u64)| {
-            let end_index = end_index.min(records.get_first_index().saturating_add(max_count));
-            records.discard_before(end_index).inspect(|_| record_hashes.remove_before(end_index))
-        };
+        let discard =
+            |(HashedFile { records, record_hashes, .. }, &end_index): (&HashedFile, &u64)| {
+                let end_index = end_index.min(records.get_first_index().saturating_add(max_count));
+                records
+                    .discard_before(end_index)
+                    .inspect(|_| record_hashes.remove_before(end_index))
+            };
         outboxes.zip(first_unresolved_channel_batches).map(discard).sum()
     }
 
@@ -348,8 +380,13 @@ sections: HashedFile::open(disk, "sections", lengths.sections, owner)?,
         hashes.extend(self.blocks.hash_tails(lengths.blocks)?);
         hashes.extend(self.checkpoints.hash_tails(0..lengths.checkpoints, lengths.checkpoints)?);
         let peers = self.peers.iter().zip(&lengths.peers).zip(first_unresolved_channel_batches);
-        for (index, ((peer, &[holds, outcomes, resolutions, received]), &first_unresolved)) in peers.enumerate() {
-            hashes.extend(peer.holds.hash_tails(first_unresolved..holds, lengths.get_hold_leaf_count(index))?);
+        for (index, ((peer, &[holds, outcomes, resolutions, received]), &first_unresolved)) in
+            peers.enumerate()
+        {
+            hashes.extend(
+                peer.holds
+                    .hash_tails(first_unresolved..holds, lengths.get_hold_leaf_count(index))?,
+            );
             hashes.extend(peer.outcomes.hash_tails(0..outcomes, outcomes)?);
             hashes.push(peer.resolutions.hash_tail(resolutions)?);
             hashes.extend(peer.received_outcomes.hash_tails(0..received, received)?);

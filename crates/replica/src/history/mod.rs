@@ -39,7 +39,7 @@ use zledger_types::{
 pub use self::block::decode_block;
 pub(crate) use self::block::{BlockRecord, ExecutedBlock, create_rewritten_block_error};
 pub(crate) use self::files::{
-FileLengths, Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, is_derived_name,
+    FileLengths, Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, is_derived_name,
 };
 pub(crate) use self::index_recovery::IndexRecovery;
 pub(crate) use self::key_hasher::KeyHasher;

@@ -22,7 +22,9 @@ impl ExecutedBlock {
     ) -> impl DoubleEndedIterator<Item = (RegionId, &OutcomeBatch)> {
         self.block.commands.iter().zip(&self.record.results.commands).filter_map(
             |pair| match pair {
-                (Command::DeliverOutcomes(peer, channel_batch), result) if result.is_resolution() => {
+                (Command::DeliverOutcomes(peer, channel_batch), result)
+                    if result.is_resolution() =>
+                {
                     Some((*peer, channel_batch))
                 }
                 _ => None,

@@ -117,7 +117,12 @@ impl HistoryReader<'_> {
     ) -> io::Result<Option<TransferRecord>> {
         let status = self.get_status(event)?;
         let time_ms = self.read_block(position)?.record.header.time_ms;
-        Ok(event.get_transfer().map(|it| TransferRecord { transfer: it.clone(), status, position, time_ms }))
+        Ok(event.get_transfer().map(|it| TransferRecord {
+            transfer: it.clone(),
+            status,
+            position,
+            time_ms,
+        }))
     }
 
     /// Returns the positions that have the hash of any of `keys`, newest first.

@@ -8,7 +8,8 @@ use zledger_merkle::{prove_inclusion, prove_range};
 use zledger_types::service::{Status, TransferRecord};
 use zledger_types::view::RegionView;
 use zledger_types::{
-CredentialId, Event, EventProof, EventRangeProof, MAX_CHANNEL_BATCH_SIZE, MAX_REGION_COUNT, Outcome, Position, Reason, RegionId, RequestKey, Transfer,
+    CredentialId, Event, EventProof, EventRangeProof, MAX_CHANNEL_BATCH_SIZE, MAX_REGION_COUNT,
+    Outcome, Position, Reason, RegionId, RequestKey, Transfer,
 };
 
 use super::resolutions::{Resolution, ResolutionKind};
@@ -229,7 +230,7 @@ impl<'a> HistoryReader<'a> {
                 self.get_hold_status(transfer, sequence)?
             }
             Event::Decision { sequence, ref transfer, refusal: Some(reason) } => {
-let source = transfer.debit_account.region();
+                let source = transfer.debit_account.region();
                 // An operator's verdict has the same reason, but precedes the source's refund.
                 let is_cancelled =
                     reason == Reason::Cancelled && !self.was_indeterminate(transfer, sequence);
@@ -434,9 +435,21 @@ let source = transfer.debit_account.region();
             destination.index() == peer && (first..first + u64::from(count)).contains(&sequence)
         };
         let kind = match self.read_block(position)?.get_event(position.index)? {
-            Event::Release { destination, first_sequence, count } if has_hold(destination, first_sequence, count) => ResolutionKind::Release,
-            Event::Skip { destination, first_sequence, count } if has_hold(destination, first_sequence, count) => ResolutionKind::Skip,
-            Event::Refund { transfer: refunded, .. } if refunded.get_key() == transfer.get_key() => ResolutionKind::Refund,
+            Event::Release { destination, first_sequence, count }
+                if has_hold(destination, first_sequence, count) =>
+            {
+                ResolutionKind::Release
+            }
+            Event::Skip { destination, first_sequence, count }
+                if has_hold(destination, first_sequence, count) =>
+            {
+                ResolutionKind::Skip
+            }
+            Event::Refund { transfer: refunded, .. }
+                if refunded.get_key() == transfer.get_key() =>
+            {
+                ResolutionKind::Refund
+            }
             _ => return Err(create_mismatch_error()),
         };
         Ok(Some(Resolution { position, kind }))

@@ -176,7 +176,8 @@ impl SectionBuilder {
         let first_height = self.section.totals.height + 1;
         let end_height = (last_height + 1).min(first_height + MAX_BLOCK_COUNT);
         let entries = history.log.read_entries(first_height, end_height, SECTION_BYTES as u64)?;
-        let blocks = if entries.is_empty() { Vec::new() } else { history.decode_entries(&entries)? };
+        let blocks =
+            if entries.is_empty() { Vec::new() } else { history.decode_entries(&entries)? };
         let (mut read_count, mut appended_count) = (0, 0);
         for (entry, block) in entries.into_iter().zip(blocks) {
             let block_bytes = entry.payload.len() + BLOCK_OVERHEAD_BYTES;

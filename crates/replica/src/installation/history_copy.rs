@@ -76,7 +76,9 @@ impl HistoryCopy {
     /// Does one step of the index's flushes and merges, and returns whether there was any.
     pub fn maintain_index(&self, files: &Files) -> io::Result<bool> {
         let recovery = IndexRecovery::new(&self.index, &self.hasher.get_secret(), 0);
-        self.maintainer.run_step(|height| Ok(Some(recovery.compute_fingerprint(files.read_header_hash(height)?))))
+        self.maintainer.run_step(|height| {
+            Ok(Some(recovery.compute_fingerprint(files.read_header_hash(height)?)))
+        })
     }
 
     /// Does some steps of the index's summary, after the last part. Returns whether lookups would be

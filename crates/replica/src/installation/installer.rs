@@ -79,7 +79,7 @@ impl Installer {
                 result => result?,
             }
             let lengths = SnapshotLayout::decode_chunk(&layout)?.lengths;
-let owner = compute_owner(&health.get_identity().index_secret);
+            let owner = compute_owner(&health.get_identity().index_secret);
             let files = Files::open(&installer.disk, genesis.regions().len(), &lengths, owner)?;
             let (fetcher, hasher) =
                 (Fetcher::new(plan.peers.clone(), None), KeyHasher::new(&health.get_identity()));
@@ -145,9 +145,13 @@ let owner = compute_owner(&health.get_identity().index_secret);
         tracing::info!(offer.certified.root.height, "installing a snapshot");
         remove_derived_files(&*self.disk)?;
         context.health.update_identity(|identity| identity.is_index_by_fingerprint = true)?;
-let owner = compute_owner(&context.health.get_identity().index_secret);
-        let files =
-            Files::open(&self.disk, context.genesis.regions().len(), &FileLengths::default(), owner)?;
+        let owner = compute_owner(&context.health.get_identity().index_secret);
+        let files = Files::open(
+            &self.disk,
+            context.genesis.regions().len(),
+            &FileLengths::default(),
+            owner,
+        )?;
         let (copy, fetcher) = StateCopy::start(offer);
         self.phase = Phase::State(copy.into(), files, fetcher);
         Ok(())

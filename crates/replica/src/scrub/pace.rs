@@ -24,7 +24,13 @@ pub(crate) struct ScrubPace {
 impl ScrubPace {
     /// Adds the budget since the last call. While the replica `has_other_work` in the background,
     /// that is only what a pass needs to end in time.
-    pub fn refill(&mut self, context: &Context, now_us: u64, has_other_work: bool, is_draining: bool) {
+    pub fn refill(
+        &mut self,
+        context: &Context,
+        now_us: u64,
+        has_other_work: bool,
+        is_draining: bool,
+    ) {
         let (settings, required_rate) = (&context.settings, get_required_rate(context));
         let bytes_per_second = match settings.scrub_bytes_per_second {
             0 => 0,

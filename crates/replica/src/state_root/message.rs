@@ -41,10 +41,7 @@ impl SnapshotMessage {
     pub(crate) fn is_reply(&self) -> bool {
         !matches!(
             self,
-            Self::Signature(..)
-                | Self::CaptureRequest
-                | Self::OfferRequest
-                | Self::PartRequest(_)
+            Self::Signature(..) | Self::CaptureRequest | Self::OfferRequest | Self::PartRequest(_)
         )
     }
 }

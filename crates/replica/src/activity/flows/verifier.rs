@@ -27,7 +27,12 @@ pub(crate) struct FlowVerifier {
 
 impl FlowVerifier {
     pub fn new(history: &History) -> Self {
-        Self { index: 0, table_count: history.files.activity.flows.tables.len(), progress: None, finding: None }
+        Self {
+            index: 0,
+            table_count: history.files.activity.flows.tables.len(),
+            progress: None,
+            finding: None,
+        }
     }
 
     /// Returns the cost in bytes, or `None` at the end.

@@ -110,7 +110,7 @@ fn visit_transfer(transfer: &Transfer, concerns_payee: bool, visit: &mut impl Fn
         accounts.iter().for_each(|account| visit(Term::Reference(account.bank(), text)))
     };
     transfer.get_reference_text().into_iter().for_each(&mut visit_text);
-    if let Some(payment) = transfer.get_payment() {
+    if let Some(payment) = transfer.get_payment_or_return() {
         let uetr = payment.uetr.map(|bytes| TransferId(bytes).to_string());
         let ids = [&payment.instruction_id, &payment.transaction_id, &uetr].into_iter().flatten();
         ids.chain([&payment.end_to_end_id]).for_each(|id| visit_text(id));
@@ -158,6 +158,7 @@ fn visit_command_subjects(action: &AdminAction, mut visit: impl FnMut(BankId, Op
                 visit(account.bank(), Some(account))
             }
             DirectoryChange::AddBank { bank, .. }
+            | DirectoryChange::SetDebitScope(bank, _)
             | DirectoryChange::AddIdentifier(bank, _)
             | DirectoryChange::RemoveIdentifier(bank, _)
             | DirectoryChange::RemoveSettlementAccount(bank, _) => visit(bank, None),

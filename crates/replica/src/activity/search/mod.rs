@@ -19,14 +19,15 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use zledger_storage::{ArrayFile, Disk, RecordFile, read_length_file, verify_header};
 use zledger_types::Hash;
+use zledger_types::encoding::Format;
 
 use self::keys::Key;
 pub(crate) use self::reader::{Match, SearchReader};
 use super::indexer::{Progress, SEGMENT_WEIGHT, STEP_WEIGHT, list_leaf_postings};
 use super::length_file::{open_at_length, store_length};
 use super::node::{Level, TreeKind};
-use super::{BalanceChange, read_boundary_before};
 use super::tree::{FANOUT, Tree, get_width};
+use super::{BalanceChange, read_boundary_before};
 use crate::history::{ExecutedBlock, History};
 
 const HEADERS_NAME: &str = "derived-activity-search-headers";
@@ -91,7 +92,8 @@ impl SearchIndex {
         }
         let counts = synced_levels.iter().map(|level| level.node_count).enumerate();
         let levels = counts.take_while(|&(number, count)| number == 0 || count > 0);
-        let levels: Vec<_> = levels.map(|(number, count)| open_level(number, count)).collect::<io::Result<_>>()?;
+        let levels: Vec<_> =
+            levels.map(|(number, count)| open_level(number, count)).collect::<io::Result<_>>()?;
         let headers = open_headers(levels[0].node_count)?;
         Level::remove_from(&**disk, TreeKind::Search, levels.len())?;
         let height = read_boundary_before(boundaries, levels[0].node_count * FANOUT)?.height;
@@ -202,7 +204,10 @@ impl SearchIndex {
 
 /// Derives the keys of the complete segment of `heights` again, each with a change of 0. Also returns
 /// its weight.
-pub(super) fn derive_keys(history: &History, heights: RangeInclusive<u64>) -> io::Result<(Vec<BalanceChange>, usize)> {
+pub(super) fn derive_keys(
+    history: &History,
+    heights: RangeInclusive<u64>,
+) -> io::Result<(Vec<BalanceChange>, usize)> {
     let (mut keys, mut weight) = (keys::KeyCollector::default(), 0);
     for block in history.scan_blocks(heights) {
         let block = block?;
@@ -218,8 +223,18 @@ fn hash_tails(level: &Level, number: usize, headers: &ArrayFile<32>) -> io::Resu
     Ok(level.hash_tails(level.node_count)?.into_iter().chain([header_tail]).collect())
 }
 
-fn store_level_length(disk: &dyn Disk, level: &Level, number: usize, headers: &ArrayFile<32>) -> io::Result<()> {
-    store_length(disk, &format_length_name(number), level.node_count, &hash_tails(level, number, headers)?)
+fn store_level_length(
+    disk: &dyn Disk,
+    level: &Level,
+    number: usize,
+    headers: &ArrayFile<32>,
+) -> io::Result<()> {
+    store_length(
+        disk,
+        &format_length_name(number),
+        level.node_count,
+        &hash_tails(level, number, headers)?,
+    )
 }
 
 fn format_length_name(level: usize) -> String {
