@@ -10,7 +10,8 @@ mod send_cursor;
 
 use std::collections::BTreeMap;
 
-use zledger_types::{MAX_REGION_COUNT, MAX_REPLICA_COUNT, PriorityClass, RegionId, RegionView};
+use zledger_types::view::RegionView;
+use zledger_types::{MAX_REGION_COUNT, MAX_REPLICA_COUNT, PriorityClass, RegionId};
 
 use self::coordinator::Coordinator;
 use self::feed::Feed;

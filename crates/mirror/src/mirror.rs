@@ -7,9 +7,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zledger_storage::Disk;
 use zledger_types::encoding::Format;
+use zledger_types::view::RegionView;
 use zledger_types::{
     Account, AccountChanges, Control, Genesis, Hash, Now, PriorityClass, ProtocolVersion, RegionId,
-    RegionView, TreeHead,
+    TreeHead,
 };
 
 use crate::MirrorReader;

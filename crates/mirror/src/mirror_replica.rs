@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
-use zledger_types::{ProtocolVersion, RegionId, RegionView};
+use zledger_types::view::RegionView;
+use zledger_types::{ProtocolVersion, RegionId};
 
 use crate::MirrorConfig;
 use crate::change_buffer::Delta;

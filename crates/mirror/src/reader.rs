@@ -4,7 +4,8 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use zledger_types::{AccountId, RemoteAccount};
+use zledger_types::AccountId;
+use zledger_types::service::RemoteAccount;
 
 use crate::message::{CopyReply, CopyRequest, RelayScope};
 use crate::store::{Contents, LayerScan};

@@ -7,7 +7,8 @@
 
 use std::collections::BTreeMap;
 
-use zledger_types::{LinkMode, ProtocolVersion, RegionView};
+use zledger_types::view::RegionView;
+use zledger_types::{LinkMode, ProtocolVersion};
 
 use crate::MirrorConfig;
 use crate::message::{Message, Outbox};

@@ -1,7 +1,8 @@
 //! The part of a checkpoint that mirrors need.
 
 use serde::{Deserialize, Serialize};
-use zledger_types::{Checkpoint, RegionView};
+use zledger_types::Checkpoint;
+use zledger_types::view::RegionView;
 
 /// A checkpoint that holders are to reach.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

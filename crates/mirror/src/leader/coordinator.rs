@@ -6,7 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use zledger_types::{Control, RegionId, RegionView};
+use zledger_types::view::RegionView;
+use zledger_types::{Control, RegionId};
 
 use super::Context;
 use super::feed::Feed;

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use zledger_types::{AccountId, RemoteAccount};
+use zledger_types::AccountId;
+use zledger_types::service::RemoteAccount;
 
 use super::cursor::AccountCursor;
 use super::layer::Layer;

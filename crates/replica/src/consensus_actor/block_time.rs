@@ -3,10 +3,8 @@
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
-use zledger_types::{
-    CLOCK_TOLERANCE_MS, ClockStatus, LedgerTime, Now, ProtocolVersion, RegionId, TimeBounds,
-    TimeSource,
-};
+use zledger_types::service::{ClockStatus, TimeSource};
+use zledger_types::{CLOCK_TOLERANCE_MS, LedgerTime, Now, ProtocolVersion, RegionId, TimeBounds};
 
 use super::batcher::RoundTime;
 use super::clock::{

@@ -6,7 +6,8 @@
 //! [`references`](super::references). So only a reboot of all of them loses it, which leaves the
 //! [`record`](super::record). A reference that no other region has had ends when they contradict it.
 
-use zledger_types::{CLOCK_TOLERANCE_MS, ClockStatus, Now, TimeBounds, TimeSource};
+use zledger_types::service::{ClockStatus, TimeSource};
+use zledger_types::{CLOCK_TOLERANCE_MS, Now, TimeBounds};
 
 use super::record::RESTORED_SAMPLE_KEY;
 use super::sample::{Reading, Sample, find_median};

@@ -1,7 +1,8 @@
 //! The leader's estimate, which a follower uses while no majority answers its own rounds.
 
 use serde::{Deserialize, Serialize};
-use zledger_types::{CLOCK_TOLERANCE_MS, ClockStatus, Now, TimeBounds, TimeSource};
+use zledger_types::service::{ClockStatus, TimeSource};
+use zledger_types::{CLOCK_TOLERANCE_MS, Now, TimeBounds};
 
 use super::rounds::MAX_VOTER_AGE_MS;
 use super::{RETRY_INTERVAL_US, RegionClock};

@@ -18,7 +18,8 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use zledger_types::{CLOCK_TOLERANCE_MS, ClockStatus, Now, ProtocolVersion, RegionId, TimeSource};
+use zledger_types::service::{ClockStatus, TimeSource};
+use zledger_types::{CLOCK_TOLERANCE_MS, Now, ProtocolVersion, RegionId};
 
 use self::leader_time::{LeaderTime, TimeReply};
 pub(crate) use self::probe::ProbeQueue;
