@@ -27,25 +27,13 @@ groups:
       # These series have no replica label, so they continue across a leader change.
       - record: link:zledger_link_mode:max
         expr: |
-<<<<<<< HEAD
           max by (region, peer, mode) (zledger_link_mode and on (region, replica) replica:zledger_reporting:bool)
-||||||| 8c602e51
-          max by (region, peer, mode) (zledger_link_mode and on (region, replica) zledger_leader == 1)
-=======
-          max by (region, peer, mode) (zledger_link_mode and on (region, replica) zledger_leader == 1)
       # Cancelled holds are final, but stay in the outbox. Release 0.1.0 has no metric of them.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
       - record: link:zledger_link_buffered_transfers:max
         expr: |
           max by (region, peer) (
-<<<<<<< HEAD
-            zledger_link_buffered_transfers and on (region, replica) replica:zledger_reporting:bool
-||||||| 8c602e51
-            zledger_link_buffered_transfers and on (region, replica) zledger_leader == 1
-=======
             (zledger_link_buffered_transfers + zledger_link_cancelled_transfers or zledger_link_buffered_transfers)
-            and on (region, replica) zledger_leader == 1
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            and on (region, replica) replica:zledger_reporting:bool
           )
       # It is infinite while a backlog that reconciles or takes a detour does not shrink.
       - record: link:zledger_drain_remaining_seconds:deriv2m
@@ -132,7 +120,7 @@ groups:
         annotations:
           summary: >-
             {{ $value | humanizePercentage }} of the writes in {{ $labels.region }} fail
-          runbook: docs/runbook.md#zledgerwritesfailing
+          runbook: docs/operators/runbook.md#zledgerwritesfailing
 
       - alert: ZledgerWritesSlow
         expr: >-
@@ -142,7 +130,7 @@ groups:
         annotations:
           summary: >-
             {{ $value | humanizePercentage }} of the writes in {{ $labels.region }} take over 250 ms
-          runbook: docs/runbook.md#zledgerwritesslow
+          runbook: docs/operators/runbook.md#zledgerwritesslow
 
       - alert: ZledgerSyncSlow
         expr: >-
@@ -152,7 +140,7 @@ groups:
         annotations:
           summary: >-
             Replica {{ $labels.replica }} of {{ $labels.region }} needs {{ $value | humanizeDuration }} to sync its log
-          runbook: docs/runbook.md#zledgersyncslow
+          runbook: docs/operators/runbook.md#zledgersyncslow
 
       - alert: ZledgerLinkAutonomous
         expr: >-
@@ -171,16 +159,8 @@ groups:
         labels: { severity: page }
         annotations:
           summary: >-
-<<<<<<< HEAD
             {{ $labels.region }} holds {{ $value | humanize }} transfers for {{ $labels.peer }}, over a quarter of its limit
-          runbook: docs/runbook.md#zledgerbacklogcount
-||||||| 8c602e51
-            {{ $labels.region }} holds {{ $value | humanize }} transfers for {{ $labels.peer }}, over half of its limit
-          runbook: docs/runbook.md#zledgerbacklogcount
-=======
-            {{ $labels.region }} holds {{ $value | humanize }} transfers for {{ $labels.peer }}, over half of its limit
           runbook: docs/operators/runbook.md#zledgerbacklogcount
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
       - alert: ZledgerBacklogValue
         expr: >-
@@ -240,7 +220,7 @@ groups:
         annotations:
           summary: >-
             Remote reads in {{ $labels.region }} are {{ $value }} checkpoints behind
-          runbook: docs/runbook.md#zledgerremotereadsstale
+          runbook: docs/operators/runbook.md#zledgerremotereadsstale
 
       - alert: ZledgerDiskLow
         expr: >-
@@ -300,7 +280,7 @@ groups:
         annotations:
           summary: >-
             Replica {{ $labels.replica }} of {{ $labels.region }} cannot write the commit index beside its signing key
-          runbook: docs/runbook.md#zledgercommitrecordfailing
+          runbook: docs/operators/runbook.md#zledgercommitrecordfailing
 
       - alert: ZledgerCertificateExpiring
         expr: >-
@@ -380,7 +360,7 @@ groups:
         annotations:
           summary: >-
             The clocks of {{ $labels.region }} agree on a time that is not confirmed
-          runbook: docs/runbook.md#zledgertimeunconfirmed
+          runbook: docs/operators/runbook.md#zledgertimeunconfirmed
 
       - alert: ZledgerRegionClocksSkewed
         expr: >-
@@ -419,23 +399,15 @@ groups:
         labels: { severity: page }
         annotations:
           summary: >-
-<<<<<<< HEAD
             {{ $labels.region }} reports the alarm {{ $labels.kind }} about {{ $labels.subject }}
-          runbook: docs/runbook.md#zledgertamperalarm
-||||||| 8c602e51
-            {{ $labels.region }} reports a fork, a rollback or a quarantined replica
-          runbook: docs/runbook.md#zledgertamperalarm
-=======
-            {{ $labels.region }} reports a fork, a rollback or a quarantined replica
           runbook: docs/operators/runbook.md#zledgertamperalarm
 
       - alert: ZledgerShortfall
         expr: >-
-          max by (region) (zledger_shortfalls and on (region, replica) zledger_leader == 1) > 0
+          max by (region) (zledger_shortfalls and on (region, replica) replica:zledger_reporting:bool) > 0
         for: 0s
         labels: { severity: ticket }
         annotations:
           summary: >-
             {{ $labels.region }} has {{ $value }} shortfall(s) from a readmission
           runbook: docs/operators/runbook.md#zledgershortfall
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947

@@ -34,11 +34,11 @@ tests:
           - exp_labels: { severity: page, region: sg }
             exp_annotations:
               summary: One more failure stops the writes of sg
-              runbook: docs/runbook.md#zledgerquorummarginzero
+              runbook: docs/operators/runbook.md#zledgerquorummarginzero
           - exp_labels: { severity: page, region: va }
             exp_annotations:
               summary: One more failure stops the writes of va
-              runbook: docs/runbook.md#zledgerquorummarginzero
+              runbook: docs/operators/runbook.md#zledgerquorummarginzero
 
   - name: the margin falls to zero, then below, and stays there when the last replica disappears
     interval: 1m
@@ -156,16 +156,8 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, region: sg, peer: va }
             exp_annotations:
-<<<<<<< HEAD
               summary: sg holds 70k transfers for va, over a quarter of its limit
-              runbook: docs/runbook.md#zledgerbacklogcount
-||||||| 8c602e51
-              summary: sg holds 70k transfers for va, over half of its limit
-              runbook: docs/runbook.md#zledgerbacklogcount
-=======
-              summary: sg holds 70k transfers for va, over half of its limit
               runbook: docs/operators/runbook.md#zledgerbacklogcount
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
       - eval_time: 70m
         alertname: ZledgerBacklogValue
         exp_alerts:
@@ -250,15 +242,15 @@ tests:
           - exp_labels: { severity: page, region: sg, subject: fra, kind: rollback }
             exp_annotations:
               summary: sg reports the alarm rollback about fra
-              runbook: docs/runbook.md#zledgertamperalarm
+              runbook: docs/operators/runbook.md#zledgertamperalarm
           - exp_labels: { severity: page, region: sg, subject: va, kind: rollback }
             exp_annotations:
               summary: sg reports the alarm rollback about va
-              runbook: docs/runbook.md#zledgertamperalarm
+              runbook: docs/operators/runbook.md#zledgertamperalarm
           - exp_labels: { severity: page, region: sg, replica: "2", subject: sg, kind: divergence }
             exp_annotations:
               summary: sg reports the alarm divergence about sg
-              runbook: docs/runbook.md#zledgertamperalarm
+              runbook: docs/operators/runbook.md#zledgertamperalarm
 
   - name: damage, an alarm and the last 30 days of a certificate
     interval: 1m
@@ -285,16 +277,8 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page, region: sg, subject: fra, kind: fork }
             exp_annotations:
-<<<<<<< HEAD
               summary: sg reports the alarm fork about fra
-              runbook: docs/runbook.md#zledgertamperalarm
-||||||| 8c602e51
-              summary: sg reports a fork, a rollback or a quarantined replica
-              runbook: docs/runbook.md#zledgertamperalarm
-=======
-              summary: sg reports a fork, a rollback or a quarantined replica
               runbook: docs/operators/runbook.md#zledgertamperalarm
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
       - eval_time: 10m
         alertname: ZledgerCertificateExpiring
         exp_alerts:
@@ -308,8 +292,7 @@ tests:
           - exp_labels: { severity: ticket, certificate: bank }
             exp_annotations:
               summary: A credential of the role bank expires in 29d 23h 59m 0s
-<<<<<<< HEAD
-              runbook: docs/runbook.md#zledgercredentialexpiring
+              runbook: docs/operators/runbook.md#zledgercredentialexpiring
 
   - name: a replica that is alternately down and not ready is one incident
     interval: 1m
@@ -324,7 +307,7 @@ tests:
           - exp_labels: { severity: ticket, job: zledger, instance: "a:1" }
             exp_annotations:
               summary: a:1 is unreachable or not ready
-              runbook: docs/runbook.md#zledgerreplicadown
+              runbook: docs/operators/runbook.md#zledgerreplicadown
 
   - name: a lasting loss of the quorum keeps a backlog's page, and adds none about links or clocks
     interval: 1m
@@ -398,11 +381,7 @@ tests:
           - exp_labels: { region: sg, severity: page }
             exp_annotations:
               summary: 100% of the writes in sg fail
-              runbook: docs/runbook.md#zledgerwritesfailing
-||||||| 8c602e51
-              runbook: docs/runbook.md#zledgercredentialexpiring
-=======
-              runbook: docs/operators/runbook.md#zledgercredentialexpiring
+              runbook: docs/operators/runbook.md#zledgerwritesfailing
 
   - name: a backup pages once it stalls or disappears, unless another of its region is current
     interval: 1m
@@ -424,4 +403,3 @@ tests:
             exp_annotations:
               summary: The backup of fra lacks the last 4m 0s
               runbook: docs/operators/runbook.md#zledgerbackuplag
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947

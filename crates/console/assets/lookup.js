@@ -94,16 +94,11 @@ function createVerdict(transfer, proof) {
  * @param {Verified} proof
  */
 function createVerifiedProof(transfer, { proven, root_sources, document }) {
-<<<<<<< HEAD
   const isCovered = proven.status === transfer.status || proven.status !== "held";
   const reporter = transfer.position.region;
-||||||| 8c602e51
-=======
   const status = proven.may_be_cancelled ? "held, cancelled or expired" : proven.status;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
   const sentences = [
-<<<<<<< HEAD
-    `The transfer is ${proven.status} at checkpoint ${proven.checkpoint}.`,
+    `The transfer is ${status} at checkpoint ${proven.checkpoint}.`,
     ...(proven.status === transfer.status
       ? []
       : [
@@ -112,13 +107,6 @@ function createVerifiedProof(transfer, { proven, root_sources, document }) {
             : `${reporter} now reports it as ${transfer.status}, which this proof does not cover.`,
         ]),
     `The checkpoint's root was read from ${root_sources.join(", ")}.`,
-||||||| 8c602e51
-    `The transfer is ${proven.status} at checkpoint ${proven.checkpoint}.`,
-    `Its root was read from ${root_sources.join(", ")}.`,
-=======
-    `The transfer is ${status} at checkpoint ${proven.checkpoint}.`,
-    `Its root was read from ${root_sources.join(", ")}.`,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     ...proven.unavailable_regions.map((name) => `The decision in ${name} could not be fetched.`),
   ];
   const rows = proven.steps.map((step) => [

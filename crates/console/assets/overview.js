@@ -155,15 +155,8 @@ function createLinks({ now, overview: { links, unknown_links } }) {
     const text = `No transfer passes from ${source} to ${destination}: ${blocked_reason}.`;
     return blocked_reason ? [createElement("p", "tone critical", text)] : [];
   });
-<<<<<<< HEAD
-  const textColumns = [createLinkName("Direction", ["Backlog"]), "Mode", "Datagrams"];
+  const textColumns = [createLinkName("Direction", ["Backlog"]), "Mode", "Datagrams", "Route"];
   const table = createTable(textColumns, [...LINK_FIGURES, "Read"], rows);
-||||||| 8c602e51
-  const table = createTable(["Direction", "Mode", "Datagrams"], [...LINK_FIGURES, "Read"], rows);
-=======
-  const labels = ["Direction", "Mode", "Datagrams", "Route"];
-  const table = createTable(labels, [...LINK_FIGURES, "Read"], rows);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
   return [createElement("div", "scroll", table), ...reasons];
 }
 
@@ -192,17 +185,9 @@ function createLinkRow(link, now) {
     link.blocked_reason ? createBadge("critical", "blocked") : mode,
     ...age.markFigures([
       createElement("span", `tone ${PATH_TONES[link.path]}`, link.path),
-<<<<<<< HEAD
-      formatDuration(link.rtt_ms),
-      backlog,
-||||||| 8c602e51
-      formatDuration(link.rtt_ms),
-      formatCount(link.buffered_count),
-=======
       link.via ? `via ${link.via}` : (link.route ?? MISSING),
       formatDuration(link.detour_rtt_ms ?? link.rtt_ms),
-      formatCount(link.buffered_count),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+      backlog,
       formatBufferedAmounts(link),
       formatDuration(link.oldest_held_age_ms),
       link.drain ? `${formatCount(link.drain.transfers_per_second)}/s` : MISSING,

@@ -75,7 +75,6 @@ pub(crate) async fn run_sampler(
     client: Client,
     observations: &Mutex<Observations>,
 ) {
-<<<<<<< HEAD
     let first_overview = observations.lock().overview.clone();
     let create_sampler = |(name, clients): (String, Vec<(String, Client)>)| {
         let replicas = clients.into_iter().zip(&first_overview.regions[&name]);
@@ -85,17 +84,6 @@ pub(crate) async fn run_sampler(
         RegionSampler { name, client, replicas, checkpoint_query: Query::default() }
     };
     let mut regions: Vec<_> = replicas.into_iter().map(create_sampler).collect();
-||||||| 8c602e51
-    let replicas = monitor.replicas.clone();
-    let mut meters: Vec<_> =
-        replicas.iter().map(|(name, it)| LatencyMeter::new(name, it)).collect();
-    let client = client.with_timeout(SAMPLE_INTERVAL);
-=======
-    let replicas = monitor.replicas.clone();
-    let mut meters: Vec<_> =
-        replicas.iter().map(|(name, clients)| LatencyMeter::new(name, clients)).collect();
-    let client = client.with_timeout(SAMPLE_INTERVAL);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let mut timer = tokio::time::interval(SAMPLE_INTERVAL);
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
@@ -113,33 +101,12 @@ pub(crate) async fn run_sampler(
         let mut observations = observations.lock();
         for (RegionSampler { name, .. }, (local_p99_ms, checkpoint)) in regions.iter().zip(samples)
         {
-<<<<<<< HEAD
             let (time_ms, buffered_count) =
                 (time.as_millisecond(), overview.sum_current_backlog(name));
             observations.history.push_point(name, Point { time_ms, buffered_count, local_p99_ms });
             if let Some(reply) = checkpoint {
                 observations.record_checkpoint(name, reply);
             }
-||||||| 8c602e51
-            let links = overview.links.iter().filter(|link| link.source == *region);
-            let has_response = overview.summaries[region].observed_at == Some(overview.time);
-            let buffered_count = has_response.then(|| links.map(|it| it.link.buffered_count).sum());
-            let time_ms = overview.time.as_millisecond();
-            observations
-                .history
-                .push_point(region, Point { time_ms, buffered_count, local_p99_ms });
-            observations.record_checkpoint(region, checkpoint);
-=======
-            let links = overview.links.iter().filter(|link| link.source == *region);
-            let has_response = overview.summaries[region].observed_at == Some(overview.time);
-            let buffered_count =
-                has_response.then(|| links.map(|summary| summary.link.buffered_count).sum());
-            let time_ms = overview.time.as_millisecond();
-            observations
-                .history
-                .push_point(region, Point { time_ms, buffered_count, local_p99_ms });
-            observations.record_checkpoint(region, checkpoint);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
         observations.overview = overview;
     }

@@ -151,20 +151,9 @@ fn encode_files(genesis: &Genesis, histories: &[RegionHistory]) -> Vec<(String, 
         });
         files.push((format!("{}.blocks", region.name), bytes));
     }
-<<<<<<< HEAD
-    let (member_sets, omissions) = Default::default();
-    let manifest = Manifest { version: 1, ledger: genesis.id(), regions, member_sets, omissions };
-||||||| 8c602e51
-    let manifest = Manifest { version: 1, ledger: genesis.id(), regions, member_sets: Vec::new() };
-=======
-    let manifest = Manifest {
-        version: 1,
-        ledger: genesis.id(),
-        regions,
-        member_sets: Vec::new(),
-        start_roots: Vec::new(),
-    };
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    let (member_sets, omissions, start_roots) = Default::default();
+    let manifest =
+        Manifest { version: 1, ledger: genesis.id(), regions, member_sets, omissions, start_roots };
     files.insert(0, ("manifest.json".into(), serde_json::to_vec(&manifest).unwrap()));
     files
 }

@@ -16,16 +16,8 @@ use bytes::Bytes;
 use hyper::service::Service as _;
 use hyper_util::service::TowerToHyperService;
 use zledger_replica::{
-<<<<<<< HEAD
-    Actor, DiskOrigin, Effect, GatewayInput, KeyDirectory, PeerMessage, Ports, Replica,
+    ActorKind, DiskOrigin, Effect, GatewayInput, KeyDirectory, PeerMessage, Ports, Replica,
     ReplicaConfig, Settings, WanCommand, WanInput, format_directory,
-||||||| 8c602e51
-    Actor, DiskOrigin, Effect, GatewayInput, PeerMessage, Ports, Replica, ReplicaConfig, Settings,
-    WanCommand, WanInput, format_directory,
-=======
-    ActorKind, DiskOrigin, Effect, GatewayInput, PeerMessage, Ports, Replica, ReplicaConfig,
-    Settings, WanCommand, WanInput, format_directory,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 };
 use zledger_server::{HostMonitor, ServiceBackend};
 use zledger_storage::{Disk, MemoryDisk};
@@ -106,7 +98,6 @@ pub fn configure_replica(
     settings.min_available_bytes = 0;
     (settings.index.memtable_entries, settings.link.hold_down_ms) = (64, 100);
     let (genesis, signer, incarnation) = (genesis.clone(), signer.clone(), signer.replica.into());
-<<<<<<< HEAD
     let key_directory = KeyDirectory::new(MemoryDisk::new());
     ReplicaConfig {
         genesis,
@@ -114,15 +105,10 @@ pub fn configure_replica(
         settings,
         disk,
         key_directory,
-        marker: None,
+        watermark: None,
         recorded_set: None,
         incarnation,
     }
-||||||| 8c602e51
-    ReplicaConfig { genesis, signer, settings, disk, marker: None, incarnation }
-=======
-    ReplicaConfig { genesis, signer, settings, disk, watermark: None, incarnation }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 impl Cluster {

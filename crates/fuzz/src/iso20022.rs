@@ -1,15 +1,8 @@
 //! The target for ISO 20022 messages.
 
 use zledger_iso20022::{
-<<<<<<< HEAD
-    Body, PaymentStatus, QueryContext, ReportContext, ReportSummary, Router, RoutingContext,
-||||||| 8c602e51
-    Body, PaymentStatus, ReportContext, ReportSummary, Router, RoutingContext, StatusReport,
-    TransactionReport, parse_message,
-=======
-    Body, PaymentStatus, ReportContext, ReportSummary, Resolution, Router, RoutingContext,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
-    StatusReport, TransactionReport, parse_message,
+    Body, PaymentStatus, QueryContext, ReportContext, ReportSummary, Resolution, Router,
+    RoutingContext, StatusReport, TransactionReport, parse_message,
 };
 use zledger_types::service::Status;
 use zledger_types::{BankId, Directory, MAX_REFERENCE_BYTES, ProtocolVersion, RegionId};
@@ -45,41 +38,16 @@ const MESSAGES: [&str; 4] = [
 pub fn translate_message((selector, edits): (u8, Edits)) {
     let bytes = edits.apply(select_item(&MESSAGES, selector).as_bytes());
     let Ok(message) = parse_message(&bytes).map_err(|error| error.to_string()) else { return };
-<<<<<<< HEAD
-    let transactions = message.body.map(answer_body);
-    let report = StatusReport { original: message.header, transactions, receipts: Vec::new() };
-||||||| 8c602e51
-    let version = if selector < 128 { ProtocolVersion::V1 } else { ProtocolVersion::V2 };
-    let transactions = message.body.map(|body| answer_body(body, version));
-    let report = StatusReport { original: message.header, transactions, receipts: Vec::new() };
-=======
-    let version = if selector < 128 { ProtocolVersion::V1 } else { ProtocolVersion::V2 };
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let ((id, time), genesis) = (Default::default(), &FIXTURE.genesis);
-<<<<<<< HEAD
-    let summary = ReportSummary::parse(&report.encode(ReportContext {
-        id,
-        time,
-        genesis,
-        region: RegionId(0),
-        version: ProtocolVersion::LATEST,
-    }));
-    assert_eq!(summary.unwrap().transactions.len(), report.transactions.map_or(0, |it| it.len()));
-||||||| 8c602e51
-    let summary = ReportSummary::parse(&report.encode(ReportContext {
-        id,
-        time,
-        genesis,
-        region: RegionId(0),
-    }));
-    assert_eq!(summary.unwrap().transactions.len(), report.transactions.map_or(0, |it| it.len()));
-=======
-    let context = ReportContext { id, time, genesis, region: RegionId(0) };
+    let context =
+        ReportContext { id, time, genesis, region: RegionId(0), version: ProtocolVersion::LATEST };
     let (original, receipts) = (message.header, Vec::new());
     let (reply, count) = if let Some(case) = message.case {
         let transactions = message.body.map(|body| {
             let Body::Cancellations(items) = body else { panic!("only a camt.056 has a case") };
-            Vec::from_iter(items.into_iter().map(|item| item.create_report(&[], genesis)))
+            let context =
+                QueryContext { genesis, directory: &Directory::new(genesis), bank: BankId(1) };
+            Vec::from_iter(items.into_iter().map(|item| item.create_report(&[], context)))
         });
         let count = transactions.as_ref().map_or(0, Vec::len);
         (
@@ -87,7 +55,7 @@ pub fn translate_message((selector, edits): (u8, Edits)) {
             count,
         )
     } else {
-        let transactions = message.body.map(|body| response_body(body, version));
+        let transactions = message.body.map(answer_body);
         let count = transactions.as_ref().map_or(0, Vec::len);
         (
             StatusReport { settlement_times: Default::default(), original, transactions, receipts }
@@ -96,16 +64,9 @@ pub fn translate_message((selector, edits): (u8, Edits)) {
         )
     };
     assert_eq!(ReportSummary::parse(&reply).unwrap().transactions.len(), count);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
-<<<<<<< HEAD
 fn answer_body(body: Body) -> Vec<TransactionReport> {
-||||||| 8c602e51
-fn answer_body(body: Body, version: ProtocolVersion) -> Vec<TransactionReport> {
-=======
-fn response_body(body: Body, version: ProtocolVersion) -> Vec<TransactionReport> {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let (genesis, sender) = (&FIXTURE.genesis, BankId(1));
     let (directory, time_ms) = (&Directory::new(genesis), 1_800_000_000_000);
     let payments = match body {

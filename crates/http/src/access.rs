@@ -16,12 +16,8 @@ pub(crate) enum Operation {
     ChangeSupply,
     ReadTransfer,
     ReadActivity,
-<<<<<<< HEAD
     ReadHeads,
-||||||| 8c602e51
-=======
     ReadSupply,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     ExportBlocks,
     Administer,
     AddBank,
@@ -62,33 +58,20 @@ pub(crate) fn check_role(principal: Principal, operation: Operation) -> Result<(
         Operation::ChangeSupply => {
             (principal == Treasury, "only the treasury may issue or redeem money")
         }
-<<<<<<< HEAD
         Operation::ReadHeads => (
             !is_bank,
             "a bank may not read a signed head, whose sums include other banks' transfers",
         ),
-        Operation::ExportBlocks => (principal == Auditor, "only the auditor may export blocks"),
-        Operation::ReadActivity => (
-            principal != Treasury,
-            "only a bank, the operator or the auditor may read a feed or a statement",
-        ),
-||||||| 8c602e51
-        Operation::ExportBlocks => (principal == Auditor, "only the auditor may export blocks"),
-        Operation::ReadActivity => (
-            principal != Treasury,
-            "only a bank, the operator or the auditor may read a feed or a statement",
-        ),
-=======
         Operation::ReadSupply => {
             (!is_bank, "a bank reads issuances only in its feed and statements")
         }
         Operation::ExportBlocks => {
             (principal == Auditor, "only the auditor may export blocks or a state")
         }
-        Operation::ReadActivity => {
-            (principal != Treasury, "only a bank, the operator or the auditor may read a feed")
-        }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        Operation::ReadActivity => (
+            principal != Treasury,
+            "only a bank, the operator or the auditor may read a feed or a statement",
+        ),
         Operation::Administer => (principal == Operator, "only the operator may administer"),
         Operation::AddBank => (
             matches!(principal, Operator | Treasury),

@@ -8,7 +8,8 @@ mod render;
 use zledger_api::{self as api, StatementEncoder, StatementLine};
 
 pub(crate) use self::cursor::{
-    FeedCursors, FeedPosition, ListCursors, decode_statement_cursor, encode_statement_cursor,
+    FeedCursors, FeedPosition, ListCursors, ListPosition, decode_statement_cursor,
+    encode_statement_cursor,
 };
 pub(crate) use self::pipeline::{PageSource, stream_pages};
 pub(crate) use self::read_ahead::{JsonPage, PageKey, PageStart, ReadAhead, serve_page};

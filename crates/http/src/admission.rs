@@ -1,4 +1,3 @@
-<<<<<<< HEAD
 //! A bound on work in flight that one client cannot exhaust.
 //!
 //! A client may hold at most as much as remains free: the dynamic threshold that switches use for
@@ -6,23 +5,12 @@
 //! `1 / (n + 1)` each, which leaves one more share free without a per-client setting. A client that
 //! holds nothing is always admitted, so the total is at most the capacity plus one request per
 //! client. Such a request takes at most half of what is free from the others, whatever its cost.
-||||||| 8c602e51
-//! A bound on work in flight that one client cannot exhaust.
-//!
-//! A client may hold at most as much as remains free: the dynamic threshold that switches use for
-//! shared packet buffers. One greedy client gets half of the capacity, and `n` of them converge to
-//! `1 / (n + 1)` each, which leaves one more share free without a per-client setting. A client that
-//! holds nothing is always admitted, so the total is at most the capacity plus one request per
-//! client.
-=======
-//! A bound on work in flight that one client cannot exhaust. See [`fits_fair_share`].
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use std::collections::{BTreeMap, btree_map::Entry};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-<<<<<<< HEAD
+use zledger_flow_control::fits_fair_share;
 use zledger_types::{CredentialId, Principal};
 
 /// Inactive credentials together get this fraction of the roles' capacity.
@@ -67,10 +55,6 @@ impl PartitionedPool {
         (permit.try_grow_within(1, capacity) && permit.charge == 1).then_some(permit)
     }
 }
-||||||| 8c602e51
-=======
-use zledger_flow_control::fits_fair_share;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 /// A pool of units shared among clients identified by `Key`.
 pub(crate) struct FairPool<Key> {
@@ -112,7 +96,6 @@ impl<Key: Copy + Ord> FairPool<Key> {
 
     /// Returns `None` if `client` would hold more than is free, or than `max_share`.
     pub fn try_acquire(self: &Arc<Self>, client: Key, cost: usize) -> Option<Permit<Key>> {
-<<<<<<< HEAD
         let mut permit = self.create_empty_permit(client);
         permit.try_grow(cost).then_some(permit)
     }
@@ -133,21 +116,9 @@ impl<Key: Copy + Ord> Permit<Key> {
         let held = by_client.entry(self.client).or_default();
         let (other_held, other_total) = (*held - self.cost, *total - self.charge);
         let free = capacity.saturating_sub(other_total);
-        if other_held > 0 && other_held + cost > free.saturating_sub(cost).min(self.pool.max_share)
-        {
+        let remaining = free.saturating_sub(cost).min(self.pool.max_share);
+        if !fits_fair_share(other_held as u64, cost as u64, remaining as u64) {
             return false;
-||||||| 8c602e51
-        let Usage { total, by_client } = &mut *self.usage.lock();
-        let held = by_client.entry(client).or_default();
-        if *held > 0 && *held + cost > self.capacity.saturating_sub(*total).min(self.max_share) {
-            return None;
-=======
-        let Usage { total, by_client } = &mut *self.usage.lock();
-        let held = by_client.entry(client).or_default();
-        let free = self.capacity.saturating_sub(*total).min(self.max_share);
-        if !fits_fair_share(*held as u64, cost as u64, free as u64) {
-            return None;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
         (self.cost, self.charge) = (cost, cost.min(free.div_ceil(2)));
         (*held, *total) = (other_held + self.cost, other_total + self.charge);

@@ -9,24 +9,9 @@ use zledger_types::service::{
     TransferRecord,
 };
 use zledger_types::{
-<<<<<<< HEAD
-    Account, AccountId, Acknowledgement, AdminAction, Administration, AuditTree, BankId,
-    BankReport, CertifiedHead, CredentialId, Cut, Enrollment, FeedPage, Hash, HeaderProof,
-    HostStatus, Membership, PaymentLookup, PaymentRecords, Position, Precondition, PrefixProof,
-    PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode, RegionId, RegionSettings,
-    RemoteAccount, ReplicaStatus, Request, ServiceError, SignedTreeHead, StatementCursor,
-    StatementPage, StatementQuery, TransferId, TransferRecord,
-||||||| 8c602e51
-    Account, AccountId, Acknowledgement, Administration, AuditTree, BankId, BankReport,
-    CertifiedHead, CredentialId, Cut, Enrollment, FeedPage, Hash, HeaderProof, HostStatus,
-    Membership, Position, PrefixProof, PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode,
-    RegionId, RegionSettings, RemoteAccount, ReplicaStatus, Request, ServiceError, SignedTreeHead,
-    StatementCursor, StatementPage, StatementQuery, TransferId, TransferRecord,
-=======
-    Account, AccountId, Administration, AuditTree, BankId, CertifiedHead, CredentialId, Cut,
-    Enrollment, Hash, HeaderProof, Membership, Position, PrefixProof, Receipt, RegionId, Request,
-    SignedTreeHead, TransferId,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    Account, AccountId, AdminAction, Administration, AuditTree, BankId, CertifiedHead,
+    CredentialId, Cut, Enrollment, Hash, HeaderProof, Membership, PaymentLookup, PaymentRecords,
+    Position, Precondition, PrefixProof, Receipt, RegionId, Request, SignedTreeHead, TransferId,
 };
 
 /// The future of a [`Backend`] operation. It ends within a few seconds, and may be dropped.
@@ -87,7 +72,6 @@ pub trait Backend: Send + Sync + 'static {
         mode: ReceiptMode,
     ) -> impl Reply<Acknowledgement>;
 
-<<<<<<< HEAD
     /// Like [`Self::submit`] with shared receipts, but records a new request only while
     /// `precondition` holds.
     fn submit_conditionally(
@@ -108,8 +92,7 @@ pub trait Backend: Send + Sync + 'static {
         bank: BankId,
         ids: Vec<TransferId>,
     ) -> impl Reply<Vec<TransferId>>;
-||||||| 8c602e51
-=======
+
     /// Refunds each of the transfers `ids` of `bank` that is held here and never left the region.
     /// A result is `Recorded` if the hold was cancelled or has expired, now or before.
     fn cancel_transfers(
@@ -119,7 +102,6 @@ pub trait Backend: Send + Sync + 'static {
         ids: Vec<TransferId>,
         mode: ReceiptMode,
     ) -> impl Reply<Acknowledgement>;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
     /// Reads accounts of this region, linearizably and all at one height.
     fn read_accounts(&self, ids: Vec<AccountId>) -> impl Reply<Vec<Option<Account>>>;

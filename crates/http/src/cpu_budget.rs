@@ -139,9 +139,7 @@ impl Meter {
         let mut handler = pin!(METER.scope(self.clone(), handler));
         loop {
             let permit = self.0.budget.threads.acquire().await.expect("it is never closed");
-            let poll = poll_fn(|context| {
-                Poll::Ready(self.measure_work(|| handler.as_mut().poll(context)))
-            });
+            let poll = poll_fn(|it| Poll::Ready(self.measure_work(|| handler.as_mut().poll(it))));
             if let Poll::Ready(response) = poll.await {
                 self.0.usage.lock().has_response = !response.status().is_client_error();
                 return response;
@@ -173,7 +171,7 @@ fn wait_for_wake_up() -> impl Future<Output = ()> {
     })
 }
 
-pub(crate) fn read_thread_cpu_time() -> Duration {
+fn read_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a CPU time is not negative")
 }
 
@@ -227,7 +225,7 @@ mod tests {
                 let Some(status) = status else { return std::future::pending().await };
                 status.into_response()
             });
-            assert_eq!(handler.now_or_never().map(|response| response.status()), status);
+            assert_eq!(handler.now_or_never().map(|it| it.status()), status);
             let debt = get_debt(&budgets);
             assert!((expected_debt..=expected_debt * 10).contains(&debt), "{status:?}: {debt:?}");
         }

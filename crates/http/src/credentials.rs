@@ -28,14 +28,8 @@ const OPEN_ROUTES: [&str; 3] = ["/healthz", "/readyz", "/openapi.json"];
 const MONITORING_ROUTES: [&str; 2] = ["/v1/status", "/metrics"];
 /// Its handler lets an unrecorded operator record itself, and nothing else.
 const COMMAND_ROUTE: &str = "/v1/admin/commands";
-<<<<<<< HEAD
 /// A replica gets no chain in which to find the operator's credential until its key is listed. It
 /// only states its public key there, which takes effect through a recorded operator's command.
-||||||| 8c602e51
-=======
-/// A replica that awaits its addition has no chain that could list the operator. Its enrollment has
-/// only its public key and addresses, and only a recorded operator can use it.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 const ENROLLMENT_ROUTE: &str = "/v1/admin/enrollments";
 const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -109,7 +103,6 @@ impl<B: Backend> CredentialCheck<B> {
         let may_be_unrecorded = (is_open_to_operators
             && self.identity.principal == Principal::Operator)
             || OPEN_ROUTES.contains(&route)
-            || (route == ENROLLMENT_ROUTE && self.awaits_addition())
             || (MONITORING_ROUTES.contains(&route) && !self.can_refuse_monitoring());
         RouteRule { may_be_unrecorded, may_write: method != Method::GET }
     }
@@ -161,19 +154,11 @@ impl<B: Backend> CredentialCheck<B> {
         if was_active { !self.is_active() } else { self.is_revoked() }
     }
 
-<<<<<<< HEAD
     /// Returns whether the replica awaits its addition, or has no leader, as when its peers refuse it.
     fn may_be_unlisted(&self) -> bool {
         let (membership, status) = (self.backend.get_membership(), self.backend.get_status());
         let next_index = membership.history.get_next_index(membership.region);
         u16::from(status.replica) >= next_index || status.leader.is_none()
-||||||| 8c602e51
-=======
-    fn awaits_addition(&self) -> bool {
-        let status = self.backend.get_status();
-        u16::from(status.replica)
-            >= self.backend.get_membership().history.get_next_index(status.region)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     fn can_refuse_monitoring(&self) -> bool {

@@ -23,14 +23,8 @@ use crate::{
     credentials::{CredentialCheck, RouteRule},
     error::{Error, Result},
     fair_queue::run_as_caller,
-<<<<<<< HEAD
-    pools::{Pools, RouteClass, get_max_body_bytes, takes_list},
-||||||| 8c602e51
-    pools::{Pools, get_max_body_bytes, takes_list},
-=======
     pools::{Pools, RouteClass},
     routes::table::RouteClasses,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     service::Service,
     write_timeout::attach_owner,
 };
@@ -64,25 +58,10 @@ pub(crate) async fn guard_request<B: Backend>(
     let route = request.extensions().get::<MatchedPath>().cloned();
     let route = route.as_ref().map_or("unknown", MatchedPath::as_str);
     let (parts, mut body) = request.into_parts();
-<<<<<<< HEAD
-    let class = RouteClass::new(&parts.method, route);
+    let class = classes.find_class(route, &parts.method);
     let mut response = match admit_request(&service, route, class, &parts, &mut body).await {
         Ok(Admission { check, rule, share, permit, body }) => {
             let (identity, body_bytes) = (check.identity, body.len());
-||||||| 8c602e51
-    let mut response = match admit_request(&service.pools, route, &parts, &mut body).await {
-        Ok((identity, permit, bytes)) => {
-            let check = CredentialCheck { backend: service.backend.clone(), identity };
-            let rule = check.select_rule(route, &parts.method);
-            let body_bytes = bytes.len();
-=======
-    let class = classes.find_class(route, &parts.method);
-    let mut response = match admit_request(&service.pools, class, &parts, &mut body).await {
-        Ok((identity, permit, bytes)) => {
-            let check = CredentialCheck { backend: service.backend.clone(), identity };
-            let rule = check.select_rule(route, &parts.method);
-            let body_bytes = bytes.len();
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             let is_large = body_bytes > MAX_INLINE_BODY_BYTES;
             let mut request = Request::from_parts(parts, body.into());
             request.extensions_mut().insert(identity.principal);
@@ -118,21 +97,10 @@ pub(crate) async fn guard_request<B: Backend>(
     response
 }
 
-<<<<<<< HEAD
 /// Checks the credential, reserves capacity for the request, and only then reads its body.
 async fn admit_request<B: Backend>(
     service: &Service<B>,
     route: &str,
-||||||| 8c602e51
-/// Reserves capacity for the request, and only then reads its body.
-async fn admit_request(
-    pools: &Pools,
-    route: &str,
-=======
-/// Reserves capacity for the request, and only then reads its body.
-async fn admit_request(
-    pools: &Pools,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     class: RouteClass,
     parts: &Parts,
     body: &mut Body,
@@ -141,24 +109,15 @@ async fn admit_request(
         let detail = "the client certificate names no bank, treasury, operator or auditor";
         Error::new(ProblemCode::Forbidden, detail)
     })?;
-<<<<<<< HEAD
     let check = CredentialCheck { backend: service.backend.clone(), identity };
     let rule = check.select_rule(route, &parts.method);
     check.require_access(rule).await?;
-    let limit = get_max_body_bytes(route);
-    let length = body.size_hint().lower();
-||||||| 8c602e51
-    let limit = get_max_body_bytes(route);
-    let length = body.size_hint().exact().unwrap_or(limit as u64);
-=======
     let limit = class.get_max_body_bytes();
-    let length = body.size_hint().exact().unwrap_or(limit as u64);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    let length = body.size_hint().lower();
     if length > limit as u64 {
         let detail = format!("the body exceeds this route's limit of {limit} bytes");
         return Err(Error::for_field(ProblemCode::TooLarge, "Content-Length", length, detail));
     }
-<<<<<<< HEAD
     let target_bytes = parts.uri.path_and_query().map_or(0, |target| target.as_str().len());
     let share = get_share(Some(&check));
     let mut permit = None;
@@ -178,19 +137,6 @@ async fn admit_request(
     };
     let body = read_body(body, check_length).await?;
     Ok(Admission { check, rule, share, permit, body })
-||||||| 8c602e51
-    let permit = pools.try_acquire(identity.principal, &parts.method, route, length as usize);
-    let permit = permit.ok_or_else(|| {
-        Error::new(ProblemCode::Overloaded, "this credential has too many requests in flight")
-    })?;
-    Ok((identity, permit, read_body(body, limit).await?))
-=======
-    let permit = pools.try_acquire(identity.principal, class, length as usize);
-    let permit = permit.ok_or_else(|| {
-        Error::new(ProblemCode::Overloaded, "this credential has too many requests in flight")
-    })?;
-    Ok((identity, permit, read_body(body, limit).await?))
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 fn describe_full_share() -> Error {
@@ -246,7 +192,7 @@ async fn reserve_read_reply(
 ) -> Response {
     let length = response.body().size_hint().lower();
     if length < MIN_RESERVED_REPLY_BYTES
-        || !matches!(class, RouteClass::Read | RouteClass::LargeRead)
+        || !matches!(class, RouteClass::Read | RouteClass::LargeRead | RouteClass::Lookup)
     {
         return response;
     }

@@ -2,15 +2,8 @@
 //!
 //! A request passes through these modules in order:
 //!
-<<<<<<< HEAD
 //! 1. `listener` terminates TLS and identifies the client certificate. `connections` bounds what is
 //!    open.
-||||||| 8c602e51
-//! 1. `listener` terminates TLS and identifies the client certificate.
-=======
-//! 1. `listener` terminates TLS and identifies the client certificate. `scheduler` chooses the
-//!    connection's runtime.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 //! 2. `guard` bounds the body size and, through `pools`, the work in flight. `credentials`
 //!    refuses a certificate that is revoked or unrecorded.
 //! 3. A handler in `routes` checks the role (`access`), decodes the input (`decode`) and converts
@@ -44,7 +37,6 @@ mod pools;
 mod render;
 mod returns;
 mod routes;
-mod scheduler;
 mod service;
 mod settlement_accounts;
 mod throttle;

@@ -26,14 +26,7 @@ use crate::{
     connections::{ConnectionLimits, MAX_CONNECTION_STREAMS, get_share},
     credentials::CredentialCheck,
     handshakes::{HandshakeListener, PendingConnection},
-<<<<<<< HEAD
     routes,
-||||||| 8c602e51
-    pools, routes,
-=======
-    pools, routes,
-    scheduler::{MovableStream, Placement, Scheduler},
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     service::Service,
     write_timeout::{BufferedReplies, StreamExecutor, run_with_write_timeout},
 };
@@ -59,9 +52,6 @@ pub struct ServeOptions {
     pub genesis: Arc<Genesis>,
     /// The URL of each replica of this region, by index.
     pub api_urls: Vec<String>,
-    /// Runs at the start of each thread of the light runtime, which serves a moderate load of small
-    /// requests with half the CPU time. `None` keeps every connection on the caller's runtime.
-    pub on_light_thread_start: Option<fn()>,
 }
 
 /// Serves the API on `listener`. It never returns; dropping the future closes every connection.
@@ -76,19 +66,20 @@ pub async fn serve_until(
     backend: Arc<impl Backend>,
     stop: impl Future<Output = ()>,
 ) {
-    let ServeOptions { mut tls, identify, genesis, api_urls, on_light_thread_start } = options;
+    let ServeOptions { mut tls, identify, genesis, api_urls } = options;
     tls.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
     let acceptor = Arc::new(Acceptor {
         tls: Arc::new(tls),
         identify,
+        http: configure_http(),
         router: create_router(backend.clone(), genesis, api_urls),
         backend,
         is_stopping: watch::Sender::new(false),
         limits: ConnectionLimits::new(),
     });
-    let (scheduler, mut tasks) = (Scheduler::start(on_light_thread_start), JoinSet::new());
+    let mut tasks = JoinSet::new();
     tokio::select! {
-        () = accept_connections(listener, &acceptor, &scheduler, &mut tasks) => {}
+        () = accept_connections(listener, &acceptor, &mut tasks) => {}
         () = stop => {}
     }
     acceptor.is_stopping.send_replace(true);
@@ -98,7 +89,6 @@ pub async fn serve_until(
 async fn accept_connections<B: Backend>(
     listener: TcpListener,
     acceptor: &Arc<Acceptor<B>>,
-    scheduler: &Arc<Scheduler>,
     tasks: &mut JoinSet<()>,
 ) {
     let mut listener = HandshakeListener::new(listener, MAX_PENDING_HANDSHAKES, HANDSHAKE_TIMEOUT);
@@ -106,14 +96,12 @@ async fn accept_connections<B: Backend>(
         match listener.accept_connection().await {
             Ok(pending) => {
                 let (acceptor, address) = (acceptor.clone(), pending.address);
-                let placement = scheduler.place_connection();
-                tasks.spawn(placement.clone().run_connection(async move {
-                    let connection =
-                        run_with_write_timeout(acceptor.serve_connection(pending, placement));
+                tasks.spawn(async move {
+                    let connection = run_with_write_timeout(acceptor.serve_connection(pending));
                     if let Some(Err(error)) = connection.await {
                         tracing::debug!(%address, %error, "API connection failed");
                     }
-                }));
+                });
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an API connection");
@@ -138,16 +126,13 @@ struct Acceptor<B> {
     is_stopping: watch::Sender<bool>,
     tls: Arc<rustls::ServerConfig>,
     identify: Identify,
+    http: Builder<StreamExecutor>,
     router: Router,
     limits: ConnectionLimits,
 }
 
 impl<B: Backend> Acceptor<B> {
-    async fn serve_connection(
-        &self,
-        pending: PendingConnection,
-        placement: Arc<Placement>,
-    ) -> Result<(), axum::BoxError> {
+    async fn serve_connection(&self, pending: PendingConnection) -> Result<(), axum::BoxError> {
         pending.stream.set_nodelay(true)?;
         let stream = pending.complete_handshake(self.tls.clone()).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
@@ -158,28 +143,11 @@ impl<B: Backend> Acceptor<B> {
         if check.as_ref().is_some_and(CredentialCheck::has_expired) {
             return Err("the credential has expired by the region's time".into());
         }
-<<<<<<< HEAD
         let mut share = get_share(check.as_ref());
         let mut _permit = self.limits.admit_connection(share)?;
         let (router, replies) =
             (TowerToHyperService::new(self.router.clone()), BufferedReplies::default());
         let (refusal_sender, mut refusals) = mpsc::channel(1);
-||||||| 8c602e51
-        // An invalid credential may connect to learn the cause, but not from its role's share.
-        let share = check.as_ref().filter(|it| it.is_active()).map(|it| it.identity.principal);
-        let check = check.filter(|check| !check.is_revoked());
-        let permit = self.connections.try_acquire(share, 1);
-        let _permit = permit.ok_or("the credential has too many open connections")?;
-        let router = TowerToHyperService::new(self.router.clone());
-=======
-        // An invalid credential may connect to learn the cause, but not from its role's share.
-        let share =
-            check.as_ref().filter(|check| check.is_active()).map(|check| check.identity.principal);
-        let check = check.filter(|check| !check.is_revoked());
-        let permit = self.connections.try_acquire(share, 1);
-        let _permit = permit.ok_or("the credential has too many open connections")?;
-        let router = TowerToHyperService::new(self.router.clone());
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let service = service_fn(|mut request| {
             // An error of the service would reset only its stream.
             let reply = (self.limits.admit_request(get_share(check.as_ref())).map(Arc::new))
@@ -196,7 +164,6 @@ impl<B: Backend> Acceptor<B> {
             let reply = reply.map_err(std::io::Error::other);
             async { reply?.await.map_err(std::io::Error::other) }
         });
-<<<<<<< HEAD
         let supervise_connection = async {
             while !replies.check_timeout() {
                 // A replica that was behind at the handshake has learned of the credential.
@@ -213,13 +180,6 @@ impl<B: Backend> Acceptor<B> {
         let invalidation =
             create_check().filter(|it| !it.is_revoked()).map(CredentialCheck::wait_until_invalid);
         let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
-||||||| 8c602e51
-        let mut connection = pin!(self.http.serve_connection(TokioIo::new(stream), service));
-=======
-        let stream = TokioIo::new(MovableStream::new(stream, placement.clone()));
-        let http = configure_http(StreamExecutor(placement));
-        let mut connection = pin!(http.serve_connection(stream, service));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let mut is_stopping = self.is_stopping.subscribe();
         tokio::select! {
             result = &mut connection => return result,
@@ -235,7 +195,6 @@ impl<B: Backend> Acceptor<B> {
     }
 }
 
-<<<<<<< HEAD
 /// Copies the target, and drops all headers but `Expect`, the only one that a route uses. Both can
 /// retain a whole read buffer, and one byte of HPACK can stand for a header.
 fn detach_from_read_buffer<Body>(request: &mut Request<Body>) {
@@ -255,15 +214,6 @@ fn configure_http() -> Builder<StreamExecutor> {
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
         .max_buf_size(MAX_READ_BUFFER_BYTES);
-||||||| 8c602e51
-fn configure_http() -> Builder<StreamExecutor> {
-    let mut builder = Builder::new(StreamExecutor);
-    builder.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
-=======
-fn configure_http(executor: StreamExecutor) -> Builder<StreamExecutor> {
-    let mut builder = Builder::new(executor);
-    builder.http1().timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     builder
         .http2()
         .timer(TokioTimer::new())

@@ -52,6 +52,15 @@ impl RouteClass {
         matches!(self, Self::Batch | Self::Lookup)
     }
 
+    pub fn compute_cost(self, request_bytes: usize) -> usize {
+        match self {
+            Self::Single | Self::Read => 1 + request_bytes / REQUEST_UNIT_BYTES,
+            Self::Batch => request_bytes.max(MIN_BATCH_COST_BYTES),
+            Self::LargeRead | Self::Lookup => request_bytes.max(MIN_LARGE_READ_COST_BYTES),
+            Self::Activity => 1,
+        }
+    }
+
     pub fn get_max_body_bytes(self) -> usize {
         if self.takes_list() { MAX_BATCH_BODY_BYTES } else { MAX_SINGLE_BODY_BYTES }
     }
@@ -119,90 +128,15 @@ impl Pools {
         &self,
         principal: Principal,
         class: RouteClass,
-<<<<<<< HEAD
         request_bytes: usize,
-||||||| 8c602e51
-        method: &Method,
-        route: &str,
-        body_bytes: usize,
-=======
-        body_bytes: usize,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     ) -> Option<Permit<Principal>> {
-<<<<<<< HEAD
         let pool = match class {
             RouteClass::Single => &self.single,
             RouteClass::Batch => &self.batch,
             RouteClass::Read => &self.read,
-            RouteClass::LargeRead => &self.large_read,
+            RouteClass::LargeRead | RouteClass::Lookup => &self.large_read,
             RouteClass::Activity => &self.activity,
         };
         pool.try_acquire(principal, class.compute_cost(request_bytes))
-    }
-}
-
-/// The pool on which a route's requests draw.
-#[derive(Clone, Copy)]
-pub(crate) enum RouteClass {
-    Single,
-    Batch,
-    Read,
-    LargeRead,
-    Activity,
-}
-
-impl RouteClass {
-    pub fn new(method: &Method, route: &str) -> Self {
-        let last_segment = get_last_segment(route);
-        let is_large_read = matches!(last_segment, "lookup" | "proof" | "log" | "reconciliation")
-            || route.starts_with("/v1/audit/");
-        if is_large_read {
-            Self::LargeRead
-        } else if matches!(last_segment, "events" | "statement") {
-            Self::Activity
-        } else if takes_list(route) {
-            Self::Batch
-        } else if method == Method::POST {
-            Self::Single
-        } else {
-            Self::Read
-        }
-    }
-
-    pub fn compute_cost(self, request_bytes: usize) -> usize {
-        match self {
-            Self::Single | Self::Read => 1 + request_bytes / REQUEST_UNIT_BYTES,
-            Self::Batch => request_bytes.max(MIN_BATCH_COST_BYTES),
-            Self::LargeRead => request_bytes.max(MIN_LARGE_READ_COST_BYTES),
-            Self::Activity => 1,
-        }
-||||||| 8c602e51
-        let last_segment = get_last_segment(route);
-        let is_large_read = matches!(last_segment, "lookup" | "proof" | "log" | "reconciliation")
-            || route.starts_with("/v1/audit/");
-        let (pool, cost) = if is_large_read {
-            (&self.large_read, body_bytes.max(MIN_LARGE_READ_COST_BYTES))
-        } else if matches!(last_segment, "events" | "statement") {
-            (&self.activity, 1)
-        } else if takes_list(route) {
-            (&self.batch, body_bytes.max(MIN_BATCH_COST_BYTES))
-        } else if method == Method::POST {
-            (&self.single, 1)
-        } else {
-            (&self.read, 1)
-        };
-        pool.try_acquire(principal, cost)
-=======
-        let (pool, cost) = match class {
-            RouteClass::Single => (&self.single, 1),
-            RouteClass::Batch => (&self.batch, body_bytes.max(MIN_BATCH_COST_BYTES)),
-            RouteClass::Read => (&self.read, 1),
-            RouteClass::LargeRead | RouteClass::Lookup => {
-                (&self.large_read, body_bytes.max(MIN_LARGE_READ_COST_BYTES))
-            }
-            RouteClass::Activity => (&self.activity, 1),
-        };
-        pool.try_acquire(principal, cost)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 }

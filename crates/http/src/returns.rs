@@ -1,22 +1,23 @@
-//! Records returns, each after the highest used id of its original. See [`ReturnCursor`].
+//! Records returns, each after the highest used id of its original. See
+//! [`ReturnCursor`](zledger_types::service::ReturnCursor).
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
-use zledger_iso20022::ReturnResult;
-use zledger_types::service::{
-    ReceiptMode, ReturnCursor, ReturnRequest, ServiceError, TransferRecord,
-};
-use zledger_types::{BankId, CredentialId, Receipt, Request, TransferId};
+use zledger_iso20022::{ReturnResult, ReturnSubmission};
+use zledger_types::service::{ReceiptMode, ServiceError, TransferRecord};
+use zledger_types::{BankId, CredentialId, MAX_RETURN_COUNT, Receipt, Request, TransferId};
 
-use crate::{Backend, service::Service};
+use crate::{Backend, error::Result, service::Service};
+
+/// The memory for the lookup of every id that one return can have.
+pub(crate) const RETURN_LOOKUP_BYTES: usize = MAX_RETURN_COUNT as usize * 96;
 
 /// One return on its way to a result.
 struct PendingReturn {
     index: usize,
     /// The id of each return that the original can have.
     ids: Vec<TransferId>,
-    cursor: ReturnCursor,
-    request: ReturnRequest,
+    submission: ReturnSubmission,
 }
 
 impl<B: Backend> Service<B> {
@@ -26,22 +27,27 @@ impl<B: Backend> Service<B> {
         &self,
         credential: CredentialId,
         bank: BankId,
-        items: Vec<(ReturnCursor, ReturnRequest)>,
-    ) -> Result<(Vec<ReturnResult>, Vec<Receipt>), ServiceError> {
+        items: Vec<ReturnSubmission>,
+    ) -> Result<(Vec<ReturnResult>, Vec<Receipt>)> {
         let mut results = vec![ReturnResult::LimitReached; items.len()];
-        let mut pending: Vec<_> = (items.into_iter().enumerate())
-            .map(|(index, (cursor, request))| PendingReturn {
-                index,
-                ids: cursor.list_next_ids().collect(),
-                cursor,
-                request,
-            })
-            .collect();
+        let item_count = items.len();
+        let create_pending = |(index, submission): (usize, ReturnSubmission)| PendingReturn {
+            index,
+            ids: submission.cursor.list_next_ids().collect(),
+            submission,
+        };
+        let derive_ids =
+            move || Ok(Vec::from_iter(items.into_iter().enumerate().map(create_pending)));
+        let mut pending = self.run_job(item_count, derive_ids).await?;
+        let keys =
+            HashSet::from_iter(pending.iter().map(|PendingReturn { ids, submission, .. }| {
+                (ids[0], submission.request.content.return_id.clone())
+            }));
         let mut used_ids = HashSet::new();
         let run_rounds = async {
             while !pending.is_empty() {
                 let requests =
-                    self.read_returns(bank, &mut pending, &used_ids, &mut results).await?;
+                    self.read_returns(bank, &mut pending, &keys, &used_ids, &mut results).await?;
                 if !requests.is_empty() {
                     let ids = Vec::from_iter(
                         requests.iter().filter_map(|request| Some(request.get_key()?.id)),
@@ -59,42 +65,42 @@ impl<B: Backend> Service<B> {
         };
         match run_rounds.await {
             Ok(receipts) => Ok((results, receipts)),
-            Err(error @ ServiceError::UnknownOutcome(_)) => Err(error),
-            Err(error) if used_ids.is_empty() => Err(error),
-            Err(error) => Err(ServiceError::UnknownOutcome(error.to_string())),
+            Err(error @ ServiceError::UnknownOutcome(_)) => Err(error.into()),
+            Err(error) if used_ids.is_empty() => Err(error.into()),
+            Err(error) => Err(ServiceError::UnknownOutcome(error.to_string()).into()),
         }
     }
 
     /// Reads all ids of each of `pending`, removes those that have a result, and returns one
     /// request for each original. Each of `used_ids` has a request, which need not be a transfer.
+    /// `keys` has the `return_id` of each return of the message, under its original's first id.
     async fn read_returns(
         &self,
         bank: BankId,
         pending: &mut Vec<PendingReturn>,
+        keys: &HashSet<(TransferId, String)>,
         used_ids: &HashSet<TransferId>,
         results: &mut [ReturnResult],
-    ) -> Result<Vec<Request>, ServiceError> {
+    ) -> std::result::Result<Vec<Request>, ServiceError> {
         let ids = BTreeSet::from_iter(
             pending.iter().flat_map(|pending_return| pending_return.ids.iter().copied()),
         );
         let records = self.read_sent_transfers(bank, Vec::from_iter(ids)).await?;
         let (mut originals, mut requests) = (HashSet::new(), Vec::new());
-        pending.retain(|PendingReturn { index, ids, cursor, request }| {
-            let mut recorded = ids.iter().filter_map(|id| records.get(id));
-            if let Some(record) = recorded.find(|record| request.has_key_of(&record.transfer)) {
-                results[*index] = match request.is_recorded_as(&record.transfer) {
-                    true => ReturnResult::Recorded(record.clone()),
-                    false => ReturnResult::Conflict,
-                };
+        pending.retain(|PendingReturn { index, ids, submission }| {
+            let returns = Vec::from_iter(ids.iter().filter_map(|id| records.get(id)));
+            let is_in_message = |return_id: &str| keys.contains(&(ids[0], return_id.to_owned()));
+            if let Some(result) = submission.resolve_result(&returns, is_in_message) {
+                results[*index] = result;
                 return false;
             }
             if ids.last().is_some_and(|id| records.contains_key(id) || used_ids.contains(id)) {
                 return false;
             }
             if originals.insert(ids[0]) {
-                let mut cursor = cursor.clone();
+                let mut cursor = submission.cursor.clone();
                 cursor.skip_used_ids(&records, used_ids);
-                requests.extend(cursor.create_transfer(request).map(Request::Transfer));
+                requests.extend(cursor.create_transfer(&submission.request).map(Request::Transfer));
             }
             true
         });
@@ -106,7 +112,7 @@ impl<B: Backend> Service<B> {
         &self,
         bank: BankId,
         ids: Vec<TransferId>,
-    ) -> Result<HashMap<TransferId, TransferRecord>, ServiceError> {
+    ) -> std::result::Result<HashMap<TransferId, TransferRecord>, ServiceError> {
         if ids.is_empty() {
             return Ok(HashMap::new());
         }

@@ -14,7 +14,7 @@ use zledger_types::{
 use crate::{
     Backend,
     activity::{PageQueue, ReadAhead},
-    admission::Share,
+    admission::{Permit, Share},
     cpu_budget::{CpuBudgets, Meter},
     decode::decode_json,
     error::{Error, Result},
@@ -180,55 +180,28 @@ impl<B: Backend> Service<B> {
             Ok(items.into_iter().unzip())
         };
         let (ids, requests): (Vec<_>, _) = self.parse_body(principal, body, validate_batch).await?;
-<<<<<<< HEAD
-        let (mode, result_bytes) = match mode {
-            api::ReceiptMode::Individual => (ReceiptMode::Individual, RESULT_BYTES),
-            api::ReceiptMode::Shared => (ReceiptMode::Shared, SHARED_RESULT_BYTES),
-        };
-        let permit = self.pools.reserve_reply(Share::Role(principal), ids.len() * result_bytes)?;
-||||||| 8c602e51
-        let mode = match mode {
-            api::ReceiptMode::Individual => ReceiptMode::Individual,
-            api::ReceiptMode::Shared => ReceiptMode::Shared,
-        };
-        let acknowledgement = self.submit_list(credential, requests, mode).await?;
-        self.render_reply(ids.len(), move |renderer| {
-            Ok(renderer.render_batch(ids, &acknowledgement, mode))
-        })
-        .await
-    }
-
-    /// Submits the writes of a batch or message. A bank's CPU budget is not charged if all are new.
-    pub async fn submit_list(
-        &self,
-        credential: CredentialId,
-        requests: Vec<Request>,
-        mode: ReceiptMode,
-    ) -> Result<Acknowledgement> {
-=======
-        let mode = convert_receipt_mode(mode);
-        let acknowledgement = self.submit_list(credential, requests, mode).await?;
-        self.render_reply(ids.len(), move |renderer| {
-            Ok(renderer.render_batch(ids, &acknowledgement, mode))
-        })
-        .await
-    }
-
-    /// Submits the writes of a batch or message. A bank's CPU budget is not charged if all are new.
-    pub async fn submit_list(
-        &self,
-        credential: CredentialId,
-        requests: Vec<Request>,
-        mode: ReceiptMode,
-    ) -> Result<Acknowledgement> {
+        let (mode, permit) = self.reserve_batch_reply(principal, ids.len(), mode)?;
         let requests = self.attribute_requests(credential, requests);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let acknowledgement = self.backend.submit(credential, requests, mode).await?;
         exempt_new_writes(&acknowledgement);
         let reply = self.render_reply(ids.len(), move |renderer| {
             Ok(renderer.render_batch(ids, &acknowledgement, mode))
         });
         Ok(attach_permit(reply.await?, permit).await)
+    }
+
+    /// Reserves the memory of `item_count` results, before the batch has any effect.
+    pub fn reserve_batch_reply(
+        &self,
+        principal: Principal,
+        item_count: usize,
+        mode: api::ReceiptMode,
+    ) -> Result<(ReceiptMode, Permit<Share>)> {
+        let (mode, result_bytes) = match mode {
+            api::ReceiptMode::Individual => (ReceiptMode::Individual, RESULT_BYTES),
+            api::ReceiptMode::Shared => (ReceiptMode::Shared, SHARED_RESULT_BYTES),
+        };
+        Ok((mode, self.pools.reserve_reply(Share::Role(principal), item_count * result_bytes)?))
     }
 
     /// Submits one valid write, and replies with its outcome under `id`.
@@ -248,16 +221,17 @@ impl<B: Backend> Service<B> {
     }
 
     /// Names `credential` in `requests`, which have one type, if the audit trail lists that type.
-    /// At protocol version 1, only a request with a reference gets it, and the replica refuses that.
+    /// Below protocol version 4, only a request with a reference gets it, and the replica refuses it.
     fn attribute_requests(&self, credential: CredentialId, requests: Vec<Request>) -> Vec<Request> {
         if !requests.first().is_some_and(|request| request.get_operation().is_attributable()) {
             return requests;
         }
         let active = self.backend.get_administration().protocol_version;
-        let attribute = |request: Request| match active.max(request.get_version()) {
-            ProtocolVersion::V1 => request,
-            _ => request.with_credential(credential),
-        };
+        let attribute =
+            |request: Request| match active.max(request.get_version()) < ProtocolVersion::V4 {
+                true => request,
+                false => request.with_credential(credential),
+            };
         requests.into_iter().map(attribute).collect()
     }
 
@@ -309,17 +283,9 @@ impl<B: Backend> Service<B> {
     }
 }
 
-<<<<<<< HEAD
 /// A bank's CPU budget is not charged for a batch or message whose writes are all new.
 pub(crate) fn exempt_new_writes(acknowledgement: &Acknowledgement) {
     if let (Some(meter), false) = (Meter::get_current(), acknowledgement.has_resends) {
         meter.exempt_writes(acknowledgement.results.len());
-||||||| 8c602e51
-=======
-pub(crate) fn convert_receipt_mode(mode: api::ReceiptMode) -> ReceiptMode {
-    match mode {
-        api::ReceiptMode::Individual => ReceiptMode::Individual,
-        api::ReceiptMode::Shared => ReceiptMode::Shared,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 }

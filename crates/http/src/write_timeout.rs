@@ -11,12 +11,7 @@
 use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
-<<<<<<< HEAD
 use std::sync::{Arc, Weak};
-||||||| 8c602e51
-=======
-use std::sync::Arc;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -26,8 +21,6 @@ use bytes::Bytes;
 use hyper::body::{Frame, SizeHint};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
-
-use crate::scheduler::Placement;
 
 /// The time in which a client must read the next [`MAX_FRAME_BYTES`] of a reply.
 pub const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -56,11 +49,11 @@ pub(crate) async fn run_with_write_timeout<T>(task: impl Future<Output = T>) -> 
 
 /// Runs each HTTP/2 stream's task with [`run_with_write_timeout`].
 #[derive(Clone)]
-pub(crate) struct StreamExecutor(pub Arc<Placement>);
+pub(crate) struct StreamExecutor;
 
 impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for StreamExecutor {
     fn execute(&self, task: F) {
-        self.0.select_runtime().spawn(run_with_write_timeout(task));
+        tokio::spawn(run_with_write_timeout(task));
     }
 }
 
@@ -169,7 +162,7 @@ impl<Permit: Send + Sync + 'static> HttpBody for TimedBody<Permit> {
     }
 
     fn size_hint(&self) -> SizeHint {
-        let length = self.body.size_hint().exact().map(|size| size + self.remainder.len() as u64);
+        let length = self.body.size_hint().exact().map(|it| it + self.remainder.len() as u64);
         length.map_or_else(SizeHint::new, SizeHint::with_exact)
     }
 }
@@ -185,8 +178,7 @@ impl<Permit> Drop for TimedBody<Permit> {
 }
 
 fn set_waiting_for_client(is_waiting: bool) {
-    _ = WRITE_DEADLINE
-        .try_with(|cell| cell.set(is_waiting.then(|| Instant::now() + WRITE_TIMEOUT)));
+    _ = WRITE_DEADLINE.try_with(|it| it.set(is_waiting.then(|| Instant::now() + WRITE_TIMEOUT)));
 }
 
 #[cfg(test)]
@@ -206,7 +198,6 @@ mod tests {
     use tokio::time::sleep;
 
     use super::*;
-    use crate::scheduler::Scheduler;
 
     const CHUNK_BYTES: usize = 8 << 20;
     const CHUNK_COUNT: usize = 3;
@@ -239,8 +230,7 @@ mod tests {
             }
         });
         tokio::spawn(run_with_write_timeout(async {
-            let executor = StreamExecutor(Scheduler::start(None).place_connection());
-            Builder::new(executor).serve_connection(TokioIo::new(server), service).await
+            Builder::new(StreamExecutor).serve_connection(TokioIo::new(server), service).await
         }));
         (TokioIo::new(client), drops)
     }

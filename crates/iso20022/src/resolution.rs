@@ -91,12 +91,7 @@ impl Resolution {
                 writer.write_text("CreDtTm", &format!("{:.3}", context.time));
             });
             self.write_case(writer, &self.case.id);
-            let confirmation = match status {
-                "ACCR" => "CNCL",
-                "PACR" => "PECR",
-                _ => "RJCR",
-            };
-            writer.write_text("Sts/Conf", confirmation);
+            writer.write_text("Sts/Conf", get_confirmation_code(status));
             writer.end_line();
             writer.write_element("CxlDtls", |writer| {
                 writer.write_element("OrgnlGrpInfAndSts", |writer| {
@@ -170,6 +165,15 @@ impl Resolution {
 /// Returns the common status, or `PACR`. A message without transactions is rejected as a whole.
 pub(crate) fn get_resolution_status<'a>(codes: impl Iterator<Item = &'a str>) -> &'a str {
     codes.reduce(|common, code| if code == common { common } else { "PACR" }).unwrap_or("RJCR")
+}
+
+/// Returns the code in `Sts/Conf` that goes with the `GrpCxlSts` `status`.
+pub(crate) fn get_confirmation_code(status: &str) -> &'static str {
+    match status {
+        "ACCR" => "CNCL",
+        "PACR" => "PECR",
+        _ => "RJCR",
+    }
 }
 
 fn write_agent(writer: &mut XmlWriter<'_>, role: &str, bic: &Option<String>, name: &str) {

@@ -214,7 +214,7 @@ impl Batch<'_, '_> {
         let Some(mut events) = self.verify_reply(json!(reply).to_string().as_bytes()).await? else {
             return Ok(());
         };
-        let transfers = events.iter().map(|event| event.transfer.as_ref());
+        let transfers = events.iter().map(|event| Some((event.transfer.as_ref()?, event.time)));
         let ids = report.check_transfers(transfers, self.genesis)?;
         events.iter_mut().zip(ids).for_each(|(event, ids)| event.unverified_ids = ids);
         self.summary.unrecorded_count += report.summary.transactions.len() - events.len();

@@ -1,17 +1,12 @@
 //! ISO 20022 messages settle through the directory, once, and only on the sender's accounts.
 
-pub mod attempts;
 mod cancellation;
 mod new_bank;
 pub mod payment;
-<<<<<<< HEAD
 pub mod queries;
 pub mod resends;
-mod saved_reports;
-||||||| 8c602e51
-=======
 pub mod returns;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+mod saved_reports;
 mod semantics;
 mod statements;
 

@@ -63,15 +63,7 @@ pub(super) const CONDITIONS: &[Condition] = &[
         delay: "0s",
         summary: "Replica {{ $labels.replica }} of {{ $labels.region }} found damaged files",
         check: Check::Replica(|Status { storage, .. }, min_seconds| {
-<<<<<<< HEAD
             let is_recent = storage.damage_age_ms.is_some_and(|it| convert_ms(it) < min_seconds);
-||||||| 8c602e51
-            let is_recent = storage.damage_age_ms.is_none_or(|it| convert_ms(it) < min_seconds);
-=======
-            let is_recent = storage
-                .damage_age_ms
-                .is_none_or(|damage_age_ms| convert_ms(damage_age_ms) < min_seconds);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             let cause = storage.last_damage.as_deref().unwrap_or("the cause is in its log");
             is_recent.then(|| format!("found damaged files: {cause}."))
         }),

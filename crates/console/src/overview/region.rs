@@ -160,16 +160,10 @@ impl<'a> RegionView<'a> {
         if unpolled_count == 0 {
             unlisted_members.clear();
         }
-<<<<<<< HEAD
         let margin = newest.map_or(0, |it| ready.len() as i64 - i64::from(it.quorum_size));
         let refusals: Vec<_> =
             listed().filter_map(|it| it.error.as_ref()?.strip_prefix(REFUSAL_PREFIX)).collect();
         let unpolled_count = (unpolled_count + refusals.len()).min(replica_count - ready.len());
-||||||| 8c602e51
-        let margin = newest.map_or(0, |it| ready.len() as i64 - i64::from(it.quorum_size));
-=======
-        let margin = newest.map_or(0, |newest| ready.len() as i64 - i64::from(newest.quorum_size));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let quorum = match margin {
             _ if !refusals.is_empty() && statuses().next().is_none() => Quorum::Unknown,
             _ if replicas.iter().all(|replica| replica.status.is_none()) => Quorum::Unreachable,
@@ -211,17 +205,6 @@ impl<'a> RegionView<'a> {
     }
 }
 
-<<<<<<< HEAD
 pub(super) fn is_committing(status: &Status) -> bool {
     status.ready && status.head_age_ms.is_some_and(|it| it as f64 <= MAX_HEAD_AGE_SECONDS * 1e3)
-||||||| 8c602e51
-fn is_committing(status: &Status) -> bool {
-    status.ready && status.head_age_ms.is_some_and(|it| it as f64 <= MAX_HEAD_AGE_SECONDS * 1e3)
-=======
-fn is_committing(status: &Status) -> bool {
-    status.ready
-        && status
-            .head_age_ms
-            .is_some_and(|head_age_ms| head_age_ms as f64 <= MAX_HEAD_AGE_SECONDS * 1e3)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }

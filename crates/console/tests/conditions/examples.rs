@@ -148,19 +148,13 @@ pub fn list_examples() -> Vec<Example> {
         ("/va/1/storage/damage_age_ms", json!(3_599_000)),
     ];
     add(&["ZledgerStorageDamage"], "1 of va found damaged files: log-3", &corruption);
-<<<<<<< HEAD
     add(
         &["ZledgerCommitRecordFailing"],
         "detects a rollback: read-only",
         &[("/va/1/storage/commit_record_error", json!("read-only"))],
     );
-||||||| 8c602e51
-    add(&["ZledgerStorageDamage"], "damaged files", &corruption[..2]);
-=======
-    add(&["ZledgerStorageDamage"], "damaged files", &corruption[..2]);
     let problems = [("/va/1/storage/archive_problems", json!(["/mnt/a: blocks-7 is missing"]))];
     add(&["ZledgerArchiveProblem"], "cannot use its archive: /mnt/a: blocks-7", &problems);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     add(
         &["ZledgerCertificateExpiring"],
         "replica certificate expires at 1970-01-20",

@@ -2,6 +2,7 @@
 
 use zledger_api as api;
 use zledger_iso20022::{convert_payment, convert_return};
+use zledger_types::Reference;
 use zledger_types::service::{
     AccountEntry, Direction, EntryKind, StatementCursor, StatementEntry, StatementPage,
     StatementSection,
@@ -30,21 +31,9 @@ impl Renderer {
             counterparty: entry.counterparty.map(|id| self.render_account_id(id)),
             amount: render_amount(&entry),
             currency: entry.money.map(|(_, currency)| currency.code().into()),
-<<<<<<< HEAD
             iso20022: render_payment(&entry, true),
-            reference: entry.reference.map(|reference| reference.get_text().into()),
-||||||| 8c602e51
-            iso20022: entry
-                .reference
-                .as_ref()
-                .and_then(|it| it.get_payment(entry.id))
-                .map(convert_payment),
-            reference: entry.reference.map(|reference| reference.get_text().into()),
-=======
-            iso20022: convert_payment(entry.id, entry.reference.as_deref()),
             return_of: convert_return(entry.reference.as_deref()),
             reference: entry.reference.and_then(|reference| reference.get_text().map(Into::into)),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             reason: entry.reason.map(convert_reason),
         })
     }
@@ -103,21 +92,9 @@ impl Renderer {
             counterparty: entry.counterparty.map(|id| self.render_account_id(id)),
             amount: currency.format_amount(amount).into(),
             balance: currency.format_amount(balance).into(),
-<<<<<<< HEAD
             iso20022: render_payment(&entry, parses_summaries),
-            reference: entry.reference.map(|reference| reference.get_text().into()),
-||||||| 8c602e51
-            iso20022: entry
-                .reference
-                .as_ref()
-                .and_then(|it| it.get_payment(entry.id))
-                .map(convert_payment),
-            reference: entry.reference.map(|reference| reference.get_text().into()),
-=======
-            iso20022: convert_payment(entry.id, entry.reference.as_deref()),
             return_of: convert_return(entry.reference.as_deref()),
             reference: entry.reference.and_then(|reference| reference.get_text().map(Into::into)),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             reason: entry.reason.map(convert_reason),
         }
     }
@@ -131,21 +108,9 @@ impl Renderer {
             id: entry.id.into(),
             counterparty: self.render_account_id(payee),
             amount,
-<<<<<<< HEAD
             iso20022: render_payment(&entry, parses_summaries),
-            reference: entry.reference.map(|reference| reference.get_text().into()),
-||||||| 8c602e51
-            iso20022: entry
-                .reference
-                .as_ref()
-                .and_then(|it| it.get_payment(entry.id))
-                .map(convert_payment),
-            reference: entry.reference.map(|reference| reference.get_text().into()),
-=======
-            iso20022: convert_payment(entry.id, entry.reference.as_deref()),
             return_of: convert_return(entry.reference.as_deref()),
             reference: entry.reference.and_then(|reference| reference.get_text().map(Into::into)),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
     }
 }
@@ -154,8 +119,9 @@ fn render_payment(
     entry: &AccountEntry,
     parses_summaries: bool,
 ) -> Option<Box<api::Iso20022Payment>> {
-    let payment = entry.reference.as_ref()?.get_payment(entry.id)?;
-    (parses_summaries || payment.summary.is_none()).then(|| convert_payment(payment))
+    let is_shown =
+        |reference: &&Reference| parses_summaries || !matches!(reference, Reference::Text(_));
+    convert_payment(entry.id, entry.reference.as_deref().filter(is_shown))
 }
 
 fn render_amount(entry: &AccountEntry) -> Option<api::Amount> {

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use zledger_api as api;
 use zledger_types::service::{AuditKind, AuditRecord, Status};
 use zledger_types::{
-    Account, AccountAction, AccountId, AdminAction, Administration, Credentials, DirectoryChange,
-    MemberChange, Outcome, Principal, RegionId, Request,
+    Account, AccountAction, AccountId, AdminAction, Administration, Credentials, DebitScope,
+    DirectoryChange, MemberChange, Outcome, Principal, RegionId, Request,
 };
 
 use super::{Renderer, convert_status, convert_time, encode_base64};
@@ -191,10 +191,21 @@ impl Renderer {
                     skip_account_check: false,
                 }
             }
+            DirectoryChange::SetDebitScope(bank, scope) => {
+                Change::SetDebitScope { bank: bank.0, scope: convert_debit_scope(scope) }
+            }
             DirectoryChange::RemoveSettlementAccount(bank, currency) => {
                 Change::RemoveSettlementAccount { bank: bank.0, currency: currency.code().into() }
             }
         }
+    }
+}
+
+pub(crate) fn convert_debit_scope(scope: DebitScope) -> api::DebitScope {
+    match scope {
+        DebitScope::Home => api::DebitScope::Home,
+        DebitScope::HomeChecked => api::DebitScope::HomeChecked,
+        DebitScope::Any => api::DebitScope::Any,
     }
 }
 

@@ -1,20 +1,12 @@
 //! A replica's status and a region's settings.
 
 use zledger_api as api;
-<<<<<<< HEAD
-use zledger_types::{
-    Alarm, ClockStatus, DrainLimit, HostStatus, LinkMode, LinkStatus, ProtocolVersion,
-    RegionSettings, ReplicaStatus, StorageStatus, SyncStatus, TimeSource, WriteCounts,
-||||||| 8c602e51
-use zledger_types::{
-    Alarm, ClockStatus, DrainLimit, HostStatus, LinkMode, LinkStatus, ProtocolVersion,
-    RegionSettings, ReplicaStatus, StorageStatus, TimeSource,
-=======
 use zledger_types::service::{
     ClockStatus, HostStatus, LinkStatus, RegionSettings, ReplicaStatus, StorageStatus, TimeSource,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 };
-use zledger_types::{Administration, Alarm, DrainLimit, LinkMode, ProtocolVersion};
+use zledger_types::{
+    Administration, Alarm, DrainLimit, LinkMode, ProtocolVersion, SyncStatus, WriteCounts,
+};
 
 use super::{Renderer, convert_time, encode_base64};
 use crate::limits::{render_limit_settings, render_limit_status, render_memory};
@@ -158,7 +150,6 @@ fn render_storage(storage: StorageStatus) -> api::Storage {
     }
 }
 
-<<<<<<< HEAD
 fn render_log_syncs(SyncStatus { time_us, count, total_us }: SyncStatus) -> api::LogSyncs {
     api::LogSyncs { time_us, count, total_us }
 }
@@ -168,17 +159,12 @@ fn render_write_counts(counts: WriteCounts) -> api::WriteCounts {
     api::WriteCounts { count, failed_count, unready_count, slow_count }
 }
 
-fn render_link(link: &LinkStatus, is_receiving: Option<bool>) -> api::Link {
-||||||| 8c602e51
-fn render_link(link: &LinkStatus, is_receiving: Option<bool>) -> api::Link {
-=======
 fn render_link(
     link: &LinkStatus,
     via: Option<api::RegionName>,
     is_receiving: Option<bool>,
     relayed_bytes: u64,
 ) -> api::Link {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let amounts = link.buffered_amounts.iter();
     let buffered_count = link.sent_count.saturating_sub(link.resolved_count + link.cancelled_count);
     api::Link {

@@ -12,8 +12,8 @@ use crate::{
     access::{Operation, check_role},
     decode::{PathParameter, Query},
     error::{Error, Result},
+    guard::attach_permit,
     render::encode_json,
-    service::convert_receipt_mode,
     validate::{Validator, validate_list},
 };
 
@@ -64,11 +64,10 @@ pub(crate) async fn cancel_transfers<B: Backend>(
     };
     let (bank, ids) = service.parse_body(principal, body, validate).await?;
     let keys = ids.iter().copied().map(TransferId::from).collect();
-    let mode = convert_receipt_mode(query.receipts);
+    let (mode, permit) = service.reserve_batch_reply(principal, ids.len(), query.receipts)?;
     let acknowledgement = service.backend.cancel_transfers(credential, bank, keys, mode).await?;
-    service
-        .render_reply(ids.len(), move |renderer| {
-            Ok(renderer.render_batch(ids, &acknowledgement, mode))
-        })
-        .await
+    let reply = service.render_reply(ids.len(), move |renderer| {
+        Ok(renderer.render_batch(ids, &acknowledgement, mode))
+    });
+    Ok(attach_permit(reply.await?, permit).await)
 }

@@ -4,18 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use axum::{Extension, extract::State, response::Response};
 use zledger_api as api;
-<<<<<<< HEAD
 use zledger_types::{
-    Administration, BankId, DebitScope, PaymentKey, PaymentLookup, Principal, ProtocolVersion,
+    Administration, BankId, PaymentKey, PaymentLookup, Principal, ProtocolVersion,
 };
-||||||| 8c602e51
-use zledger_types::{Directory, Principal};
-=======
-use zledger_types::{BankId, Directory, Principal};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use super::{Caller, Shared};
-use crate::{Backend, access::can_access_account, decode::Query, error::Result, render::Renderer};
+use crate::{
+    Backend,
+    access::can_access_account,
+    decode::Query,
+    error::Result,
+    render::{Renderer, listing::convert_debit_scope},
+};
 
 /// Reads this region's copy of the bank directory, linearizably.
 #[utoipa::path(
@@ -29,7 +29,6 @@ pub(crate) async fn get_directory<B: Backend>(
 ) -> Result<Response> {
     // This read makes the next one linearizable.
     let directory = service.read_directory().await?;
-<<<<<<< HEAD
     let administration = service.backend.get_administration();
     let mut remote_senders = BTreeSet::new();
     if service.renderer.genesis.protocol_version() < ProtocolVersion::V4
@@ -45,69 +44,32 @@ pub(crate) async fn get_directory<B: Backend>(
             remote_senders.extend((!records.await?.by_key.is_empty()).then_some(bank));
         }
     }
-||||||| 8c602e51
-=======
-    let suspended_banks = service.backend.get_administration().suspended_banks.clone();
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let item_count = directory.list_banks().count() + directory.list_identifiers().count();
     let render = move |renderer: &Renderer| {
-<<<<<<< HEAD
         Ok(render_directory(renderer, &administration, &remote_senders, principal))
-||||||| 8c602e51
-    let render = move |renderer: &Renderer| Ok(render_directory(renderer, &directory, principal));
-=======
-        Ok(render_directory(renderer, &directory, &suspended_banks, principal))
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     };
     service.render_reply(item_count, render).await
 }
 
 fn render_directory(
     renderer: &Renderer,
-<<<<<<< HEAD
     administration: &Administration,
     remote_senders: &BTreeSet<BankId>,
-||||||| 8c602e51
-    directory: &Directory,
-=======
-    directory: &Directory,
-    suspended_banks: &BTreeSet<BankId>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     principal: Principal,
 ) -> api::Directory {
     let (directory, mut banks) = (administration.get_directory(&renderer.genesis), BTreeMap::new());
     for (bank, region) in directory.list_banks() {
-<<<<<<< HEAD
-        let debit_scope = administration.debit_scopes.get(&bank).map(|scope| match scope {
-            DebitScope::Home => api::DebitScope::Home,
-            DebitScope::HomeChecked => api::DebitScope::HomeChecked,
-            DebitScope::Any => api::DebitScope::Any,
-        });
+        let debit_scope = administration.debit_scopes.get(&bank).copied().map(convert_debit_scope);
         let entry = api::Bank {
             bank: bank.0,
             home_region: renderer.get_region_name(region),
             identifiers: Vec::new(),
             settlement_accounts: BTreeMap::new(),
+            is_suspended: administration.suspended_banks.contains(&bank),
             debit_scope,
             has_remote_debits: remote_senders.contains(&bank),
         };
         banks.insert(bank, entry);
-||||||| 8c602e51
-        let (identifiers, settlement_accounts) = Default::default();
-        let home_region = renderer.get_region_name(region);
-        banks.insert(
-            bank,
-            api::Bank { bank: bank.0, home_region, identifiers, settlement_accounts },
-        );
-=======
-        let (identifiers, settlement_accounts) = Default::default();
-        let home_region = renderer.get_region_name(region);
-        let is_suspended = suspended_banks.contains(&bank);
-        banks.insert(
-            bank,
-            api::Bank { bank: bank.0, home_region, identifiers, settlement_accounts, is_suspended },
-        );
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
     for (identifier, bank) in directory.list_identifiers() {
         banks.entry(bank).and_modify(|entry| entry.identifiers.push(identifier.to_string()));

@@ -15,16 +15,8 @@ use tokio::{
 };
 use utoipa::IntoParams;
 use zledger_api::{self as api, FeedFormat, ProblemCode};
-<<<<<<< HEAD
-use zledger_types::{
-    AccountEntry, BankId, FeedPage, Hash, Principal, ProtocolVersion, ServiceError,
-};
-||||||| 8c602e51
-use zledger_types::{AccountEntry, BankId, FeedPage, Principal, ServiceError};
-=======
 use zledger_types::service::{AccountEntry, FeedPage, ServiceError};
-use zledger_types::{BankId, Principal};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use zledger_types::{BankId, Hash, Principal, ProtocolVersion};
 
 use super::{Caller, Shared};
 use crate::{
@@ -164,14 +156,8 @@ async fn check_position<B: Backend>(
     }
     let detail = format!(
         "the region's chain lacks the block of event {sequence}, at height {height}, as after a \
-<<<<<<< HEAD
          restore from a backup, or the cursor is corrupted; read the feed from its start, and \
          compare it with your balances"
-||||||| 8c602e51
-         restore from a backup; read the feed from its start, and compare it with your balances"
-=======
-         restore from a backup; read the feed from its start, and compare it with your books"
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     );
     Err(Error::new(ProblemCode::NotFound, detail))
 }
@@ -206,14 +192,8 @@ impl FeedEncoder {
     }
 
     fn encode_document(&self, page: EventPage) -> Vec<u8> {
-<<<<<<< HEAD
-        let EventPage { entries, block_hashes, after_sequence, end, has_more } = page;
+        let EventPage { entries, block_hashes, after_sequence, end, has_more, .. } = page;
         let cursors = self.cursors.with_block_hashes(block_hashes);
-||||||| 8c602e51
-        let EventPage { entries, after_sequence, end, has_more } = page;
-=======
-        let EventPage { entries, after_sequence, end, has_more, .. } = page;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let mut output = create_page_buffer(entries.len());
         let events = self.renderer.render_events(entries, after_sequence, &cursors).collect();
         let next_cursor = cursors.encode(end);
@@ -262,16 +242,17 @@ impl<B: Backend> FeedReader<B> {
         }
         block_hashes.extend(self.block_hash.map(|hash| (self.position.height, hash)));
         (self.has_more, self.is_behind) = (has_more, has_more && entries.len() == self.limit);
-<<<<<<< HEAD
         if self.service.backend.get_administration().protocol_version < ProtocolVersion::V3 {
             block_hashes.clear();
         }
-        Ok(EventPage { entries, block_hashes, after_sequence, end: self.position, has_more })
-||||||| 8c602e51
-        Ok(EventPage { entries, after_sequence, end: self.position, has_more })
-=======
-        Ok(EventPage { entries, after_sequence, end: self.position, has_more, is_heartbeat: false })
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        Ok(EventPage {
+            entries,
+            block_hashes,
+            after_sequence,
+            end: self.position,
+            has_more,
+            is_heartbeat: false,
+        })
     }
 
     fn read_page(&self, page_offset: usize) -> impl Future<Output = Result<FeedPage>> + use<B> {

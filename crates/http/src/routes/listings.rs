@@ -6,14 +6,14 @@ use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 use zledger_api::{self as api, ListPage, ProblemCode};
 use zledger_types::service::{AuditKind, ListItem, ListQuery, ListSubject};
-use zledger_types::{MAX_REFERENCE_BYTES, Principal};
+use zledger_types::{AuditTree, MAX_REFERENCE_BYTES, Position, Principal};
 
 use super::statements::{check_period, round_up_to_ms};
 use super::{Caller, Shared};
 use crate::{
     Backend,
     access::{Operation, can_read_audit_kind, check_role},
-    activity::{ListCursors, validate_limit},
+    activity::{ListCursors, ListPosition, validate_limit},
     decode::Query,
     error::{Error, Result},
     guard::attach_permit,
@@ -159,6 +159,15 @@ pub(crate) async fn list_audit_trail<B: Backend>(
     listing.serve_page(&service, principal, ListSubject::AuditTrail(kinds), render).await
 }
 
+async fn read_list_position<B: Backend>(
+    service: &Service<B>,
+    position: Position,
+) -> Result<ListPosition> {
+    let read =
+        service.backend.prove_prefixes(AuditTree::Blocks, vec![position.height], position.height);
+    Ok(ListPosition::new(position, &service.read_queue.run_in_turn(read).await?[0].root))
+}
+
 /// The parameters of any listing, before their validation.
 struct Listing<'a> {
     bank: Option<u16>,
@@ -189,9 +198,23 @@ impl Listing<'_> {
         let start = self.cursor.map(|text| cursors.decode(text)).transpose()?;
         let limit = validate_limit(self.limit, true, 0)?;
         let permit = service.pools.reserve_pages(principal, limit, true)?;
-        let read = service.backend.list_items(query.clone(), start, limit);
+        let read =
+            service.backend.list_items(query.clone(), start.map(|start| start.position), limit);
         let page = service.read_queue.run_in_turn(read).await?;
-        let next_cursor = page.next_position.map(|position| cursors.encode(position));
+        if let Some(start) = start
+            && read_list_position(service, start.position).await? != start
+        {
+            let detail = format!(
+                "the region's chain lacks the cursor's block at height {}, as after a restore from \
+                 a backup; read the listing from its start",
+                start.position.height
+            );
+            return Err(Error::new(ProblemCode::NotFound, detail));
+        }
+        let next_cursor = match page.next_position {
+            Some(position) => Some(cursors.encode(read_list_position(service, position).await?)),
+            None => None,
+        };
         let response = service.render_reply(page.items.len(), move |renderer| {
             let items = page.items.into_iter().map(|item| render(renderer, &query, item));
             let items = items.collect::<Option<_>>().ok_or_else(|| {

@@ -3,7 +3,7 @@
 use axum::{Extension, extract::State, response::Response};
 use bytes::Bytes;
 use zledger_api::{self as api, Outcome, ProblemCode};
-use zledger_iso20022::ReturnResult;
+use zledger_iso20022::{ReturnResult, ReturnSubmission};
 use zledger_types::service::{ReturnCursor, ReturnRequest, TransferRecord};
 use zledger_types::{
     ClientIdentity, MAX_RETURN_COUNT, MAX_RETURN_ID_BYTES, Principal, ReturnContent, is_reason_code,
@@ -53,8 +53,9 @@ pub(crate) async fn return_transfer<B: Backend>(
         Error::for_invalid_field("id", &id, "the transfer was not credited, so it has no return")
     })?;
     let return_id = request.content.return_id.clone();
+    let submission = ReturnSubmission { cursor, request, unrecorded_rejection: None };
     let (results, receipts) =
-        service.record_returns(credential, account.bank(), vec![(cursor, request)]).await?;
+        service.record_returns(credential, account.bank(), vec![submission]).await?;
     match &results[0] {
         ReturnResult::Recorded(record) => {
             let api::Transfer { id, status, reason, position, receipt, .. } =
@@ -64,6 +65,9 @@ pub(crate) async fn return_transfer<B: Backend>(
         ReturnResult::Conflict => {
             let detail = "another return of this transfer has the return_id, with other content";
             Err(Error::for_field(ProblemCode::IdConflict, "return_id", return_id, detail))
+        }
+        ReturnResult::Rejected(_) | ReturnResult::PossibleDuplicate(_) => {
+            unreachable!("only a pacs.004 has this result")
         }
         ReturnResult::LimitReached => {
             let detail = format!("the transfer already has {MAX_RETURN_COUNT} recorded returns");
@@ -132,7 +136,13 @@ fn validate_return(_: &Validator, document: api::ReturnRequest) -> Result<Return
         return Err(Error::for_invalid_field("reason_code", code, detail));
     }
     let (currency, text) = (parse_currency(&currency)?, reference.map(validate_reference));
-    let content = ReturnContent { return_id, reason_code, text: text.transpose()?, payment: None };
+    let content = ReturnContent {
+        return_id,
+        reason_code,
+        text: text.transpose()?,
+        payment: None,
+        is_flagged: false,
+    };
     Ok(ReturnRequest {
         amount: parse_amount(&amount, currency)?,
         currency,

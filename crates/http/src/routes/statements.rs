@@ -7,29 +7,19 @@ use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use zledger_api::{self as api, CsvEncoder, StatementEncoder, StatementFormat, StatementLine};
-<<<<<<< HEAD
-use zledger_iso20022::Camt053Encoder;
-use zledger_types::{
-    AccountId, Direction, ServiceError, StatementCursor, StatementPage, StatementQuery,
-    StatementSection,
-||||||| 8c602e51
-use zledger_iso20022::Camt053Encoder;
-use zledger_types::{
-    AccountId, Direction, StatementCursor, StatementPage, StatementQuery, StatementSection,
-=======
 use zledger_iso20022::{
-    Camt053Encoder, MAX_SUMMARIZED_ITEM_COUNT, StatementContext, get_day_bounds, parse_time_zone,
+    BusinessCalendar, Camt053Encoder, MAX_SUMMARIZED_ITEM_COUNT, get_day_bounds, parse_time_zone,
     select_bics,
 };
 use zledger_types::AccountId;
 use zledger_types::service::{
-    Direction, StatementCursor, StatementPage, StatementQuery, StatementSection,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    Direction, ServiceError, StatementCursor, StatementPage, StatementQuery, StatementSection,
 };
 
 use super::{Caller, Shared};
 use crate::{
     Backend,
+    access::{Operation, check_role},
     activity::{
         JsonPage, NdjsonEncoder, PageKey, PageSource, PageStart, create_page_buffer,
         decode_statement_cursor, render_totals, serve_page, stream_pages, validate_limit,
@@ -41,19 +31,11 @@ use crate::{
     service::Service,
 };
 
-<<<<<<< HEAD
 /// An idle region has a block every second.
 const INTERIM_TIMEOUT: Duration = Duration::from_secs(3);
 const INTERIM_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Takes the end of an interim statement.
-type CreateEncoder = fn(Timestamp) -> Box<dyn StatementEncoder>;
-||||||| 8c602e51
-/// Takes the time of the request.
-type CreateEncoder = fn(Timestamp) -> Box<dyn StatementEncoder>;
-=======
 type CreateEncoder = Arc<dyn Fn() -> Box<dyn StatementEncoder> + Send + Sync>;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -66,7 +48,8 @@ pub(crate) struct StatementParameters {
     /// One business day in `time_zone`, in place of `from` and `to`.
     #[param(value_type = Option<String>, format = Date)]
     date: Option<Date>,
-    /// The IANA time zone of `date`, and of the dates in a camt.053. Defaults to UTC.
+    /// The IANA time zone of `date`, by default UTC. With either, a camt.053 has business dates in
+    /// place of times, its totals before its entries, and the counterparties' BICs.
     #[param(example = "Asia/Singapore")]
     time_zone: Option<String>,
     /// Lists only the entries in this direction. Open holds count as debits.
@@ -99,35 +82,13 @@ pub(crate) async fn get_account_statement<B: Backend>(
     PathParameter(id): PathParameter,
     Query(parameters): Query<StatementParameters>,
 ) -> Result<Response> {
-<<<<<<< HEAD
     check_role(principal, Operation::ReadActivity)?;
-    let account = service.validate(principal, |it| it.parse_local_account("id", &id)).await?;
-    let query = parameters.to_query(account)?;
-    let is_camt053 = matches!(parameters.format, StatementFormat::Camt053);
-    let create_encoder: Option<CreateEncoder> = match parameters.format {
-        StatementFormat::Json => None,
-        StatementFormat::Ndjson => Some(|_| Box::new(NdjsonEncoder)),
-        StatementFormat::Camt053 => Some(|time| Box::new(Camt053Encoder::new(time))),
-        StatementFormat::Csv => Some(|_| Box::new(CsvEncoder::default())),
-    };
-||||||| 8c602e51
-    check_role(principal, Operation::ReadActivity)?;
-    let account = service.validate(principal, |it| it.parse_local_account("id", &id)).await?;
-    let query = parameters.to_query(account)?;
-    let request_time = convert_time(service.backend.get_unix_ms());
-    let create_encoder: Option<CreateEncoder> = match parameters.format {
-        StatementFormat::Json => None,
-        StatementFormat::Ndjson => Some(|_| Box::new(NdjsonEncoder)),
-        StatementFormat::Camt053 => Some(|time| Box::new(Camt053Encoder::new(time))),
-        StatementFormat::Csv => Some(|_| Box::new(CsvEncoder::default())),
-    };
-=======
     let account =
         service.validate(principal, |service| service.parse_local_account("id", &id)).await?;
     let time_zone = parameters.parse_time_zone()?;
     let query = parameters.to_query(account, &time_zone)?;
+    let is_camt053 = parameters.format == StatementFormat::Camt053;
     let is_paged = parameters.format == StatementFormat::Json;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let request_count = service.pools.count_activity_requests(principal);
     let limit = validate_limit(parameters.limit, is_paged, request_count)?;
     let permit = service.pools.reserve_pages(principal, limit, is_paged)?;
@@ -152,8 +113,11 @@ pub(crate) async fn get_account_statement<B: Backend>(
         StatementFormat::Ndjson => Arc::new(|| Box::new(NdjsonEncoder)),
         StatementFormat::Csv => Arc::new(|| Box::new(CsvEncoder::default())),
         StatementFormat::Camt053 => {
-            let context = Arc::new(reader.read_context(time_zone).await?);
-            Arc::new(move || Box::new(Camt053Encoder::new(context.clone())))
+            let calendar = match parameters.date.is_some() || parameters.time_zone.is_some() {
+                true => Some(Arc::new(reader.read_calendar(time_zone).await?)),
+                false => None,
+            };
+            Arc::new(move || Box::new(Camt053Encoder::new(end).with_calendar(calendar.clone())))
         }
         StatementFormat::Json => {
             let encode_page = move |(page, _)| encode_document(&renderer, page, limit);
@@ -162,21 +126,10 @@ pub(crate) async fn get_account_statement<B: Backend>(
             return Ok(attach_permit(response, permit).await);
         }
     };
-<<<<<<< HEAD
-    let encode_page = move |(page, is_first)| {
-        encode_lines(&renderer, &mut *create_encoder(end), page, is_first, is_camt053)
-    };
-    let content_type = create_encoder(end).get_content_type();
-||||||| 8c602e51
-    let encode_page = move |(page, is_first)| {
-        encode_lines(&renderer, &mut *create_encoder(request_time), page, is_first)
-    };
-    let content_type = create_encoder(request_time).get_content_type();
-=======
     let content_type = create_encoder().get_content_type();
-    let encode_page =
-        move |(page, is_first)| encode_lines(&renderer, &mut *create_encoder(), page, is_first);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    let encode_page = move |(page, is_first)| {
+        encode_lines(&renderer, &mut *create_encoder(), page, is_first, is_camt053)
+    };
     let response = stream_pages(service, content_type, reader, encode_page).await?;
     Ok(attach_permit(response, permit).await)
 }
@@ -321,14 +274,13 @@ struct StatementReader<B> {
 }
 
 impl<B: Backend> StatementReader<B> {
-    async fn read_context(&self, time_zone: TimeZone) -> Result<StatementContext> {
+    async fn read_calendar(&self, time_zone: TimeZone) -> Result<BusinessCalendar> {
         let Service { backend, renderer, .. } = &*self.service;
-        let request_time = convert_time(backend.get_unix_ms());
         // Opening the statement was a linearizable read, so these settings are current.
         let directory = backend.get_administration().get_directory(&renderer.genesis);
         let bics =
             select_bics(directory.list_identifiers().map(|(id, bank)| (bank.0, id.to_string())));
-        Ok(StatementContext { request_time, time_zone, bics, totals: self.read_totals().await? })
+        Ok(BusinessCalendar { time_zone, bics, totals: self.read_totals().await? })
     }
 
     /// Reads ahead to the end of the statement, unless it is too long to summarize.

@@ -48,7 +48,7 @@ impl TransferQuery {
         let selector = service
             .validate(principal, |service| Selector::new(service, self.bank, source))
             .await?;
-        selector.read_transfer(&*service.backend, id).await
+        selector.read_transfer(service, id).await
     }
 }
 
@@ -137,23 +137,9 @@ pub(crate) async fn get_transfer<B: Backend>(
     Query(query): Query<TransferQuery>,
 ) -> Result<Response> {
     check_role(principal, Operation::ReadTransfer)?;
-<<<<<<< HEAD
-    let id = parse_transfer_id(&id)?;
-    let source = query.source_region.as_deref();
-    let selector = service.validate(principal, |it| Selector::new(it, query.bank, source)).await?;
-    let record = selector.read_transfer(&service, id).await?;
-    let receipt = service.backend.create_receipt(selector.sender, record.position).await?;
-||||||| 8c602e51
-    let id = parse_transfer_id(&id)?;
-    let source = query.source_region.as_deref();
-    let selector = service.validate(principal, |it| Selector::new(it, query.bank, source)).await?;
-    let record = selector.read_transfer(&*service.backend, id).await?;
-    let receipt = service.backend.create_receipt(selector.sender, record.position).await?;
-=======
     let record = query.read_transfer(&service, principal, &id).await?;
     let sender = record.transfer.debit_account.bank();
     let receipt = service.backend.create_receipt(sender, record.position).await?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     Ok(encode_json(&service.renderer.render_transfer(&record, Some(&receipt))))
 }
 

@@ -4,20 +4,10 @@ use base64::prelude::{BASE64_STANDARD, Engine as _};
 use jiff::Timestamp;
 use zledger_api as api;
 use zledger_types::{
-<<<<<<< HEAD
     AdminAction, BankId, BankIdentifier, CredentialId, DebitScope, DirectoryChange, DrainLimit,
-    Enrollment, Genesis, Hash, InitialCredential, IssuedCredential, MAX_HOLDER_BYTES, MemberChange,
-    Principal, ProtocolVersion, RegionId, encoding::Format,
-||||||| 8c602e51
-    AdminAction, BankId, BankIdentifier, CredentialId, DirectoryChange, DrainLimit, Enrollment,
-    Genesis, Hash, InitialCredential, IssuedCredential, MAX_HOLDER_BYTES, MemberChange, Principal,
-    ProtocolVersion, RegionId, encoding::Format,
-=======
-    AdminAction, BankId, BankIdentifier, CredentialId, DirectoryChange, DrainLimit, Enrollment,
-    Genesis, Hash, InitialCredential, IssuedCredential, MAX_HOLDER_BYTES, MAX_JUSTIFICATION_BYTES,
-    MemberChange, Principal, ProtocolVersion, ReadmissionRequest, RegionId, RequestKey, TreeHead,
-    encoding::Format, is_valid_justification,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    Enrollment, Genesis, Hash, InitialCredential, IssuedCredential, MAX_HOLDER_BYTES,
+    MAX_JUSTIFICATION_BYTES, MemberChange, Principal, ProtocolVersion, ReadmissionRequest,
+    RegionId, RequestKey, TreeHead, encoding::Format, is_valid_justification,
 };
 
 use super::{Validator, convert_timestamp, parse_currency, validate_list};

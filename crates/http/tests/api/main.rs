@@ -7,7 +7,6 @@ mod lookups;
 mod replies;
 mod retries;
 mod roles;
-mod runtimes;
 mod slow_link;
 mod support;
 mod validation;

@@ -2,19 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-<<<<<<< HEAD
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use zledger_client::{Client, ClientConfig, Error, api::ProblemCode};
-use zledger_types::{BankId, ServiceError};
-||||||| 8c602e51
-use zledger_client::{Error, api::ProblemCode};
-use zledger_types::{BankId, ServiceError};
-=======
-use zledger_client::{Error, api::ProblemCode};
 use zledger_types::BankId;
 use zledger_types::service::ServiceError;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use crate::support::{Cluster, build_transfer};
 
@@ -128,7 +120,6 @@ async fn client_waits_for_retry_after() {
 }
 
 #[tokio::test]
-<<<<<<< HEAD
 async fn invalid_request_does_not_resolve_an_unknown_outcome() {
     let cluster = Cluster::start();
     let failures = [ServiceError::UnknownOutcome, ServiceError::Unsupported];
@@ -199,8 +190,9 @@ async fn write_that_a_majority_refused_starts_no_attempt_that_its_timeout_would_
     cluster.lock_state("sg").submission_delay = Duration::from_millis(2500);
     let error = client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap_err();
     assert!(matches!(error, Error::Unavailable(_)), "{error}");
-||||||| 8c602e51
-=======
+}
+
+#[tokio::test]
 async fn client_leaves_a_silent_leader_only_once_another_replica_leads() {
     let cluster = Cluster::start();
     let mut config = cluster.create_client_config("bank-1");
@@ -218,5 +210,4 @@ async fn client_leaves_a_silent_leader_only_once_another_replica_leads() {
     };
     tokio::join!(send(), elect_leader);
     assert_eq!(cluster.lock_state("sg").submissions, [0, 2]);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }

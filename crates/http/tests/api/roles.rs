@@ -97,7 +97,7 @@ async fn each_route_is_forbidden_to_all_but_its_roles() {
         ("/v1/redemptions/00000000-0000-0000-0000-000000000000", None, &CREDENTIALS[3..6]),
         ("/v1/redemptions/00000000-0000-0000-0000-000000000000/proof", None, &CREDENTIALS[3..6]),
         ("/v1/events?bank=1", None, &["bank-1", "operator", "auditor"]),
-        ("/v1/accounts/sg:1:1/statement", None, readers),
+        ("/v1/accounts/sg:1:1/statement", None, &["bank-1", "operator", "auditor"]),
         ("/v1/directory", None, &CREDENTIALS[..6]),
         ("/v1/iso20022", Some(json!(STATUS_QUERY)), &CREDENTIALS[..3]),
         ("/v1/member-sets", None, &CREDENTIALS[..6]),

@@ -203,7 +203,6 @@ async fn saved_report_verifies_only_with_its_own_statuses_and_receipts() {
 }
 
 #[tokio::test]
-<<<<<<< HEAD
 async fn message_is_not_sent_with_the_credential_of_another_bank() {
     let cluster = start_cluster(1).await;
     let message = format_message(&[&Payment::new(BICS[1], BICS[0], 10)]);
@@ -213,8 +212,9 @@ async fn message_is_not_sent_with_the_credential_of_another_bank() {
     assert!(output.contains("--bank is 1") && output.contains("belongs to bank-2"), "{output}");
     assert_eq!(cluster.get_balances("sg:2:1").await, (1000, 0));
     cluster.run_text("iso20022 submit message.xml --bank 2 --credential bank-2").await;
-||||||| 8c602e51
-=======
+}
+
+#[tokio::test]
 async fn settlement_time_of_a_held_payment_follows_the_outage() {
     let (cluster, payment) = (start_cluster(1).await, Payment::new(BICS[0], BICS[2], 10));
     let query_time = async |bank, region| {
@@ -280,5 +280,4 @@ async fn api_refuses_an_unusable_default_account_in_every_region() {
         treasury.send_admin_command(region, &command).await.unwrap();
         assert_ne!(treasury.get_directory(region).await.unwrap(), directory);
     }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }

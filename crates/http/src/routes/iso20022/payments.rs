@@ -1,36 +1,20 @@
 //! Submits the payments of a pacs.008 or pacs.009 like a batch of JSON transfers.
 
-<<<<<<< HEAD
-use std::collections::HashMap;
-||||||| 8c602e51
-use std::collections::{BTreeSet, HashMap};
-=======
-use std::collections::BTreeSet;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
-
 use zledger_api::ProblemCode;
 use zledger_iso20022::{
     IdentityContext, Instruction, Payment, Route, Router, RoutingContext, apply_remote_lookup,
     create_lookup, list_previous_release_keys, list_remote_ids, resolve_payments,
 };
-<<<<<<< HEAD
-use zledger_types::{
-    Acknowledgement, BankId, ClockStatus, CredentialId, PaymentKey, Precondition, Principal,
-    ProtocolVersion, Receipt, RegionSettings, Request, RequestResult, ServiceError, TimeBounds,
-    TimeSource, Transfer, TransferId, TransferRecord, get_unix_ms,
-||||||| 8c602e51
-use zledger_types::{
-    Acknowledgement, BankId, ClockStatus, CredentialId, Principal, Receipt, ReceiptMode, Request,
-    RequestResult, ServiceError, TimeSource, Transfer, TransferId, TransferRecord, get_unix_ms,
-=======
 use zledger_types::service::{
-    Acknowledgement, ClockStatus, ReceiptMode, RegionSettings, RequestResult, ServiceError,
-    TimeSource, TransferRecord,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    Acknowledgement, ClockStatus, RegionSettings, RequestResult, ServiceError, TimeSource,
+    TransferRecord,
 };
-use zledger_types::{BankId, CredentialId, Principal, Receipt, Request, Transfer, get_unix_ms};
+use zledger_types::{
+    BankId, CredentialId, PaymentKey, Precondition, Principal, ProtocolVersion, Receipt, Request,
+    TimeBounds, Transfer, get_unix_ms,
+};
 
-use super::{Answer, attempts::select_attempts};
+use super::Answer;
 use crate::{
     Backend,
     error::{Error, Result},
@@ -45,9 +29,7 @@ pub(super) async fn settle_payments<B: Backend>(
     credential: CredentialId,
     bank: BankId,
     mut payments: Vec<Payment>,
-    attempt: u8,
 ) -> Result<Answer> {
-<<<<<<< HEAD
     let (item_count, mut attempt_count) = (payments.len(), 0);
     let (routes, (records, receipts)) = loop {
         let (precondition, routes, transfers);
@@ -59,33 +41,6 @@ pub(super) async fn settle_payments<B: Backend>(
         match record_transfers(service, credential, bank, transfers, precondition).await {
             Err(ServiceError::PreconditionFailed(_)) if attempt_count < MAX_ATTEMPT_COUNT => {}
             result => break (routes, result?),
-||||||| 8c602e51
-    let item_count = payments.len();
-    let ids = list_instructions(&payments).filter_map(Instruction::get_placeholder_id);
-    let ids = Vec::from_iter(BTreeSet::from_iter(ids));
-    for record in read_sent_transfers(service, bank, ids).await?.values() {
-        adopt_placeholder_record(&mut payments, &record.transfer);
-    }
-    let ids = list_instructions(&payments).filter_map(Instruction::get_id_without_uetr).collect();
-    let originals = read_sent_transfers(service, bank, ids).await?;
-    for instruction in payments.iter_mut().filter_map(|it| it.instruction.as_mut().ok()) {
-        if let Some(original) = instruction.get_id_without_uetr().and_then(|id| originals.get(&id))
-        {
-            instruction.reject_duplicate_of(original);
-=======
-    let item_count = payments.len();
-    let ids = list_instructions(&payments).filter_map(Instruction::get_placeholder_id);
-    let ids = Vec::from_iter(BTreeSet::from_iter(ids));
-    for record in service.read_sent_transfers(bank, ids).await?.values() {
-        adopt_placeholder_record(&mut payments, &record.transfer);
-    }
-    let ids = list_instructions(&payments).filter_map(Instruction::get_id_without_uetr).collect();
-    let originals = service.read_sent_transfers(bank, ids).await?;
-    for instruction in payments.iter_mut().filter_map(|payment| payment.instruction.as_mut().ok()) {
-        if let Some(original) = instruction.get_id_without_uetr().and_then(|id| originals.get(&id))
-        {
-            instruction.reject_duplicate_of(original);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         }
     };
     let create_reports = move || {
@@ -138,7 +93,6 @@ async fn find_resends<B: Backend>(
         let used_ids = service.backend.find_remotely_used_ids(bank, ids).await;
         apply_remote_lookup(&mut payments, context, used_ids);
     }
-<<<<<<< HEAD
     Ok((payments, precondition))
 }
 
@@ -149,33 +103,12 @@ async fn create_transfers<B: Backend>(
 ) -> Result<(Vec<Payment>, Vec<Route>, Vec<Transfer>)> {
     let (item_count, accounts) =
         (payments.len(), routes.iter().map(Route::debit_account).collect());
-||||||| 8c602e51
-    let (payments, routes) = route_payments(service, bank, payments).await?;
-    let accounts = routes.iter().map(Route::debit_account).collect();
-=======
-    let settings = service.backend.read_settings().await?;
-    let readmissions = &settings.administration.readmissions;
-    select_attempts(service, bank, &mut payments, attempt, readmissions).await?;
-    let (payments, routes) = route_payments(service, bank, payments, settings).await?;
-    let accounts = routes.iter().map(Route::debit_account).collect();
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let accounts = service.backend.read_accounts(accounts).await?;
     let create = move || {
         let items = list_instructions(&payments).zip(&routes).zip(accounts);
-<<<<<<< HEAD
         let transfers = (items.filter(|((it, _), _)| it.is_recorded()))
             .map(|((it, route), account)| route.create_transfer(it, account.is_some()))
             .collect();
-||||||| 8c602e51
-        let transfers =
-            items.map(|((it, route), account)| route.create_transfer(it, account.is_some()));
-        let transfers = transfers.collect();
-=======
-        let transfers = items.map(|((instruction, route), account)| {
-            route.create_transfer(instruction, account.is_some())
-        });
-        let transfers = transfers.collect();
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         Ok((payments, routes, transfers))
     };
     service.run_job(item_count, create).await
@@ -187,17 +120,11 @@ async fn route_payments<B: Backend>(
     bank: BankId,
     settings: RegionSettings,
     payments: Vec<Payment>,
-    settings: RegionSettings,
 ) -> Result<(Vec<Payment>, Vec<Route>)> {
-<<<<<<< HEAD
     let later_times_ms = [settings.time_ms, TimeBounds::UNKNOWN.latest_ms];
     if !list_instructions(&payments).all(|it| it.has_same_schedule_at(later_times_ms)) {
         service.backend.check_clock().await?;
     }
-||||||| 8c602e51
-    let settings = service.backend.read_settings().await?;
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let [time_ms, ledger_time_ms] =
         match list_instructions(&payments).any(Instruction::has_schedule) {
             true => read_times(&*service.backend).await?,
@@ -235,8 +162,7 @@ pub(super) fn create_unclear_schedule_error(id: &str) -> Error {
 }
 
 /// Returns the region's Unix time, and a second one that the result of a payment must agree with.
-<<<<<<< HEAD
-async fn read_times(backend: &impl Backend) -> Result<[u64; 2]> {
+pub(super) async fn read_times(backend: &impl Backend) -> Result<[u64; 2]> {
     let ClockStatus { unix_ms, source, ledger_lead_ms, bounds, .. } = backend.get_status().clock;
     if bounds.is_none() && matches!(source, TimeSource::Majority | TimeSource::OtherRegions) {
         return Ok([unix_ms, unix_ms + ledger_lead_ms]);
@@ -244,23 +170,6 @@ async fn read_times(backend: &impl Backend) -> Result<[u64; 2]> {
     let ledger_time_ms = get_unix_ms(backend.read_certified_head().await?.head.time_ms);
     let Some(TimeBounds { earliest_ms, latest_ms }) = bounds else {
         return Ok([unix_ms, ledger_time_ms]);
-||||||| 8c602e51
-async fn read_times(backend: &impl Backend) -> Result<[u64; 2]> {
-    let ClockStatus { unix_ms, source, ledger_lead_ms, .. } = backend.get_status().clock;
-    let ledger_time_ms = match source {
-        TimeSource::Majority | TimeSource::OtherRegions => unix_ms + ledger_lead_ms,
-        TimeSource::Minority | TimeSource::None => {
-            get_unix_ms(backend.read_certified_head().await?.head.time_ms)
-        }
-=======
-pub(super) async fn read_times(backend: &impl Backend) -> Result<[u64; 2]> {
-    let ClockStatus { unix_ms, source, ledger_lead_ms, .. } = backend.get_status().clock;
-    let ledger_time_ms = match source {
-        TimeSource::Majority | TimeSource::OtherRegions => unix_ms + ledger_lead_ms,
-        TimeSource::Minority | TimeSource::None => {
-            get_unix_ms(backend.read_certified_head().await?.head.time_ms)
-        }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     };
     Ok([if earliest_ms == 0 { ledger_time_ms } else { earliest_ms }, latest_ms.max(ledger_time_ms)])
 }

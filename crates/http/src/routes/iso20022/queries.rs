@@ -4,19 +4,9 @@ use std::collections::BTreeSet;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use zledger_api::ProblemCode;
-<<<<<<< HEAD
 use zledger_iso20022::{QueryContext, StatusQuery};
-use zledger_types::{
-    BankId, Directory, PaymentKey, PaymentLookup, PaymentRecords, Principal, TransferRecord,
-};
-||||||| 8c602e51
-use zledger_iso20022::StatusQuery;
-use zledger_types::{BankId, Principal, TransferId, TransferRecord};
-=======
-use zledger_iso20022::StatusQuery;
 use zledger_types::service::TransferRecord;
-use zledger_types::{BankId, MAX_ATTEMPT_COUNT, Principal, TransferId};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use zledger_types::{BankId, Directory, PaymentKey, PaymentLookup, PaymentRecords, Principal};
 
 use super::Answer;
 use crate::{
@@ -30,61 +20,8 @@ use crate::{
 const MAX_LOOKUP_COUNT: usize = 1 << 21;
 /// The number of members whose lookups can wait for old blocks at once.
 const CONCURRENT_SENDER_COUNT: usize = 64;
-<<<<<<< HEAD
 /// The number of a sender's newest payments with a quoted id that are compared with the query.
 const SIMILAR_RECORD_COUNT: usize = 16;
-||||||| 8c602e51
-
-/// The records of each id.
-#[derive(Default)]
-struct Records(HashMap<TransferId, Vec<TransferRecord>>);
-
-impl Records {
-    fn add_records(&mut self, records: impl IntoIterator<Item = TransferRecord>) {
-        for record in records {
-            self.0.entry(record.transfer.id).or_default().push(record);
-        }
-    }
-
-    fn list_records(&self, query: &StatusQuery) -> Vec<&TransferRecord> {
-        query.list_transfer_ids().filter_map(|id| self.0.get(&id)).flatten().collect()
-    }
-}
-=======
-
-/// The records of each id. The id of a payment's first attempt has only its last attempt.
-#[derive(Default)]
-pub(super) struct Records(HashMap<TransferId, Vec<TransferRecord>>);
-
-impl Records {
-    fn add_records(&mut self, records: impl IntoIterator<Item = TransferRecord>) {
-        let get_number =
-            |record: &TransferRecord| record.transfer.get_attempt().map(|attempt| attempt.number);
-        let get_source = |record: &TransferRecord| {
-            (record.transfer.debit_account.bank(), record.transfer.debit_account.region())
-        };
-        for record in records {
-            for id in BTreeSet::from([record.transfer.id, record.transfer.get_first_id()]) {
-                let known = self.0.entry(id).or_default();
-                match known
-                    .iter_mut()
-                    .find(|transfer_record| get_source(transfer_record) == get_source(&record))
-                {
-                    Some(other) if get_number(other) < get_number(&record) => {
-                        *other = record.clone()
-                    }
-                    Some(_) => {}
-                    None => known.push(record.clone()),
-                }
-            }
-        }
-    }
-
-    pub fn list_records(&self, query: &StatusQuery) -> Vec<&TransferRecord> {
-        query.list_transfer_ids().filter_map(|id| self.0.get(&id)).flatten().collect()
-    }
-}
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 pub(super) async fn respond_to_queries<B: Backend>(
     service: &Service<B>,
@@ -92,35 +29,19 @@ pub(super) async fn respond_to_queries<B: Backend>(
     queries: Vec<StatusQuery>,
 ) -> Result<Answer> {
     let (genesis, item_count) = (service.renderer.genesis.clone(), queries.len());
-<<<<<<< HEAD
     // This read makes the later lookups linearizable.
     let directory = service.read_directory().await?;
-    let (queries, sent) = read_sent_records(service, bank, queries).await?;
-||||||| 8c602e51
-    let mut sent = Records::default();
-    sent.add_records(read_records(service, bank, bank, list_ids(queries.iter())).await?);
-=======
-    let sent = read_sent_records(service, bank, queries.iter()).await?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    let (queries, sent) = read_sent_records(service, bank, queries, |query| query).await?;
     // A bank that passes a payment on has sent and received its UETR. Its own leg comes first.
     let context = QueryContext { genesis: &genesis, directory: &directory, bank };
     let is_sent: Vec<_> = (queries.iter())
         .map(|query| {
-<<<<<<< HEAD
             let mut records = query.list_transfer_ids().flat_map(|id| sent.get_by_id(id));
             records.any(|record| query.is_answered_by(&record.transfer, context))
-||||||| 8c602e51
-            sent.list_records(query).iter().any(|it| query.is_match(&it.transfer, &genesis))
-=======
-            sent.list_records(query).iter().any(|record| query.is_match(&record.transfer, &genesis))
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         })
         .collect();
-<<<<<<< HEAD
     let other_queries = queries.iter().zip(&is_sent).filter(|it| !*it.1).map(|it| it.0);
-    let sender_count = directory.list_banks().filter(|&(it, _)| it != bank).count();
     let lookup = create_lookup(other_queries);
-    check_lookup_count(sender_count * lookup.ids.len())?;
     let received = read_received_records(service, bank, &directory, lookup).await?;
     let respond_to_query = move |(mut query, is_sent): (StatusQuery, bool)| {
         let mut records = list_records(&sent, &mut query);
@@ -129,22 +50,6 @@ pub(super) async fn respond_to_queries<B: Backend>(
             &records,
             QueryContext { genesis: &genesis, directory: &directory, bank },
         )
-||||||| 8c602e51
-    let other_queries = queries.iter().zip(&is_sent).filter(|(_, is_sent)| !**is_sent);
-    let other_ids = list_ids(other_queries.map(|(query, _)| query));
-    let received = read_received_records(service, bank, other_ids).await?;
-    let respond_to_query = move |(query, is_sent): (StatusQuery, bool)| {
-        let mut records = sent.list_records(&query);
-        records.extend(if is_sent { Vec::new() } else { received.list_records(&query) });
-        query.create_report(&records, bank, &genesis)
-=======
-    let other_queries = queries.iter().zip(&is_sent).filter(|(_, is_sent)| !**is_sent);
-    let other_ids = list_ids(other_queries.map(|(query, _)| query));
-    let received = read_received_records(service, bank, other_ids).await?;
-    let respond_to_query = move |(query, is_sent): (StatusQuery, bool)| {
-        let records = if is_sent { &sent } else { &received }.list_records(&query);
-        query.create_report(&records, bank, &genesis)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     };
     let create_reports =
         move || Ok(Vec::from_iter(queries.into_iter().zip(is_sent).map(respond_to_query)));
@@ -155,41 +60,19 @@ pub(super) async fn respond_to_queries<B: Backend>(
     Ok((reports, receipts))
 }
 
-<<<<<<< HEAD
-/// Returns `queries` with the records of the bank's own ids and keys.
-async fn read_sent_records<B: Backend>(
+/// Returns `items` with the records of the bank's own ids and keys that their queries have.
+pub(super) async fn read_sent_records<B: Backend, Item: Send + 'static>(
     service: &Service<B>,
     bank: BankId,
-    queries: Vec<StatusQuery>,
-) -> Result<(Vec<StatusQuery>, PaymentRecords)> {
-    let item_count = queries.len();
-    let create = move || Ok((create_lookup(queries.iter()), queries));
-    let (lookup, queries) = service.run_job(item_count, create).await?;
-    Ok((queries, service.backend.find_payments(bank, lookup).await?))
-||||||| 8c602e51
-fn list_ids<'a>(queries: impl Iterator<Item = &'a StatusQuery>) -> Vec<TransferId> {
-    Vec::from_iter(BTreeSet::from_iter(queries.flat_map(StatusQuery::list_transfer_ids)))
-=======
-/// Reads the transfers of `bank` that one of `queries` may name.
-pub(super) async fn read_sent_records<'a, B: Backend>(
-    service: &Service<B>,
-    bank: BankId,
-    queries: impl Iterator<Item = &'a StatusQuery>,
-) -> Result<Records> {
-    let (mut records, ids) = (Records::default(), list_ids(queries));
-    records.add_records(read_records(service, bank, bank, ids).await?);
-    let rejected = records.0.values().flatten().filter(|record| record.permits_attempt());
-    let ids = rejected.flat_map(|record| record.transfer.id.list_attempt_ids().skip(1)).collect();
-    records.add_records(read_records(service, bank, bank, ids).await?);
-    Ok(records)
+    items: Vec<Item>,
+    get_query: fn(&Item) -> &StatusQuery,
+) -> Result<(Vec<Item>, PaymentRecords)> {
+    let item_count = items.len();
+    let create = move || Ok((create_lookup(items.iter().map(get_query)), items));
+    let (lookup, items) = service.run_job(item_count, create).await?;
+    Ok((items, service.backend.find_payments(bank, lookup).await?))
 }
 
-pub(super) fn list_ids<'a>(queries: impl Iterator<Item = &'a StatusQuery>) -> Vec<TransferId> {
-    Vec::from_iter(BTreeSet::from_iter(queries.flat_map(StatusQuery::list_transfer_ids)))
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
-}
-
-<<<<<<< HEAD
 fn check_lookup_count(lookup_count: usize) -> Result<()> {
     if lookup_count <= MAX_LOOKUP_COUNT {
         return Ok(());
@@ -201,14 +84,16 @@ fn check_lookup_count(lookup_count: usize) -> Result<()> {
     Err(Error::new(ProblemCode::TooLarge, detail))
 }
 
-fn create_lookup<'a>(queries: impl Iterator<Item = &'a StatusQuery> + Clone) -> PaymentLookup {
+pub(super) fn create_lookup<'a>(
+    queries: impl Iterator<Item = &'a StatusQuery> + Clone,
+) -> PaymentLookup {
     let ids = BTreeSet::from_iter(queries.clone().flat_map(StatusQuery::list_transfer_ids));
     let keys = queries.flat_map(StatusQuery::list_keys).map(|key| (key, SIMILAR_RECORD_COUNT));
     PaymentLookup { ids: Vec::from_iter(ids), keys: keys.collect() }
 }
 
 /// Returns the records of `query`, and marks it if the lookup may have omitted some.
-fn list_records<'a>(
+pub(super) fn list_records<'a>(
     records: &'a PaymentRecords,
     query: &mut StatusQuery,
 ) -> Vec<&'a TransferRecord> {
@@ -225,15 +110,7 @@ fn list_records<'a>(
 }
 
 /// Reads the transfers of `lookup` that any other bank has sent to `bank`.
-async fn read_received_records<B: Backend>(
-||||||| 8c602e51
-/// Reads the transfers with `ids` that any other member has sent to `bank`.
-async fn read_received_records<B: Backend>(
-=======
-/// Reads the transfers with `ids`, of any member, that `bank` may read. Another region's rejected
-/// attempts leave no record here, so the id of every attempt is looked up.
 pub(super) async fn read_received_records<B: Backend>(
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     service: &Service<B>,
     bank: BankId,
     directory: &Directory,
@@ -243,9 +120,9 @@ pub(super) async fn read_received_records<B: Backend>(
     if lookup.ids.is_empty() {
         return Ok(records);
     }
-<<<<<<< HEAD
     let senders: Vec<_> =
         directory.list_banks().map(|(it, _)| it).filter(|&it| it != bank).collect();
+    check_lookup_count(senders.len() * lookup.ids.len())?;
     let is_readable = |record: &TransferRecord| can_read_transfer(Principal::Bank(bank), record);
     // Another region can have a member that this region's directory still lacks.
     let keys = lookup.ids.iter().map(|&id| PaymentKey::from_unlisted_sender(id));
@@ -256,37 +133,7 @@ pub(super) async fn read_received_records<B: Backend>(
         if directory.get_home_region(record.transfer.debit_account.bank()).is_none() {
             records.by_id.entry(record.transfer.id).or_default().push(record);
         }
-||||||| 8c602e51
-    let directory = service.read_directory().await?;
-    let senders: Vec<_> =
-        directory.list_banks().map(|(it, _)| it).filter(|&it| it != bank).collect();
-    let lookup_count = senders.len() * ids.len();
-    if lookup_count > MAX_LOOKUP_COUNT {
-        return Err(Error::new(
-            ProblemCode::TooLarge,
-            format!(
-                "the TxInf about payments that the bank has not sent need {lookup_count} lookups, and \
-             the limit is {MAX_LOOKUP_COUNT}; split the message"
-            ),
-        ));
-=======
-    let directory = service.read_directory().await?;
-    let senders: Vec<_> = directory.list_banks().map(|(bank, _)| bank).collect();
-    let lookup_count = senders.len() * ids.len() * usize::from(MAX_ATTEMPT_COUNT);
-    if lookup_count > MAX_LOOKUP_COUNT {
-        return Err(Error::new(
-            ProblemCode::TooLarge,
-            format!(
-                "the TxInf about payments that the bank has not sent need {lookup_count} lookups, and \
-             the limit is {MAX_LOOKUP_COUNT}; split the message"
-            ),
-        ));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
-    let id_count = ids.len();
-    let add_attempt_ids =
-        move || Ok(Vec::from_iter(ids.into_iter().flat_map(TransferId::list_attempt_ids)));
-    let ids = service.run_job(id_count, add_attempt_ids).await?;
     let read_sender = |sender| {
         let is_small = lookup.ids.len() + lookup.keys.len() <= MAX_INLINE_ITEMS;
         let read = service.backend.find_payments(sender, lookup.clone());

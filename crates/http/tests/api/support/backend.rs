@@ -48,12 +48,8 @@ pub struct RegionState {
     pub forges_signatures: bool,
     pub ignores_min_checkpoint: bool,
     pub membership_read_count: usize,
-<<<<<<< HEAD
     pub recovery_operator: Option<CredentialId>,
-||||||| 8c602e51
-=======
     pub looked_up_id_count: usize,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     log_indexes: BTreeMap<RequestKey, usize>,
 }
 
@@ -246,7 +242,6 @@ impl Backend for MemoryBackend {
         self.record_requests(requests)
     }
 
-<<<<<<< HEAD
     async fn submit_conditionally(
         &self,
         _: zledger_types::CredentialId,
@@ -274,8 +269,8 @@ impl Backend for MemoryBackend {
         _: Vec<TransferId>,
     ) -> Result<Vec<TransferId>, ServiceError> {
         Ok(Vec::new())
-||||||| 8c602e51
-=======
+    }
+
     /// No hold here is released.
     async fn read_release_times(
         &self,
@@ -300,7 +295,6 @@ impl Backend for MemoryBackend {
                 .map_or(RequestResult::NotFound, |record| RequestResult::TooLate(record.status))
         });
         Ok(Acknowledgement { results: results.collect(), receipts: Vec::new(), has_resends: false })
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     async fn read_accounts(

@@ -28,8 +28,6 @@ use zledger_types::{
 const REGIONS: [(&str, &[u16]); 2] = [("sg", &[1, 2]), ("fra", &[3])];
 const REPLICA_COUNT: u8 = 3;
 
-type CreateBuilder = fn() -> tokio::runtime::Builder;
-
 pub struct Cluster {
     pub file: ClusterFile,
     pub genesis: Arc<Genesis>,
@@ -48,18 +46,13 @@ struct Server {
 impl Cluster {
     /// Starts the servers. Replica 0 leads each region, and the latest checkpoint is 1.
     pub fn start() -> Self {
-        Self::start_with_runtime(tokio::runtime::Builder::new_current_thread)
-    }
-
-    /// Like [`Self::start`]. A server whose runtime has worker threads cannot be paused.
-    pub fn start_with_runtime(create_builder: CreateBuilder) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let genesis = Arc::new(build_genesis());
         let file = write_trust_files(directory.path(), &genesis);
         let (states, servers) = (BTreeMap::new(), BTreeMap::new());
         let mut cluster = Self { file, genesis, directory, states, servers };
         for (name, banks) in REGIONS {
-            cluster.start_region(name, banks, create_builder);
+            cluster.start_region(name, banks);
         }
         cluster.file.save(&cluster.directory.path().join(ClusterFile::FILE_NAME)).unwrap();
         cluster
@@ -101,7 +94,7 @@ impl Cluster {
         sender
     }
 
-    fn start_region(&mut self, name: &'static str, banks: &[u16], create_builder: CreateBuilder) {
+    fn start_region(&mut self, name: &'static str, banks: &[u16]) {
         self.states.insert(name, Arc::default());
         self.lock_state(name).leader = Some(0);
         self.lock_state(name).checkpoint = 1;
@@ -121,10 +114,9 @@ impl Cluster {
                 identify: Arc::new(identify_client),
                 genesis: genesis.clone(),
                 api_urls: api_urls.clone(),
-                on_light_thread_start: Some(|| ()),
             };
             let backend = MemoryBackend { genesis, signer, state };
-            let server = start_server(listener, options, backend, create_builder);
+            let server = start_server(listener, options, backend);
             self.servers.insert((name, replica), server);
         }
         let replicas = api_urls.into_iter().map(|url| ReplicaEntry { url, data_directory: None });
@@ -146,16 +138,11 @@ pub fn build_transfer(debit_account: &str, credit_account: &str) -> api::Transfe
     }
 }
 
-fn start_server(
-    listener: TcpListener,
-    options: ServeOptions,
-    backend: MemoryBackend,
-    create_builder: CreateBuilder,
-) -> Server {
+fn start_server(listener: TcpListener, options: ServeOptions, backend: MemoryBackend) -> Server {
     let (pauses, mut pause_requests) = unbounded_channel::<mpsc::Receiver<()>>();
     listener.set_nonblocking(true).unwrap();
     let thread = thread::spawn(move || {
-        let runtime = create_builder().enable_all().build().unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         runtime.block_on(async {
             let listener = tokio::net::TcpListener::from_std(listener).unwrap();
             tokio::spawn(serve(listener, options, Arc::new(backend)));
