@@ -12,7 +12,7 @@ use zledger_state::Ledger;
 use zledger_types::service::{LimitRefusal, LimitStatus, LimitUsage, MemoryStatus, StorageStatus};
 use zledger_types::{
     Administration, BankId, BankLimits, CLOCK_TOLERANCE_MS, IMPORT_MARKER_PREFIX, Limit, Now,
-    Outcome, Reference, Request, StatusChange, Transfer,
+    Outcome, Request, StatusChange, Transfer,
 };
 
 use crate::consensus_actor::Resource;
@@ -310,7 +310,7 @@ impl Limiter {
 
 fn is_import_marker(request: &Request) -> bool {
     matches!(request, Request::Transfer(Transfer { deadline_ms: Some(0), reference: Some(it), .. })
-        if it.get_text().starts_with(IMPORT_MARKER_PREFIX))
+        if it.get_text().is_some_and(|text| text.starts_with(IMPORT_MARKER_PREFIX)))
 }
 
 fn describe_refusal(bank: BankId, usage: LimitUsage, limits: &BankLimits) -> LimitRefusal {

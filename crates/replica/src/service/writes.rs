@@ -53,10 +53,10 @@ impl<P: Ports> Service<P> {
         mode: ReceiptMode,
         precondition: Precondition,
     ) -> Result<Acknowledgement, ServiceError> {
+        let requests = Arc::new(requests);
         let timer = WriteTimer::start(self, &requests);
         let (mut records, mut loaded_blocks) = (Records::default(), Vec::new());
         let bank = requests.first().map_or(BankId::TREASURY, Request::get_sender);
-        let requests = Arc::new(requests);
         let start_us = self.ports.now().monotonic_us;
         let result = async {
             self.get_signer(LATEST_HEIGHT)?;
