@@ -25,11 +25,23 @@ pub(super) fn open_at_length<T>(
 ) -> io::Result<T> {
     let (length, fingerprint) = read_length_file(disk, name)?;
     let (files, tails) = open(length)?;
-    if length > 0 && compute_fingerprint(&tails) != fingerprint {
+    if length > 0 {
+check_contents(name, (length, fingerprint), length, &tails)?;
+}
+    Ok(files)
+}
+
+/// Fails unless the file has `length` and the fingerprint of `tails`.
+pub(super) fn verify_length(disk: &dyn Disk, name: &str, length: u64, tails: &[Hash]) -> io::Result<()> {
+    check_contents(name, read_length_file(disk, name)?, length, tails)
+}
+
+fn check_contents(name: &str, stored: (u64, u64), length: u64, tails: &[Hash]) -> io::Result<()> {
+    if stored != (length, compute_fingerprint(tails)) {
         let message = format!("{name} and its files are not of one history");
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
-    Ok(files)
+    Ok(())
 }
 
 fn compute_fingerprint(tails: &[Hash]) -> u64 {

@@ -1,5 +1,6 @@
 //! The index against a naive model, on a generated chain that fills three levels of the tree.
 
+mod foreign_files;
 mod search;
 
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use zledger_types::service::{
 };
 use zledger_types::*;
 
-use super::{ActivityIndex, ActivityMaintainer, ActivityReader, ActivityVerifier};
+use super::{ActivityIndex, ActivityMaintainer, ActivityReader, ActivityVerifier, FlowVerifier, TreeKind};
 use crate::history::{BlockRecord, ExecutedBlock, Files, History};
 
 const HOME: RegionId = RegionId(0);
@@ -244,7 +245,7 @@ impl Model {
             Arc::make_mut(&mut Arc::make_mut(&mut view).administration).time_epoch = epoch;
             self.epoch_starts_ms.resize(epoch.into(), get_unix_ms(time_ms));
         }
-        self.history.append(block, previous, &[], Some(view), 0).unwrap();
+        self.history.append(block, header.compute_hash(), &[], Some(view), 0).unwrap();
         self.event_count = 0;
     }
 
@@ -360,7 +361,11 @@ impl Model {
     fn verify_index(&self) -> std::io::Result<()> {
         let index = &self.history.files.activity;
         (0..index.get_max_item_count()).try_for_each(|it| index.verify_items(it).map(drop))?;
-        let mut verifier = ActivityVerifier::new(&self.history);
+        for kind in [TreeKind::Balances, TreeKind::Search] {
+            let mut verifier = ActivityVerifier::new(&self.history, kind);
+            while verifier.verify_next(&self.history, kind)?.is_some() {}
+        }
+        let mut verifier = FlowVerifier::new(&self.history);
         while verifier.verify_next(&self.history)?.is_some() {}
         Ok(())
     }
@@ -424,7 +429,7 @@ fn verification_finds_corruption_in_every_file() {
     };
     let mut names = model.disk.list().unwrap();
     names.retain(|name| name.starts_with(super::NAME_PREFIX));
-    assert_eq!(names.len(), 23);
+    assert_eq!(names.len(), 24);
     for name in names {
         let (file, mut byte) = (model.disk.open(&name).unwrap(), [0]);
         let offset = file.get_length().unwrap() - 1;
@@ -448,7 +453,9 @@ fn verification_finds_edits_with_valid_checksums_in_every_file() {
     for name in model.disk.list().unwrap().iter().filter(|it| it.starts_with(super::NAME_PREFIX)) {
         let (file, mut bytes) = (model.disk.open(name).unwrap(), [0; 5]);
         // These are in the first item, which follows a header of 32 bytes.
-        for offset in if name.contains('.') { 32..36 } else { 34..50 } {
+        let item_offsets = if name.contains('.') { 32..36 } else { 34..50 };
+        // A length file has only a header, whose parameters start at offset 12.
+        for offset in if name.ends_with(".length") { 12..24 } else { item_offsets } {
             file.read_at(offset, &mut bytes).unwrap();
             let forged: [u8; 5] = std::array::from_fn(|index| bytes[index] ^ CRC_POLYNOMIAL[index]);
             file.write_at(offset, &forged).unwrap();

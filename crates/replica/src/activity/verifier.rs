@@ -123,7 +123,7 @@ impl ActivityVerifier {
                 let segment = reader.read_segment(node * FANOUT + segments.len() as u64)?;
                 let (changes, weight) = match kind {
                     TreeKind::Balances => verify_segment(history, reader, segment, holds)?,
-                    TreeKind::Search => derive_keys(history, reader.get_heights(&segment))?,
+                    TreeKind::Search => derive_keys(history, segment)?,
                 };
                 segments.push(changes.into());
                 return Ok(Some(weight as u64 * WEIGHT_COST_BYTES));

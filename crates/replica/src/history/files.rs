@@ -12,7 +12,7 @@ use zledger_merkle::{
 use zledger_state::{Ledger, Outbox, TreeHeads};
 use zledger_storage::{Disk, RecordFile, TreeFile, is_index_file_name};
 use zledger_types::encoding::Format;
-use zledger_types::{Hash, OutcomeBatch, RegionId, Stream};
+use zledger_types::{Hash, MaskTable, OutcomeBatch, RegionId, Stream};
 
 use super::ExecutedBlock;
 use super::block_files::BlockFiles;
@@ -112,6 +112,11 @@ impl HashedFile {
                 owner,
             )?,
         })
+    }
+
+    /// `unsent_hashes` are those of the records without leaves.
+    pub(super) fn load_record_hashes(&self, unsent_hashes: impl Iterator<Item = Hash>, masks: MaskTable) {
+        self.record_hashes.load((self.tree.len()..).zip(unsent_hashes), masks);
     }
 
     pub fn append(&self, record: &[u8], leaf: Hash) -> io::Result<()> {
@@ -417,8 +422,7 @@ impl Files {
     pub fn load_record_hashes(&self, ledger: &Ledger) {
         let channels = ledger.get_view().channels.into_iter();
         for ((peer, files), channel) in (0..).map(RegionId).zip(&self.peers).zip(channels) {
-            let hashes = (files.holds.tree.len()..).zip(ledger.list_unsent_hashes(peer));
-            files.holds.record_hashes.load(hashes, channel.cancellations.masks);
+files.holds.load_record_hashes(ledger.list_unsent_hashes(peer), channel.cancellations.masks);
         }
     }
 

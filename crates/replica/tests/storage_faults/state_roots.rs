@@ -13,6 +13,7 @@ pub fn get_root_height(region: &Region, index: usize) -> u64 {
 
 /// Restarts all replicas with a short interval, and waits until each has a root.
 pub fn enable_roots(region: &mut Region) {
+    region.settings.are_state_roots_enabled = true;
     region.settings.state_root_interval = 100;
     region.start_all();
     region.wait_until("every replica has a root", |region| {
@@ -56,6 +57,7 @@ fn balances_that_differ_with_equal_totals_quarantine_the_replica() {
     region.start(0);
     region.wait_until("a head confirms the state", |region| region.is_ready(0));
 
+    region.settings.are_state_roots_enabled = true;
     region.settings.state_root_interval = 100;
     region.start_all();
     region.wait_until("it is quarantined", |region| {

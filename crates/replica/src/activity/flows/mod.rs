@@ -19,7 +19,7 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use zledger_storage::{Disk, RecordFile, verify_header};
+use zledger_storage::{Disk, RecordFile};
 use zledger_types::Hash;
 use zledger_types::encoding::Format;
 
@@ -27,7 +27,7 @@ pub(crate) use self::report::FlowReader;
 use self::table::Table;
 pub(crate) use self::verifier::FlowVerifier;
 use super::indexer::{Progress, STEP_WEIGHT};
-use super::length_file::{open_at_length, store_length};
+use super::length_file::{open_at_length, store_length, verify_length};
 use super::reader::find_first;
 use crate::history::{ExecutedBlock, History};
 
@@ -107,7 +107,8 @@ impl FlowIndex {
     }
 
     pub fn verify_length(&self) -> io::Result<()> {
-        verify_header(&*self.disk, LENGTH_NAME)
+        let length = self.synced_length.lock();
+verify_length(&*self.disk, LENGTH_NAME, *length, &[self.tables.hash_tail(0..*length)?])
     }
 
     pub fn sync(&self) -> io::Result<()> {

@@ -13,19 +13,19 @@ mod keys;
 mod reader;
 
 use std::io;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use zledger_storage::{ArrayFile, Disk, RecordFile, read_length_file, verify_header};
+use zledger_storage::{ArrayFile, Disk, RecordFile, read_length_file};
 use zledger_types::Hash;
 use zledger_types::encoding::Format;
 
 use self::keys::Key;
 pub(crate) use self::reader::{Match, SearchReader};
 use super::indexer::{Progress, SEGMENT_WEIGHT, STEP_WEIGHT, list_leaf_postings};
-use super::length_file::{open_at_length, store_length};
+use super::length_file::{open_at_length, store_length, verify_length};
 use super::node::{Level, TreeKind};
+use super::reader::Segment;
 use super::tree::{FANOUT, Tree, get_width};
 use super::{BalanceChange, read_boundary_before};
 use crate::history::{ExecutedBlock, History};
@@ -162,9 +162,15 @@ impl SearchIndex {
     }
 
     pub fn verify_lengths(&self) -> io::Result<()> {
-        let counts = self.synced_counts.lock();
-        let mut levels = (0..counts.len()).filter(|&level| counts[level] > 0);
-        levels.try_for_each(|level| verify_header(&*self.disk, &format_length_name(level)))
+        let (counts, levels) = (self.synced_counts.lock(), self.get_tree().levels);
+        for (number, (mut level, &count)) in levels.into_iter().zip(&*counts).enumerate() {
+            if count > 0 {
+                level.node_count = count;
+                let tails = hash_tails(&level, number, &self.headers)?;
+                verify_length(&*self.disk, &format_length_name(number), count, &tails)?;
+            }
+        }
+        Ok(())
     }
 
     pub fn sync(&self) -> io::Result<()> {
@@ -202,17 +208,21 @@ impl SearchIndex {
     }
 }
 
-/// Derives the keys of the complete segment of `heights` again, each with a change of 0. Also returns
-/// its weight.
-pub(super) fn derive_keys(
-    history: &History,
-    heights: RangeInclusive<u64>,
-) -> io::Result<(Vec<BalanceChange>, usize)> {
-    let (mut keys, mut weight) = (keys::KeyCollector::default(), 0);
-    for block in history.scan_blocks(heights) {
+/// Derives the keys of the complete `segment` again, each with a change of 0, and verifies the header
+/// hash of a leaf that ends with it. Also returns its weight.
+pub(super) fn derive_keys(history: &History, Segment { index, start, end }: Segment) -> io::Result<(Vec<BalanceChange>, usize)> {
+    let last_height = end.map_or(0, |end| end.height).min(history.get_height());
+    let (mut keys, mut weight, mut last_header) = (keys::KeyCollector::default(), 0, None);
+    for block in history.scan_blocks(start.height + 1..=last_height) {
         let block = block?;
         keys.add_block(&block);
         weight += block.get_weight();
+        last_header = Some(block.record.header);
+    }
+    let (headers, leaf) = (&history.files.activity.search.headers, index / FANOUT);
+    if index % FANOUT == FANOUT - 1 && Some(Hash(headers.read(leaf)?)) != last_header.map(|it| it.compute_hash()) {
+        let message = format!("item {leaf} of {HEADERS_NAME} was not derived from the blocks");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
     Ok((keys.sort_keys().iter().map(|&key| (key, 0)).collect(), weight))
 }

@@ -108,7 +108,7 @@ impl Model {
 
     fn reopen_index(&mut self, node_counts: &[u64]) {
         self.history.files.activity =
-            Arc::new(ActivityIndex::open(&self.disk, node_counts).unwrap());
+            Arc::new(ActivityIndex::open(&self.disk, node_counts, 1).unwrap());
     }
 }
 
