@@ -75,3 +75,11 @@ original failure was kept, so its cause is inferred.
 The same race could replace a verified copy, after its segments were removed, with a write that nobody has read
 back. A write now creates the object only if it is absent: with a hard link, or with `If-None-Match`. A store that has neither
 gets a `HEAD` and a plain write, which leaves the race there. The test is unchanged.
+
+## Why users cannot select it
+
+It needs state roots (`verified-snapshots.md`), and conflicts with checks that read every block:
+
+- The scrub derives the id index, the resolutions and the activity indexes from all blocks. Once a block is archived it skips those comparisons, and verifies only checksums and headers.
+- The only voter of a region confirms its snapshot by executing from block 1, which would read the whole archive at each start.
+- `log-start` is removed if both copies are unreadable, although they may be readable later. It is untested with retained generations of a repair, and with the cluster's creation time, which comes from the first block.

@@ -109,3 +109,14 @@ The 0.05 are false positives of the cached filters. At full size, 42-bit prefixe
 - **An installation defers the summary,** and writes each shard once.
 
 [age.md](age.md) has the figures of whole replicas.
+
+### Authenticating the summary
+
+A valid summary page of another index says that a stored id is new, and its resend is then paid. The first design identified a run by its id and page count, and a page by its layer's id, which two replicas of one region nearly always share.
+
+- The summary's manifest has the fingerprint of each run, and counts only if the index's manifest has the same.
+- A page's checksum covers a hash of its shard, its layout and the fingerprints of its runs. That hash is computed at each start and not stored in the manifest, so a manifest and layers of two histories never fit.
+- A covered run is opened without reading its header only if its pages are bound to its fingerprint, which they are from protocol version 3 on. An earlier run costs two more reads for each match.
+- The scrub's scan of the keys covers the closed runs too, and looks each key up in the summary. It sorts the keys of a step, so it reads each page about once. A wrong checksum is repaired in place, because lookups were exact meanwhile. A key that a valid page hides is damage of the whole index, because they were not.
+
+An index that is built again after an upgrade gets a summary of its own runs, and the earlier release's runs stay until it is complete. That release ignores the summary, and a later start discards one whose runs it has changed.

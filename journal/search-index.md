@@ -70,3 +70,15 @@ The first version added keys whenever the tree of balances advanced. The backgro
 but a bank that follows its feed advances that tree, and so would have built the search index too. In a drain
 the keys are now left out. Afterwards the maintainer closes that lag first if it is shorter than the
 remaining blocks, so that both trees share the scan again.
+
+## Files of another history
+
+No snapshot describes the search tree or the flow tables, so its fingerprint does not cover them. A foreign or stale file would silently omit matches, or give wrong sums.
+
+| Option | Result |
+|---|---|
+| Their lengths and fingerprints in the snapshot's trailer | Rejected. An idle ledger of an earlier release writes no snapshot, so each restart would index all history again |
+| The directory's owner tag in the length files | Not enough. A copy of the same directory from before a restore has the same tag |
+| **A fingerprint of the files' ends in each length file, and a header hash in each leaf and table** | Chosen. The first ties the files to each other. The second ties them to the chain, also after a start has truncated them to its snapshot |
+
+A start checks only the ends. The scrub derives each leaf and table again from the blocks, and each other node from its children, as it does for the tree of balances. That adds two scans of the blocks to a pass.

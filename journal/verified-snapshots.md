@@ -70,8 +70,17 @@ The simulator's first 300 seeds with installation started 121 and completed 91, 
 
 ## Not done
 
-- The id index, snapshots and file headers have no range repair.
 - A replica that has an old snapshot, or rebuilds its derived data, still executes the log.
 - The activity index is rebuilt in the background after an installation, which reads the whole log, from the archive if need be.
 - The auditor cannot start at a past root, and does not recompute `summary` and `sections`.
 - The effect of a root on the local p99, and of an installation on a drain, was not measured on a quiet machine. [age.md](age.md#replacing-a-replica) has an installation under normal load.
+
+## Why users cannot select it
+
+`Settings::are_state_roots_enabled` is off, and with it sections, roots, installation and the archive.
+
+- Sections have only request keys. An installed id index lacks the keys of ISO 20022 payments, so that replica could pay a resend twice, and its scrub reports the index as damaged. The digest of ids needs those keys first.
+- An installed snapshot has no trailer, because it is written before the files that the trailer would cover. A start compares only their last items, as for a snapshot of release 0.2.
+- The state's summary has `has_resumed_local_writes`, which changes without an event.
+
+The repair of a range of a derived file was removed. It trusted two equal copies, which two replicas restored from one wrong backup also are.

@@ -8,6 +8,7 @@ use zledger_types::service::ReceiptMode;
 use zledger_types::{BankId, CredentialId, TransferId};
 
 use crate::corruption::{Corruption, corrupt_file};
+use crate::foreign_files::copy_files;
 use crate::region::{Region, build_transfer, get_account};
 
 /// Returns a region whose old ids are found through the summary, and whose caches are empty.
@@ -104,6 +105,19 @@ fn corrupted_summary_is_reported_and_repaired_without_a_restart() {
     assert_eq!(region.get_status(0).storage.damage_count, 1);
     assert_eq!(region.get_service(0).get_incarnation(), incarnation);
     assert!(!disk.list().unwrap().contains(name));
+}
+
+#[test]
+fn summary_of_a_peer_hides_no_transfer() {
+    for prefix in ["derived-ids.summary", "derived-ids.summary-"] {
+        let mut region = create_aged_region(3);
+        region.kill(0);
+        copy_files(&region.machines[1].disk, &region.machines[0].disk, prefix);
+        region.settings.scrub_bytes_per_second = 0;
+        region.start(0);
+        region.wait_until("replica 0 is ready", |region| region.is_ready(0));
+        region.check_resends(0);
+    }
 }
 
 fn count_passes(region: &Region) -> u64 {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use zledger_replica::{DiskOrigin, Recovery, format_directory};
 use zledger_storage::{Disk, MemoryDisk, find_stream_end};
-use zledger_types::{Amount, BankId, Request, SupplyChange, TransferId};
+use zledger_types::service::{ReceiptMode, Status};
+use zledger_types::{Amount, BankId, Reason, Request, SupplyChange, TransferId};
 
 use crate::corruption::{
     forge_bits, list_segments, read_file, remove_files, rewrite_first_transfer, rewrite_snapshot,
@@ -19,7 +20,7 @@ fn list_files(disk: &MemoryDisk, prefix: &str) -> Vec<String> {
     disk.list().unwrap().into_iter().filter(|name| name.starts_with(prefix)).collect()
 }
 
-fn copy_files(source: &MemoryDisk, target: &MemoryDisk, prefix: &str) {
+pub fn copy_files(source: &MemoryDisk, target: &MemoryDisk, prefix: &str) {
     remove_files(target, prefix);
     for name in list_files(source, prefix) {
         write_file(target, &name, &read_file(source, &name));
@@ -148,6 +149,30 @@ fn foreign_bytes_in_the_middle_of_a_channel_file_are_rebuilt() {
 }
 
 #[test]
+fn unsent_and_cancelled_holds_are_no_damage() {
+    let mut region = create_region_with_holds(100);
+    region.run_for(60_000);
+    let holds = (0..600).map(|number| build_transfer((1 << 20) + number, get_account(1, 1)));
+    let (amount, currency) = (Amount::new(600).unwrap(), "JPY".parse().unwrap());
+    let change = SupplyChange { id: TransferId([3; 16]), account: get_account(0, 1), amount, currency };
+    region.submit(0, [Request::Issue(change)].into_iter().chain(holds).collect()).unwrap();
+    let (service, id) = (region.get_service(0), TransferId((1_u128 << 20).to_le_bytes()));
+    let cancel = service.cancel_transfers(Default::default(), BankId(1), vec![id], ReceiptMode::Shared);
+    region.run_to_completion(cancel).unwrap();
+    for _ in 0..2 {
+        region.run_for(15_000);
+        region.wait_until_repaired();
+        let service = region.get_service(0);
+        let records = region.run_to_completion(service.read_transfers(BankId(1), vec![id])).unwrap();
+        assert_eq!(records[0][0].status, Status::Refunded(Reason::Cancelled));
+        assert_eq!(region.get_status(0).storage.last_damage, None);
+        region.start(0);
+    }
+    let length = read_file(&region.machines[0].disk, "derived-holds-1").len();
+    assert_forgery_is_rebuilt(&mut region, "derived-holds-1", length - 12_000);
+}
+
+#[test]
 fn foreign_bytes_in_the_middle_of_the_activity_index_are_rebuilt() {
     let mut region = Region::create(1, 4);
     // Each of these blocks ends a segment, and 32 segments fill a leaf.
@@ -156,6 +181,7 @@ fn foreign_bytes_in_the_middle_of_the_activity_index_are_rebuilt() {
         region.submit(0, requests.collect()).unwrap();
     }
     assert_forgery_is_rebuilt(&mut region, "derived-activity-segments", 32 + 8);
+    assert_forgery_is_rebuilt(&mut region, "derived-activity-search-0", 32 + 8);
 }
 
 #[test]
@@ -176,7 +202,7 @@ fn foreign_channel_files_beside_a_snapshot_without_a_fingerprint_are_not_used() 
         region.machines[0].disk = disk;
         region.start(0);
         let corruption = region.get_status(0).storage.last_damage;
-        assert_eq!(corruption.is_some(), !names.is_empty(), "{names:?}: {damage:?}");
+        assert_eq!(corruption.is_some(), !names.is_empty(), "{names:?}: {corruption:?}");
     }
 }
 
