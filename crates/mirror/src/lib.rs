@@ -19,6 +19,7 @@ mod backlog;
 mod change_buffer;
 mod chunk;
 mod copier;
+mod epochs;
 mod leader;
 mod message;
 mod mirror;

@@ -16,6 +16,7 @@ use zledger_types::{
 use crate::MirrorReader;
 use crate::backlog::BacklogMonitor;
 use crate::change_buffer::{ChangeBuffer, Delta};
+use crate::epochs::find_start_height;
 use crate::leader::{Context, Leader, Prober, PushReceiver};
 use crate::message::{LinkedDelta, Message, MirrorReplicaMessage, Outbox};
 use crate::mirror_replica::MirrorReplica;
@@ -125,6 +126,9 @@ impl Mirror {
     /// Call at every seal, and when the latest or the readable checkpoint changes.
     pub fn handle_view(&mut self, now: Now, view: Arc<RegionView>) {
         self.backlog.handle_view(now.monotonic_ms(), self.config.region, &view);
+        for origin in self.config.iter_origins() {
+            self.buffers[origin.index()].set_start_height(find_start_height(&view, origin));
+        }
         self.view = Some(view);
     }
 
@@ -295,6 +299,10 @@ impl Mirror {
         }
         let Some(mirror_replica) = &mut self.mirror_replica else { return Ok(()) };
         let (view, should_defer) = (self.view.as_deref(), self.backlog.poll_should_defer(now_ms));
+        for origin in self.config.iter_origins() {
+            let start_height = view.map_or(0, |view| find_start_height(view, origin));
+            mirror_replica.discard_origin_below(origin, start_height);
+        }
         mirror_replica.run_step(now_ms, view, should_defer)?;
         if let Some(view) = view {
             let has_leader = self.leader_replica.is_some();

@@ -92,6 +92,21 @@ impl MirrorReplica {
         self.rebuild_schedule.announce_fetching(view, is_view_current, &self.store, outbox);
     }
 
+    /// See [`Store::discard_origin_below`]. A replica that has not executed the readmission still
+    /// sends such copies. They would replace the new epoch's layers before those are pinned.
+    pub fn discard_origin_below(&mut self, origin: RegionId, start_height: u64) {
+        self.store.discard_origin_below(origin.index(), start_height);
+        self.queue.retain(|message| match message {
+            MirrorReplicaMessage::CopyReply(reply) if reply.request.origin == origin => {
+                reply.head.layer_height >= start_height
+            }
+            MirrorReplicaMessage::ScanChunk { origin: scanned, chunk } if *scanned == origin => {
+                chunk.height >= start_height
+            }
+            _ => true,
+        });
+    }
+
     pub fn set_write_rate(&mut self, bytes_per_second: u64) {
         self.pacer.set_rate(bytes_per_second);
     }
@@ -268,5 +283,64 @@ impl MirrorReplica {
 
     pub fn has_background_work(&self) -> bool {
         self.scans.iter().any(Option::is_some) || self.store.has_large_merge()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use zledger_storage::{Disk, MemoryDisk};
+    use zledger_types::{AccountId, Genesis, Hash, Region, SigningKey};
+
+    use super::*;
+    use crate::chunk::Chunk;
+    use crate::message::{CopyReply, CopyRequest};
+    use crate::store::PinnedHead;
+
+    const ORIGIN: RegionId = RegionId(1);
+    const READABLE_CHECKPOINT: u64 = 3;
+
+    /// Returns the height of a store that was at 200, and whether it serves the origin, after
+    /// another replica's copy at `layer_height`.
+    fn receive_copy(start_height: u64, layer_height: u64) -> (u64, bool) {
+        let regions = ["sg", "fra"].map(|name| Region {
+            name: name.to_owned(),
+            banks: Vec::new(),
+            replica_keys: vec![(&SigningKey::from_bytes(&[1; 32])).into()],
+        });
+        let genesis = Arc::new(Genesis::new(regions.into()).unwrap());
+        let config = MirrorConfig {
+            genesis,
+            region: RegionId(0),
+            replica: 0,
+            directory_id: Hash::default(),
+        };
+        let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
+        let mut store = Store::open(&config, &disk, Default::default()).unwrap();
+        let writer = store.create_writer(false).unwrap();
+        store.push_layer(ORIGIN.index(), writer, 200).unwrap();
+        store.set_readable_checkpoint(READABLE_CHECKPOINT);
+
+        let mut replica = MirrorReplica::new(store, &config);
+        let first_id = AccountId::from_bits(0);
+        replica.handle_message(MirrorReplicaMessage::CopyReply(CopyReply {
+            request: CopyRequest { origin: ORIGIN, checkpoint: READABLE_CHECKPOINT, first_id },
+            head: PinnedHead { layer_height, time_ms: 0 },
+            accounts: Chunk::encode(Vec::new()),
+            next_id: None,
+            is_legacy: false,
+        }));
+        replica.discard_origin_below(ORIGIN, start_height);
+        replica.run_step(10_000, None, false).unwrap();
+        (replica.store.get_height(ORIGIN.index()), replica.store.is_readable(ORIGIN.index()))
+    }
+
+    #[test]
+    fn readmission_discards_the_layers_and_copies_of_an_earlier_epoch() {
+        assert_eq!(receive_copy(0, 99), (200, true));
+        assert_eq!(receive_copy(100, 100), (200, true));
+        assert_eq!(receive_copy(100, 99), (200, false));
+        assert_eq!(receive_copy(201, 200), (0, false));
     }
 }

@@ -40,7 +40,7 @@ impl MirrorReader {
         if number == 0 {
             return Ok(Some(RemoteAccount { account: None, checkpoint: 0, as_of_ms: 0 }));
         }
-        Ok(contents.read_account(id, number))
+        contents.read_account(id, number)
     }
 
     /// Verifies one page. Returns its size, or `None` after the last one. A layer that fails is

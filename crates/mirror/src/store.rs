@@ -275,14 +275,26 @@ impl Store {
             if let Some(index) = self.contents.layers[origin].iter().position(|l| l.is_corrupted())
             {
                 self.corruption.extend(self.contents.layers[origin][index].get_damage().cloned());
-                self.contents.truncate(origin, index);
-                self.heights[origin] = self.contents.get_top_height(origin);
-                self.merge = None;
-                self.files.close_shared_file();
-                self.is_dirty = true;
-                self.reader.publish(self.contents.clone());
+                self.discard_layers(origin, index);
             }
         }
+    }
+
+    /// Discards the copy of `origin` if it is not empty, and its height is below `start_height`.
+    pub fn discard_origin_below(&mut self, origin: usize, start_height: u64) {
+        if (1..start_height).contains(&self.heights[origin]) {
+            self.discard_layers(origin, 0);
+        }
+    }
+
+    /// Discards the layers of `origin` from `index` on.
+    fn discard_layers(&mut self, origin: usize, index: usize) {
+        self.contents.truncate(origin, index);
+        self.heights[origin] = self.contents.get_top_height(origin);
+        self.merge = None;
+        self.files.close_shared_file();
+        self.is_dirty = true;
+        self.reader.publish(self.contents.clone());
     }
 
     /// Merges one chunk. Returns `false` if no merge is due.

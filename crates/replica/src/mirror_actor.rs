@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures_channel::oneshot;
@@ -13,6 +12,7 @@ use zledger_types::{AccountChanges, Hash, RegionId};
 use crate::consensus_actor::Leadership;
 use crate::context::Context;
 use crate::gateway_actor::RoutedMessage;
+use crate::published::MirrorStatus;
 use crate::settings::TICK_US;
 use crate::{Actor, ConsensusInput, ExecutorInput, GatewayInput, PeerMessage, Ports};
 
@@ -106,8 +106,11 @@ impl Actor for MirrorActor {
         for cause in self.mirror.take_damage() {
             self.context.health.count_corruption(cause)?;
         }
-        self.context.is_updating_mirror.store(self.mirror.has_background_work(), Ordering::Relaxed);
-        *self.context.uncopied_origins.lock() = self.mirror.list_uncopied_origins(now);
+        let status = MirrorStatus {
+            is_updating: self.mirror.has_background_work(),
+            uncopied_origins: self.mirror.list_uncopied_origins(now),
+        };
+        self.context.mirror_actor.update(|published| *published = status);
         Ok(Some(now.monotonic_us + TICK_US))
     }
 }

@@ -1,5 +1,6 @@
 //! The layers and checkpoints of one holder at one moment.
 
+use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -61,18 +62,27 @@ pub struct Contents {
 }
 
 impl Contents {
-    /// Returns `None` if checkpoint `number` is not pinned, or a layer is damaged.
-    pub fn read_account(&self, id: AccountId, number: u64) -> Option<RemoteAccount> {
-        let (head, layers) = self.find_state(id.region().index(), number)?;
+    /// Returns `None` if checkpoint `number` is not pinned, or a layer is damaged. The only error
+    /// is [`io::ErrorKind::WouldBlock`].
+    pub fn read_account(&self, id: AccountId, number: u64) -> io::Result<Option<RemoteAccount>> {
+        let Some((head, layers)) = self.find_state(id.region().index(), number) else {
+            return Ok(None);
+        };
         let mut account = None;
         for layer in layers.iter().rev() {
-            account =
-                layer.find_account(id).inspect_err(|error| layer.mark_corrupted(error)).ok()?;
+            account = match layer.find_account(id) {
+                Ok(account) => account,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Err(error),
+                Err(error) => {
+                    layer.mark_corrupted(&error);
+                    return Ok(None);
+                }
+            };
             if account.is_some() {
                 break;
             }
         }
-        Some(RemoteAccount { account, checkpoint: number, as_of_ms: head.time_ms })
+        Ok(Some(RemoteAccount { account, checkpoint: number, as_of_ms: head.time_ms }))
     }
 
     /// Returns `None` like [`Self::read_account`].

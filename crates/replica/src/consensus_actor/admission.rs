@@ -70,7 +70,7 @@ impl RecentKeys {
     /// Returns whether another submission than `origin` has a guarded key of `submission` above its
     /// lookup. Every part of a submission checks all of its keys before it can replace their entries.
     pub fn has_guarded_key(&self, origin: Origin, submission: &Submission) -> bool {
-        let Submission { covered_height, requests, guarded_keys } = submission;
+        let Submission { covered_height, requests, guarded_keys, .. } = submission;
         let bank = requests.first().map_or(BankId::TREASURY, Request::get_sender);
         let mut added_keys = Vec::new();
         if !guarded_keys.is_empty() && !guarded_keys.contains(&PaymentKey::VERSION_MARKER) {

@@ -1,7 +1,6 @@
 //! The node's part in keeping time: it samples the voters' clocks, and chooses each block's time.
 
 use std::ops::Range;
-use std::sync::atomic::Ordering;
 
 use zledger_types::service::{ClockStatus, TimeSource};
 use zledger_types::{CLOCK_TOLERANCE_MS, LedgerTime, Now, ProtocolVersion, RegionId, TimeBounds};
@@ -110,7 +109,7 @@ impl ConsensusActor {
         self.clock.paused_since_us.take_if(|_| !is_paused);
         let restart_time_ms = self.choose_restart_time_ms(status.wall_clock_ms, now);
         let is_delayed = is_waiting && restart_time_ms.is_none();
-        self.context.is_waiting_for_time.store(is_delayed, Ordering::Relaxed);
+        self.context.consensus_actor.update(|status| status.is_waiting_for_time = is_delayed);
         let can_order = match status.source {
             TimeSource::None => self.has_sampling_timed_out(now),
             TimeSource::Majority | TimeSource::OtherRegions if is_waiting => {
@@ -120,7 +119,7 @@ impl ConsensusActor {
             }
             TimeSource::Majority | TimeSource::OtherRegions => true,
         };
-        let executed = LedgerTime::unpack(self.context.executed_time_ms.load(Ordering::Relaxed));
+        let executed = LedgerTime::unpack(self.context.executor.get().executed_time_ms);
         let unix_ms =
             if is_paused { 0 } else { status.bounds.map_or(status.unix_ms, |it| it.earliest_ms) };
         // A reset to a time in the past would reopen statements that closed correctly.
@@ -176,7 +175,7 @@ impl ConsensusActor {
             self.clock.first_confirmation_start_us.get_or_insert(now.monotonic_us);
         }
         let Some(timeout_us) = self.get_confirmation_timeout_us() else { return true };
-        let executed = LedgerTime::unpack(self.context.executed_time_ms.load(Ordering::Relaxed));
+        let executed = LedgerTime::unpack(self.context.executor.get().executed_time_ms);
         let view = self.context.history.get_view();
         if self.clock.confirmation_start_us.is_none() {
             self.clock.initial_ledger_ms = executed.unix_ms;
@@ -206,7 +205,7 @@ impl ConsensusActor {
     /// Returns `None` if this replica may not end the wait for the other regions yet.
     fn get_confirmation_timeout_us(&self) -> Option<u64> {
         let context = &self.context;
-        let is_new_chain = context.executed_time_ms.load(Ordering::Relaxed) == 0
+        let is_new_chain = context.executor.get().executed_time_ms == 0
             && context.cluster_id.get_creation_time_ms().is_none();
         // A follower gets the reference from its leader.
         let (leadership, _) = self.leader_state.as_ref()?;

@@ -9,7 +9,6 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use futures_channel::oneshot;
 use zledger_consensus::{Configuration, MemberMask};
@@ -139,7 +138,7 @@ impl ConsensusActor {
         }
         let is_overdue =
             now.monotonic_us - self.membership.pending_since_us >= ENDORSEMENT_OVERDUE_US;
-        self.context.is_endorsement_overdue.store(is_overdue, Ordering::Relaxed);
+        self.context.consensus_actor.update(|status| status.is_endorsement_overdue = is_overdue);
     }
 
     /// Signing needs no check beyond execution: the block that derived `pending` is committed.

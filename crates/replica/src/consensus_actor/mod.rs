@@ -240,10 +240,12 @@ impl ConsensusActor {
         let status = self.consensus.get_status();
         let previous = self.leader_state.as_ref().map(|(leadership, _)| *leadership);
         let is_same_epoch = self.epoch == (status.term, status.leader);
-        if status.leader.is_some() && status.rejoin_wait.is_none() {
-            self.context.joined_commit_index.get_or_init(|| status.commit_index);
-        }
-        self.context.consensus_actor.update(|published| published.consensus = status);
+        self.context.consensus_actor.update(|published| {
+            published.consensus = status;
+            if status.leader.is_some() && status.rejoin_wait.is_none() {
+                published.joined_commit_index.get_or_insert(status.commit_index);
+            }
+        });
         if is_same_epoch && previous.is_some() == status.is_leader {
             return status;
         }
@@ -317,7 +319,7 @@ impl Actor for ConsensusActor {
                 // otherwise wait for this voter.
                 if let ConsensusActorMessage::Consensus(message)
                 | ConsensusActorMessage::ClusterConsensus(_, message) = message
-                    && self.context.peers_lacking_gap.lock().contains(&from)
+                    && self.context.call_actor.get().peers_lacking_gap.contains(&from)
                     && let Some(index) = self.context.repair_commit_index
                     && let Some(reply) = message.create_abstention(self.context.incarnation, index)
                 {
