@@ -8,6 +8,8 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use zledger_mirror::{Mirror, MirrorConfig, MirrorOutput, MirrorReader};
 use zledger_storage::{Disk, MemoryDisk};
+use zledger_types::service::RemoteAccount;
+use zledger_types::view::{ChannelView, GlobalState, PeerView, RegionView};
 use zledger_types::*;
 
 use crate::metered_disk::{Counters, Metered};

@@ -122,6 +122,7 @@ impl Model {
             totals: BTreeMap::new(),
             channels: Vec::new(),
             checkpoints: TreeHead::default(),
+            readmissions: Default::default(),
         };
         Arc::new(CertifiedHead { head, signatures: Vec::new() })
     }

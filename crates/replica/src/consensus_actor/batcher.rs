@@ -454,7 +454,8 @@ impl Batcher {
         if !self.controls.items.is_empty() || !self.can_propose_delivery_batch() {
             return Vec::new();
         }
-        std::iter::from_fn(|| self.deliveries.pop_if(|weight| self.pacer.try_spend(weight))).collect()
+        std::iter::from_fn(|| self.deliveries.pop_if(|weight| self.pacer.try_spend(weight)))
+            .collect()
     }
 
     fn can_take_submissions(&self) -> bool {

@@ -58,7 +58,12 @@ impl ConsensusActor {
 
     /// Passes a delivery of the current `leadership` to the distributor, now or after a new round.
     /// Hold batches stay in order.
-    pub(super) fn receive_delivery(&mut self, leadership: Leadership, delivery: Delivery, now: Now) {
+    pub(super) fn receive_delivery(
+        &mut self,
+        leadership: Leadership,
+        delivery: Delivery,
+        now: Now,
+    ) {
         let waiters = &mut self.clock.waiters;
         if delivery.has_deadline()
             || matches!(delivery.kind, DeliveryKind::Holds(_))

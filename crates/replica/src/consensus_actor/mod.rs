@@ -370,7 +370,9 @@ impl Actor for ConsensusActor {
                 if self.leader_state.as_ref().is_none_or(|(current, _)| *current != leadership) => {
             }
             ConsensusInput::Propose(_, control) => self.propose_control(control),
-            ConsensusInput::Deliver(leadership, delivery) => self.receive_delivery(leadership, delivery, ports.now()),
+            ConsensusInput::Deliver(leadership, delivery) => {
+                self.receive_delivery(leadership, delivery, ports.now())
+            }
             ConsensusInput::DiscardDeliveries(_, source) => {
                 self.discard_waiting_deliveries(source);
                 self.distributor.discard_deliveries(source);

@@ -85,7 +85,10 @@ impl Pacer {
     }
 
     /// Records the gateway's present figures.
-    pub fn record_demand(&mut self, DrainDemand { arrival_count: count, is_send_limited }: DrainDemand) {
+    pub fn record_demand(
+        &mut self,
+        DrainDemand { arrival_count: count, is_send_limited }: DrainDemand,
+    ) {
         let new_count = count.saturating_sub(self.arrival_count.replace(count).unwrap_or(count));
         self.period.arrival_count = self.period.arrival_count.saturating_add(new_count);
         self.period.is_send_limited |= is_send_limited;
@@ -158,12 +161,15 @@ impl Pacer {
         self.arrival_rate = (self.arrival_rate * ARRIVAL_SECONDS + period.arrival_count as f64)
             / (ARRIVAL_SECONDS + seconds);
         let (has_slow_request, has_budget) = match self.normal.p99_us {
-            Some(p99_us) => (self.update_budget(&period, is_draining, p99_us), self.slow_budget >= 0.0),
+            Some(p99_us) => {
+                (self.update_budget(&period, is_draining, p99_us), self.slow_budget >= 0.0)
+            }
             // Without a normal latency, only a period without requests is known to be harmless.
             None => (!period.latencies_us.is_empty(), period.latencies_us.is_empty()),
         };
         // A rate that was not used has not been tested.
-        let is_used = (period.is_send_limited && !period.has_backlog) || period.delivered_weight as f64 >= self.rate * seconds / 2.0;
+        let is_used = (period.is_send_limited && !period.has_backlog)
+            || period.delivered_weight as f64 >= self.rate * seconds / 2.0;
         if !is_draining {
             self.rate -= RATE_INCREASE;
         } else if has_slow_request && !has_budget {

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use zledger_geo::GatewayStore;
 use zledger_merkle::prove_range;
 use zledger_types::encoding::Format;
-use zledger_types::{Checkpoint, EventRangeProof, Hash, PrefixProof, RegionId, RequestKey, Stream, Tree};
+use zledger_types::{
+    Checkpoint, EventRangeProof, Hash, PrefixProof, RegionId, RequestKey, Stream, Tree,
+};
 
 use crate::context::Context;
 use crate::history::HistoryReader;
@@ -26,7 +28,12 @@ impl GatewayStore for HistoryStore {
         self.loader.try_read_record(Tree::Stream(peer, stream), file, index)
     }
 
-    fn read_channel_batch_blocking(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+    fn read_channel_batch_blocking(
+        &self,
+        peer: RegionId,
+        stream: Stream,
+        index: u64,
+    ) -> io::Result<Bytes> {
         self.context.history.files.read_channel_batch(peer, stream, index)
     }
 

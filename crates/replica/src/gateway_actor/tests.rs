@@ -6,7 +6,9 @@ use zledger_storage::{Disk, MemoryDisk};
 use zledger_types::{Genesis, Region, Signer, SigningKey, TreeHead};
 
 use super::*;
-use crate::{CallInput, DiskOrigin, Effect, KeyDirectory, Replica, ReplicaConfig, Settings, format_directory};
+use crate::{
+    CallInput, DiskOrigin, Effect, KeyDirectory, Replica, ReplicaConfig, Settings, format_directory,
+};
 
 #[derive(Clone, Default)]
 struct RecordingPorts(Rc<RefCell<Vec<Effect>>>);

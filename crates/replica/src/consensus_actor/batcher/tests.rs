@@ -185,7 +185,12 @@ fn payment_refuses_a_submission_that_has_not_seen_its_secondary_key() {
         };
         let guarded_keys =
             transfer.list_payment_keys().into_iter().filter(|_| is_guarded).collect();
-        Submission { covered_height, requests: vec![Request::Transfer(transfer)], guarded_keys, queued_at_us: None }
+        Submission {
+            covered_height,
+            requests: vec![Request::Transfer(transfer)],
+            guarded_keys,
+            queued_at_us: None,
+        }
     };
     let mut batcher = create_batcher();
     for (number, (bank, covered_height, is_guarded, expected_count)) in (0..).zip([
@@ -230,7 +235,12 @@ fn submission_of_release_0_3_is_refused_after_a_payment_that_it_may_repeat() {
             deadline_ms: None,
         };
         let requests = vec![Request::Transfer(transfer)];
-        Submission { covered_height: LAST_HEIGHT, requests, guarded_keys: [key].into(), queued_at_us: None }
+        Submission {
+            covered_height: LAST_HEIGHT,
+            requests,
+            guarded_keys: [key].into(),
+            queued_at_us: None,
+        }
     };
     let earlier_key = PaymentKey([7; 16]);
     for (flags, key, expected_count) in [
@@ -270,9 +280,7 @@ fn undecidable_deadline_defers_only_the_holds_from_its_source() {
     let other = create_delivery(2, 0, Some(20));
     let (mut batcher, now) = (create_batcher(), Now { monotonic_us: 1_000_000, ..NOW });
     batcher.advance_time(now, LAST_HEIGHT);
-    [&deferred[0], &deferred[1], &other]
-        .into_iter()
-        .for_each(|it| push_command(&mut batcher, it));
+    [&deferred[0], &deferred[1], &other].into_iter().for_each(|it| push_command(&mut batcher, it));
     batcher.set_time(Some(RoundTime {
         time_ms: 0,
         undecidable_deadlines_ms: 10..20,

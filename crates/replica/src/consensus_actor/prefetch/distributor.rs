@@ -185,7 +185,12 @@ impl Distributor {
 
     /// Returns `message` without the channel batches that `follower` has cached, and with the
     /// cluster's `creation_time_ms`.
-    pub fn compact_message(&mut self, follower: u8, creation_time_ms: Option<u64>, mut message: Message) -> ConsensusActorMessage {
+    pub fn compact_message(
+        &mut self,
+        follower: u8,
+        creation_time_ms: Option<u64>,
+        mut message: Message,
+    ) -> ConsensusActorMessage {
         let mut references = Vec::new();
         for entry in message.get_entries_mut().iter_mut().filter(|entry| entry.term == self.term) {
             let Some(compact) = self.entries.get(&entry.index) else { continue };

@@ -28,8 +28,12 @@ fn create_holds(first_sequence: u64, count: u8) -> Command {
         reference: None,
         deadline_ms: None,
     });
-    let channel_batch =
-        HoldBatch { first_sequence, time_ms: 5, transfers: transfers.collect(), mask: None };
+    let channel_batch = HoldBatch {
+        first_sequence,
+        time_ms: 5,
+        transfers: transfers.collect(),
+        ..Default::default()
+    };
     Command::DeliverHolds(RegionId(1), channel_batch)
 }
 
@@ -93,12 +97,17 @@ impl Region {
     }
 
     fn compact_message(&mut self, follower: u8, append: &Message) -> (Message, Vec<Reference>) {
-        match self.distributor.compact_message(follower, append.clone()) {
-            ConsensusActorMessage::Prefetch(PrefetchMessage::Append(message, references)) => {
-                (message, references)
+        const CREATION_TIME_MS: u64 = 77;
+        match self.distributor.compact_message(follower, Some(CREATION_TIME_MS), append.clone()) {
+            ConsensusActorMessage::Prefetch(PrefetchMessage::Append(
+                Some(CREATION_TIME_MS),
+                message,
+                references,
+            )) => (message, references),
+            ConsensusActorMessage::ClusterConsensus(CREATION_TIME_MS, message) => {
+                (message, Vec::new())
             }
-            ConsensusActorMessage::Consensus(message) => (message, Vec::new()),
-            other => panic!("expected an append, got {other:?}"),
+            other => panic!("expected an append with the creation time, got {other:?}"),
         }
     }
 }
