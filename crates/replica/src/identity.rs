@@ -249,7 +249,7 @@ mod tests {
         for name in FILE_NAMES {
             disk.make_unreadable(name, 0).unwrap();
             identity.store(&disk).unwrap();
-            assert_eq!(Identity::find_damaged_copy(&disk).unwrap(), None);
+            assert_eq!(Identity::find_corrupted_copy(&disk).unwrap(), None);
         }
     }
 }
