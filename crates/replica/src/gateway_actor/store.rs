@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zledger_geo::GatewayStore;
 use zledger_merkle::prove_range;
+use zledger_state::Outbox;
 use zledger_types::encoding::Format;
 use zledger_types::{
     Checkpoint, EventRangeProof, Hash, PrefixProof, RegionId, RequestKey, Stream, Tree,
