@@ -95,6 +95,7 @@ impl Context {
     /// Returns the other replicas, as far as a suspended one knows them.
     pub fn list_known_peers(&self) -> BTreeSet<u8> {
         let mut peers = self.heard_replicas.lock().clone();
+        peers.extend(self.peer_versions.list_replicas());
         peers.extend(0..self.replica_count().max(self.replica()));
         peers.remove(&self.replica());
         peers

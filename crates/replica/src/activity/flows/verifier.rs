@@ -53,7 +53,11 @@ impl FlowVerifier {
         }
         let (mut table, first_weight) = match self.progress.take() {
             Some(progress) => progress,
-            None => (Table { cancellations: Vec::new(), ..read_table_before(tables, index)? }, 0),
+            None => {
+                let mut table = read_table_before(tables, index)?;
+                table.cancellations.clear();
+                (table, 0)
+            }
         };
         let (mut weight, mut is_full) = (first_weight, false);
         let mut blocks = history.scan_blocks(table.height + 1..=history.get_height());
