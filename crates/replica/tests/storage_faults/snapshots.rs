@@ -150,7 +150,7 @@ fn snapshot_with_an_edited_counter_of_a_bank_is_rebuilt() {
         region.start(0);
         region.wait_until_repaired();
         let corruption = region.get_status(0).storage.last_damage.unwrap_or_default();
-        assert!(corruption.contains("the state from the snapshot differs"), "{damage:?}");
+        assert!(corruption.contains("the state from the snapshot differs"), "{corruption:?}");
     }
 }
 
@@ -190,7 +190,11 @@ fn snapshot_of_release_0_2_has_resumed_writes_only_if_the_log_has() {
         let (ports, kind) = (&region.machines[0].ports, AlarmKind::Rollback);
         let alarm = Alarm { region: RegionId(0), kind, evidence: vec![], proof: None };
         let command = Command::Control(Control::RaiseAlarm(alarm.into()));
-        ports.send(ConsensusInput::Propose(ports.leadership.get().unwrap(), command));
+        ports.send(ConsensusInput::create_proposal(
+            ports.leadership.get().unwrap(),
+            command,
+            usize::MAX,
+        ));
         region.run_for(1000);
         for (id_byte, step) in (3..).zip(steps.chars()) {
             if step == 'r' {

@@ -75,7 +75,11 @@ fn stop_channels(region: &mut Region) {
     let ports = &region.machines[leader].ports;
     let alarm = Alarm { region: RegionId(1), kind: AlarmKind::Fork, evidence: vec![], proof: None };
     let command = Command::Control(Control::RaiseAlarm(alarm.into()));
-    ports.send(ConsensusInput::Propose(ports.leadership.get().unwrap(), command));
+    ports.send(ConsensusInput::create_proposal(
+        ports.leadership.get().unwrap(),
+        command,
+        usize::MAX,
+    ));
     region.run_for(1000);
 }
 
@@ -334,7 +338,11 @@ fn leader_whose_clocks_both_stopped_credits_no_expired_hold() {
         let first_sequence = first_sequence as u64;
         let channel_batch = HoldBatch { first_sequence, transfers, ..HoldBatch::default() };
         let command = Command::DeliverHolds(RegionId(1), channel_batch);
-        ports.send(ConsensusInput::Propose(ports.leadership.get().unwrap(), command));
+        ports.send(ConsensusInput::create_proposal(
+            ports.leadership.get().unwrap(),
+            command,
+            usize::MAX,
+        ));
     }
     // Returns the sequence number of each ordered parcel, and whether its block is after the deadline.
     let list_deliveries = |region: &Region| {
