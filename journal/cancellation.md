@@ -114,6 +114,33 @@ arrives, but the gateway would have read batches that no tree authenticates.
 A cancelled hold that final outcomes pass over keeps its mask and its tally for good, so masks are removed only below the
 first unresolved hold. The invariants of a signing point compare that prefix, and no longer the count of resolved holds.
 
+The gateway skips a cancelled hold that the destination has credited, which takes a rollback that the source does not know of.
+It first proposed the release. Execution ignored that, and every later hold of the channel stayed open behind it. The closure
+also reads the outbox with waiting reads: its binary search cannot resume after a load, and `WouldBlock` stopped the gateway.
+
+`models/closure/cancellation.rs` adds the tree, masks, cancellations and the restore's confirmation to the closure's model. It has
+two holds, and a fork of either region. Deposed leaders stay in the first model, because the closure runs only committed commands.
+
+| Faulty region | States |
+|---|---|
+| The source | 799,989 |
+| The destination | 687,564 |
+| Both, with a fork of the destination | 76,648 |
+
+| Removed rule | Counterexample | Steps |
+|---|---|---|
+| A final outcome skips a cancelled hold | The double refund | 8 |
+| It also does behind a hold that stays open | A double refund | 14 |
+| Final outcomes end only holds in the tree | A double refund | 6 |
+| A credit releases no cancelled hold | A release after the refund | 11 |
+| A restored region waits | A credit and a refund | 6 |
+
+With forks of both regions, a cancellation can be credited: one chain of the destination confirms the restored source, and
+another has decided the lost chain's hold. The model does not cover that double loss.
+
+An expiry is judged by its block's time, like a delivery. With ledger time ahead of the clocks (`bug-055`, `bug-056`), it would
+refund holds whose deadline has not passed. The leader now keeps it queued while any of its deadlines is undecidable.
+
 The state digest has only the size and the two ends of the list of unsent batches, and the counts of cancellations.
 Every signing point computes it, and 5 million holds have 20,000 hashes. A wrong hash or mask in between changes the head
 once its leaf enters the tree.

@@ -95,3 +95,15 @@ kept: with a second hop that recovers from 20 Mbit/s after 5 s (`--recovery-seco
 | Direct link at 700 ms | 4.3 s | 375-451 ms; 575-601 ms |
 
 In the first two rows, local p99 was 240 to 430 ms, and the detour was at times measured as slow.
+
+## Beside the fixes of direct sessions
+
+- **Frames need version 4.** A leader of 0.3 ends its session at an unknown datagram, so a session of version 3 carries none.
+  Until version 4 is active, a confidential call without a session is routed as before.
+- **Long attempts and the backoff** (`bug-220`, `bug-251`) apply to the direct link only. Attempts through a relay are short
+  and are not counted as arrivals, or a working detour would slow the dialling that ends it. A detour whose round trip
+  exceeds 3 s therefore does not connect, and such a detour is not usable in any case.
+- **A detour's session ends when the peer's certificate expires** (`bug-127`), because both kinds share `Session::start`.
+- **A detour counts as reaching the region** (`bug-033`). A follower's handshake can succeed on a link that carries no session,
+  and each handover would interrupt local payments and the detour. The cost: a leader that alone has lost its route
+  stays, and its region keeps the detour's latency until an operator moves the leadership.

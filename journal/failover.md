@@ -88,6 +88,24 @@ turns would fit, and so would lateness left by the kill that precedes the pause 
   pacer was the limit: a single replica's normal p99 is about 1 ms, and the drain's was 2.5 ms. Before the
   heal, the run waits 19 minutes for the backlog's background work.
 
+## Beside the guards of an election
+
+The early campaigns were written without the guards for attestations, restores and slow disks (`bug-103`, `bug-219`,
+`bug-254`, `slow-replicas`). They cannot bypass them. An early campaign is an ordinary pre-vote, and `evaluate_pre_vote` and
+the ballot decide its result. The reaction to another member's pre-vote runs only after the restore check, the recorded
+voters and the check for a premature pre-vote. A member whose vote is not durable has already lost its turn. A withdrawal
+ends only the pre-vote, so the member still counts the votes of its term. The tests of those guards now run with silence
+detection, and no timer ends the wait for all voters (`bug-006`).
+
+In a first trial of the combination, announcements at every heartbeat made a test of a lost configuration lose its `Fork`
+status. That no longer happens, in 400 seeds; the cause was not traced. Announcements wait for no sync, so an election on
+disks of 2 s isolates no member, and a test now checks that.
+
+The two rules for a follower's catch-up were one setter. The global group pauses with a budget of 0 and bounds its messages
+itself (`bug-079`, `bug-173`). The regional rule has a minimum of 1, shortens messages, counts cached entries, and is lifted
+without a current majority. Applied to the global group, it failed two tests of narrow and delayed links. Each rule now has a
+setter of its own, and both tests pass.
+
 ## Limits
 
 - A follower that hears the leader, but whose own messages are lost, holds a request for 3 s. Both clients

@@ -31,6 +31,9 @@ after 50 ms. An append replaces it by its hash for each follower that acknowledg
   commit waits for.
 - The simulator prefetches every parcel in two seeds of three: 11,949 compressed appends in 200 seeds.
 
+A compact append names the creation time of its cluster, like any other consensus message, and passes the same check after its
+entry is restored. It would otherwise have carried another cluster's entries past that check.
+
 ## Measurements
 
 One region of seven 8-core machines, at a fixed 1,100,000 deliveries/s for 3 s. One run each, on

@@ -14,6 +14,7 @@ use crate::target::Target;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
     Status(MirrorReplicaStatus),
+    #[serde(rename = "Holder")]
     MirrorReplica(MirrorReplicaMessage),
     Region(RegionMessage),
     /// Only releases 0.1 and 0.2 use it.
