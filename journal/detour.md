@@ -99,7 +99,9 @@ In the first two rows, local p99 was 240 to 430 ms, and the detour was at times 
 ## Beside the fixes of direct sessions
 
 - **Frames need version 4.** A leader of 0.3 ends its session at an unknown datagram, so a session of version 3 carries none.
-  Until version 4 is active, a confidential call without a session is routed as before.
+  A region takes no detour until it has activated version 4, which reverses the table above: a leader of 0.3 that inherited the
+  continuous flush would never complete it, and so never flush a slow link again. Until then, a confidential call without a
+  session is routed as before.
 - **Long attempts and the backoff** (`bug-220`, `bug-251`) apply to the direct link only. Attempts through a relay are short
   and are not counted as arrivals, or a working detour would slow the dialling that ends it. A detour whose round trip
   exceeds 3 s therefore does not connect, and such a detour is not usable in any case.

@@ -12,7 +12,7 @@ pub(crate) struct FlushExtent {
     applied_height: Option<u64>,
     /// The size of the tree of holds in the first such head.
     channel_batch_count: Option<u64>,
-    /// From protocol version 2 on, the tree itself ends at the target. It may need several signing
+    /// From protocol version 4 on, the tree itself ends at the target. It may need several signing
     /// points.
     is_tree_limited: bool,
 }

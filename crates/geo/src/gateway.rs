@@ -333,10 +333,11 @@ impl<S: GatewayStore> Gateway<S> {
         let max_holds_per_second = self.drain_rate / sender_count as u64;
         let Self { store, view, cut, peers, heads, router, global, outputs, .. } = self;
         for (&id, peer) in peers {
-            let is_detour_allowed =
-                view.administration.is_detour_allowed(id, &self.disabled_detours)
-                    && !heads.alarms.is_stopped(id)
-                    && !heads.alarms.is_stopped(self.region);
+            // A leader of release 0.3 would never complete a continuous flush, nor start another.
+            let is_detour_allowed = view.administration.protocol_version >= ProtocolVersion::V4
+                && view.administration.is_detour_allowed(id, &self.disabled_detours)
+                && !heads.alarms.is_stopped(id)
+                && !heads.alarms.is_stopped(self.region);
             peer.poll_detour(now, view, is_detour_allowed, outputs);
             peer.poll_commands(now, view, cut, store, heads, outputs)?;
             if heads.alarms.is_stopped(id) {

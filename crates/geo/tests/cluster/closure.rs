@@ -2,7 +2,7 @@
 
 use zledger_types::{
     AdminAction, AdminRequest, Alarm, AlarmKind, Amount, Command, Control, CredentialId, LinkMode,
-    NumberedHold, ProtocolVersion, RegionId, Request, TransferId,
+    NumberedHold, RegionId, Request, TransferId,
 };
 
 use crate::harness::{Cluster, OPENING_BALANCE, get_account_id};
@@ -373,22 +373,13 @@ fn closure_reads_an_outbox_that_is_not_in_memory() {
     assert_eq!(get_balances(&cluster, 0), (OPENING_BALANCE, 0));
 }
 
-/// Activates protocol version 4, cuts `source` off, and gives it `count` holds outside its tree.
+/// Cuts `source` off, and gives it `count` holds outside its tree.
 fn create_unsent_holds(
     source: usize,
     destination: usize,
     count: u64,
 ) -> (Cluster, Vec<NumberedHold>) {
     let mut cluster = Cluster::start();
-    for region in &mut cluster.regions {
-        let (id, operator) = (TransferId([0xfe; 16]), CredentialId([0; 32]));
-        let action = AdminAction::ActivateProtocolVersion(ProtocolVersion::V4);
-        region
-            .pending
-            .requests
-            .push(Request::Administer(AdminRequest { id, operator, action }.into()));
-    }
-    cluster.run_for(2000);
     cluster.network.isolate_region(source);
     cluster.run_until(10_000, |it| {
         it.regions[source].view.peers[destination].link.mode == LinkMode::Autonomous

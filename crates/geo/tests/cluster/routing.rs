@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 use zledger_geo::MAX_ROUTED_BYTES;
-use zledger_types::{PriorityClass, RegionId};
+use zledger_types::service::DetourPolicy;
+use zledger_types::{PriorityClass, ProtocolVersion, RegionId};
 
 use crate::harness::Cluster;
 
@@ -41,6 +42,21 @@ fn confidential_payload_is_not_routed_where_the_detour_is_off() {
     cluster.change_leader(0);
     cluster.run_for(2500);
     check_confidential_payload(cluster);
+}
+
+#[test]
+fn detours_replace_the_routing_of_confidential_payloads_at_version_4() {
+    for (version, has_detours) in [(ProtocolVersion::V3, false), (ProtocolVersion::V4, true)] {
+        let mut cluster = Cluster::with_protocol_version(3, 200, 1, version);
+        cluster.wait_for_covering_checkpoint(10_000);
+        cluster.network.cut_links(|low, high| (low, high) == (0, 2));
+        cluster.run_for(5000);
+        let policy = cluster.detour_policies.get(&(0, 2));
+        assert_eq!(policy.is_some_and(|it| *it != DetourPolicy::Forbidden), has_detours);
+        cluster.regions[0].gateway.send_confidential(RegionId(2), PriorityClass::Control, PAYLOAD);
+        cluster.run_for(300);
+        assert_eq!(cluster.routed.is_empty(), has_detours);
+    }
 }
 
 fn check_confidential_payload(mut cluster: Cluster) {
