@@ -9,7 +9,7 @@ use zledger_api::{
     Direction, EntryKind, Iso20022Payment, Position, StatementEncoder, StatementEntry,
     StatementLine,
 };
-use zledger_iso20022::{Camt053Encoder, StatementContext, parse_message, parse_time_zone};
+use zledger_iso20022::{BusinessCalendar, Camt053Encoder, parse_message, parse_time_zone};
 use zledger_types::MAX_BATCH_SIZE;
 
 const EXAMPLE: &str = include_str!("../../../examples/pacs.008.xml");
@@ -29,7 +29,10 @@ fn main() {
         let time = measure_median(|| drop(black_box(parse_message(document.as_bytes()))));
         println!("{name}: {} bytes, accepted: {is_accepted}, {time:.1?}", document.len());
     }
-    let (mut encoder, line) = (Camt053Encoder::new(create_context().into()), create_entry());
+    let (mut encoder, line) = (
+        Camt053Encoder::new(Timestamp::now()).with_calendar(Some(create_calendar().into())),
+        create_entry(),
+    );
     let mut output = Vec::new();
     let time = measure_median(|| {
         output.clear();
@@ -46,9 +49,8 @@ fn repeat_transaction(count: usize) -> String {
     message.replace("<NbOfTxs>1<", &format!("<NbOfTxs>{count}<"))
 }
 
-fn create_context() -> StatementContext {
-    StatementContext {
-        request_time: Timestamp::now(),
+fn create_calendar() -> BusinessCalendar {
+    BusinessCalendar {
         time_zone: parse_time_zone("Europe/Berlin").unwrap(),
         bics: [(1, "AAAASGSGXXX".into())].into(),
         totals: None,
@@ -76,7 +78,6 @@ fn create_entry() -> StatementLine {
             transaction_id: None,
             uetr: Some(id),
             rejection_code: None,
-            attempt: None,
         })),
         return_of: None,
         reason: None,

@@ -211,3 +211,25 @@ async fn client_leaves_a_silent_leader_only_once_another_replica_leads() {
     tokio::join!(send(), elect_leader);
     assert_eq!(cluster.lock_state("sg").submissions, [0, 2]);
 }
+
+#[tokio::test]
+async fn refusal_by_the_new_leader_waits_for_the_attempt_at_the_silent_one() {
+    let cluster = Cluster::start();
+    let mut config = cluster.create_client_config("bank-1");
+    (config.liveness_timeout, config.timeout) =
+        (Duration::from_secs(600), Duration::from_secs(600));
+    let client = Client::new(&config).unwrap();
+    let send = async || client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await;
+    send().await.unwrap();
+    let pause = cluster.pause_replica("sg", 0);
+    cluster.lock_state("sg").leader = Some(2);
+    cluster.lock_state("sg").failures.push_back(ServiceError::Unsupported("cause".into()));
+    let resume_replica = async {
+        while cluster.lock_state("sg").submissions != [0, 2] {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        drop(pause);
+    };
+    tokio::join!(send(), resume_replica).0.unwrap();
+    assert_eq!(cluster.lock_state("sg").submissions, [0, 2, 0]);
+}

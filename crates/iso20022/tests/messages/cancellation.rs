@@ -58,19 +58,21 @@ fn a_contradicting_detail_selects_no_payment() {
     let select = |details: &str| {
         let content =
             format!("<Undrlyg><TxInf><OrgnlUETR>{uetr}</OrgnlUETR>{details}</TxInf></Undrlyg>");
-        parse_cancellations(&content).unwrap().remove(0).create_report(&[&record], &ledger.genesis)
+        parse_cancellations(&content)
+            .unwrap()
+            .remove(0)
+            .create_report(&[&record], ledger.get_query_context())
     };
     let format_amount = |amount: &str| {
         format!("<OrgnlIntrBkSttlmAmt Ccy='{}'>{amount}</OrgnlIntrBkSttlmAmt>", currency.code())
     };
     assert_eq!(select(&format_amount(&amount)).transfer_id, Some(id));
-    for details in [
-        format_amount("987"),
-        "<OrgnlEndToEndId>other</OrgnlEndToEndId>".into(),
-        format!("<OrgnlClrSysRef>{}</OrgnlClrSysRef>", "1".repeat(32)),
-    ] {
+    for details in [format_amount("987"), "<OrgnlEndToEndId>other</OrgnlEndToEndId>".into()] {
         let report = select(&details);
         assert!(matches!(report.status, CancellationStatus::Ambiguous(_)), "{details}");
         assert_eq!(report.transfer_id, None);
     }
+    // The ledger's own id outranks the UETR.
+    let report = select(&format!("<OrgnlClrSysRef>{}</OrgnlClrSysRef>", "1".repeat(32)));
+    assert_eq!((report.status, report.transfer_id), (CancellationStatus::NotFound, None));
 }

@@ -3,9 +3,10 @@
 use zledger_iso20022::{
     IdentityContext, TransactionReport, apply_remote_lookup, create_lookup, resolve_payments,
 };
+use zledger_types::service::{ServiceError, Status, TransferRecord};
 use zledger_types::{
-    BankId, DebitScope, PaymentLookup, PaymentRecords, Position, Reason, RegionId, ServiceError,
-    Status, Transfer, TransferId, TransferRecord,
+    BankId, DebitScope, PaymentLookup, PaymentRecords, Position, Reason, RegionId, Transfer,
+    TransferId,
 };
 
 use crate::status::parse_query;
@@ -39,7 +40,7 @@ impl Chain {
             _ => Status::Settled,
         };
         let position = Position { height: self.records.len() as u64 + 1, index: 0 };
-        let record = TransferRecord { transfer, status, position };
+        let record = TransferRecord { transfer, status, position, time_ms: 0 };
         self.records.insert(0, record.clone());
         record
     }

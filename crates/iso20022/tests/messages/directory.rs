@@ -2,12 +2,9 @@
 
 use zledger_state::rules::change_directory;
 use zledger_types::DirectoryChange::{
-    AddBank, AddIdentifier, RemoveIdentifier, SetDebitScope, SetSettlementAccount,
+    AddBank, AddIdentifier, RemoveIdentifier, SetSettlementAccount,
 };
-use zledger_types::{
-    AdminAction, AdminContext, AdminRequest, Administration, BankId, BankIdentifier, DebitScope,
-    ProtocolVersion, Reason, RegionId, TransferId,
-};
+use zledger_types::{BankId, BankIdentifier, Reason, RegionId};
 
 use crate::support::Ledger;
 
@@ -41,22 +38,4 @@ fn a_branch_entry_precedes_the_head_office() {
     for text in ["", "aaaasgsg", "AAAASGSG0", "AAAASG\u{e9}", "USABA:", "USABA:a b"] {
         assert!(text.parse::<BankIdentifier>().is_err(), "{text:?}");
     }
-}
-
-#[test]
-fn a_debit_scope_needs_version_4() {
-    let genesis = &Ledger::new().genesis;
-    let context = AdminContext { genesis, region: RegionId(0), height: 1, time_ms: 0 };
-    let create_request = |bank| AdminRequest {
-        id: TransferId([1; 16]),
-        operator: Default::default(),
-        action: AdminAction::ChangeDirectory(vec![SetDebitScope(BankId(bank), DebitScope::Any)]),
-    };
-    let latest = Administration::new(genesis);
-    let earlier = Administration { protocol_version: ProtocolVersion::V3, ..latest.clone() };
-    assert_eq!(earlier.apply(context, &create_request(1)), Err(Reason::InvalidCommand));
-    assert_eq!(latest.apply(context, &create_request(9)), Err(Reason::BankNotFound));
-    let next = latest.apply(context, &create_request(1)).unwrap();
-    let scopes = [1, 2].map(|bank| next.get_debit_scope(BankId(bank)));
-    assert_eq!(scopes, [DebitScope::Any, DebitScope::Home]);
 }

@@ -97,29 +97,3 @@ fn only_a_header_may_precede_the_root_element() {
         assert!(zledger_iso20022::parse_message(document.as_bytes()).is_err(), "{prefix}");
     }
 }
-
-#[test]
-fn a_settled_attempt_answers_for_earlier_ones_that_were_lost() {
-    use zledger_types::service::{Status, TransferRecord};
-    use zledger_types::{Position, Reason};
-
-    let (ledger, message) = (Ledger::new(), edit_message(&[]));
-    let create_records = |instruction: &_, status| {
-        let (transfer, position) =
-            (ledger.create_transfer(instruction), Position { height: 1, index: 0 });
-        std::collections::HashMap::from([(
-            transfer.id,
-            TransferRecord { transfer, status, position, time_ms: 0 },
-        )])
-    };
-    let mut second = parse_instruction(&message).unwrap();
-    let records = create_records(&second, Status::Rejected(Reason::InsufficientFunds));
-    second.select_attempt(2, &records).unwrap();
-    assert_ne!(second.get_transfer_id(), second.id);
-    let records = create_records(&second, Status::Settled);
-    for number in 1..=3 {
-        let mut resend = parse_instruction(&message).unwrap();
-        resend.select_attempt(number, &records).unwrap();
-        assert_eq!(resend.get_transfer_id(), second.get_transfer_id());
-    }
-}

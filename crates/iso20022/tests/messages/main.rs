@@ -9,6 +9,7 @@ mod payments;
 mod preconditions;
 mod queries;
 mod resends;
+mod returns;
 mod routing;
 mod statement;
 mod status;

@@ -5,10 +5,14 @@ use zledger_api::{
     Direction, EntryKind, Position, StatementEncoder, StatementEntry, StatementLine,
     StatementSummary, Uuid,
 };
-use zledger_iso20022::{Camt053Encoder, StatementContext, get_day_bounds, parse_time_zone};
+use zledger_iso20022::{BusinessCalendar, Camt053Encoder, get_day_bounds, parse_time_zone};
 
 /// Encodes the statement of `date`, with two entries of one bulk issuance at `time`.
 fn encode_day(date: &str, time_zone: &str, time: &str) -> String {
+    encode_statement(date, time_zone, time, true)
+}
+
+fn encode_statement(date: &str, time_zone: &str, time: &str, has_calendar: bool) -> String {
     let time_zone = parse_time_zone(time_zone).unwrap();
     let [from, to] = get_day_bounds(date.parse().unwrap(), &time_zone).unwrap().map(Some);
     let summary = StatementLine::Summary(StatementSummary {
@@ -18,6 +22,7 @@ fn encode_day(date: &str, time_zone: &str, time: &str) -> String {
         to,
         direction: None,
         is_closed: true,
+        revision: None,
         opening_balance: "0".into(),
         closing_balance: "2".into(),
     });
@@ -39,13 +44,10 @@ fn encode_day(date: &str, time_zone: &str, time: &str) -> String {
             reason: None,
         })
     };
-    let context = StatementContext {
-        request_time: Timestamp::MAX,
-        time_zone,
-        bics: Default::default(),
-        totals: None,
-    };
-    let (mut encoder, mut output) = (Camt053Encoder::new(context.into()), Vec::new());
+    let calendar = BusinessCalendar { time_zone, bics: Default::default(), totals: None };
+    let calendar = has_calendar.then(|| calendar.into());
+    let (mut encoder, mut output) =
+        (Camt053Encoder::new(Timestamp::MAX).with_calendar(calendar), Vec::new());
     for line in [summary, create_entry(1), create_entry(2)] {
         encoder.encode_line(&line, &mut output);
     }
@@ -84,4 +86,16 @@ fn entries_of_one_bulk_issuance_have_distinct_references() {
     let document = encode_day("2027-01-08", "UTC", "2027-01-08T00:00:00Z");
     let references = list_texts(&document, "AcctSvcrRef");
     assert_ne!(references[0], references[1]);
+}
+
+#[test]
+fn without_a_time_zone_a_closed_statement_has_the_elements_of_release_0_3() {
+    let time = "2027-01-08T12:00:00Z";
+    let document = encode_statement("2027-01-08", "UTC", time, false);
+    let balance_times = ["2027-01-08T00:00:00Z", "2027-01-08T23:59:59.999Z"];
+    assert_eq!(list_texts(&document, "DtTm"), [&balance_times[..], &[time; 4]].concat());
+    assert_eq!(list_texts(&document, "AcctSvcrRef"), ["7-0"; 2]);
+    for name in ["ElctrncSeqNb", "TxId", "RltdDts"] {
+        assert!(!document.contains(name), "{name}: {document}");
+    }
 }

@@ -162,6 +162,7 @@ fn a_group_is_partly_accepted_only_if_a_payment_is_settled() {
         let status = PaymentStatus::Rejected(reason.clone());
         let rejected = zledger_iso20022::TransactionReport { status, ..create_report() };
         let report = StatusReport {
+            settlement_times: Default::default(),
             original: parse_message(message.as_bytes()).unwrap().header,
             transactions: Ok(vec![create_report(), rejected]),
             receipts: Vec::new(),
@@ -282,13 +283,17 @@ fn a_report_of_release_0_2_about_another_transaction_id_verifies() {
     let (ledger, message) = (Ledger::new(), edit_message(&[("<UETR>", "<TxId>T-1</TxId><UETR>")]));
     let transfer = ledger.create_transfer(&parse_instruction(message.clone()).unwrap());
     let position = Position { height: 1, index: 0 };
-    let record = TransferRecord { transfer, status: Status::Settled, position };
+    let record = TransferRecord { transfer, status: Status::Settled, position, time_ms: 0 };
     let mut transaction = parse_query(&format!("<OrgnlUETR>{UETR}</OrgnlUETR>"))
         .create_report(&[&record], ledger.get_query_context());
     transaction.ids.transaction_id = Some("T-2".into());
     let original = parse_message(message.as_bytes()).unwrap().header;
-    let report =
-        StatusReport { original, transactions: Ok(vec![transaction]), receipts: Vec::new() };
+    let report = StatusReport {
+        settlement_times: Default::default(),
+        original,
+        transactions: Ok(vec![transaction]),
+        receipts: Vec::new(),
+    };
     let (id, time, region) = (Uuid::nil(), Timestamp::UNIX_EPOCH, RegionId(0));
     let bytes = report.encode(ReportContext {
         id,
@@ -297,6 +302,6 @@ fn a_report_of_release_0_2_about_another_transaction_id_verifies() {
         region,
         version: ledger.version,
     });
-    let transfers = [Some(&record.transfer)].into_iter();
+    let transfers = [Some((&record.transfer, time))].into_iter();
     SavedReport::parse(&bytes).unwrap().check_transfers(transfers, &ledger.genesis).unwrap();
 }

@@ -98,3 +98,21 @@ fn activation_turns_the_rest_of_a_drain_limit_into_a_countdown() {
         assert_eq!([0, 1].map(|count| administration.get_drain_idle_ms(B, count)), [idle_ms, 0]);
     }
 }
+
+#[test]
+fn a_debit_scope_needs_version_4() {
+    let create_request = |bank| {
+        let change = DirectoryChange::SetDebitScope(BankId(bank), DebitScope::Any);
+        create_command(FIRST, AdminAction::ChangeDirectory(vec![change]))
+    };
+    let regions = create_genesis().regions().to_vec();
+    let genesis = Genesis::with_protocol_version(regions, ProtocolVersion::V3).unwrap();
+    let mut earlier =
+        TestRegion { ledger: Ledger::new(genesis.into(), A), ..TestRegion::new(A, &[]) };
+    assert_eq!(earlier.submit(create_request(1)), Rejected(Reason::InvalidCommand));
+    let mut latest = TestRegion::new(A, &[]);
+    assert_eq!(latest.submit(create_request(9)), Rejected(Reason::BankNotFound));
+    assert_eq!(latest.submit(create_request(1)), Settled);
+    let scopes = [1, 2].map(|bank| latest.ledger.administration().get_debit_scope(BankId(bank)));
+    assert_eq!(scopes, [DebitScope::Any, DebitScope::Home]);
+}

@@ -232,7 +232,8 @@ async fn pacs_004_shares_the_bound_with_json() {
         (add_element("G", "<OrgnlIntrBkSttlmAmt Ccy='JPY'>99</OrgnlIntrBkSttlmAmt>"), "RJCT NARR"),
         (add_element("H", &format_agent("InstdAgt", BICS[2])), "RJCT NARR"),
         (add_element("I", &format_agent("InstgAgt", BICS[2])), "RJCT AG01"),
-        (add_element("", &format_agent("InstdAgt", BICS[0])), "ACSC"),
+        (add_element("J", &format_agent("InstdAgt", BICS[0])), "ACSC"),
+        (format_return("", &paid, 1), "RJCT FF01"),
     ]
     .into_iter()
     .unzip();
@@ -241,8 +242,8 @@ async fn pacs_004_shares_the_bound_with_json() {
     for message in [&message, &flagged] {
         assert_eq!(send_message(client, message.clone()).await.unwrap(), expected);
     }
-    let statuses = send_message(client, flagged.replace(">M<", ">M2<")).await.unwrap();
-    assert_eq!(statuses.last().unwrap(), "RJCT AM05", "it has no RtrId, and another MsgId");
+    let statuses = send_message(client, flagged.replace(">J<", ">K<")).await.unwrap();
+    assert_eq!(statuses[11], "PDNG DUPL", "it is flagged, and has the amount of J");
     assert_eq!(cluster.get_balances("sg:2:1").await, (1129, 0));
 
     let message = format_returns(&[format_return("Z", &paid, 1)]);

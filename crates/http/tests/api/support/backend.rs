@@ -15,7 +15,8 @@ use zledger_types::service::{
     ServiceError, Status, TransferRecord,
 };
 use zledger_types::service::{
-    AuditRecord, FeedPage, ListPage, ListQuery, StatementCursor, StatementPage, StatementQuery,
+    AuditRecord, FeedPage, ListItem, ListPage, ListQuery, StatementCursor, StatementPage,
+    StatementQuery,
 };
 use zledger_types::*;
 use zledger_types::{CredentialId, encoding::Format};
@@ -49,7 +50,8 @@ pub struct RegionState {
     pub ignores_min_checkpoint: bool,
     pub membership_read_count: usize,
     pub recovery_operator: Option<CredentialId>,
-    pub looked_up_id_count: usize,
+    /// The root of every prefix of the chain.
+    pub block_root: Hash,
     log_indexes: BTreeMap<RequestKey, usize>,
 }
 
@@ -320,11 +322,19 @@ impl Backend for MemoryBackend {
 
     async fn list_items(
         &self,
-        _: ListQuery,
-        _: Option<Position>,
-        _: usize,
+        query: ListQuery,
+        start: Option<Position>,
+        limit: usize,
     ) -> std::result::Result<ListPage, ServiceError> {
-        Err(ServiceError::NotFound("this backend has no index".to_owned()))
+        let state = self.lock_state();
+        let keys = state.log.iter().filter_map(|(request, _)| request.get_key());
+        let records = keys.filter_map(|key| state.find_transfer(key.bank, key.id));
+        let is_listed = |record: &TransferRecord| {
+            query.subject == service::ListSubject::Transfers && Some(record.position) >= start
+        };
+        let mut records = records.filter(is_listed);
+        let items = records.by_ref().take(limit).map(ListItem::Transfer).collect();
+        Ok(ListPage { items, next_position: records.next().map(|record| record.position) })
     }
 
     async fn read_audit_record(
@@ -347,8 +357,7 @@ impl Backend for MemoryBackend {
         bank: BankId,
         ids: Vec<TransferId>,
     ) -> Result<Vec<Vec<TransferRecord>>, ServiceError> {
-        let mut state = self.lock_state();
-        state.looked_up_id_count += ids.len();
+        let state = self.lock_state();
         Ok(ids.into_iter().map(|id| Vec::from_iter(state.find_transfer(bank, id))).collect())
     }
 
@@ -443,7 +452,7 @@ impl Backend for MemoryBackend {
         _: Vec<u64>,
         _: u64,
     ) -> Result<Vec<PrefixProof>, ServiceError> {
-        Ok(Vec::new())
+        Ok(vec![PrefixProof { root: self.lock_state().block_root, hashes: Vec::new() }])
     }
 
     async fn read_page(
