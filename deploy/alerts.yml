@@ -262,16 +262,6 @@ groups:
             Replica {{ $labels.replica }} of {{ $labels.region }} found damaged files
           runbook: docs/operators/runbook.md#zledgerstoragedamage
 
-      - alert: ZledgerArchiveProblem
-        expr: >-
-          zledger_archive_problems > 0
-        for: 5m
-        labels: { severity: ticket }
-        annotations:
-          summary: >-
-            Replica {{ $labels.replica }} of {{ $labels.region }} cannot use its archive
-          runbook: docs/operators/runbook.md#zledgerarchiveproblem
-
       - alert: ZledgerCommitRecordFailing
         expr: >-
           zledger_commit_record_failing == 1
@@ -281,6 +271,16 @@ groups:
           summary: >-
             Replica {{ $labels.replica }} of {{ $labels.region }} cannot write the commit index beside its signing key
           runbook: docs/operators/runbook.md#zledgercommitrecordfailing
+
+      - alert: ZledgerArchiveProblem
+        expr: >-
+          zledger_archive_problems > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            Replica {{ $labels.replica }} of {{ $labels.region }} cannot use its archive
+          runbook: docs/operators/runbook.md#zledgerarchiveproblem
 
       - alert: ZledgerCertificateExpiring
         expr: >-
@@ -404,7 +404,7 @@ groups:
 
       - alert: ZledgerShortfall
         expr: >-
-          max by (region) (zledger_shortfalls and on (region, replica) replica:zledger_reporting:bool) > 0
+          max by (region) (zledger_shortfalls and on (region, replica) zledger_leader == 1) > 0
         for: 0s
         labels: { severity: ticket }
         annotations:
