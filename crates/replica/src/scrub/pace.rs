@@ -7,9 +7,11 @@ use crate::context::Context;
 
 /// The budget of a longer time without a step is lost, so that no burst follows.
 const MAX_CREDIT_MS: u64 = 250;
+/// A pass reads each block for the chain, the two trees of the activity index and the flow tables.
+const SCAN_COUNT: u64 = 4;
 /// An id takes this much in the index, and has up to two events.
-const ID_COST_BYTES: u64 = 20 + 2 * EVENT_COST_BYTES;
-const EMPTY_BLOCK_COST_BYTES: u64 = BLOCK_COST_BYTES + 8 * EVENT_COST_BYTES;
+const ID_COST_BYTES: u64 = 20 + SCAN_COUNT * 2 * EVENT_COST_BYTES;
+const EMPTY_BLOCK_COST_BYTES: u64 = BLOCK_COST_BYTES + SCAN_COUNT * 8 * EVENT_COST_BYTES;
 /// A checkpoint's size for each region.
 const HEAD_BYTES: u64 = 2 << 10;
 

@@ -19,6 +19,7 @@ fn create_region(names: &[&str], is_replicated: bool) -> (Region, Vec<Arc<Memory
     let destinations =
         stores.iter().map(|store| ArchiveDestination { store: store.clone(), is_replicated });
     let mut region = Region::create(3, 40);
+    region.settings.are_state_roots_enabled = true;
     region.settings.state_root_interval = 200;
     region.settings.archive = ArchiveSettings {
         destinations: destinations.collect(),

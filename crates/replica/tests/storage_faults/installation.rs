@@ -130,10 +130,8 @@ fn rewritten_log_of_the_only_other_follower_is_refused() {
     let other = 3 - index - region.wait_for_leader();
     region.settings.scrub_bytes_per_second = 0;
     region.run_for(5000);
-    region.kill(other);
+    // After a restart, its indexer would find the rewrite.
     rewrite_first_transfer(&region.machines[other].disk);
-    region.start(other);
-    region.wait_until("it is ready", |region| region.is_ready(other));
     region.format(index, DiskOrigin::Replaced);
     region.start(index);
     wait_until_installed(&mut region, index);
