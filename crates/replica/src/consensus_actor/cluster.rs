@@ -10,6 +10,10 @@ impl ConsensusActor {
     /// Reads the committed entries until the creation time is known.
     pub(super) fn identify_cluster(&mut self) -> io::Result<()> {
         let (cluster_id, log) = (&self.context.cluster_id, &self.context.history.log);
+        // A start must not depend on the archive.
+        if cluster_id.get_creation_time_ms().is_none() && log.get_first_index() > 1 {
+            cluster_id.adopt_stored_time();
+        }
         while cluster_id.get_creation_time_ms().is_none() {
             let (status, index) = (self.consensus.get_status(), self.identified_height + 1);
             if index > status.commit_index.min(status.durable_index) {

@@ -161,6 +161,12 @@ impl Capture {
         else {
             return Ok(false);
         };
+        verify_root(own, root).map(|()| true)
+    }
+}
+
+/// Fails with a quarantine unless `own` equals the certified `root`.
+fn verify_root(own: &StateRoot, root: &StateRoot) -> io::Result<()> {
         let parts = [
             ("state", own.state == root.state),
             ("accounts", own.accounts == root.accounts),
@@ -170,18 +176,34 @@ impl Capture {
         ];
         let names: Vec<_> = parts.iter().filter(|part| !part.1).map(|part| part.0).collect();
         if names.is_empty() {
-            return Ok(true);
+            return Ok(());
         }
         let cause = format!(
             "this replica's state diverged: its root at height {} differs from the certified one \
              in {}",
-            self.height,
+            own.height,
             names.join(", ")
         );
         Err(create_quarantine_error(QuarantineKind::Divergence, cause))
-    }
 }
 
 pub(super) fn build_summary_tree(summary: &[u8]) -> MemoryTree {
     MemoryTree::from_leaves(summary.chunks(SUMMARY_PAGE_BYTES).map(hash_leaf).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use zledger_types::{Hash, TreeHead};
+
+    use super::*;
+
+    #[test]
+    fn root_with_other_accounts_is_a_divergence() {
+        let certified = StateRoot::default();
+        verify_root(&certified, &certified).unwrap();
+        let own = StateRoot { accounts: TreeHead { size: 1, root: Hash([1; 32]) }, ..certified };
+        let error = verify_root(&own, &certified).unwrap_err();
+        assert!(format!("{error:?}").contains("Divergence"), "{error:?}");
+        assert!(error.to_string().ends_with("in accounts"), "{error}");
+    }
 }

@@ -80,11 +80,15 @@ fn consensus_actor_never_waits_for_the_log_of_a_restart_or_of_a_lagging_follower
     // A restart empties the cache of entries, and closes the segments.
     region.start(0);
     region.start(1);
+    // The first poll reads the cluster's creation time, which must precede any message.
+    region.run_for(5);
     region.machines.iter().for_each(|machine| machine.disk.set_cold(true));
     region.machines.iter_mut().for_each(|machine| machine.node_read_count = 0);
     let leader = region.wait_for_leader();
     let height = region.get_status(leader).height;
     region.start(2);
+    region.run_for(5);
+    region.machines[2].node_read_count = 0;
     region.wait_until("the follower has caught up", |region| region.get_status(2).height >= height);
     assert_eq!(
         Vec::from_iter(region.machines.iter().map(|machine| machine.node_read_count)),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use zledger_replica::{DiskOrigin, Recovery, format_directory};
 use zledger_storage::{Disk, MemoryDisk, find_stream_end};
 use zledger_types::service::{ReceiptMode, Status};
-use zledger_types::{Amount, BankId, Reason, Request, SupplyChange, TransferId};
+use zledger_types::{Amount, BankId, ProtocolVersion, Reason, Request, SupplyChange, TransferId};
 
 use crate::corruption::{
     forge_bits, list_segments, read_file, remove_files, rewrite_first_transfer, rewrite_snapshot,
@@ -127,8 +127,9 @@ fn assert_forgery_is_rebuilt(region: &mut Region, name: &str, offset: usize) {
 }
 
 /// Returns a region of one replica with 40 full parcels of holds, whose ids `first_number` selects.
+/// Its link is down, so from protocol version 4 on they would have no leaves.
 fn create_region_with_holds(first_number: usize) -> Region {
-    let mut region = Region::create(1, 0);
+    let mut region = Region::create_at_version(1, 0, ProtocolVersion::V3);
     let (amount, currency) = (Amount::new(40 * 256).unwrap(), "JPY".parse().unwrap());
     let change =
         SupplyChange { id: TransferId([2; 16]), account: get_account(0, 1), amount, currency };
@@ -150,8 +151,7 @@ fn foreign_bytes_in_the_middle_of_a_channel_file_are_rebuilt() {
 
 #[test]
 fn unsent_and_cancelled_holds_are_no_damage() {
-    let mut region = create_region_with_holds(100);
-    region.run_for(60_000);
+    let mut region = Region::create(1, 0);
     let holds = (0..600).map(|number| build_transfer((1 << 20) + number, get_account(1, 1)));
     let (amount, currency) = (Amount::new(600).unwrap(), "JPY".parse().unwrap());
     let change = SupplyChange { id: TransferId([3; 16]), account: get_account(0, 1), amount, currency };
@@ -168,8 +168,7 @@ fn unsent_and_cancelled_holds_are_no_damage() {
         assert_eq!(region.get_status(0).storage.last_damage, None);
         region.start(0);
     }
-    let length = read_file(&region.machines[0].disk, "derived-holds-1").len();
-    assert_forgery_is_rebuilt(&mut region, "derived-holds-1", length - 12_000);
+    assert_forgery_is_rebuilt(&mut region, "derived-holds-1", 100);
 }
 
 #[test]

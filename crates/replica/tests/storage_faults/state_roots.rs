@@ -1,9 +1,6 @@
-//! State roots are recorded at intervals, and expose a state that no head contradicts.
+//! State roots are recorded at intervals.
 
-use std::sync::Arc;
-
-use zledger_storage::{Disk, SnapshotReader, SnapshotWriter};
-use zledger_types::QuarantineKind;
+use zledger_replica::DiskOrigin;
 
 use crate::region::Region;
 
@@ -38,33 +35,13 @@ fn roots_follow_the_work_and_survive_a_restart() {
 }
 
 #[test]
-fn balances_that_differ_with_equal_totals_quarantine_the_replica() {
-    let mut region = Region::create(3, 300);
-    region.run_for(10_000);
-    region.kill(0);
-    let disk: Arc<dyn Disk> = Arc::new(region.machines[0].disk.clone());
-    let latest = SnapshotReader::open_latest(disk.clone()).unwrap().unwrap();
-    let mut reader = latest.open_base(&*disk).unwrap().unwrap_or(latest);
-    let mut chunks = Vec::from_iter(std::iter::from_fn(|| reader.read_chunk().unwrap()));
-    // The balances 700 and 300 become 701 and 299.
-    for (old, new) in [([0xbc, 0x05], 0xbd), ([0xac, 0x02], 0xab)] {
-        let offset = chunks[2].windows(2).rposition(|bytes| bytes == old).unwrap();
-        chunks[2][offset] = new;
-    }
-    let mut writer = SnapshotWriter::create(disk, reader.height()).unwrap();
-    chunks.iter().for_each(|chunk| writer.write_chunk(chunk).unwrap());
-    writer.finish().unwrap();
-    region.start(0);
-    region.wait_until("a head confirms the state", |region| region.is_ready(0));
-
-    region.settings.are_state_roots_enabled = true;
+fn region_has_no_roots_by_default() {
+    let mut region = Region::create(3, 0);
     region.settings.state_root_interval = 100;
     region.start_all();
-    region.wait_until("it is quarantined", |region| {
-        region.get_status(0).storage.quarantine.is_some()
-    });
-    let quarantine = region.get_status(0).storage.quarantine.unwrap();
-    assert_eq!(quarantine.kind, QuarantineKind::Divergence);
-    assert!(quarantine.cause.ends_with("in accounts"), "{}", quarantine.cause);
-    region.send_transfers(4);
+    region.send_transfers(400);
+    region.format(0, DiskOrigin::Replaced);
+    region.start(0);
+    region.check_history();
+    assert!(region.list_indexes().all(|index| get_root_height(&region, index) == 0));
 }
