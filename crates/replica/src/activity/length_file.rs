@@ -26,13 +26,18 @@ pub(super) fn open_at_length<T>(
     let (length, fingerprint) = read_length_file(disk, name)?;
     let (files, tails) = open(length)?;
     if length > 0 {
-check_contents(name, (length, fingerprint), length, &tails)?;
-}
+        check_contents(name, (length, fingerprint), length, &tails)?;
+    }
     Ok(files)
 }
 
 /// Fails unless the file has `length` and the fingerprint of `tails`.
-pub(super) fn verify_length(disk: &dyn Disk, name: &str, length: u64, tails: &[Hash]) -> io::Result<()> {
+pub(super) fn verify_length(
+    disk: &dyn Disk,
+    name: &str,
+    length: u64,
+    tails: &[Hash],
+) -> io::Result<()> {
     check_contents(name, read_length_file(disk, name)?, length, tails)
 }
 

@@ -15,7 +15,9 @@ use zledger_types::service::{
 };
 use zledger_types::*;
 
-use super::{ActivityIndex, ActivityMaintainer, ActivityReader, ActivityVerifier, FlowVerifier, TreeKind};
+use super::{
+    ActivityIndex, ActivityMaintainer, ActivityReader, ActivityVerifier, FlowVerifier, TreeKind,
+};
 use crate::history::{BlockRecord, ExecutedBlock, Files, History};
 
 const HOME: RegionId = RegionId(0);

@@ -115,7 +115,11 @@ impl HashedFile {
     }
 
     /// `unsent_hashes` are those of the records without leaves.
-    pub(super) fn load_record_hashes(&self, unsent_hashes: impl Iterator<Item = Hash>, masks: MaskTable) {
+    pub(super) fn load_record_hashes(
+        &self,
+        unsent_hashes: impl Iterator<Item = Hash>,
+        masks: MaskTable,
+    ) {
         self.record_hashes.load((self.tree.len()..).zip(unsent_hashes), masks);
     }
 
@@ -422,7 +426,9 @@ impl Files {
     pub fn load_record_hashes(&self, ledger: &Ledger) {
         let channels = ledger.get_view().channels.into_iter();
         for ((peer, files), channel) in (0..).map(RegionId).zip(&self.peers).zip(channels) {
-files.holds.load_record_hashes(ledger.list_unsent_hashes(peer), channel.cancellations.masks);
+            files
+                .holds
+                .load_record_hashes(ledger.list_unsent_hashes(peer), channel.cancellations.masks);
         }
     }
 

@@ -50,7 +50,8 @@ fn cache_counts_each_currency_of_a_recorded_head() {
 /// Returns files with three hold batches: a plain one, one whose leaf has a mask, and an unsent one.
 fn create_outbox(disk: &Arc<dyn Disk>, time_ms: u64, masks: &MaskTable) -> (Files, Vec<Vec<u8>>) {
     let mut files = Files::open(disk, 2, &Default::default(), 1).unwrap();
-    let encode = |first_sequence| HoldBatch { first_sequence, time_ms, ..HoldBatch::default() }.encode();
+    let encode =
+        |first_sequence| HoldBatch { first_sequence, time_ms, ..HoldBatch::default() }.encode();
     let records = Vec::from_iter((0..3).map(encode));
     for record in &records {
         files.append_channel_batch(RegionId(1), Stream::Holds, record).unwrap();
@@ -65,12 +66,15 @@ fn create_outbox(disk: &Arc<dyn Disk>, time_ms: u64, masks: &MaskTable) -> (File
 
 #[test]
 fn unsent_and_masked_hold_batches_are_verified() {
-    let [disk, foreign_disk]: [Arc<dyn Disk>; 2] = [(); 2].map(|()| Arc::new(MemoryDisk::new()) as _);
+    let [disk, foreign_disk]: [Arc<dyn Disk>; 2] =
+        [(); 2].map(|()| Arc::new(MemoryDisk::new()) as _);
     let mut masks = MaskTable::default();
     masks.insert(1, 0, Reason::Cancelled);
     let (running, records) = create_outbox(&disk, 1, &masks);
     let restarted = Files::open(&disk, 2, &running.get_lengths(), 1).unwrap();
-    restarted.peers[1].holds.load_record_hashes([hash_leaf(&records[2])].into_iter(), masks.clone());
+    restarted.peers[1]
+        .holds
+        .load_record_hashes([hash_leaf(&records[2])].into_iter(), masks.clone());
     let outboxes = [&running.peers[1].holds, &restarted.peers[1].holds];
     for outbox in outboxes {
         assert_eq!(outbox.read_verified_range(0..3).unwrap(), records);

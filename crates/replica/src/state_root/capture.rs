@@ -167,24 +167,24 @@ impl Capture {
 
 /// Fails with a quarantine unless `own` equals the certified `root`.
 fn verify_root(own: &StateRoot, root: &StateRoot) -> io::Result<()> {
-        let parts = [
-            ("state", own.state == root.state),
-            ("accounts", own.accounts == root.accounts),
-            ("ids", own.ids == root.ids),
-            ("summary", own.summary == root.summary),
-            ("sections", own.sections == root.sections),
-        ];
-        let names: Vec<_> = parts.iter().filter(|part| !part.1).map(|part| part.0).collect();
-        if names.is_empty() {
-            return Ok(());
-        }
-        let cause = format!(
-            "this replica's state diverged: its root at height {} differs from the certified one \
+    let parts = [
+        ("state", own.state == root.state),
+        ("accounts", own.accounts == root.accounts),
+        ("ids", own.ids == root.ids),
+        ("summary", own.summary == root.summary),
+        ("sections", own.sections == root.sections),
+    ];
+    let names: Vec<_> = parts.iter().filter(|part| !part.1).map(|part| part.0).collect();
+    if names.is_empty() {
+        return Ok(());
+    }
+    let cause = format!(
+        "this replica's state diverged: its root at height {} differs from the certified one \
              in {}",
-            own.height,
-            names.join(", ")
-        );
-        Err(create_quarantine_error(QuarantineKind::Divergence, cause))
+        own.height,
+        names.join(", ")
+    );
+    Err(create_quarantine_error(QuarantineKind::Divergence, cause))
 }
 
 pub(super) fn build_summary_tree(summary: &[u8]) -> MemoryTree {
@@ -193,13 +193,22 @@ pub(super) fn build_summary_tree(summary: &[u8]) -> MemoryTree {
 
 #[cfg(test)]
 mod tests {
-    use zledger_types::{Hash, TreeHead};
+    use zledger_types::{Hash, RegionId, TreeHead};
 
     use super::*;
 
     #[test]
     fn root_with_other_accounts_is_a_divergence() {
-        let certified = StateRoot::default();
+        let (hash, tree) = (Hash::default(), TreeHead::default());
+        let certified = StateRoot {
+            region: RegionId(0),
+            height: 1,
+            state: hash,
+            accounts: tree,
+            ids: hash,
+            summary: tree,
+            sections: tree,
+        };
         verify_root(&certified, &certified).unwrap();
         let own = StateRoot { accounts: TreeHead { size: 1, root: Hash([1; 32]) }, ..certified };
         let error = verify_root(&own, &certified).unwrap_err();

@@ -154,16 +154,19 @@ fn unsent_and_cancelled_holds_are_no_damage() {
     let mut region = Region::create(1, 0);
     let holds = (0..600).map(|number| build_transfer((1 << 20) + number, get_account(1, 1)));
     let (amount, currency) = (Amount::new(600).unwrap(), "JPY".parse().unwrap());
-    let change = SupplyChange { id: TransferId([3; 16]), account: get_account(0, 1), amount, currency };
+    let change =
+        SupplyChange { id: TransferId([3; 16]), account: get_account(0, 1), amount, currency };
     region.submit(0, [Request::Issue(change)].into_iter().chain(holds).collect()).unwrap();
     let (service, id) = (region.get_service(0), TransferId((1_u128 << 20).to_le_bytes()));
-    let cancel = service.cancel_transfers(Default::default(), BankId(1), vec![id], ReceiptMode::Shared);
+    let cancel =
+        service.cancel_transfers(Default::default(), BankId(1), vec![id], ReceiptMode::Shared);
     region.run_to_completion(cancel).unwrap();
     for _ in 0..2 {
         region.run_for(15_000);
         region.wait_until_repaired();
         let service = region.get_service(0);
-        let records = region.run_to_completion(service.read_transfers(BankId(1), vec![id])).unwrap();
+        let records =
+            region.run_to_completion(service.read_transfers(BankId(1), vec![id])).unwrap();
         assert_eq!(records[0][0].status, Status::Refunded(Reason::Cancelled));
         assert_eq!(region.get_status(0).storage.last_damage, None);
         region.start(0);

@@ -14,8 +14,8 @@ use zledger_replica::{
 use zledger_storage::{Disk, LogOptions, MemoryDisk};
 use zledger_types::service::{ReceiptMode, ReplicaStatus, RequestResult, ServiceError, Status};
 use zledger_types::{
-    AccountId, Amount, AuditTree, BankId, CredentialId, Genesis, Now, Position, ProtocolVersion, RegionId, Request,
-    Signer, SigningKey, SupplyChange, Transfer, TransferId,
+    AccountId, Amount, AuditTree, BankId, CredentialId, Genesis, Now, Position, ProtocolVersion,
+    RegionId, Request, Signer, SigningKey, SupplyChange, Transfer, TransferId,
 };
 
 const STEP_US: u64 = 5000;
@@ -139,7 +139,11 @@ impl Region {
         Self::create_at_version(replica_count, transfer_count, ProtocolVersion::LATEST)
     }
 
-    pub fn create_at_version(replica_count: u8, transfer_count: usize, version: ProtocolVersion) -> Self {
+    pub fn create_at_version(
+        replica_count: u8,
+        transfer_count: usize,
+        version: ProtocolVersion,
+    ) -> Self {
         let create_key = |region, replica| SigningKey::from_bytes(&[16 * region + replica; 32]);
         let describe_region = |region: u8| zledger_types::Region {
             name: format!("r{region}"),
@@ -148,7 +152,9 @@ impl Region {
                 .map(|replica| (&create_key(region, replica)).into())
                 .collect(),
         };
-        let genesis = Arc::new(Genesis::with_protocol_version((0..2).map(describe_region).collect(), version).unwrap());
+        let genesis = Arc::new(
+            Genesis::with_protocol_version((0..2).map(describe_region).collect(), version).unwrap(),
+        );
         let now_us = Rc::<Cell<u64>>::default();
         let create_machine = |replica| Machine {
             disk: MemoryDisk::new(),

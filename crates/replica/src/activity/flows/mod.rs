@@ -108,7 +108,7 @@ impl FlowIndex {
 
     pub fn verify_length(&self) -> io::Result<()> {
         let length = self.synced_length.lock();
-verify_length(&*self.disk, LENGTH_NAME, *length, &[self.tables.hash_tail(0..*length)?])
+        verify_length(&*self.disk, LENGTH_NAME, *length, &[self.tables.hash_tail(0..*length)?])
     }
 
     pub fn sync(&self) -> io::Result<()> {

@@ -210,7 +210,10 @@ impl SearchIndex {
 
 /// Derives the keys of the complete `segment` again, each with a change of 0, and verifies the header
 /// hash of a leaf that ends with it. Also returns its weight.
-pub(super) fn derive_keys(history: &History, Segment { index, start, end }: Segment) -> io::Result<(Vec<BalanceChange>, usize)> {
+pub(super) fn derive_keys(
+    history: &History,
+    Segment { index, start, end }: Segment,
+) -> io::Result<(Vec<BalanceChange>, usize)> {
     let last_height = end.map_or(0, |end| end.height).min(history.get_height());
     let (mut keys, mut weight, mut last_header) = (keys::KeyCollector::default(), 0, None);
     for block in history.scan_blocks(start.height + 1..=last_height) {
@@ -220,7 +223,9 @@ pub(super) fn derive_keys(history: &History, Segment { index, start, end }: Segm
         last_header = Some(block.record.header);
     }
     let (headers, leaf) = (&history.files.activity.search.headers, index / FANOUT);
-    if index % FANOUT == FANOUT - 1 && Some(Hash(headers.read(leaf)?)) != last_header.map(|it| it.compute_hash()) {
+    if index % FANOUT == FANOUT - 1
+        && Some(Hash(headers.read(leaf)?)) != last_header.map(|it| it.compute_hash())
+    {
         let message = format!("item {leaf} of {HEADERS_NAME} was not derived from the blocks");
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
