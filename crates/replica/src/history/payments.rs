@@ -34,8 +34,9 @@ impl History {
         if is_received && !self.genesis.has_bank(sender) {
             keys.push((receiver, PaymentKey::from_unlisted_sender(transfer.id)));
         }
-        let region = &self.genesis.regions()[transfer.debit_account.region().index()];
-        if !is_received && transfer.get_payment().is_some() && !region.banks.contains(&sender) {
+        let region = self.genesis.regions().get(transfer.debit_account.region().index());
+        let is_home = region.is_some_and(|region| region.banks.contains(&sender));
+        if !is_received && transfer.get_payment().is_some() && !is_home {
             keys.push((sender, PaymentKey::REMOTE_DEBIT));
         }
         keys
