@@ -25,6 +25,7 @@ use crate::calls::CallMessage;
 use crate::certifier::{Certifier, SignatureMessage};
 use crate::consensus_actor::clock::{ClockMessage, RegionSampler};
 use crate::consensus_actor::{HeadVerdict, Leadership};
+use crate::archive::is_archive_error;
 use crate::context::Context;
 use crate::history_loader::HistoryLoader;
 use crate::restore::find_restore_height;
@@ -145,8 +146,13 @@ impl GatewayActor {
                 {
                     return Ok(());
                 }
+                let restore_height = match find_restore_height(log, leadership, &view) {
+                    // No checkpoint covers the archived blocks. Local writes go on meanwhile.
+                    Err(error) if is_archive_error(&error) => return Ok(()),
+                    result => result?,
+                };
                 let config = GatewayConfig {
-                    restore_height: find_restore_height(log, leadership, &view)?,
+                    restore_height,
                     genesis: self.context.genesis.clone(),
                     signer: self.context.signer.clone(),
                     settings: self.context.settings.link,
