@@ -1,9 +1,7 @@
 //! The arithmetic of rate limits and shared capacities. It reads no clock.
 
-mod deferral;
 mod token_bucket;
 
-pub use deferral::DrainDeferral;
 pub use token_bucket::TokenBucket;
 
 /// Returns whether a client that holds `held` units of a shared capacity may take `cost` more.

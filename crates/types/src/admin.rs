@@ -226,11 +226,6 @@ impl Administration {
         Self { protocol_version, credentials, listing_height, ..Self::default() }
     }
 
-    /// Returns whether the region's first block was executed by the rules of version 1.
-    pub fn has_version_1_blocks(&self) -> bool {
-        self.listing_height != Some(0)
-    }
-
     /// Returns whether the link to `peer` may take a detour. `disabled_detours` has the regions
     /// for which the replica's configuration turns it off.
     pub fn is_detour_allowed(&self, peer: RegionId, disabled_detours: &BTreeSet<RegionId>) -> bool {

@@ -121,6 +121,11 @@ impl History {
         self.height.load(Ordering::Acquire)
     }
 
+    /// Returns the protocol version of the first block.
+    pub fn get_initial_version(&self) -> zledger_types::ProtocolVersion {
+        self.genesis.protocol_version()
+    }
+
     /// Returns the cross-region state after the last block that had a hold, a command or a signing
     /// point.
     pub fn get_view(&self) -> Arc<RegionView> {

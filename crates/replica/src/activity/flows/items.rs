@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 use zledger_types::service::BankPair;
 use zledger_types::{
-    AdminAction, Amount, Event, MAX_CHANNEL_BATCH_SIZE, MAX_REGION_COUNT, Outcome, ProtocolVersion,
-    Reason, RegionId, Request, Transfer, get_unix_ms,
+    AdminAction, Amount, Control, Event, MAX_CHANNEL_BATCH_SIZE, MAX_REGION_COUNT, Outcome,
+    ProtocolVersion, Reason, RegionId, Request, Transfer, get_unix_ms,
 };
 
 use crate::activity::entries::list_hold_times;
@@ -29,17 +29,26 @@ pub(super) struct Item {
     pub kind: ItemKind,
     /// Of the hold, or of the last of several.
     pub sequence: u64,
-    /// For a hold or a decision, the Unix second of the hold's channel batch.
+    /// For a hold or a decision, the Unix second that its channel batch records for the hold.
     pub second: u64,
     pub tally: Option<(TallyKey, Amount)>,
 }
 
-/// Follows the channel batches of version 1, which could span two seconds.
+/// Follows the channel batches of versions 1 and 2, which record only the time of their first hold.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct ItemReader {
-    has_exact_seconds: bool,
-    /// The size and the second of the open channel batch for each region.
-    open_channel_batches: [(usize, u64); MAX_REGION_COUNT],
+    /// The active version.
+    version: ProtocolVersion,
+    /// For each region, at those versions.
+    channels: [OpenChannelBatch; MAX_REGION_COUNT],
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct OpenChannelBatch {
+    first_sequence: u64,
+    size: usize,
+    second: u64,
+    send_limit: Option<u64>,
 }
 
 impl Item {
@@ -65,7 +74,7 @@ impl ItemReader {
         mut visit: impl FnMut(Item),
     ) {
         if block.height() == 1 {
-            self.has_exact_seconds = !history.get_view().administration.has_version_1_blocks();
+            self.version = history.get_initial_version();
         }
         let block_second = get_unix_ms(block.record.header.time_ms) / 1000;
         let mut hold_times_ms = list_hold_times(block);
@@ -73,11 +82,12 @@ impl ItemReader {
             Event::Request { request, outcome } => match (&*request, outcome) {
                 (Request::Transfer(transfer), Outcome::Held { sequence }) => {
                     let item = Item::new(ItemKind::Hold, sequence, transfer, None);
-                    visit(Item { second: self.add_hold(item.peer, block_second), ..item });
+                    visit(Item { second: self.add_hold(&item, block_second), ..item });
                 }
                 (Request::Administer(request), Outcome::Settled) => {
-                    self.has_exact_seconds |= matches!(request.action,
-                        AdminAction::ActivateProtocolVersion(version) if version >= ProtocolVersion::V2);
+                    if let AdminAction::ActivateProtocolVersion(version) = request.action {
+                        self.version = version;
+                    }
                 }
                 _ => {}
             },
@@ -98,20 +108,32 @@ impl ItemReader {
             Event::Refund { sequence, transfer, reason } => {
                 visit(Item::new(ItemKind::Resolution, sequence, &transfer, Some(reason)));
             }
-            Event::Control(_) => {}
+            Event::Control(control) => {
+                if let Control::SetLinkState(peer, state) = &*control {
+                    self.channels[peer.index()].send_limit = state.get_send_limit();
+                }
+            }
         });
         if block.record.header.is_signing_point {
-            self.open_channel_batches = Default::default();
+            for open in &mut self.channels {
+                let send_limit = open.send_limit.filter(|_| self.version >= ProtocolVersion::V2);
+                if send_limit.is_none_or(|limit| open.first_sequence < limit) {
+                    open.size = 0;
+                }
+            }
         }
     }
 
-    /// Returns the second of the channel batch that takes the hold.
-    fn add_hold(&mut self, peer: RegionId, block_second: u64) -> u64 {
-        let (size, second) = &mut self.open_channel_batches[peer.index()];
-        if self.has_exact_seconds || size.is_multiple_of(MAX_CHANNEL_BATCH_SIZE) {
-            *second = block_second;
+    /// Returns the second that its channel batch records for the hold `item`.
+    fn add_hold(&mut self, item: &Item, block_second: u64) -> u64 {
+        if self.version >= ProtocolVersion::V3 {
+            return block_second;
         }
-        *size += 1;
-        *second
+        let open = &mut self.channels[item.peer.index()];
+        if open.size == 0 {
+            (open.first_sequence, open.second) = (item.sequence, block_second);
+        }
+        open.size = (open.size + 1) % MAX_CHANNEL_BATCH_SIZE;
+        open.second
     }
 }

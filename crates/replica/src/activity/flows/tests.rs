@@ -31,10 +31,18 @@ impl TestRegion {
         let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
         Log::format(&disk).unwrap();
         let (_, log) = Log::open(disk.clone(), LogOptions::default()).unwrap();
-        let files = Files::open(&disk, REGIONS.len(), &Default::default()).unwrap();
+        let files = Files::open(&disk, REGIONS.len(), &Default::default(), 1).unwrap();
         let index = Index::open(disk.clone(), "ids", IndexOptions::default()).unwrap();
         let ledger = Ledger::new(genesis.clone(), region);
-        let history = History::new(log, files, index, &[0; 16], usize::MAX, ledger.get_view());
+        let history = History::new(
+            genesis.clone(),
+            log,
+            files,
+            index,
+            &[0; 16],
+            usize::MAX,
+            ledger.get_view(),
+        );
         let (mut this, mut requests) = (Self { ledger, history, disk }, Vec::new());
         for (bank, number) in
             (1..=2).flat_map(|bank| (0..ACCOUNT_COUNT).map(move |number| (bank, number)))
@@ -181,7 +189,7 @@ impl Model {
             .execute(Block { commands: vec![Command::Control(control)], ..Block::default() });
     }
 
-    /// A hold has the second of its channel batch, which from version 2 on is also that of its
+    /// A hold has the second that its batch records, which from version 3 on is also that of its
     /// block.
     fn read_channel_batch_times(&mut self, first_exact_sequence: usize) {
         self.source.add_signing_point();
@@ -194,12 +202,21 @@ impl Model {
             for sequence in
                 (channel_batch.first_sequence as usize..).take(channel_batch.transfers.len())
             {
-                let second = std::mem::replace(
-                    &mut self.holds[sequence].second,
-                    channel_batch.time_ms / 1000,
-                );
-                assert!(sequence < first_exact_sequence || second == channel_batch.time_ms / 1000);
+                let index = sequence - channel_batch.first_sequence as usize;
+                let recorded = channel_batch.get_time_ms(index) / 1000;
+                let second = std::mem::replace(&mut self.holds[sequence].second, recorded);
+                assert!(sequence < first_exact_sequence || second == recorded);
             }
+        }
+        // At version 2, the open batch of an outage has the time of its first hold.
+        let view = self.source.ledger.get_view();
+        let channel = &view.channels[1];
+        let end = first_exact_sequence.min(self.holds.len());
+        let open_holds = self.holds.get_mut(channel.closed_count as usize..end);
+        if let Some([first, others @ ..]) = open_holds
+            && channel.cancellations.unsent_channel_batches.is_empty()
+        {
+            others.iter_mut().for_each(|hold| hold.second = first.second);
         }
     }
 
@@ -267,22 +284,22 @@ impl Model {
     }
 }
 
-fn create_activation() -> Request {
-    let action = AdminAction::ActivateProtocolVersion(ProtocolVersion::V2);
+fn create_activation(version: ProtocolVersion) -> Request {
+    let action = AdminAction::ActivateProtocolVersion(version);
     let request = AdminRequest { id: TransferId([1; 16]), operator: Default::default(), action };
     Request::Administer(request.into())
 }
 
 #[test]
 fn both_sides_report_any_period_exactly() {
-    for version in [ProtocolVersion::V1, ProtocolVersion::V2] {
+    for version in ProtocolVersion::list_supported() {
         let (mut model, mut maintainer) = (Model::new(version), ActivityMaintainer::default());
-        let mut first_exact_sequence = if version == ProtocolVersion::V1 { usize::MAX } else { 0 };
+        let mut first_exact_sequence = if version < ProtocolVersion::V3 { usize::MAX } else { 0 };
         let mut final_count = 0;
         for round in 0..120 {
-            if round == 40 && version == ProtocolVersion::V1 {
-                first_exact_sequence = model.holds.len();
-                model.send_block(vec![create_activation()]);
+            if round == 45 {
+                first_exact_sequence = first_exact_sequence.min(model.holds.len());
+                model.send_block(vec![create_activation(ProtocolVersion::V4)]);
             }
             if round == 90 || round == 100 {
                 let unix_ms = model.time.unix_ms * 3 / 4;
@@ -309,7 +326,7 @@ fn both_sides_report_any_period_exactly() {
 
 #[test]
 fn restart_keeps_the_synced_tables_up_to_the_snapshot() {
-    let mut model = Model::new(ProtocolVersion::V2);
+    let mut model = Model::new(ProtocolVersion::V4);
     let disk = model.source.disk.clone();
     let mut heights = Vec::new();
     for _ in 0..2 {
@@ -318,7 +335,7 @@ fn restart_keeps_the_synced_tables_up_to_the_snapshot() {
         model.source.history.files.activity.sync().unwrap();
         heights.push(model.source.history.get_height());
     }
-    let reopen = |max_height| FlowIndex::open(&disk, max_height).unwrap().get_height();
+    let reopen = |max_height| FlowIndex::open(&disk, max_height, 1).unwrap().get_height();
     assert!((heights[0]..=heights[1]).contains(&reopen(u64::MAX)));
     let height = reopen(heights[0]);
     assert!((heights[0] - 32..=heights[0]).contains(&height));
