@@ -82,5 +82,5 @@ It needs state roots (`verified-snapshots.md`), and conflicts with checks that r
 
 - The scrub derives the id index, the resolutions and the activity indexes from all blocks. Once a block is archived it skips those comparisons, and verifies only checksums and headers.
 - The only voter of a region confirms its snapshot by executing from block 1, which would read the whole archive at each start.
-- A new leader looks for a restore in all blocks that no checkpoint covers. If some are archived, its gateway waits for the archive.
+- A new leader looks for a restore in all blocks that no checkpoint covers. If some are archived and cannot be read, it assumes a restore at the last of them.
 - `log-start` is removed if both copies are unreadable, although they may be readable later. It is untested with retained generations of a repair. The cluster's creation time then comes from its file, which an installed replica lacks.

@@ -147,8 +147,8 @@ impl GatewayActor {
                     return Ok(());
                 }
                 let restore_height = match find_restore_height(log, leadership, &view) {
-                    // No checkpoint covers the archived blocks. Local writes go on meanwhile.
-                    Err(error) if is_archive_error(&error) => return Ok(()),
+                    // No checkpoint covers the archived blocks, and any of them may be a restore.
+                    Err(error) if is_archive_error(&error) => log.get_first_index() - 1,
                     result => result?,
                 };
                 let config = GatewayConfig {

@@ -215,7 +215,7 @@ impl ActivityIndex {
         let mut byte_count = 0;
         if index == 0 {
             self.flows.verify_length()?;
-            self.search.verify_lengths()?;
+            self.search.verify_lengths().map_err(verifier::classify_range_error)?;
         }
         self.search.verify_header_item(index)?;
         for file in [&self.boundaries, &self.flows.tables].iter().filter(|file| index < file.len())

@@ -60,11 +60,7 @@ impl ActivityVerifier {
     /// Returns the cost in bytes, or `None` at the end. `kind` is the one that [`Self::new`] got.
     pub fn verify_next(&mut self, history: &History, kind: TreeKind) -> io::Result<Option<u64>> {
         let result = self.run_step(&ActivityReader::new(history), history, kind);
-        // A stored offset that is out of range.
-        let result = result.map_err(|error| match error.kind() {
-            io::ErrorKind::InvalidInput => io::Error::new(io::ErrorKind::InvalidData, error),
-            _ => error,
-        });
+        let result = result.map_err(classify_range_error);
         if let (Err(error), Progress::Comparing { .. }) = (&result, &self.progress) {
             self.progress = match error.kind() {
                 io::ErrorKind::InvalidData => Progress::Failed(error.to_string()),
@@ -134,6 +130,14 @@ impl ActivityVerifier {
             stored: nodes.read_postings(node)?,
         };
         Ok(Some(0))
+    }
+}
+
+/// A stored offset that is out of range is corruption.
+pub(super) fn classify_range_error(error: io::Error) -> io::Error {
+    match error.kind() {
+        io::ErrorKind::InvalidInput => io::Error::new(io::ErrorKind::InvalidData, error),
+        _ => error,
     }
 }
 

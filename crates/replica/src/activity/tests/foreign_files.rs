@@ -17,6 +17,13 @@ fn create_indexed_model(seed: u64) -> Model {
     model
 }
 
+fn read_file(model: &Model, name: &str) -> Vec<u8> {
+    let file = model.disk.open(name).unwrap();
+    let mut bytes = vec![0; file.get_length().unwrap() as usize];
+    file.read_at(0, &mut bytes).unwrap();
+    bytes
+}
+
 fn open_files(model: &Model) -> io::Result<Files> {
     Files::open(&model.disk, 3, &model.history.files.get_lengths(), 1)
 }
@@ -30,11 +37,12 @@ fn start_refuses_search_and_flow_files_of_another_history() {
         assert!(group.len() >= 3 && group.iter().all(|name| is_derived_name(name)), "{group:?}");
         for selected in group.chunks(1).chain([&group[..]]) {
             let model = create_indexed_model(1);
+            // Two histories can have the same number of pages.
+            if selected.iter().all(|name| read_file(&model, name) == read_file(&foreign, name)) {
+                continue;
+            }
             for name in selected {
-                let source = foreign.disk.open(name).unwrap();
-                let mut bytes = vec![0; source.get_length().unwrap() as usize];
-                source.read_at(0, &mut bytes).unwrap();
-                model.disk.create(name).unwrap().write_at(0, &bytes).unwrap();
+                model.disk.create(name).unwrap().write_at(0, &read_file(&foreign, name)).unwrap();
             }
             let kind = open_files(&model).err().map(|error| error.kind());
             assert_eq!(kind, Some(io::ErrorKind::InvalidData), "{selected:?}");
