@@ -55,6 +55,10 @@ every such stall of the followers into an election, and clients gain nothing fro
 | Send a second copy after a delay | An overloaded leader then gets each request twice. Not built |
 | **Ask another replica who leads** | After 50 ms plus twice the lowest latency without any reply, one `GET /healthz` at a time. A request is resent only if the header names another leader. It also works with replicas of 0.1.0 |
 
+The first version abandoned the silent attempt. That attempt can still take effect, so a refusal by the new
+leader could be reported for a write that was then recorded. The probe now only starts the hedge early,
+and the silent attempt stays pending like any other.
+
 httpx cannot interrupt a blocked read. The SDK's `SSLSocket` subclass waits in steps of 20 ms, and probes
 between them on the same thread, so a forked process needs no watcher thread.
 

@@ -48,7 +48,26 @@ not connected, when the original may be held at its source. A resend after the o
 settles; the original's amount bounds that. A recorded rejection that counts only if it precedes the
 original in the chain would be final, but needs a new rule in every verifier, and was not built.
 
+## Identity of a return
+
+A pacs.004 has its original's ids, and the first version showed them through the same accessor as a
+payment's. The index of payment keys would then have filed a return as the returning bank's own payment
+with that `TxId`, so that its later payment was `AM05`. Filtering at each of the five callers was one option. Instead
+`get_payment` is empty for a return, and the few places that display it ask for it by name.
+
+Returns then got the rules that payments have (`iso20022.md`, "Identity by exact keys"):
+
+| Case | First version | Now |
+|---|---|---|
+| No `RtrId` | A key from `MsgId` and the index, so a resend with a new `MsgId` paid a partial return twice | Refused. One fixed key per original would report a second equal return as settled |
+| A flagged copy with another `RtrId` | Paid | `PDNG DUPL` if the amount is equal. The record keeps the flag, so the order of arrival does not matter |
+| A copy for information | Recorded as rejected, which blocked its original | Not recorded |
+| A second payment gains the original's ids | The resend of a paid return was `RJCT` | `PDNG NARR` |
+
 ## Attempts
+
+Attempts were built and then removed. Their encoding lost a payment's origin, and each payment would have
+had ten ids in every search for duplicates. A payment that lacked funds is sent again with a new UETR.
 
 | Option | Result |
 |---|---|

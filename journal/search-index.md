@@ -82,3 +82,7 @@ No snapshot describes the search tree or the flow tables, so its fingerprint doe
 | **A fingerprint of the files' ends in each length file, and a header hash in each leaf and table** | Chosen. The first ties the files to each other. The second ties them to the chain, also after a start has truncated them to its snapshot |
 
 A start checks only the ends. The scrub derives each leaf and table again from the blocks, and each other node from its children, as it does for the tree of balances. That adds two scans of the blocks to a pass.
+
+A cursor was only a position, which a restored region gives to another event, so the next page silently
+skipped items. It now has the start of the root of the blocks up to its height. That costs one read of the
+block tree for each of a page's two cursors.

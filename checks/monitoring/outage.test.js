@@ -164,19 +164,20 @@ function waitForRegularPolls() {
 }
 
 /**
- * Checks that nothing overflows, or needs horizontal scrolling, in a phone's viewport.
+ * Checks that nothing overflows in a phone's viewport, and that only the links scroll horizontally.
  * @param {string} screenshotName
  */
 async function checkPhoneLayout(screenshotName) {
   await page.setViewportSize(PHONE_VIEWPORT);
   const listOverflowingElements = () =>
     [...document.querySelectorAll("html, section, section :is(div, td, form, label)")]
+      .filter((element) => !element.matches("#links .scroll"))
       .filter((element) => element.scrollWidth > element.clientWidth + 1)
       .map((element) => element.outerHTML.slice(0, 100));
   await retryUntilPassing(async () =>
     assert.deepEqual(await page.evaluate(listOverflowingElements), []),
   );
-  assert.ok(await page.locator("#links td[data-header=Backlog]").first().isVisible());
+  assert.ok(await page.locator("#links td .backlog").first().isVisible());
   await saveScreenshot(screenshotName);
   await page.setViewportSize(DESKTOP_VIEWPORT);
 }

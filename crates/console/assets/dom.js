@@ -77,7 +77,8 @@ export function createTable(textColumns, numberColumns, rows) {
   const createCell = (tag, content, index) => {
     const cell = createElement(tag, index < textColumns.length ? "" : "number", content);
     // A narrow viewport shows the header in each cell.
-    cell.dataset.header = headers[index];
+    const header = headers[index];
+    if (typeof header === "string") cell.dataset.header = header;
     return cell;
   };
   /** @type {(tag: "th" | "td", cells: Content[]) => HTMLElement} */

@@ -4,7 +4,7 @@ use zledger_state::rules::change_directory;
 use zledger_types::DirectoryChange::{
     AddBank, AddIdentifier, RemoveIdentifier, SetSettlementAccount,
 };
-use zledger_types::{BankId, BankIdentifier, Reason, RegionId};
+use zledger_types::{BankId, BankIdentifier, RegionId};
 
 use crate::support::Ledger;
 
