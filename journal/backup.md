@@ -162,3 +162,24 @@ transfer or a freeze after that head and then lost every disk looks to them, and
 like one that did not. No check can tell the two apart, so no alarm can follow. The same holds for
 `resume-local-writes`: the chain that it continues has no trace of a lost local debit. Both are the
 contract, and the commands print it, also with `--json`, which had omitted it.
+
+## The end of resumed local writes
+
+[A possible loss ends resumed local writes](bug-005-second-rollback.md). The executor found it in the entries' terms and contexts,
+and cleared the flag outside `Ledger::execute`. A state root covers the flag, so nobody who had only the blocks could recompute one.
+
+| Option | Verdict |
+|---|---|
+| Leave the flag out of the root | Rejected: an installed snapshot could then resume writes unnoticed |
+| A command in the entry that marks the election, and in the restore's block | Rejected: the winner appends the mark before it has executed its log, so it does not know whether version 4 is active there |
+| Record it with the end of the wait for the other regions | Rejected: a follower forgets that wait after a timeout or a snapshot, and a restore has none |
+| **The leader proposes `StopLocalWrites` before any other block** | Chosen |
+
+Every replica remembers the last possible loss among the entries after its snapshot. A leader owes the stop if the flag is set and no
+command has followed that loss, so a successor records what its predecessor did not. It waits for its executor only while that loss is
+unexecuted or the stop is owed, so an ordinary failover takes no longer. Lookups from before the stop are repeated. The first test of that
+rule passed without it: after a power cut of all replicas, none looks a write up before a new head is certified. It needs a replica that
+kept running.
+
+Logs of versions 1 to 3 imply the stop as before. Their blocks do not determine the flag, so the activation of version 4 clears it, and
+the operator of such a region resumes once more.

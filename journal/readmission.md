@@ -131,3 +131,17 @@ global consensus. The model of the first design is in the history of the same fi
 - The evidence comes from single replicas over TLS. Certified heads confirm its counts and amounts, but not its
   accounts and ids.
 - One verdict covers all indeterminate holds without a receipt, and the plan keeps them all in memory.
+
+## Why it is off
+
+The design assumes that a stopped channel's holds stay open. Since protocol version 3 they end by final heads, outside the outcome stream.
+An approval is rejected once the approving region's channel has a `ClosureState`, but that covers only one side. A region that was restored
+and stopped refunds its own holds by a peer's final head, and the peer records nothing of that. A readmission from the earlier backup
+finds such a hold open, and delivers it: the bank was told `refunded`, and the payee is credited. This was found by reading.
+
+So `Settings::is_readmission_enabled` is false, and only tests set it. Refusing an approval for every channel that an alarm has made final
+would remove the case, but also the readmission of a rolled-back or forked region. The complete fix joins `models/closure.rs` and
+`models/readmission.rs`, makes final outcomes evidence, and lets the rebuild end skipped holds.
+
+The rebuild also assumed that a parcel has one time. A parcel's leaf covers the time of each hold, so the plan repeats each run of equal
+times in a block of its own. It still cannot repeat a time that decreased within a channel, as after a time reset in the lost blocks.

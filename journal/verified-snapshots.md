@@ -81,6 +81,5 @@ The simulator's first 300 seeds with installation started 121 and completed 91, 
 
 - Sections have only request keys. An installed id index lacks the keys of ISO 20022 payments, so that replica could pay a resend twice, and its scrub reports the index as damaged. The digest of ids needs those keys first.
 - An installed snapshot has no trailer, because it is written before the files that the trailer would cover. A start compares only their last items, as for a snapshot of release 0.2.
-- The state's summary has `has_resumed_local_writes`, which changes without an event.
 
 The repair of a range of a derived file was removed. It trusted two equal copies, which two replicas restored from one wrong backup also are.

@@ -364,6 +364,7 @@ type control struct {
 	} `version:"4"`
 	Rebuild          *rebuildStep `version:"4"`
 	AdoptReadmission *adoption    `version:"4"`
+	StopLocalWrites  *struct{}    `version:"4"`
 }
 
 type certifiedStateRoot struct {

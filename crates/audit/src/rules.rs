@@ -18,6 +18,7 @@ use zledger_types::{
     ProtocolVersion, Reason, RegionId, Transfer,
 };
 
+pub use self::commands::stop_local_writes;
 pub use self::drain::count_down_drain_limits;
 pub use self::members::{accept_member_set, find_signing_set};
 pub(crate) use self::readmissions::get_epoch_start;

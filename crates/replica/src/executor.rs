@@ -7,17 +7,19 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use zledger_consensus::{Entry, LogSource, Resumption};
+use zledger_consensus::{Entry, LogSource};
 use zledger_mirror::AccountScan;
 use zledger_state::{BlockResults, Execution, Ledger, SigningPoint};
 use zledger_types::view::RegionView;
-use zledger_types::{Block, CLOCK_TOLERANCE_MS, Command, Control, Outcome, Request, get_unix_ms};
+use zledger_types::{
+    Block, CLOCK_TOLERANCE_MS, Command, Control, Outcome, ProtocolVersion, Request, get_unix_ms,
+};
 
 use self::outbox::ReadAheadOutbox;
 use crate::account_check::{AccountCheck, AccountMessage, Sample};
 use crate::context::Context;
 use crate::history::{BlockRecord, ExecutedBlock, decode_block, find_capture};
-use crate::restore::is_restored_between;
+use crate::restore::may_follow_loss;
 use crate::settings::TICK_US;
 use crate::snapshot_schedule::{Conditions, SnapshotSchedule, Urgency};
 use crate::state_root::Capture;
@@ -63,12 +65,6 @@ pub struct Executor {
     account_check: AccountCheck,
 }
 
-/// Returns whether blocks may be missing before `entry`, which follows one of `previous_term`.
-pub(crate) fn may_follow_loss(previous_term: u64, entry: &Entry) -> bool {
-    is_restored_between(previous_term, entry.term)
-        || Resumption::from_entry(entry) == Some(Resumption::Unconfirmed)
-}
-
 impl Executor {
     pub(crate) fn new(context: Arc<Context>, ledger: Ledger) -> Self {
         let outbox = ReadAheadOutbox::new(context.history.files.clone());
@@ -87,7 +83,7 @@ impl Executor {
 
     fn execute(&mut self, entry: &Entry, ports: &impl Ports) -> io::Result<()> {
         assert_eq!(entry.index, self.ledger.height() + 1, "entries are executed in order");
-        let has_stopped_writes = self.stop_writes_after_possible_loss(entry)?;
+        let has_stopped_writes = self.execute_implied_stop(entry)?;
         let (execution, block) = match self.context.history.preparer.take_block(entry) {
             Some(prepared) => {
                 (self.ledger.execute_prepared(&prepared, &mut self.outbox)?, prepared.into_block())
@@ -172,12 +168,14 @@ impl Executor {
         Ok(())
     }
 
-    /// An operator who resumed local writes accepted one loss. No other region compares the heads of
-    /// a stopped one, so no alarm would report the next. The consent therefore ends wherever blocks
-    /// may be missing before `entry`. Returns whether it did.
-    fn stop_writes_after_possible_loss(&mut self, entry: &Entry) -> io::Result<bool> {
+    /// A log of versions 1 to 3 has no [`Control::StopLocalWrites`], and implies one wherever blocks
+    /// may be missing before `entry`. Returns whether that changed the state.
+    fn execute_implied_stop(&mut self, entry: &Entry) -> io::Result<bool> {
         let previous_term = self.executed_term.replace(entry.term);
-        if !self.ledger.administration().has_resumed_local_writes {
+        let administration = self.ledger.administration();
+        if !administration.has_resumed_local_writes
+            || administration.protocol_version >= ProtocolVersion::V4
+        {
             return Ok(false);
         }
         let previous_term =

@@ -21,11 +21,11 @@ use zledger_types::{Cut, Head, Now, PriorityClass, ProtocolVersion, RegionId};
 
 use self::head_schedule::HeadSchedule;
 use self::store::HistoryStore;
+use crate::archive::is_archive_error;
 use crate::calls::CallMessage;
 use crate::certifier::{Certifier, SignatureMessage};
 use crate::consensus_actor::clock::{ClockMessage, RegionSampler};
 use crate::consensus_actor::{HeadVerdict, Leadership};
-use crate::archive::is_archive_error;
 use crate::context::Context;
 use crate::history_loader::HistoryLoader;
 use crate::restore::find_restore_height;

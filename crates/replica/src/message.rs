@@ -20,8 +20,10 @@ use crate::{
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerMessage {
     /// Consensus and forwarded requests.
+    #[serde(rename = "Node")]
     ConsensusActor(ConsensusActorMessage),
     /// Head signatures.
+    #[serde(rename = "Seal")]
     SigningPoint(SignatureMessage),
     /// Mirror deltas.
     Mirror(Bytes),

@@ -25,13 +25,13 @@ use crate::archive::Archive;
 use crate::cluster_id::ClusterId;
 use crate::commit_record::load_commit_index;
 use crate::consensus_actor::StoredWatermark;
-use crate::executor::may_follow_loss;
 use crate::history::{
     BlockRecord, ExecutedBlock, Files, INDEX_NAME, IndexRecovery, decode_block, is_derived_name,
 };
 use crate::installation::{Installer, PROGRESS_NAME, Progress, WAIT_REASON};
 use crate::log_loader::LogLoader;
 use crate::rejoin_record::keep_earlier_retained_log;
+use crate::restore::may_follow_loss;
 use crate::settings::TICK_US;
 use crate::snapshots::{LoadedSnapshot, load_latest_snapshot};
 use crate::{Health, ReplicaConfig};

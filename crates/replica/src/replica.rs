@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use zledger_consensus::LogSource;
 use zledger_merkle::hash_leaf;
 use zledger_mirror::{Mirror, MirrorConfig};
 use zledger_storage::Disk;
@@ -85,6 +86,7 @@ impl<P: Ports> Replica<P> {
         } = state;
         let suspension_reason = suspension.as_ref().map(Suspension::describe_wait);
         let repair_commit_index = suspension.as_ref().and_then(Suspension::get_commit_index);
+        let executed_term = log.get_term(ledger.height())?;
         let cluster_id = ClusterId::load(&*config.disk);
         let (repair, peer_copy) = match suspension {
             Some(Suspension::Repair(repair)) => (Some(repair), None),
@@ -167,6 +169,7 @@ impl<P: Ports> Replica<P> {
                 context.clone(),
                 consensus,
                 log_loader,
+                executed_term,
                 incarnation,
             ),
             log: LogActor::new(writer, context.clone()),

@@ -61,6 +61,12 @@ pub fn is_restore_entry(entry: &Entry, last: &Entry) -> bool {
     entry.index == last.index + 1 && is_restored_between(last.term, entry.term)
 }
 
+/// Returns whether blocks may be missing before `entry`, which follows one of `previous_term`.
+pub(crate) fn may_follow_loss(previous_term: u64, entry: &Entry) -> bool {
+    is_restored_between(previous_term, entry.term)
+        || Resumption::from_entry(entry) == Some(Resumption::Unconfirmed)
+}
+
 /// Returns the height of the last entry before which the region may have lost blocks: that of a
 /// restore, or of an election without a proven quorum. Returns 0 if a checkpoint in `view` covers
 /// it. `log` must have the entries up to `leadership.start_height`.

@@ -124,6 +124,10 @@ impl CrossRegionState {
             Control::CaptureState { .. } => {
                 (control.get_version() <= self.administration.protocol_version).then_some(())?;
             }
+            Control::StopLocalWrites => {
+                (control.get_version() <= self.administration.protocol_version).then_some(())?;
+                Arc::make_mut(&mut self.administration).has_resumed_local_writes = false;
+            }
             Control::RecordStateRoot(certified) => {
                 let set = self.membership.get_signing_set(certified.root.height);
                 certified.verify(genesis.id(), set).ok()?;

@@ -141,9 +141,14 @@ impl Ledger {
         &self.cross_region.administration
     }
 
-    /// Clears [`Administration::has_resumed_local_writes`].
+    /// Clears [`Administration::has_resumed_local_writes`] where a log of versions 1 to 3 implies a
+    /// [`Control::StopLocalWrites`](zledger_types::Control::StopLocalWrites). From version 4 on it
+    /// does nothing, so that only [`Self::execute`] changes the state.
     pub fn stop_local_writes(&mut self) {
-        Arc::make_mut(&mut self.cross_region.administration).has_resumed_local_writes = false;
+        let administration = &mut self.cross_region.administration;
+        if administration.protocol_version < ProtocolVersion::V4 {
+            Arc::make_mut(administration).has_resumed_local_writes = false;
+        }
     }
 
     /// Returns, for each region, the index of the first hold batch that is still needed.

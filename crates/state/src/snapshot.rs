@@ -162,10 +162,7 @@ impl Snapshot {
             checkpoints: cross_region.checkpoint_tree.clone(),
             latest_checkpoint: cross_region.global.latest_checkpoint.as_deref().cloned(),
             uncommitted: cross_region.global.uncommitted.clone(),
-            administration: Administration {
-                has_resumed_local_writes: false,
-                ..Administration::clone(&cross_region.administration)
-            },
+            administration: Administration::clone(&cross_region.administration),
             membership: Membership::clone(&cross_region.membership),
             channels: cross_region.channels.iter().map(Channel::describe_state).collect(),
         }

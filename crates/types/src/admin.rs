@@ -195,9 +195,10 @@ pub struct Administration {
     pub listing_height: Option<u64>,
     /// The limits on each bank's writes that differ from the defaults.
     pub bank_limits: crate::BankLimits,
-    /// Whether the region accepts local writes despite an alarm about its own history. A replica
-    /// clears it at a restore, and at an election without a proven quorum. No event shows those, so
-    /// only admission may depend on it, and never an outcome.
+    /// Whether the region accepts local writes despite an alarm about its own history.
+    /// [`Control::StopLocalWrites`](crate::Control::StopLocalWrites) clears it. Before version 4, a
+    /// replica clears it without an event. So no outcome may depend on it, and the activation of
+    /// version 4 clears it too, which gives it one value for all who execute the blocks.
     pub has_resumed_local_writes: bool,
     /// Stored from version 4 on. Use [`Self::get_debit_scope`].
     #[serde(skip)]

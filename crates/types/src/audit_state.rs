@@ -33,8 +33,7 @@ pub struct AuditState {
     pub latest_checkpoint: Option<Checkpoint>,
     /// The entries of the global log after it.
     pub uncommitted: Vec<GlobalEntry>,
-    /// The settings that operators have changed. `has_resumed_local_writes` is always false,
-    /// because no event records that it is cleared.
+    /// The settings that operators have changed.
     pub administration: Administration,
     /// The replicas and keys of all regions.
     pub membership: Membership,

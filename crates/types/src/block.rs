@@ -164,6 +164,9 @@ pub enum Control {
     Rebuild(crate::RebuildStep),
     /// Has the effect of an approval, for a readmission that a majority of the others has approved.
     AdoptReadmission(Box<crate::Adoption>),
+    /// Clears [`Administration::has_resumed_local_writes`](crate::Administration). A leader records
+    /// it ahead of any other block after a restore, or an election without a recovered quorum.
+    StopLocalWrites,
 }
 
 impl Control {
@@ -187,7 +190,7 @@ impl Control {
             | Self::SetGlobalBase(_)
             | Self::RecordMemberSet(_) => ProtocolVersion::V1,
             Self::RecordFinalHead(certified) => ProtocolVersion::V3.max(certified.get_version()),
-            Self::CountDownDrainLimits(_) => ProtocolVersion::V4,
+            Self::CountDownDrainLimits(_) | Self::StopLocalWrites => ProtocolVersion::V4,
             Self::CaptureState { .. } | Self::RecordStateRoot(_) => ProtocolVersion::V4,
         }
     }

@@ -527,6 +527,11 @@ impl Machine {
                     .map_err(|error| Fault::Rule(error.to_string()))?;
                 self.roots.check_record(&certified.root)?;
             }
+            Control::StopLocalWrites => {
+                require_rule(rules::stop_local_writes(&mut self.administration), || {
+                    "`StopLocalWrites` requires protocol version 4".into()
+                })?;
+            }
             Control::CaptureState { .. } => {}
             Control::SetHeadConfirmed(peer, is_confirmed) => {
                 let peer = self.require_peer(*peer)?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use zledger_types::{
     AdminAction, AdminRequest, Administration, DirectoryChange, DrainLimit, Limit, LimitChange,
-    LinkSettings, Membership, Reason, RegionId,
+    LinkSettings, Membership, ProtocolVersion, Reason, RegionId,
 };
 
 use super::{
@@ -91,7 +91,11 @@ impl BlockRules<'_> {
                     replica.is_none_or(|replica| members::is_voter(membership, replica)),
                 )?;
             }
-            AdminAction::ActivateProtocolVersion(version) => settings.protocol_version = version,
+            AdminAction::ActivateProtocolVersion(version) => {
+                let previous = std::mem::replace(&mut settings.protocol_version, version);
+                settings.has_resumed_local_writes &=
+                    previous >= ProtocolVersion::V4 || version < ProtocolVersion::V4;
+            }
             AdminAction::ResetTime => {
                 require_valid(settings.time_epoch < MAX_TIME_RESET_COUNT)?;
                 (settings.time_epoch, settings.drain_limits) = (settings.time_epoch + 1, [].into());
@@ -170,4 +174,11 @@ fn set_limits(settings: &mut Administration, change: &LimitChange) -> Result<(),
         values.extend(value.map(|value| (key, value)));
     }
     Ok(())
+}
+
+/// Executes a `StopLocalWrites` control, and returns whether it is valid.
+pub fn stop_local_writes(settings: &mut Administration) -> bool {
+    let is_valid = settings.protocol_version >= ProtocolVersion::V4;
+    settings.has_resumed_local_writes &= !is_valid;
+    is_valid
 }

@@ -205,6 +205,11 @@ impl Batcher {
         });
     }
 
+    /// Makes every submission repeat its checks until its replica has executed `height`.
+    pub fn outdate_lookups(&mut self, height: u64) {
+        self.keys.raise_floor(height);
+    }
+
     /// While set, submissions stay queued and rounds have only commands.
     pub fn set_submissions_paused(&mut self, is_paused: bool) {
         self.are_submissions_paused = is_paused;

@@ -187,7 +187,7 @@ impl ConsensusActor {
         // Replicas may have failed since the command's check. The entry takes effect at once, and
         // would then stop a region that the old voters can still run.
         let signatures = signatures.values().copied().collect();
-        if !self.confirm_majority(pending) {
+        if !self.poll_write_stop() || !self.confirm_majority(pending) {
             return;
         }
         let endorsed = Arc::new(EndorsedMemberSet { set: pending.clone(), signatures });

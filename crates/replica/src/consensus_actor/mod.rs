@@ -14,6 +14,7 @@ mod dispatch;
 mod fanout;
 mod intake;
 mod leadership_transfer;
+mod local_writes;
 mod membership;
 mod message;
 mod openings;
@@ -47,6 +48,7 @@ pub(crate) use self::intake::is_small;
 use self::leadership_transfer::HandoverState;
 pub use self::leadership_transfer::Reachability;
 pub(crate) use self::leadership_transfer::Resource;
+use self::local_writes::LossTracker;
 pub use self::membership::MembershipInput;
 use self::membership::MembershipState;
 pub use self::message::{
@@ -107,6 +109,7 @@ pub struct ConsensusActor {
     leadership_transfer: HandoverState,
     membership: MembershipState,
     resumption: Option<UnconfirmedResumption>,
+    losses: LossTracker,
     pause: PauseState,
 }
 
@@ -115,6 +118,7 @@ impl ConsensusActor {
         context: Arc<Context>,
         consensus: Consensus<LogLoader>,
         log_loader: LogLoader,
+        executed_term: u64,
         seed: u64,
     ) -> Self {
         Self {
@@ -142,6 +146,7 @@ impl ConsensusActor {
             leadership_transfer: HandoverState::default(),
             membership: MembershipState::default(),
             resumption: None,
+            losses: LossTracker::new(executed_term),
             pause: PauseState::default(),
         }
     }

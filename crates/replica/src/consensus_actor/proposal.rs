@@ -64,9 +64,10 @@ impl ConsensusActor {
         let bytes_per_second = batcher.pacer.get_catch_up_bytes_per_second();
         self.consensus.set_catch_up_gain_per_tick(bytes_per_second / (1_000_000 / TICK_US));
         self.context.consensus_actor.update(|status| status.pacer_rate = batcher.pacer.get_rate());
-        if !can_start_round {
+        if !can_start_round || !self.poll_write_stop() {
             return None;
         }
+        let (_, batcher) = self.leader_state.as_ref()?;
         if !batcher.has_time() || batcher.get_due_time_us() <= now.monotonic_us {
             let time = self.choose_round_time(now);
             self.leader_state.as_mut()?.1.set_time(time);

@@ -309,7 +309,7 @@ impl Files {
             })
         });
         Ok(Self {
-            blocks: blocks,
+            blocks,
             checkpoints: HashedFile::open(disk, "checkpoints", lengths.checkpoints, owner)?,
             peers: peers.collect::<io::Result<_>>()?,
             activity: Arc::new(activity),

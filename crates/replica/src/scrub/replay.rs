@@ -11,8 +11,8 @@ use zledger_state::{Ledger, OpenHolds};
 use super::{BLOCK_COST_BYTES, EVENT_COST_BYTES, STEP_BYTES};
 use crate::account_check::Sample;
 use crate::context::Context;
-use crate::executor::may_follow_loss;
 use crate::history::{create_rewritten_block_error, decode_block};
+use crate::restore::may_follow_loss;
 
 /// One read of the log returns at most this many entries.
 const MAX_BATCH_ENTRIES: u64 = 32;

@@ -8,6 +8,7 @@ mod foreign_files;
 mod host_record;
 mod installation;
 mod limits;
+mod local_writes;
 mod log_pages;
 mod members;
 mod monitoring;

@@ -110,7 +110,7 @@ pub struct Region {
     pub settings: Settings,
     /// Whether a replica that asks to be opened again stays stopped instead.
     pub stops_at_failure: bool,
-    genesis: Arc<Genesis>,
+    pub genesis: Arc<Genesis>,
     now_us: Rc<Cell<u64>>,
     start_count: u64,
     /// The position of each acknowledged transfer of 1 from account 1 to account 2.

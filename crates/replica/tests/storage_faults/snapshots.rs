@@ -4,7 +4,8 @@ use zledger_replica::{ConsensusInput, Ports};
 use zledger_storage::{Disk, MemoryDisk};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{
-    AdminAction, Administration, Alarm, AlarmKind, Amount, Command, Control, RegionId, Request,
+    AdminAction, Administration, Alarm, AlarmKind, Amount, Command, Control, ProtocolVersion,
+    RegionId, Request,
 };
 
 use crate::corruption::{Corruption, corrupt_file, rewrite_snapshot};
@@ -186,7 +187,7 @@ fn rewrite_as_resumed(disk: &MemoryDisk, administration: &Administration) {
 fn snapshot_of_release_0_2_has_resumed_writes_only_if_the_log_has() {
     // `r` is a resumption of local writes, and `p` a power cut.
     for (steps, expected) in [("r", true), ("rp", false), ("rpr", true)] {
-        let mut region = Region::create(1, 0);
+        let mut region = Region::create_at_version(1, 0, ProtocolVersion::V3);
         let (ports, kind) = (&region.machines[0].ports, AlarmKind::Rollback);
         let alarm = Alarm { region: RegionId(0), kind, evidence: vec![], proof: None };
         let command = Command::Control(Control::RaiseAlarm(alarm.into()));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use zledger_types::{
     AdminAction, AdminRequest, Administration, BankId, BankLimits, CredentialId, Credentials,
     DirectoryChange, DrainLimit, IssuedCredential, LedgerTime, LimitChange, MAX_CREDENTIAL_COUNT,
-    MAX_HOLDER_BYTES, Reason, is_valid_justification,
+    MAX_HOLDER_BYTES, ProtocolVersion, Reason, is_valid_justification,
 };
 
 use super::readmission::{clear_shortfalls, record_request};
@@ -114,6 +114,9 @@ pub(crate) fn apply_command(
         &AdminAction::ActivateProtocolVersion(version) => {
             require(version >= current.protocol_version, Reason::InvalidCommand)?;
             next.protocol_version = version;
+            if current.protocol_version < ProtocolVersion::V4 && version >= ProtocolVersion::V4 {
+                next.has_resumed_local_writes = false;
+            }
         }
     }
     next.start_drain_countdowns(context.time_ms);

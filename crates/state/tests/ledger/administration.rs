@@ -1,6 +1,6 @@
 //! Administration commands: a rejected one changes nothing, and an operator always remains.
 
-use zledger_state::Ledger;
+use zledger_state::{CommandResult, Ledger};
 use zledger_types::Outcome::{Rejected, Settled};
 use zledger_types::*;
 
@@ -115,4 +115,31 @@ fn a_debit_scope_needs_version_4() {
     assert_eq!(latest.submit(create_request(1)), Settled);
     let scopes = [1, 2].map(|bank| latest.ledger.administration().get_debit_scope(BankId(bank)));
     assert_eq!(scopes, [DebitScope::Any, DebitScope::Home]);
+}
+
+#[test]
+fn only_blocks_end_resumed_local_writes_from_version_4_on() {
+    let mut region = create_version_3_region();
+    let has_resumed = |region: &TestRegion| region.ledger.administration().has_resumed_local_writes;
+    let resumption = create_command(FIRST, AdminAction::ResumeLocalWrites);
+    let activation =
+        create_command(FIRST, AdminAction::ActivateProtocolVersion(ProtocolVersion::V4));
+    let stop = Command::Control(Control::StopLocalWrites);
+
+    region.submit(resumption.clone());
+    assert_eq!(region.apply(stop.clone()).results.commands, [CommandResult::Ignored]);
+    assert!(has_resumed(&region));
+    region.ledger.stop_local_writes();
+    assert!(!has_resumed(&region));
+
+    region.submit(resumption.clone());
+    region.submit(activation.clone());
+    assert!(!has_resumed(&region), "the blocks before version 4 do not determine the flag");
+
+    region.submit(resumption);
+    region.submit(activation);
+    region.ledger.stop_local_writes();
+    assert!(has_resumed(&region));
+    assert_eq!(region.apply(stop).results.commands, [CommandResult::Applied]);
+    assert!(!has_resumed(&region));
 }

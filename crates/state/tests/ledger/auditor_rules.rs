@@ -95,6 +95,9 @@ impl Comparison {
                 rules::count_down_drain_limits(&mut self.settings, elapsed_ms, |_| 0);
                 (get_variant_name(&control), true)
             }
+            Control::StopLocalWrites => {
+                (get_variant_name(&control), rules::stop_local_writes(&mut self.settings))
+            }
             _ => unreachable!("{control:?} has no rule in the auditor's `rules`"),
         };
         assert_eq!((is_applied, checkpoints.len()), (is_accepted, 0), "{control:?}");
@@ -175,6 +178,7 @@ impl Comparison {
                 let adoption = generator.create_adoption(self.region.add_signing_point());
                 self.compare_control(Control::AdoptReadmission(adoption.into()));
             }
+            350..360 => self.compare_control(Control::StopLocalWrites),
             320..350 => {
                 let elapsed_ms = 100 * generator.draw_below(6) as u32;
                 self.compare_control(Control::CountDownDrainLimits(elapsed_ms));
@@ -222,7 +226,7 @@ fn random_commands_have_the_same_results_and_effects() {
             "applied ignored",
         ),
         ("RecordReceipt RecordShortfalls RecordLostWrites Complete", "applied ignored"),
-        ("AdoptReadmission", "applied ignored"),
+        ("AdoptReadmission StopLocalWrites", "applied ignored"),
         ("Return", "account_not_found exceeds_original"),
     ];
     for (kinds, results) in expected_coverage {

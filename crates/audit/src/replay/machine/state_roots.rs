@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Administration, AuditState, CHANNEL_BATCHES_PER_PAGE, ChannelBatchPage, Control, Event,
-    ExportedBlock, Genesis, Hash, Head, IdFingerprint, IdLink, RequestKey, StateRoot, TreeHead,
+    AuditState, CHANNEL_BATCHES_PER_PAGE, ChannelBatchPage, Control, Event, ExportedBlock, Genesis,
+    Hash, Head, IdFingerprint, IdLink, RequestKey, StateRoot, TreeHead,
 };
 
 use super::Machine;
@@ -175,10 +175,7 @@ impl Machine {
             checkpoints: self.global_log.tree.clone(),
             latest_checkpoint: self.global_log.latest.clone(),
             uncommitted: self.global_log.uncommitted.clone(),
-            administration: Administration {
-                has_resumed_local_writes: false,
-                ..self.administration.clone()
-            },
+            administration: self.administration.clone(),
             membership: self.membership.clone(),
             channels: self.channels.iter().map(Channel::describe_state).collect(),
         };
