@@ -98,6 +98,25 @@ fn hold_can_be_cancelled_once_until_a_signing_point_adds_it_to_the_tree() {
 }
 
 #[test]
+fn mask_stays_until_its_whole_channel_batch_is_resolved() {
+    let (mut a, mut b) = (TestRegion::new(A, &[1000]), TestRegion::new(B, &[0]));
+    (0..100).for_each(|_| _ = hold(&mut a, None));
+    a.add_signing_point();
+    set_link(&mut a, LinkMode::Autonomous, 0);
+    let holds: Vec<_> = (0..256).map(|_| hold(&mut a, None)).collect();
+    assert_eq!(cancel(&mut a, &holds[0]), Outcome::Settled);
+    set_link(&mut a, LinkMode::Reconciling, 356);
+    receive_holds(&mut b, &mut a);
+    a.record_head(&mut b);
+    // The first outcome batch has 256 holds, and so ends within the second hold batch.
+    let has_mask = b.list_deliveries(A, Stream::Outcomes).into_iter().map(|command| {
+        a.apply(command);
+        a.ledger.get_view().channels[B.index()].cancellations.masks.get_mask(100).is_some()
+    });
+    assert_eq!(Vec::from_iter(has_mask), [true, false]);
+}
+
+#[test]
 fn only_an_overdue_hold_outside_the_tree_expires() {
     let mut a = TestRegion::new(A, &[10]);
     let sent = hold(&mut a, Some(1500));
