@@ -11,14 +11,8 @@ use crate::control::{self, ReplicaAction, Request};
 use crate::directory::ReplicaPaths;
 use crate::options::ReplicaName;
 use crate::relay::LinkConditions;
-<<<<<<< HEAD
-use crate::status::{ClusterStatus, Isolation};
-use crate::throttle::Throttle;
-||||||| 8c602e51
-use crate::status::{ClusterStatus, Isolation};
-=======
 use crate::status::{ClusterStatus, Isolation, ReplicaStatus};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use crate::throttle::Throttle;
 
 /// Injects faults into a running cluster and observes it, from any process.
 ///

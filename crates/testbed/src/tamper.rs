@@ -90,16 +90,8 @@ impl Controller {
     }
 
     /// Restores every replica of `region` from the copy that [`Self::save_disk`] made, as after a
-<<<<<<< HEAD
-    /// reboot from images of the machines: all stop before any starts, and their markers and the
+    /// reboot from images of the machines: all stop before any starts, and their watermarks and the
     /// commit indexes beside their keys are gone. Nothing in the region then knows of the later history.
-||||||| 8c602e51
-    /// reboot: all stop before any starts, and their markers are gone. Nothing in the region then
-    /// knows of the later history.
-=======
-    /// reboot: all stop before any starts, and their watermarks are gone. Nothing in the region
-    /// then knows of the later history.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub async fn restore_region(&self, region: &str) -> Result<()> {
         let topology = self.get_status().await?.topology;
         topology.find_region(region)?;
