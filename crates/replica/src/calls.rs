@@ -158,6 +158,7 @@ impl CallMessage {
 
     pub(crate) fn get_version(&self) -> ProtocolVersion {
         match &self.body {
+            Body::Call(Call::ProveSteps { side: Side::Cancellation, .. }) => ProtocolVersion::V4,
             Body::Call(
                 Call::ReadMirror(..) | Call::ReadCertifiedHead | Call::ProveSteps { .. },
             )
