@@ -238,7 +238,7 @@ impl<P: Ports> Service<P> {
     /// history, because money that it has forgotten to debit could be spent again. An operator can
     /// freeze accounts, and then accept that risk, but not ahead of the alarm.
     fn check_own_history(&self, requests: &[Request]) -> Result<(), ServiceError> {
-        let is_command = |request: &Request| match request {
+        let is_command = |request: &Request| match request.get_operation() {
             Request::ChangeAccount(change) => change.is_by_operator,
             request => matches!(request, Request::Administer(_)),
         };

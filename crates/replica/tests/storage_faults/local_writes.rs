@@ -7,9 +7,10 @@ use zledger_consensus::LogSource;
 use zledger_replica::{ConsensusInput, Ports, decode_block};
 use zledger_state::{Ledger, MemoryOutbox};
 use zledger_storage::Log;
-use zledger_types::service::{ReceiptMode, ServiceError};
+use zledger_types::service::{ReceiptMode, ServiceError, Status};
 use zledger_types::{
-    AdminAction, Alarm, AlarmKind, Command, Control, CredentialId, ProtocolVersion, RegionId,
+    AccountAction, AdminAction, Alarm, AlarmKind, AttributedRequest, Command, Control,
+    CredentialId, ProtocolVersion, RegionId, Request, StatusChange, TransferId,
 };
 
 use crate::members::build_command;
@@ -126,4 +127,21 @@ fn resumption_after_the_stop_outlasts_leader_changes() {
         region.send_transfers(4);
     }
     assert_eq!(execute_blocks(&region), (1, true));
+}
+
+#[test]
+fn stopped_region_takes_an_attributed_freeze_only_from_an_operator() {
+    let mut region = create_resumed_region(ProtocolVersion::V4);
+    cut_all_power(&mut region);
+    assert_stopped(&mut region);
+    let [by_bank, by_operator] = [false, true].map(|is_by_operator| {
+        let (id, account, action) = (TransferId([9; 16]), get_account(0, 1), AccountAction::Freeze);
+        let operation =
+            Request::ChangeAccount(StatusChange { id, account, action, is_by_operator });
+        let request =
+            AttributedRequest { credential: CredentialId::default(), reference: None, operation };
+        region.submit(0, vec![Request::Attributed(request.into())])
+    });
+    assert!(matches!(by_bank, Err(ServiceError::Stopped(_))), "{by_bank:?}");
+    assert_eq!(by_operator.unwrap()[0].0, Status::Settled);
 }

@@ -7,8 +7,8 @@ use std::task::{Context, Waker};
 use zledger_replica::KeyStore;
 use zledger_types::service::{ReceiptMode, RequestResult, ServiceError, Status};
 use zledger_types::{
-    AdminAction, AdminRequest, CredentialId, Endpoints, MemberChange, Request, SigningKey,
-    TransferId,
+    AdminAction, AdminRequest, CredentialId, Endpoints, Hash, MemberChange, ReadmissionRequest,
+    RegionId, Request, SigningKey, TransferId, TreeHead,
 };
 
 use crate::region::Region;
@@ -234,4 +234,22 @@ impl KeyStore for ReplacedKey {
     fn get_endpoints(&self) -> Option<Endpoints> {
         None
     }
+}
+
+#[test]
+fn approval_of_a_readmission_is_refused_by_default() {
+    let mut region = Region::create(1, 0);
+    // The link to the other region becomes autonomous.
+    region.run_for(60_000);
+    let base = TreeHead { size: 1, root: Hash::default() };
+    let request =
+        ReadmissionRequest { region: RegionId(1), epoch: 1, base, attestation: "stopped".into() };
+    let command = build_command(9, AdminAction::ApproveReadmission(request));
+    let result = region.submit(0, command.clone());
+    assert!(matches!(result, Err(ServiceError::Unsupported(_))), "{result:?}");
+
+    region.settings.is_readmission_enabled = true;
+    region.start(0);
+    region.wait_for_leader();
+    assert_eq!(region.submit(0, command).unwrap()[0].0, Status::Settled);
 }
