@@ -28,19 +28,11 @@ const MANIFEST_FILE: &str = "backup.json";
 const VERSION: u8 = 1;
 /// The version of a manifest that can have `tail` and `complete_until`.
 const CONTINUOUS_VERSION: u8 = 2;
-/// Of the file that an interrupted [`write_file`] leaves.
-const TEMPORARY_PREFIX: &str = ".tmp";
 /// A file ends with the first page that takes it beyond this size.
 const TARGET_FILE_BYTES: usize = 32 << 20;
-<<<<<<< HEAD
-const MAX_FILE_BYTES: u64 = 256 << 20;
+pub(crate) const MAX_FILE_BYTES: u64 = 256 << 20;
 /// The least that the scrub charges for a file, since opening one has a cost too.
 const MIN_SCRUB_CHARGE_BYTES: u64 = 16 << 10;
-||||||| 8c602e51
-const MAX_FILE_BYTES: u64 = 256 << 20;
-=======
-pub(crate) const MAX_FILE_BYTES: u64 = 256 << 20;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 /// The memory that an entry takes besides its payload.
 const ENTRY_OVERHEAD_BYTES: usize = size_of::<Entry>();
 
@@ -60,19 +52,15 @@ pub struct Manifest {
     pub last_file_height: u64,
     /// The encoded `CertifiedHead` at which the last online backup ended, in base64.
     pub head: Option<String>,
-<<<<<<< HEAD
     /// The first height of the file with which the next online backup continues to verify checksums.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scrub_height: Option<u64>,
-||||||| 8c602e51
-=======
     /// The blocks after the last file, up to `height`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tail: Option<Tail>,
     /// Every block that was committed before this time, by the follower's clock, is stored.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub complete_until: Option<Timestamp>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 impl Manifest {
@@ -121,9 +109,7 @@ impl Archive {
     pub fn open_for_append(directory: &Path, genesis: &Genesis, region: &str) -> Result<Self> {
         let context = || format!("cannot create a backup in {directory:?}");
         create_directory(directory, Access::OwnerOnly).with_context(context)?;
-<<<<<<< HEAD
-        let (lock, path) =
-            (lock_directory(directory, File::try_lock)?, directory.join(MANIFEST_FILE));
+        let (lock, path) = (Some(lock_directory(directory)?), directory.join(MANIFEST_FILE));
         let names = fs::read_dir(directory).with_context(context)?.map(|it| Ok(it?.file_name()));
         let names = names.collect::<Result<Vec<_>>>().with_context(context)?;
         let is_empty = names.iter().all(|name| name == "lost+found" || is_temporary_name(name));
@@ -133,16 +119,6 @@ impl Archive {
             }
         }
         if is_empty {
-||||||| 8c602e51
-        let (lock, path) =
-            (lock_directory(directory, File::try_lock)?, directory.join(MANIFEST_FILE));
-        if fs::read_dir(directory).with_context(context)?.next().is_none() {
-=======
-        let (lock, path) = (Some(lock_directory(directory)?), directory.join(MANIFEST_FILE));
-        let paths = fs::read_dir(directory).with_context(context)?.map(|result| Ok(result?.path()));
-        let paths = paths.collect::<Result<Vec<_>>>()?;
-        if paths.iter().all(|path| has_name_prefix(path, TEMPORARY_PREFIX)) {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             let (ledger, region) = (genesis.id(), region.to_owned());
             let manifest = Manifest {
                 version: VERSION,
@@ -151,13 +127,9 @@ impl Archive {
                 height: 0,
                 last_file_height: 0,
                 head: None,
-<<<<<<< HEAD
                 scrub_height: None,
-||||||| 8c602e51
-=======
                 tail: None,
                 complete_until: None,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             };
             let archive = Self::new(directory, manifest, genesis, lock)?;
             return Ok(write_json(&path, &archive.manifest).map(|()| archive)?);
@@ -171,9 +143,9 @@ impl Archive {
         );
         let tail_path = manifest.tail.map(|tail| tail.get_path(directory));
         let archive = Self::new(directory, manifest, genesis, lock)?;
-        for path in paths.iter().filter(|&path| Some(path) != tail_path.as_ref()) {
-            if has_name_prefix(path, TEMPORARY_PREFIX) || has_name_prefix(path, TAIL_PREFIX) {
-                remove_file(path)?;
+        for path in names.iter().map(|name| directory.join(name)) {
+            if has_name_prefix(&path, TAIL_PREFIX) && Some(&path) != tail_path.as_ref() {
+                remove_file(&path)?;
             }
         }
         Ok(archive)
@@ -227,26 +199,32 @@ impl Archive {
         })
     }
 
-<<<<<<< HEAD
     /// Verifies about `max_bytes` of the files, from where the previous call stopped. That position
-    /// is durable after [`Self::flush`].
+    /// is durable after [`Self::flush`] or [`Self::flush_tail`].
     pub(crate) fn scrub_files(&mut self, max_bytes: u64) -> Result<()> {
         let (mut height, mut byte_count) = (self.manifest.scrub_height.unwrap_or(1), 0);
-        while height <= self.manifest.height && byte_count < max_bytes {
+        let sealed_height = self.manifest.get_sealed_height();
+        while height <= sealed_height && byte_count < max_bytes {
             let entries = (self.read_file(height))
                 .context("the backup is damaged; start a new one in an empty directory")?;
             let length = fs::metadata(self.get_file_path(height))?.len();
             byte_count += length.max(MIN_SCRUB_CHARGE_BYTES);
             height += entries.len() as u64;
         }
-        self.manifest.scrub_height = (height <= self.manifest.height).then_some(height);
+        self.manifest.scrub_height = (height <= sealed_height).then_some(height);
         Ok(())
     }
 
-||||||| 8c602e51
-=======
+    /// Verifies the tail's file. If that is damaged, stores its entries, which are also in memory, as
+    /// a file of blocks.
+    pub(crate) fn scrub_tail(&mut self) -> Result<()> {
+        match self.manifest.tail {
+            Some(tail) if tail.read_entries(&self.directory).is_err() => self.flush(),
+            _ => Ok(()),
+        }
+    }
+
     /// Returns the last entry that was appended.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub(crate) fn read_last_entry(&self) -> Result<Option<Entry>> {
         match (self.unsealed.last(), self.manifest.height) {
             (None, 1..) => Ok(self.read_file(self.manifest.last_file_height)?.pop()),
@@ -371,7 +349,10 @@ fn has_name_prefix(path: &Path, prefix: &str) -> bool {
 }
 
 fn remove_file(path: &Path) -> Result<()> {
-    fs::remove_file(path).with_context(|| format!("cannot remove {path:?}"))
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot remove {path:?}")),
+    }
 }
 
 fn lock_directory(directory: &Path) -> Result<File> {
@@ -381,58 +362,4 @@ fn lock_directory(directory: &Path) -> Result<File> {
 }
 
 #[cfg(test)]
-<<<<<<< HEAD
-pub(crate) mod tests {
-    use zledger_types::{Region, SigningKey};
-
-    use super::*;
-
-    pub fn open_archive(directory: &Path) -> Result<Archive> {
-        let key = (&SigningKey::from_bytes(&[1; 32])).into();
-        let region = Region { name: "sg".into(), banks: Vec::new(), replica_keys: vec![key] };
-        Archive::open_for_append(directory, &Genesis::new(vec![region])?, "sg")
-    }
-
-    #[test]
-    fn new_volume_and_interrupted_write_are_no_foreign_files() {
-        let directory = tempfile::tempdir().unwrap();
-        fs::create_dir(directory.path().join("lost+found")).unwrap();
-        for name in [".backup.json.tmp-a1B2c3", ".tmpa1B2c3"] {
-            let path = directory.path().join(name);
-            fs::write(&path, "").unwrap();
-            open_archive(directory.path()).unwrap();
-            assert!(!path.exists());
-        }
-    }
-
-    #[test]
-    fn directory_with_a_foreign_file_is_refused_unchanged() {
-        let directory = tempfile::tempdir().unwrap();
-        fs::write(directory.path().join("notes"), "").unwrap();
-        let (_, path) = tempfile::NamedTempFile::new_in(&directory).unwrap().keep().unwrap();
-        assert!(open_archive(directory.path()).is_err() && path.exists());
-    }
-
-    #[test]
-    fn scrub_continues_across_runs_and_stays_at_a_damaged_file() {
-        let directory = tempfile::tempdir().unwrap();
-        let mut archive = open_archive(directory.path()).unwrap();
-        for index in 1..=3 {
-            archive.append(vec![Entry { index, ..Entry::default() }]).unwrap();
-            archive.flush().unwrap();
-        }
-        let path = archive.get_file_path(2);
-        drop(archive);
-        let scrub_one_file = |_| {
-            let mut archive = open_archive(directory.path()).unwrap();
-            archive.scrub_files(1).and_then(|()| archive.flush()).is_ok()
-        };
-        assert_eq!([1, 2].map(scrub_one_file), [true, true]);
-        fs::write(path, "damaged").unwrap();
-        assert_eq!([3, 1, 2, 2].map(scrub_one_file), [true, true, false, false]);
-    }
-}
-||||||| 8c602e51
-=======
 pub(crate) mod tests;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947

@@ -13,49 +13,25 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join3};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
-<<<<<<< HEAD
 use zledger_client::Client;
-use zledger_config::{read_json, write_json};
-||||||| 8c602e51
-use zledger_client::{Client, api};
-use zledger_config::{read_json, write_json};
-=======
-use zledger_client::{Client, api};
 use zledger_config::{Access, read_json, write_file, write_json};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use zledger_consensus::Entry;
-<<<<<<< HEAD
-use zledger_replica::{create_restore_entry, decode_block};
-use zledger_state::OpenHolds;
-||||||| 8c602e51
-use zledger_replica::{create_restore_entry, decode_block};
-=======
 use zledger_merkle::hash_leaf;
 use zledger_replica::{LogPage, create_restore_entry, decode_block};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use zledger_types::encoding::Format;
 use zledger_types::{
     CredentialId, Genesis, Hash, Head, MemberSet, Outcome, ProtocolVersion, RegionId,
 };
 
 use crate::archive::{decode_head, decode_member_set};
-<<<<<<< HEAD
 use crate::credentials::PeerCredentials;
 use crate::stopped::{list_added_urls, require_stopped};
-||||||| 8c602e51
-use crate::verify::{ExecutedBackup, OpenHolds, execute_backup};
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use crate::verify::{ExecutedBackup, execute_backup};
 use crate::{Archive, CredentialChanges, Progress, Verification};
 
 const CLEARANCE_FILE: &str = "clearance.json";
-<<<<<<< HEAD
 const REMEDY: &str = "run `zledger backup check`";
-||||||| 8c602e51
-=======
 const REBUILD_FILE: &str = "rebuild";
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 /// After this, the restored region may have run and failed again.
 const CLEARANCE_LIFETIME: SignedDuration = SignedDuration::from_hours(1);
 /// Between the machine that checks a backup and one that restores it.
@@ -156,7 +132,6 @@ impl Clearance {
         Ok(clearance)
     }
 
-<<<<<<< HEAD
     /// Fails unless the check was of the blocks that `verification` describes.
     pub(crate) fn require_match(&self, verification: &Verification) -> Result<()> {
         ensure!(
@@ -171,17 +146,8 @@ impl Clearance {
         (self.expires_at - CLEARANCE_LIFETIME).as_millisecond() as u64
     }
 
-    /// Returns the entry that every host appends to `archive`.
-    pub(crate) fn create_entry(&self, archive: &Archive) -> Result<Entry> {
-        let last = archive.read_last_entry()?.context("the backup is empty")?;
-||||||| 8c602e51
-    /// Returns the entry that every host appends to `archive`.
-    pub(crate) fn create_entry(&self, archive: &Archive) -> Result<Entry> {
-        let last = archive.read_last_entry()?.context("the backup is empty")?;
-=======
     /// Returns the number that distinguishes this restore from others of the same backup.
     pub(crate) fn get_serial(&self) -> u32 {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         // Two checks are at least `RECORDING_DELAY` apart.
         self.expires_at.as_second() as u32
     }
@@ -244,7 +210,7 @@ pub async fn check_backup(
     report_progress: Progress<'_>,
 ) -> Result<Clearance> {
     let (clearance, mut backup) =
-        compare_with_regions(archive, genesis, client, replica_indexes, options, report_progress)
+        compare_with_regions(archive, genesis, client, replica_urls, options, report_progress)
             .await?;
     clearance.store(archive, &mut backup).map(|()| clearance)
 }
@@ -254,7 +220,7 @@ pub(crate) async fn compare_with_regions(
     archive: &Archive,
     genesis: &Arc<Genesis>,
     client: &Client,
-    replica_indexes: impl Iterator<Item = usize>,
+    replica_urls: &BTreeMap<u8, String>,
     options: &CheckOptions,
     report_progress: Progress<'_>,
 ) -> Result<(Clearance, ExecutedBackup)> {
@@ -270,7 +236,7 @@ pub(crate) async fn compare_with_regions(
     if let Some(name) = options.skipped_regions.iter().find(|name| !peers.contains(name)) {
         bail!("cannot skip {name:?}; expected one of {peers:?}");
     }
-    let (records, mut backup) = read_final_records(
+    let (records, backup) = read_final_records(
         archive,
         genesis,
         client,
@@ -281,15 +247,6 @@ pub(crate) async fn compare_with_regions(
     )
     .await?;
     let responses = || records.iter().flatten();
-<<<<<<< HEAD
-||||||| 8c602e51
-    let heights: Vec<_> = responses().filter_map(|it| it.head.as_ref().map(Head::height)).collect();
-    let mut backup = execute_backup(archive, genesis, &heights, report_progress)?;
-=======
-    let heights: Vec<_> =
-        responses().filter_map(|records| records.head.as_ref().map(Head::height)).collect();
-    let backup = execute_backup(archive, genesis, &heights, report_progress)?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let Verification { height, header_hash, .. } = backup.verification;
     let findings = records.iter().map(|records| match records {
         Ok(records) => records.compare_backup(&backup),
@@ -303,18 +260,10 @@ pub(crate) async fn compare_with_regions(
     let accepts_rollback = options.accepts_rollback;
     let credential_changes = CredentialChanges::find_missing(
         options.operator,
-<<<<<<< HEAD
         backup.ledger.administration(),
         &responses().map(|it| &it.credentials).collect::<Vec<_>>(),
-||||||| 8c602e51
-        &backup.ledger.administration().credentials,
-        &responses().map(|it| &it.credentials[..]).collect::<Vec<_>>(),
-=======
-        &backup.ledger.administration().credentials,
-        &responses().map(|records| &records.credentials[..]).collect::<Vec<_>>(),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     )?;
-    let can_cancel = backup.ledger.administration().protocol_version >= ProtocolVersion::V2;
+    let can_cancel = backup.ledger.administration().protocol_version >= ProtocolVersion::V4;
     let unconfirmed_regions =
         genesis.region_ids().filter(|&region| can_cancel && region != archive.region);
     let clearance = Clearance {
@@ -389,8 +338,7 @@ impl CheckOptions {
         }
         if is_rollback {
             message += "\nExtend the backup from a surviving disk with `zledger backup create \
-                        --from-disk`, or run `zledger backup request-readmission`. \
-                        With --accept-rollback, acknowledged transfers are lost, and \
+                        --from-disk`. With --accept-rollback, acknowledged transfers are lost, and \
                         the other regions raise an alarm that stops this region's channels and \
                         writes";
         }
@@ -435,18 +383,7 @@ impl PeerRecords {
     }
 
     fn compare_backup(&self, backup: &ExecutedBackup) -> PeerFinding {
-<<<<<<< HEAD
         let own_sets = backup.list_member_sets();
-||||||| 8c602e51
-        let membership = backup.ledger.get_view().membership;
-        let chain = membership.history.get_chain(membership.region);
-        let own_sets: Vec<_> = chain.iter().map(|it| &it.set).chain(&membership.pending).collect();
-=======
-        let membership = backup.ledger.get_view().membership;
-        let chain = membership.history.get_chain(membership.region);
-        let own_sets: Vec<_> =
-            chain.iter().map(|set| &set.set).chain(&membership.pending).collect();
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let lost_set = self.member_sets.iter().find(|set| !own_sets.contains(set));
         let is_lost =
             |head: &&Head| backup.head_hashes.get(&head.height()) != Some(&head.compute_hash());
@@ -460,13 +397,7 @@ impl PeerRecords {
 }
 
 /// A replica that still runs could show the other regions a later head after the check.
-<<<<<<< HEAD
-async fn require_no_answer(
-||||||| 8c602e51
-async fn require_stopped(
-=======
-pub(crate) async fn require_stopped(
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+pub(crate) async fn require_no_answer(
     client: &Client,
     region: &str,
     urls: &BTreeMap<u8, String>,

@@ -47,7 +47,6 @@ impl CredentialChanges {
         peer_lists: &[&PeerCredentials],
     ) -> Result<Self> {
         let mut changes = Self { operator: Hash(operator.0), ..Self::default() };
-<<<<<<< HEAD
         let backup = &administration.credentials;
         changes.enforces_listing = !administration.is_listing_enforced()
             && peer_lists.iter().any(|it| it.is_listing_enforced);
@@ -72,38 +71,6 @@ impl CredentialChanges {
             };
             if is_missing(id) && peers.iter().zip(peer_lists).all(is_listed) {
                 issued.insert(Hash(id.0), record.clone());
-||||||| 8c602e51
-        for credential in peer_lists.iter().copied().flatten() {
-            let id: CredentialId = credential.id.parse().map_err(|cause| anyhow!("{cause}"))?;
-            let is_active = |it: &api::Credential| it == credential && it.revoked_height.is_none();
-            if backup.revoked.contains_key(&id) {
-                continue;
-            }
-            if credential.revoked_height.is_some() {
-                changes.revoked.insert(Hash(id.0));
-            } else if !backup.issued.contains_key(&id)
-                && peer_lists.iter().all(|list| list.iter().any(is_active))
-            {
-                let record = convert_record(credential);
-                let record = record.with_context(|| format!("credential {id} is malformed"))?;
-                changes.issued.insert(Hash(id.0), record);
-=======
-        for credential in peer_lists.iter().copied().flatten() {
-            let id: CredentialId = credential.id.parse().map_err(|cause| anyhow!("{cause}"))?;
-            let is_active =
-                |other: &api::Credential| other == credential && other.revoked_height.is_none();
-            if backup.revoked.contains_key(&id) {
-                continue;
-            }
-            if credential.revoked_height.is_some() {
-                changes.revoked.insert(Hash(id.0));
-            } else if !backup.issued.contains_key(&id)
-                && peer_lists.iter().all(|list| list.iter().any(is_active))
-            {
-                let record = convert_record(credential);
-                let record = record.with_context(|| format!("credential {id} is malformed"))?;
-                changes.issued.insert(Hash(id.0), record);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             }
         }
         // A rotation may have reached only some regions.

@@ -14,7 +14,7 @@ use zledger_client::Client;
 use zledger_client::api::ProblemCode;
 
 use crate::archive::decode_head;
-use crate::copy::{Source, check_continuation};
+use crate::copy::{SCRUB_BYTES, Source, check_continuation};
 use crate::{Archive, Manifest};
 
 const STEP_INTERVAL: Duration = Duration::from_millis(200);
@@ -25,6 +25,8 @@ const HEAD_INTERVAL: Duration = Duration::from_secs(1);
 /// Doubles with each failure, up to the client's timeout, until the backup is current again.
 const INITIAL_TIMEOUT: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The follower verifies one of its earlier files, and its tail, this often.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(5);
 /// Limits the attempts to move from the leader to a follower, which may be unreachable.
 const LEADER_AVOIDANCE_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -38,7 +40,7 @@ pub enum FollowEvent<'a> {
 
 /// Follows the region of `archive` through its `replica_count` replicas, at no more than
 /// `bytes_per_second`. It returns only an error that no retry can end: a rewritten history, a
-/// refused credential, or a failure of the backup's disk or of `report_event`.
+/// refused credential, or a damaged file, or a failure of the backup's disk or of `report_event`.
 pub async fn follow_region(
     archive: &mut Archive,
     client: &Client,
@@ -50,13 +52,22 @@ pub async fn follow_region(
     ensure!(replica_count > 0, "the cluster file lists no replica of {region}");
     let replicas = (0..replica_count).map(|index| client.pin_replica(region, index));
     let replicas = replicas.collect::<Result<Vec<_>, _>>()?;
+    archive.scrub_files(SCRUB_BYTES)?;
+    let mut scrub_due_at = Instant::now() + SCRUB_INTERVAL;
     let mut follower = Follower { archive, pending_head: None, head_due_at: Instant::now() };
     let (mut index, mut timeout) = (replica_count - 1, INITIAL_TIMEOUT);
+    let max_timeout = client.get_timeout();
     let mut leader_avoidance_due_at = Instant::now();
     loop {
+        if scrub_due_at <= Instant::now() {
+            follower.archive.scrub_tail()?;
+            follower.archive.scrub_files(1)?;
+            scrub_due_at = Instant::now() + SCRUB_INTERVAL;
+        }
         let (start_time, next_index) = (Instant::now(), (index + 1) % replica_count);
-        let clients = vec![replicas[index].with_timeout(timeout)];
-        match follower.run_step(Source { region, clients, bytes_per_second }).await {
+        let client = replicas[index].with_timeout(timeout);
+        let source = Source::new(region, [client.clone()].into(), bytes_per_second);
+        match follower.run_step(&client, source).await {
             Ok(Step { is_current, leader }) => {
                 report_event(FollowEvent::Stored(follower.archive.manifest()))?;
                 if leader == Some(index) && leader_avoidance_due_at <= start_time {
@@ -65,6 +76,8 @@ pub async fn follow_region(
                 }
                 if is_current {
                     timeout = INITIAL_TIMEOUT;
+                }
+                if is_current || follower.archive.get_next_height() == 1 {
                     sleep_until(start_time + STEP_INTERVAL).await;
                 }
             }
@@ -73,7 +86,7 @@ pub async fn follow_region(
                 // The region may return from a restore, without this head.
                 follower.pending_head = None;
                 if start_time.elapsed() >= timeout {
-                    timeout = (timeout * 2).min(client.get_timeout());
+                    timeout = (timeout * 2).min(max_timeout);
                 }
                 index = next_index;
                 sleep(RETRY_DELAY).await;
@@ -102,18 +115,21 @@ struct Step {
 }
 
 impl Follower<'_> {
-    async fn run_step(&mut self, mut source: Source<'_>) -> Result<Step> {
+    async fn run_step(&mut self, client: &Client, mut source: Source<'_>) -> Result<Step> {
         let (started_at, start_time) = (Timestamp::now(), Instant::now());
-        let (client, archive) = (source.clients[0].clone(), &mut *self.archive);
+        let archive = &mut *self.archive;
+        let region = &archive.manifest.region.clone();
+        source.check_region().await?;
         let is_head_due = archive.manifest.head.is_none() || self.head_due_at <= start_time;
         if is_head_due && self.pending_head.is_none() {
             // Also after a failure, so that a region that certifies no head is still copied.
             self.head_due_at = start_time + HEAD_INTERVAL;
-            let head = client.get_certified_head(source.region).await?.head;
+            let head = client.get_certified_head(region).await?.head;
             self.pending_head = Some((decode_head(&head)?.head.height(), head));
         }
-        if let Some(last) = archive.read_last_entry()? {
-            match source.read_page(last.index, last.index).await {
+        let last = archive.read_last_entry()?;
+        if let Some(last) = &last {
+            match source.read_page_once(last.index, last.index).await {
                 Err(error) if is_not_found(&error) => {
                     bail!(
                         "the region lacks the backup's last block, at height {}, as after a restore \
@@ -122,19 +138,21 @@ impl Follower<'_> {
                         last.index
                     )
                 }
-                page => check_continuation(&last, page?.first())?,
+                page => check_continuation(last, page?.first())?,
             }
         }
-        let status = client.get_status(source.region).await?;
+        let status = client.get_status(region).await?;
         let deadline = Instant::now() + MAX_STEP_DURATION;
         while archive.get_next_height() <= status.height && Instant::now() < deadline {
-            archive.append(source.read_page(archive.get_next_height(), status.height).await?)?;
+            archive
+                .append(source.read_page_once(archive.get_next_height(), status.height).await?)?;
         }
         let next_height = archive.get_next_height();
         if let Some((_, head)) = self.pending_head.take_if(|(height, _)| *height < next_height) {
             archive.manifest.head = Some(head);
         }
-        let is_current = status.height < next_height;
+        // Without a last block there was no linearizable read, so `status` may be stale.
+        let is_current = last.is_some() && status.height < next_height;
         // Blocks that no signature covers cannot be verified by themselves.
         if archive.manifest.head.is_some() {
             archive.flush_tail(is_current.then_some(started_at))?;

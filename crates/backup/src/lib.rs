@@ -5,38 +5,22 @@
 //!
 //! A restored replica is *behind*, and catches up before it votes. A restored region has nobody to
 //! catch up from, and its first new head would contradict any later one that another region holds,
-<<<<<<< HEAD
 //! which stops its channels for good. The comparison with the other regions therefore comes first:
 //! without a [`Clearance`], no directory that may vote is written. The other regions know nothing
 //! of the last blocks, so each host also compares the backup with the logs that it still has.
-||||||| 8c602e51
-//! which stops its channels for good. The comparison with the other regions therefore comes first:
-//! without a [`Clearance`], no directory that may vote is written.
-=======
-//! which stops its channels. The comparison with the other regions therefore comes first:
-//! without a [`Clearance`], no directory that may vote is written.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 mod archive;
 mod check;
 mod copy;
 mod credentials;
-<<<<<<< HEAD
+mod follow;
 mod host_check;
 mod overlay;
-||||||| 8c602e51
-=======
-mod follow;
 mod readmission;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 mod restore;
-<<<<<<< HEAD
 mod stopped;
 mod surviving_log;
-||||||| 8c602e51
-=======
 mod tail;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 mod verify;
 
 pub use archive::{Archive, Manifest};

@@ -25,7 +25,7 @@ use zledger_types::{
     RegionId, Request, is_approval_majority, is_valid_justification,
 };
 
-use crate::check::{compare_with_regions, require_stopped};
+use crate::check::{compare_with_regions, require_no_answer};
 use crate::verify::{ExecutedBackup, execute_backup};
 use crate::{Archive, CheckOptions, Clearance, Progress};
 
@@ -41,6 +41,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub struct ReadmissionOptions {
     /// The client's credential.
     pub operator: CredentialId,
+    /// See [`CheckOptions::stopped_replicas`].
+    pub stopped_replicas: Vec<u8>,
     /// See [`RebuildOptions::decision`].
     pub decision: Option<(HoldVerdict, String)>,
     /// [`RebuildOptions::receipts`], in Base64.
@@ -101,7 +103,7 @@ pub async fn request_readmission(
     archive: &Archive,
     genesis: &Arc<Genesis>,
     client: &Client,
-    replica_indexes: impl Iterator<Item = usize>,
+    replica_urls: &BTreeMap<u8, String>,
     attestation: String,
     report_progress: Progress<'_>,
 ) -> Result<(api::ReadmissionRequest, PathBuf)> {
@@ -114,11 +116,11 @@ pub async fn request_readmission(
         "a ledger of one region has no other region to approve; run `zledger backup check`"
     );
     let region = &archive.manifest.region;
-    require_stopped(client, region, replica_indexes).await?;
+    require_no_answer(client, region, replica_urls).await?;
     let ledger = execute_backup(archive, genesis, &[], report_progress)?.ledger;
     ensure!(
-        ledger.administration().protocol_version >= ProtocolVersion::V2,
-        "a readmission needs protocol version 2, which the backup has not activated"
+        ledger.administration().protocol_version >= ProtocolVersion::V4,
+        "a readmission needs protocol version 4, which the backup has not activated"
     );
     let mut epoch = ledger.administration().readmissions.get_epoch(archive.region);
     for (_, request) in read_recorded_requests(archive, genesis, client).await? {
@@ -203,8 +205,8 @@ pub async fn prepare_readmission(
     archive: &Archive,
     genesis: &Arc<Genesis>,
     client: &Client,
-    replica_indexes: impl Iterator<Item = usize>,
-    ReadmissionOptions { operator, decision, receipts }: ReadmissionOptions,
+    replica_urls: &BTreeMap<u8, String>,
+    ReadmissionOptions { operator, stopped_replicas, decision, receipts }: ReadmissionOptions,
     report_progress: Progress<'_>,
 ) -> Result<ReadmissionReport> {
     let document: api::ReadmissionRequest = read_json(&archive.directory.join(REQUEST_FILE))
@@ -217,9 +219,14 @@ pub async fn prepare_readmission(
             receipt.header.region == archive.region && receipt.header.height > document.base_height
         });
     wait_until_recorded(archive, genesis, client, &document).await?;
-    let check = CheckOptions { operator, skipped_regions: Vec::new(), accepts_rollback: true };
+    let check = CheckOptions {
+        operator,
+        skipped_regions: Vec::new(),
+        stopped_replicas,
+        accepts_rollback: true,
+    };
     let (mut clearance, mut backup) =
-        compare_with_regions(archive, genesis, client, replica_indexes, &check, report_progress)
+        compare_with_regions(archive, genesis, client, replica_urls, &check, report_progress)
             .await?;
     let (region, epoch, base) = (archive.region, document.epoch, backup.ledger.get_block_tree());
     ensure!(

@@ -27,19 +27,9 @@ const ENTRIES_PER_WRITE: usize = 1024;
 /// Where and how to restore.
 #[derive(Clone, Copy, Debug)]
 pub struct RestoreOptions<'a> {
-<<<<<<< HEAD
     /// The replica's configuration.
     pub config: &'a ServerConfig,
-    /// The replica's rejoin marker. A region's restore removes it, since it is ahead by design.
-||||||| 8c602e51
-    /// The replica's data directory.
-    pub data_directory: &'a Path,
-    /// The replica's rejoin marker. A region's restore removes it, since it is ahead by design.
-=======
-    /// The replica's data directory.
-    pub data_directory: &'a Path,
     /// The replica's rejoin watermark. A region's restore removes it, since it is ahead by design.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub watermark_path: &'a Path,
     /// Whether the rest of the region is restored too.
     pub scope: RestoreScope,
@@ -85,38 +75,18 @@ pub fn restore_backup(
         is_empty || moves_aside,
         "{data_directory:?} is not empty; pass --move-aside to rename it"
     );
-<<<<<<< HEAD
     // The execution of a long history can outlast a clearance.
     let clearance =
         (scope == RestoreScope::Region).then(|| Clearance::load(archive)).transpose()?;
     let backup = execute_backup(archive, genesis, &[], report_progress)?;
-    let (mut restore_entry, mut loss) = (None, AcceptedLoss::default());
+    let (mut appended, mut loss) = (Vec::new(), AcceptedLoss::default());
     let mut commit_index = backup.verification.certified_height;
     if let Some(clearance) = clearance {
         clearance.require_match(&backup.verification)?;
         loss = check_host(archive, genesis, &backup, &clearance, former_disk.clone(), options)?;
-        restore_entry = Some(clearance.create_entry(archive)?);
+        appended = clearance.create_entries(archive)?;
         // Every host gets this log. An uncommitted change would also need the former voters.
         commit_index = commit_index.max(backup.configuration_height);
-||||||| 8c602e51
-    let verification = verify_backup(archive, genesis, report_progress)?;
-    let mut restore_entry = None;
-    if scope == RestoreScope::Region {
-        let clearance = Clearance::load(archive, &verification)?;
-        if !clearance.accepts_rollback && !is_empty {
-            require_no_later_blocks(archive, &disk, data_directory)?;
-        }
-        restore_entry = Some(clearance.create_entry(archive)?);
-=======
-    let verification = verify_backup(archive, genesis, report_progress)?;
-    let mut appended = Vec::new();
-    if scope == RestoreScope::Region {
-        let clearance = Clearance::load(archive, &verification)?;
-        if !clearance.accepts_rollback && !is_empty {
-            require_no_later_blocks(archive, &disk, data_directory)?;
-        }
-        appended = clearance.create_entries(archive)?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     let own_directory = fs::canonicalize(data_directory)?;
@@ -147,16 +117,8 @@ pub fn restore_backup(
             )?;
     }
     let files = archive.read_files().map(|entries| entries.map_err(std::io::Error::other));
-<<<<<<< HEAD
-    let files = files.chain(restore_entry.map(|entry| Ok(vec![entry])));
-    restore_directory(&disk, signer, scope, files, commit_index, index_secret)
-||||||| 8c602e51
-    let files = files.chain(restore_entry.map(|entry| Ok(vec![entry])));
-    restore_directory(&disk, signer, scope, files, verification.certified_height, index_secret)
-=======
     let files = files.chain(appended.chunks(ENTRIES_PER_WRITE).map(|chunk| Ok(chunk.to_vec())));
-    restore_directory(&disk, signer, scope, files, verification.certified_height, index_secret)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    restore_directory(&disk, signer, scope, files, commit_index, index_secret)
         .with_context(|| format!("cannot write {data_directory:?}; repeat with --move-aside"))?;
     Ok(RestoreReport {
         verification: backup.verification,

@@ -46,16 +46,12 @@ pub(crate) struct ExecutedBackup {
     pub verification: Verification,
     /// The hash of the head at each of the selected heights that has one.
     pub head_hashes: BTreeMap<u64, Hash>,
-<<<<<<< HEAD
     /// The height of the last block that changed the voters or the learners, or 0.
     pub configuration_height: u64,
-||||||| 8c602e51
-=======
     /// The height of the last head that one of the backup's checkpoints has, or 0.
     pub checkpointed_height: u64,
     /// The hash of each head from that height on.
     pub recent_head_hashes: BTreeMap<u64, Hash>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub ledger: Ledger,
     pub outbox: OpenHolds,
 }
@@ -80,14 +76,8 @@ pub(crate) fn execute_backup(
     let final_head = manifest.head.as_deref().map(decode_head).transpose()?.map(Arc::new);
     let (mut ledger, mut outbox) = (Ledger::new(genesis.clone(), region), OpenHolds::default());
     let (mut matcher, mut selected) = (HeadMatcher::default(), BTreeMap::new());
-<<<<<<< HEAD
-    let (mut header_hash, mut configuration_height) = (genesis.id(), 0);
-||||||| 8c602e51
-    let mut header_hash = genesis.id();
-=======
     let (mut checkpointed_height, mut recent_head_hashes) = (0, BTreeMap::new());
-    let mut header_hash = genesis.id();
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    let (mut header_hash, mut configuration_height) = (genesis.id(), 0);
     for entries in archive.read_files() {
         for entry in entries? {
             let Execution { header_hash: hash, checkpoints, signing_point, .. } =
@@ -136,20 +126,15 @@ pub(crate) fn execute_backup(
         certified_height: certified.head.height(),
         account_count: ledger.account_count(),
     };
-<<<<<<< HEAD
-    Ok(ExecutedBackup { verification, head_hashes: selected, configuration_height, ledger })
-||||||| 8c602e51
-    Ok(ExecutedBackup { verification, head_hashes: selected, ledger })
-=======
     Ok(ExecutedBackup {
         verification,
         head_hashes: selected,
+        configuration_height,
         checkpointed_height,
         recent_head_hashes,
         ledger,
         outbox,
     })
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 #[derive(Default)]
@@ -183,80 +168,3 @@ impl HeadMatcher {
         Ok(())
     }
 }
-<<<<<<< HEAD
-||||||| 8c602e51
-
-/// The parcels that execution can still read: for each region, the index of the first, and the list.
-#[derive(Default)]
-pub(crate) struct OpenHolds([(u64, VecDeque<Bytes>); MAX_REGION_COUNT]);
-
-impl OpenHolds {
-    fn discard_resolved(&mut self, first_unresolved: &[u64]) {
-        for ((first_index, channel_batches), &index) in self.0.iter_mut().zip(first_unresolved) {
-            channel_batches.drain(..(index - *first_index) as usize);
-            *first_index = index;
-        }
-    }
-}
-
-impl Outbox for OpenHolds {
-    fn append_channel_batch(
-        &mut self,
-        peer: RegionId,
-        stream: Stream,
-        channel_batch: &[u8],
-        _: Hash,
-    ) -> io::Result<()> {
-        if stream == Stream::Holds {
-            self.0[peer.index()].1.push_back(Bytes::copy_from_slice(channel_batch));
-        }
-        Ok(())
-    }
-
-    fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
-        let (first_index, channel_batches) = &self.0[peer.index()];
-        let offset = index.checked_sub(*first_index).filter(|_| stream == Stream::Holds);
-        let channel_batch = offset.and_then(|offset| channel_batches.get(offset as usize)).cloned();
-        channel_batch
-            .ok_or_else(|| io::Error::other(format!("{stream:?} parcel {index} is not retained")))
-    }
-}
-=======
-
-/// The channel batches that execution can still read: for each region, the index of the first, and
-/// the list.
-#[derive(Default)]
-pub(crate) struct OpenHolds([(u64, VecDeque<Bytes>); MAX_REGION_COUNT]);
-
-impl OpenHolds {
-    fn discard_resolved(&mut self, first_unresolved: &[u64]) {
-        for ((first_index, channel_batches), &index) in self.0.iter_mut().zip(first_unresolved) {
-            channel_batches.drain(..(index - *first_index) as usize);
-            *first_index = index;
-        }
-    }
-}
-
-impl Outbox for OpenHolds {
-    fn append_channel_batch(
-        &mut self,
-        peer: RegionId,
-        stream: Stream,
-        channel_batch: &[u8],
-    ) -> io::Result<()> {
-        if stream == Stream::Holds {
-            self.0[peer.index()].1.push_back(Bytes::copy_from_slice(channel_batch));
-        }
-        Ok(())
-    }
-
-    fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
-        let (first_index, channel_batches) = &self.0[peer.index()];
-        let offset = index.checked_sub(*first_index).filter(|_| stream == Stream::Holds);
-        let channel_batch = offset.and_then(|offset| channel_batches.get(offset as usize)).cloned();
-        channel_batch.ok_or_else(|| {
-            io::Error::other(format!("{stream:?} channel batch {index} is not retained"))
-        })
-    }
-}
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947

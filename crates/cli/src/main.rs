@@ -23,6 +23,7 @@ mod dev;
 mod escape;
 mod init;
 mod server;
+mod unfinished;
 
 use std::process::ExitCode;
 

@@ -2,7 +2,6 @@
 
 mod logger;
 
-<<<<<<< HEAD
 use std::convert::Infallible;
 use std::ffi::{CString, OsString};
 use std::io;
@@ -10,18 +9,8 @@ use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use jiff::Timestamp;
-use zledger_config::{ServerConfig, read_certificate_expiry};
-||||||| 8c602e51
 use anyhow::Context;
-use tracing_subscriber::EnvFilter;
-use zledger_config::ServerConfig;
-=======
-use anyhow::Context;
-use tracing_subscriber::EnvFilter;
 use zledger_config::{ServerConfig, check_authority_validity};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use zledger_server::{DISK_FAILURE_EXIT_CODE, DiskFailure, DiskOrigin, Exit};
 
 use self::logger::{LogFormat, flush_log, install_logger, log_plain_line};
@@ -70,12 +59,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     config.check_files(&arguments.config)?;
     if arguments.check {
-<<<<<<< HEAD
-        check_authority_expiry(&config)?;
-||||||| 8c602e51
-=======
         check_authority_validity(&config.ca_certificate)?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         zledger_server::check_disk_failure(&config)?;
         zledger_server::load_identity(&config)?;
         return zledger_server::check_archive(&config);
@@ -107,34 +91,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 fn run_replica(config: &ServerConfig) -> anyhow::Result<()> {
     abort_on_panic();
     tracing::info!(config.region, config.replica, version = env!("CARGO_PKG_VERSION"), "starting");
-<<<<<<< HEAD
     // Replicas still accept each other, so refusing would turn a restart into an outage.
-    if let Err(error) = check_authority_expiry(config) {
-        tracing::error!("{error:#}");
-||||||| 8c602e51
-=======
-    // Replicas still accept each other, and replacing the authority needs them running.
     if let Err(error) = check_authority_validity(&config.ca_certificate) {
-        tracing::error!("{error}");
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        tracing::error!("{error:#}");
     }
     match zledger_server::run_replica(config)? {
         Exit::Signal => Ok(()),
         Exit::Restart => match replace_process().context("cannot restart the replica")? {},
     }
-}
-
-/// rustls ignores the expiry of a trust anchor, but OpenSSL and Go enforce it.
-fn check_authority_expiry(config: &ServerConfig) -> anyhow::Result<()> {
-    let expiry =
-        Timestamp::from_millisecond(read_certificate_expiry(&config.ca_certificate)? as i64);
-    let expiry = expiry.unwrap_or(Timestamp::MAX);
-    ensure!(
-        Timestamp::now() < expiry,
-        "the certificate authority {} expired at {expiry}, so clients refuse its certificates",
-        config.ca_certificate.display()
-    );
-    Ok(())
 }
 
 /// Runs the same command in place of this process, and returns only on failure. The call is on the

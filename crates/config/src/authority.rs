@@ -94,7 +94,7 @@ impl CertificateAuthority {
         for certificate in load_certificates(path)? {
             let (_, parsed) = x509_parser::parse_x509_certificate(&certificate).with_path(path)?;
             if parsed.public_key().raw == key.subject_public_key_info() {
-                check_validity(&parsed).with_path(path)?;
+                check_validity(&parsed, path).with_path(path)?;
                 let issuer = Issuer::from_ca_cert_der(&certificate, key).with_path(path)?;
                 return Ok(Self { issuer, validity_days });
             }

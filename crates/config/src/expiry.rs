@@ -13,16 +13,18 @@ use crate::tls::load_certificates;
 /// a trust anchor, but OpenSSL and Go enforce it.
 pub fn check_authority_validity(path: &Path) -> Result<(), ConfigError> {
     load_certificates(path)?.iter().try_for_each(|certificate| {
-        check_validity(&parse_x509_certificate(certificate).with_path(path)?.1).with_path(path)
+        let authority = parse_x509_certificate(certificate).with_path(path)?.1;
+        check_validity(&authority, path).with_path(path)
     })
 }
 
-pub(crate) fn check_validity(authority: &X509Certificate<'_>) -> Result<(), String> {
+pub(crate) fn check_validity(authority: &X509Certificate<'_>, path: &Path) -> Result<(), String> {
     let (name, validity, now) = (authority.subject(), authority.validity(), ASN1Time::now());
+    let file_name = path.file_name().unwrap_or_default().display();
     if now > validity.not_after {
         return Err(format!(
-            "the certificate authority \"{name}\" expired at {}, so clients that use OpenSSL refuse \
-             its certificates; replace it as in docs/operators/certificate-authority.md",
+            "the certificate authority \"{name}\" in {file_name} expired at {}, so clients that \
+             use OpenSSL refuse its certificates; replace it as in docs/operators/certificate-authority.md",
             validity.not_after
         ));
     }

@@ -12,8 +12,12 @@ pub(crate) fn create_entry(index: u64, payload_bytes: usize) -> Entry {
     Entry { index, term: 1, payload: vec![1; payload_bytes].into(), ..Entry::default() }
 }
 
+pub(crate) fn open_archive(directory: &Path) -> Result<Archive> {
+    Archive::open_for_append(directory, &create_genesis(), "sg")
+}
+
 fn open_writer(directory: &Path) -> Archive {
-    Archive::open_for_append(directory, &create_genesis(), "sg").unwrap()
+    open_archive(directory).unwrap()
 }
 
 fn store_entry(archive: &mut Archive, payload_bytes: usize) {
@@ -101,4 +105,70 @@ fn shortened_or_corrupted_tail_is_refused() {
             assert!(error.contains(TAIL_PREFIX), "{error}");
         }
     }
+}
+
+#[test]
+fn new_volume_and_interrupted_write_are_no_foreign_files() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::create_dir(directory.path().join("lost+found")).unwrap();
+    for name in [".backup.json.tmp-a1B2c3", ".tmpa1B2c3"] {
+        let path = directory.path().join(name);
+        fs::write(&path, "").unwrap();
+        open_archive(directory.path()).unwrap();
+        assert!(!path.exists());
+    }
+}
+
+#[test]
+fn directory_with_a_foreign_file_is_refused_unchanged() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(directory.path().join("notes"), "").unwrap();
+    let (_, path) = tempfile::NamedTempFile::new_in(&directory).unwrap().keep().unwrap();
+    assert!(open_archive(directory.path()).is_err() && path.exists());
+}
+
+#[test]
+fn scrub_continues_across_runs_and_stays_at_a_damaged_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut archive = open_archive(directory.path()).unwrap();
+    for index in 1..=3 {
+        archive.append(vec![Entry { index, ..Entry::default() }]).unwrap();
+        archive.flush().unwrap();
+    }
+    let path = archive.get_file_path(2);
+    drop(archive);
+    let scrub_one_file = |_| {
+        let mut archive = open_archive(directory.path()).unwrap();
+        archive.scrub_files(1).and_then(|()| archive.flush()).is_ok()
+    };
+    assert_eq!([1, 2].map(scrub_one_file), [true, true]);
+    fs::write(path, "damaged").unwrap();
+    assert_eq!([3, 1, 2, 2].map(scrub_one_file), [true, true, false, false]);
+}
+
+#[test]
+fn scrub_covers_the_files_before_a_tail() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut archive = open_writer(directory.path());
+    store_entry(&mut archive, 1);
+    archive.flush().unwrap();
+    store_entry(&mut archive, 1);
+    archive.scrub_files(u64::MAX).unwrap();
+    fs::write(archive.get_file_path(1), "damaged").unwrap();
+    assert!(archive.scrub_files(u64::MAX).is_err());
+}
+
+#[test]
+fn scrub_replaces_a_damaged_or_missing_tail() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut archive = open_writer(directory.path());
+    for is_missing in [false, true] {
+        store_entry(&mut archive, 1);
+        archive.scrub_tail().unwrap();
+        let path = archive.manifest.tail.unwrap().get_path(directory.path());
+        if is_missing { fs::remove_file(path) } else { fs::write(path, "damaged") }.unwrap();
+        assert!(read_heights(directory.path()).is_err());
+        archive.scrub_tail().unwrap();
+    }
+    assert_eq!(read_heights(directory.path()).unwrap(), [1, 2]);
 }

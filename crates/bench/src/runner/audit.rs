@@ -94,15 +94,9 @@ impl Runner {
 
     async fn replay_history(&mut self) -> Result<()> {
         let (cluster, directory) = (self.audit.cluster.clone(), tempfile::tempdir()?);
-<<<<<<< HEAD
-        let export = export_history(&cluster, directory.path(), None, |_, _| {}).await;
+        let export = export_history(&cluster, directory.path(), Default::default(), |_, _| {}).await;
         export.findings.into_iter().for_each(|finding| self.record_finding(finding));
         export.manifest?;
-||||||| 8c602e51
-        export_history(&cluster, directory.path(), None, |_, _| {}).await?;
-=======
-        export_history(&cluster, directory.path(), Default::default(), |_, _| {}).await?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let replay = move || {
             let options = ReplayOptions {
                 work_directory: directory.path().to_owned(),

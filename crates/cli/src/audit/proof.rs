@@ -54,8 +54,8 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<()> {
         return check_supply_proof(arguments, &bytes, output);
     }
     ensure!(!has_record, "{name} is about an issuance or redemption; use --record, not --transfer");
-    let document = parse_document(&bytes)
-        .with_context(|| format!("{name} is not a proof document"))?;
+    let document =
+        parse_document(&bytes).with_context(|| format!("{name} is not a proof document"))?;
     let proven = verify_proof_document(&document, arguments.root)
         .with_context(|| format!("the proof in {name} is invalid"))?;
     let (actual, expected) = (proven.transfer.id, arguments.transfer.unwrap_or(proven.transfer.id));

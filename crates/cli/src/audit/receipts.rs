@@ -209,7 +209,8 @@ impl Batch<'_, '_> {
 
     /// Adds all of `input`, which is a pacs.002.
     async fn add_status_report(&mut self, input: impl Read) -> Result<()> {
-        let report = SavedReport::parse(&read_document(input)?).context("expected a pacs.002 or camt.029")?;
+        let report = SavedReport::parse(&read_document(input)?)
+            .context("expected a pacs.002 or camt.029")?;
         let reply = report.summary.to_batch_reply()?;
         let Some(mut events) = self.verify_reply(json!(reply).to_string().as_bytes()).await? else {
             return Ok(());

@@ -83,17 +83,11 @@ struct SupplyArguments {
     amount: Amount,
     /// The account's currency
     currency: Currency,
-<<<<<<< HEAD
-    /// The idempotency key. Pass the same one to resend: without it, each run is a new request
-    /// [default: random]
-||||||| 8c602e51
-    /// The idempotency key. Pass the same one to resend [default: random]
-=======
     /// Free text for the audit trail and the account's statement
     #[arg(long)]
     reference: Option<String>,
-    /// The idempotency key. Pass the same one to resend [default: random]
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    /// The idempotency key. Pass the same one to resend: without it, each run is a new request
+    /// [default: random]
     #[arg(long)]
     id: Option<Uuid>,
 }

@@ -1,9 +1,8 @@
 //! `zledger backup`: creates, follows, verifies, checks and restores a copy of one region's log.
 
+mod added_replicas;
 mod follow;
 mod readmission;
-
-mod added_replicas;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -23,6 +22,7 @@ use zledger_server::RestoreScope;
 use super::output::print_document;
 use super::{Options, Session, run_to_completion};
 use crate::audit::load_genesis;
+use crate::unfinished::require_unfinished_features;
 
 /// The arguments of `zledger backup`.
 #[derive(Args)]
@@ -47,6 +47,7 @@ enum Command {
         from_disk: Option<PathBuf>,
         /// Copy no block above this height, to leave out what follows a rollback or a fork
         #[arg(long, value_name = "HEIGHT", requires = "from_disk", conflicts_with = "region")]
+        #[arg(hide = true)]
         last_height: Option<u64>,
         /// The limit on reads from the running region
         #[arg(long, default_value_t = 16, value_name = "N", value_parser = value_parser!(u32).range(1..))]
@@ -103,6 +104,7 @@ enum Command {
         accept_rollback: bool,
     },
     /// Write the request to continue a stopped region from a backup that lacks its last blocks
+    #[command(hide = true)]
     RequestReadmission {
         /// The backup's directory, which receives the request
         directory: PathBuf,
@@ -111,6 +113,7 @@ enum Command {
         attestation: String,
     },
     /// Rebuild what the other regions have seen beyond a backup, once they have approved its request
+    #[command(hide = true)]
     Readmit(readmission::Arguments),
     /// Write a stopped replica's data directory from a backup
     Restore {
@@ -119,7 +122,7 @@ enum Command {
         /// The replica's configuration file
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
-        /// Every replica of the region is restored from this backup, after `check` or `readmit`
+        /// Every replica of the region is restored from this backup, after `check`
         #[arg(long)]
         whole_region: bool,
         /// Rename the present data directory if it is not empty
@@ -141,6 +144,9 @@ pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
     };
     let (document, text) = match command {
         Command::Create { directory, from_disk: Some(config), last_height, .. } => {
+            if last_height.is_some() {
+                require_unfinished_features("--last-height")?;
+            }
             let config = ServerConfig::load(&config)?;
             let mut archive =
                 Archive::open_for_append(&directory, &config.load_trust_root()?, &config.region)?;
@@ -164,7 +170,6 @@ pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
                 verify_backup(&Archive::open(&directory, &genesis)?, &genesis, progress)?;
             (json!(verification), format!("verified {}", format_verification(&verification)))
         }
-<<<<<<< HEAD
         Command::Check { directory, skipped_regions, stopped_replicas, accept_rollback } => check(
             &options,
             &directory,
@@ -173,22 +178,11 @@ pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
             accept_rollback,
             progress,
         )?,
-        Command::Restore { directory, config, whole_region, move_aside, accept_rollback } => {
-||||||| 8c602e51
-        Command::Check { directory, skipped_regions, accept_rollback } => {
-            check(&options, &directory, skipped_regions, accept_rollback, progress)?
-        }
-        Command::Restore { directory, config, whole_region, move_aside } => {
-=======
-        Command::Check { directory, skipped_regions, accept_rollback } => {
-            check(&options, &directory, skipped_regions, accept_rollback, progress)?
-        }
         Command::RequestReadmission { directory, attestation } => {
             readmission::write_request(&options, &directory, attestation, progress)?
         }
         Command::Readmit(arguments) => readmission::write_rebuild(&options, arguments, progress)?,
-        Command::Restore { directory, config, whole_region, move_aside } => {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        Command::Restore { directory, config, whole_region, move_aside, accept_rollback } => {
             let scope = if whole_region { RestoreScope::Region } else { RestoreScope::Replica };
             restore(
                 &directory,
@@ -234,7 +228,7 @@ struct OperatorBackup {
     session: Session,
     genesis: Arc<zledger_types::Genesis>,
     archive: Archive,
-    replicas: std::ops::Range<usize>,
+    replicas: BTreeMap<u8, String>,
     operator: zledger_types::CredentialId,
 }
 
@@ -243,7 +237,8 @@ impl OperatorBackup {
         let session = options.open_session("operator")?;
         let genesis = Arc::new(load_trust_root(&session.cluster.trust_root)?);
         let archive = Archive::open(directory, &genesis)?;
-        let replicas = list_replicas(&session, &archive.manifest().region)?;
+        let mut replicas = session.list_added_replicas(&archive.manifest().region)?;
+        replicas.extend(list_replicas(&session, &archive.manifest().region)?);
         let certificate = &session.cluster.credentials[&session.credential_name].certificate;
         let operator = read_client_identity(certificate)?.credential;
         Ok(Self { session, genesis, archive, replicas, operator })
@@ -258,25 +253,8 @@ fn check(
     accepts_rollback: bool,
     progress: Progress<'_>,
 ) -> Result<Report> {
-<<<<<<< HEAD
-    let session = options.open_session("operator")?;
-    let genesis = Arc::new(load_trust_root(&session.cluster.trust_root)?);
-    let archive = Archive::open(directory, &genesis)?;
-    let mut replicas = session.list_added_replicas(&archive.manifest().region)?;
-    replicas.extend(list_replicas(&session, &archive.manifest().region)?);
-    let certificate = &session.cluster.credentials[&session.credential_name].certificate;
-    let operator = read_client_identity(certificate)?.credential;
-||||||| 8c602e51
-    let session = options.open_session("operator")?;
-    let genesis = Arc::new(load_trust_root(&session.cluster.trust_root)?);
-    let archive = Archive::open(directory, &genesis)?;
-    let replicas = list_replicas(&session, &archive.manifest().region)?;
-    let certificate = &session.cluster.credentials[&session.credential_name].certificate;
-    let operator = read_client_identity(certificate)?.credential;
-=======
     let OperatorBackup { session, genesis, archive, replicas, operator } =
         OperatorBackup::open(options, directory)?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let clearance = run_to_completion(check_backup(
         &archive,
         &genesis,
@@ -285,50 +263,27 @@ fn check(
         &CheckOptions { operator, skipped_regions, stopped_replicas, accepts_rollback },
         progress,
     ))?;
-    Ok((json!(clearance), format_clearance(&clearance, "Anything")))
+    warn_of_loss(clearance.height);
+    Ok((json!(clearance), format_clearance(&clearance)))
 }
 
-/// `subject` names what the restore loses.
-fn format_clearance(clearance: &zledger_backup::Clearance, subject: &str) -> String {
+fn format_clearance(clearance: &zledger_backup::Clearance) -> String {
     let findings = clearance.findings.iter().map(|(peer, finding)| format!("{peer} {finding}\n"));
     let CredentialChanges { revoked, issued, enforces_listing, activates_version_2, .. } =
         &clearance.credential_changes;
     let revocations = revoked.iter().map(|id| format!("the restore revokes credential {id}\n"));
     let issuances = issued.keys().map(|id| format!("the restore records credential {id}\n"));
-<<<<<<< HEAD
     let commands = [
         activates_version_2.then_some("the restore activates protocol version 2\n"),
         enforces_listing
             .then_some("the restore ends every initial credential that is not recorded\n"),
     ];
     let commands = commands.into_iter().flatten().map(str::to_owned);
-    let text = format!(
+    format!(
         "{}The backup may be restored with --whole-region until {:.0}.",
         findings.chain(revocations).chain(issuances).chain(commands).collect::<String>(),
         clearance.expires_at
-    );
-    warn_of_loss(clearance.height);
-    Ok((json!(clearance), text))
-||||||| 8c602e51
-    let text = format!(
-        "{}The backup may be restored with --whole-region until {:.0}. Anything that was \
-         acknowledged above height {} is then lost, revocations that no other region confirmed \
-         included; `zledger audit verify-receipt` finds it.",
-        findings.chain(revocations).chain(issuances).collect::<String>(),
-        clearance.expires_at,
-        clearance.height
-    );
-    Ok((json!(clearance), text))
-=======
-    format!(
-        "{}The backup may be restored with --whole-region until {:.0}. {subject} that was \
-         acknowledged above height {} is then lost, revocations that no other region confirmed \
-         included; `zledger audit verify-receipt` finds it.",
-        findings.chain(revocations).chain(issuances).collect::<String>(),
-        clearance.expires_at,
-        clearance.height
     )
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 fn restore(

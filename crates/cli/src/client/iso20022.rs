@@ -9,12 +9,7 @@ use clap::{Args, Subcommand};
 use serde_json::{Value, json};
 use zledger_client::api::MAX_BATCH_BODY_BYTES;
 use zledger_iso20022::{Body, ReportSummary, TransactionSummary, parse_message};
-<<<<<<< HEAD
 use zledger_types::{BankId, Principal};
-||||||| 8c602e51
-use zledger_iso20022::{ReportSummary, TransactionSummary};
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use super::output::{format_table, print_document};
 use super::{Options, run_to_completion};
@@ -44,9 +39,6 @@ struct SubmitArguments {
     /// The debit account's region [default: the sending bank's home region]
     #[arg(long)]
     region: Option<String>,
-    /// Make this attempt of each payment whose earlier attempts were all rejected with AM04
-    #[arg(long, value_name = "NUMBER", default_value_t = 1)]
-    attempt: u8,
     /// Also write the pacs.002 or camt.029 to this file
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -57,9 +49,8 @@ pub fn run(Arguments { command: Command::Submit(arguments), options }: Arguments
 }
 
 async fn submit_message(options: &Options, arguments: SubmitArguments) -> Result<()> {
-    let SubmitArguments { file, bank, region, attempt, output } = arguments;
+    let SubmitArguments { file, bank, region, output } = arguments;
     let message = read_message(&file).with_context(|| format!("cannot read {}", file.display()))?;
-<<<<<<< HEAD
     // A resend needs the message. Links give one file several paths.
     let input_inode = find_inode(&file);
     ensure!(
@@ -76,23 +67,12 @@ async fn submit_message(options: &Options, arguments: SubmitArguments) -> Result
             "--bank is {bank}, but the credential {name:?} belongs to {holder}; nothing was sent"
         );
     }
-    let has_payments =
-        matches!(parse_message(&message).map(|it| it.body), Ok(Ok(Body::Payments(_))));
+    let body = parse_message(&message).map(|message| message.body);
+    let has_payments = matches!(body, Ok(Ok(Body::Payments(_))));
+    let has_returns = matches!(body, Ok(Ok(Body::Returns(_))));
     let reply = session.client.send_iso20022(&region, message).await?;
-    let summary = ReportSummary::parse(&reply).context("the reply is not a pacs.002")?;
-||||||| 8c602e51
-    let (client, region) = options.open_sender_route(bank, region).await?;
-    let reply = client.send_iso20022(&region, message).await?;
-    let summary = ReportSummary::parse(&reply).context("the reply is not a pacs.002")?;
-=======
-    options.check_acting_bank(bank)?;
-    let (client, region) = options.open_sender_route(bank, region).await?;
-    let has_returns =
-        parse_message(&message).is_ok_and(|message| matches!(message.body, Ok(Body::Returns(_))));
-    let reply = client.send_iso20022_attempt(&region, message, attempt).await?;
     let summary =
         ReportSummary::parse(&reply).context("the reply is not a pacs.002 or camt.029")?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     print_summary(options.json, &summary)?;
     if let Some(path) = output {
         zledger_config::create_private_file(&path)
@@ -102,16 +82,6 @@ async fn submit_message(options: &Options, arguments: SubmitArguments) -> Result
     let ReportSummary { group, transactions, is_resolution, .. } = summary;
     let (count, id) = (transactions.len(), group.original_id);
     ensure!(count > 0, "message {id} was rejected: {}", group.detail.unwrap_or_default());
-<<<<<<< HEAD
-    let rejected_count = transactions.iter().filter(|it| it.status == "RJCT").count();
-    ensure!(rejected_count == 0, "{rejected_count} of {count} payments are rejected");
-    let is_undecided = |it: &&TransactionSummary| has_payments && it.reason.is_some();
-    let undecided_count = transactions.iter().filter(is_undecided).count();
-    ensure!(undecided_count == 0, "{undecided_count} of {count} payments may be unpaid");
-||||||| 8c602e51
-    let rejected_count = transactions.iter().filter(|it| it.status == "RJCT").count();
-    ensure!(rejected_count == 0, "{rejected_count} of {count} payments are rejected");
-=======
     let (code, state) = match (is_resolution, has_returns) {
         (true, _) => ("RJCR", "not cancelled"),
         (_, true) => ("RJCT", "not returned"),
@@ -123,7 +93,10 @@ async fn submit_message(options: &Options, arguments: SubmitArguments) -> Result
     };
     let rejected_count = transactions.iter().filter(has_failed).count();
     ensure!(rejected_count == 0, "{rejected_count} of {count} payments are {state}");
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    let is_undecided =
+        |it: &&TransactionSummary| (has_payments || has_returns) && it.reason.is_some();
+    let undecided_count = transactions.iter().filter(is_undecided).count();
+    ensure!(undecided_count == 0, "{undecided_count} of {count} payments may be unpaid");
     Ok(())
 }
 

@@ -11,20 +11,13 @@ mod witnesses;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use futures_util::future::join_all;
 use jiff::Timestamp;
 use serde::Serialize;
-<<<<<<< HEAD
-use zledger_client::api::{BankReport, ProblemCode, Reconciliation};
-use zledger_client::{Client, Error};
-||||||| 8c602e51
-use zledger_client::api::{ProblemCode, Reconciliation};
-=======
-use zledger_client::api::{FlowReport, ProblemCode, Reconciliation};
+use zledger_client::api::{BankReport, FlowReport, ProblemCode, Reconciliation};
 use zledger_client::{Client, Error, FlowQuery};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use zledger_console::{Monitor, Overview};
 
 use self::equations::find_violations;
@@ -49,16 +42,6 @@ pub struct Arguments {
     /// Report only this bank [default: all that the credential may see]
     #[arg(long)]
     bank: Option<u16>,
-<<<<<<< HEAD
-    /// Exit with 0 for a provisional result, as while a region is cut off
-    #[arg(long, conflicts_with = "require_final")]
-    allow_provisional: bool,
-    /// Also fail while a transfer is held, a region does not answer, or the checkpoint does not
-    /// cover the report
-||||||| 8c602e51
-    /// Also fail while a transfer is held, a region does not answer, or the checkpoint does not
-    /// cover the report
-=======
     /// Report the flows of the transfers that were held from this time on [default: the start of
     /// the ledger]
     #[arg(long, value_parser = parse_time, value_name = "TIME")]
@@ -66,12 +49,21 @@ pub struct Arguments {
     /// Report the flows of the transfers that were held before this time [default: now]
     #[arg(long, visible_alias = "held-before", value_parser = parse_time, value_name = "TIME")]
     to: Option<Timestamp>,
-    /// Wait up to --timeout until those transfers are final and a checkpoint proves it, or else fail
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    /// Exit with 0 for a provisional result, as while a region is cut off
+    #[arg(long, conflicts_with = "require_final")]
+    allow_provisional: bool,
+    /// Wait up to --timeout until the period's transfers are final and a checkpoint proves it. Fail
+    /// otherwise, if a region does not answer, or, without --from and --to, while any transfer is held
     #[arg(long)]
     require_final: bool,
     #[command(flatten)]
     options: Options,
+}
+
+impl Arguments {
+    fn has_period(&self) -> bool {
+        self.from.is_some() || self.to.is_some()
+    }
 }
 
 /// What the command found, and what it could not check.
@@ -88,7 +80,6 @@ struct Verdict {
     /// The regions whose state at the report is in no checkpoint, so that no other region has
     /// compared it with their earlier history.
     unwitnessed_regions: Vec<String>,
-<<<<<<< HEAD
     /// Why a replica's alarms, or the checkpoint of a region other than `--region`, were not read.
     unread_sources: Vec<String>,
     /// The URLs that returned no status. A region works without a minority of its replicas.
@@ -96,8 +87,6 @@ struct Verdict {
     /// With `--region` and `--require-final`: the open holds of other regions for that one.
     #[serde(skip)]
     incoming_open_count: u64,
-||||||| 8c602e51
-=======
     /// Whether nothing failed, every transfer of the period is final, and a checkpoint proves it.
     is_final: bool,
 }
@@ -106,7 +95,6 @@ struct Verdict {
 struct Reports {
     ledger: Option<Reconciliation>,
     flows: Option<FlowReport>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 #[derive(Serialize)]
@@ -118,62 +106,38 @@ struct Document<'a> {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-<<<<<<< HEAD
-    let Arguments { region, bank, allow_provisional, require_final, options } = arguments;
-||||||| 8c602e51
-pub fn run(Arguments { region, bank, require_final, options }: Arguments) -> Result<()> {
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     run_to_completion(async {
-<<<<<<< HEAD
-        let session = options.open_session("auditor")?;
-        let (report, verdict) = check_ledger(&session, region, bank, require_final).await?;
-        let failures = verdict.list_failures().join("\n  ");
-        let report = report.with_context(|| {
-||||||| 8c602e51
-        let session = options.open_session("auditor")?;
-        let timeout = if require_final { session.config.timeout } else { WITNESS_IDLE_TIMEOUT };
-        let (report, verdict) = check_ledger(&session, region, bank, timeout).await?;
-        let failures = verdict.list_failures().join("\n  ");
-        let report = report.with_context(|| {
-=======
         let session = arguments.options.open_session("auditor")?;
         let (Reports { ledger, flows }, mut verdict) = check_ledger(&session, &arguments).await?;
         let (failures, flows) = (verdict.list_failures().join("\n  "), flows.as_ref());
         let report = &ledger.with_context(|| {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             format!("no region returned a reconciliation report:\n  {failures}")
         })?;
-<<<<<<< HEAD
-        let text = format!("{}\n{}", format_report(&report), verdict.describe_success(&report));
-        print_document(options.json, &Document { report: &report, verdict: &verdict }, &text)?;
-        ensure!(failures.is_empty(), "the ledger does not reconcile:\n  {failures}");
-        if require_final {
-            check_finality(&report, &verdict)?;
-        } else if !allow_provisional {
-            (verdict.check_not_provisional())
-                .context("the result is provisional, which only --allow-provisional accepts")?;
-||||||| 8c602e51
-        let text = format!("{}\n{}", format_report(&report), verdict.describe_success(&report));
-        print_document(options.json, &Document { report: &report, verdict: &verdict }, &text)?;
-        ensure!(failures.is_empty(), "the ledger does not reconcile:\n  {failures}");
-        if require_final {
-            check_finality(&report, &verdict)?;
-=======
-        let finality = prove_finality(flows, &verdict.unwitnessed_regions);
-        verdict.is_final = failures.is_empty() && finality.is_ok();
+        let proof = prove_finality(flows, &verdict.unwitnessed_regions);
+        let finality = match arguments.has_period() {
+            true => match &proof {
+                Ok(_) => verdict.check_not_provisional(),
+                Err(cause) => Err(anyhow!("the report is not final: {cause}")),
+            },
+            false => check_finality(report, &verdict),
+        };
+        verdict.is_final =
+            failures.is_empty() && proof.is_ok() && verdict.check_not_provisional().is_ok();
         let mut text = format_report(report) + &flows.map(format_flows).unwrap_or_default();
         if failures.is_empty() {
-            let response = finality.clone().unwrap_or_else(|cause| format!("Not final: {cause}."));
+            let response = proof.unwrap_or_else(|cause| format!("Not final: {cause}."));
             text += &format!("\n{}\n{response}", verdict.describe_success(report, flows));
         }
         let document = Document { report, flows, verdict: &verdict };
         print_document(arguments.options.json, &document, &text)?;
         ensure!(failures.is_empty(), "the ledger does not reconcile:\n  {failures}");
-        match finality {
-            Err(cause) if arguments.require_final => bail!("the report is not final: {cause}"),
-            _ => Ok(()),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        if arguments.require_final {
+            finality
+        } else if arguments.allow_provisional {
+            Ok(())
+        } else {
+            (verdict.check_not_provisional())
+                .context("the result is provisional, which only --allow-provisional accepts")
         }
     })
 }
@@ -181,27 +145,14 @@ pub fn run(Arguments { region, bank, require_final, options }: Arguments) -> Res
 /// Reports `--region`, or else all. Alarms are read last, and from every region.
 async fn check_ledger(
     Session { client, config, .. }: &Session,
-<<<<<<< HEAD
-    only_region: Option<String>,
-    bank: Option<u16>,
-    require_final: bool,
-) -> Result<(Option<Reconciliation>, Verdict)> {
-||||||| 8c602e51
-    only_region: Option<String>,
-    bank: Option<u16>,
-    witness_idle_timeout: Duration,
-) -> Result<(Option<Reconciliation>, Verdict)> {
-=======
     arguments: &Arguments,
 ) -> Result<(Reports, Verdict)> {
     let &Arguments { region: ref only_region, bank, from, to, require_final, .. } = arguments;
     let start_time = Instant::now();
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let all_regions: Vec<_> = config.regions.keys().cloned().collect();
-<<<<<<< HEAD
     let regions = only_region.clone().map_or_else(|| all_regions.clone(), |it| vec![it]);
     let (earlier_checkpoints, errors) = fetch_checkpoints(client, &all_regions).await;
-    let (mut reports, mut verdict) = (Vec::new(), Verdict::default());
+    let mut verdict = Verdict::default();
     for (region, error) in &errors {
         match require_final || regions.contains(region) {
             true => _ = verdict.unchecked_regions.insert(region.clone(), error.to_string()),
@@ -210,39 +161,9 @@ async fn check_ledger(
     }
     // Asking these again would only repeat the timeout.
     let is_available = |it: &String| !matches!(errors.get(it), Some(Error::Unavailable(_)));
-    if let Some(destination) = only_region.as_deref().filter(|_| require_final) {
-        for source in all_regions.iter().filter(|it| *it != destination && is_available(it)) {
-            verdict.add_incoming_holds(client, source, destination, bank).await;
-        }
-    }
     let regions: Vec<_> = regions.into_iter().filter(is_available).collect();
-    let queries = regions.iter().map(|region| client.wait_for_reconciliation(region, bank));
-    for (region, result) in regions.iter().zip(join_all(queries).await) {
-        match result {
-            Ok(report) => reports.push(report),
-            Err(error) if error.has_code(ProblemCode::InternalError) => {
-                verdict.violations.push(format!("{region}: {error}"));
-            }
-            Err(error) => _ = verdict.unchecked_regions.insert(region.clone(), error.to_string()),
-        }
-||||||| 8c602e51
-    let regions = only_region.clone().map_or_else(|| all_regions.clone(), |it| vec![it]);
-    let earlier_checkpoints = fetch_checkpoints(client, &all_regions).await;
-    let (mut reports, mut verdict) = (Vec::new(), Verdict::default());
-    let queries = regions.iter().map(|region| client.wait_for_reconciliation(region, bank));
-    for (region, result) in regions.iter().zip(join_all(queries).await) {
-        match result {
-            Ok(report) => reports.push(report),
-            Err(error) if error.has_code(ProblemCode::InternalError) => {
-                verdict.violations.push(format!("{region}: {error}"));
-            }
-            Err(error) => _ = verdict.unchecked_regions.insert(region.clone(), error.to_string()),
-        }
-=======
-    let regions = only_region.clone().map_or_else(|| all_regions.clone(), |region| vec![region]);
     if require_final {
         wait_for_first_checkpoint(client, &regions).await;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
     let end = if to.is_some() { to } else { fetch_period_end(client, &regions).await };
     if let Some((from, end)) = from.zip(end) {
@@ -252,8 +173,11 @@ async fn check_ledger(
     if require_final {
         wait_until_final(client, &regions, query).await;
     }
-    let earlier_checkpoints = fetch_checkpoints(client, &all_regions).await;
-    let mut verdict = Verdict::default();
+    if let Some(destination) = only_region.as_deref().filter(|_| require_final) {
+        for source in all_regions.iter().filter(|it| *it != destination && is_available(it)) {
+            verdict.add_incoming_holds(client, source, destination, bank).await;
+        }
+    }
     let queries = regions.iter().map(|region| client.wait_for_reconciliation(region, bank));
     let reports = verdict.collect_reports(regions.iter().zip(join_all(queries).await));
     verdict.violations.extend(find_violations(&reports)?);
@@ -261,22 +185,13 @@ async fn check_ledger(
     if let Some(report) = &report {
         verdict.undecided_holds = list_undecided_holds(report);
         verdict.violations.extend(find_rollbacks(report, &earlier_checkpoints));
-<<<<<<< HEAD
-        let idle_timeout = if require_final { config.timeout } else { WITNESS_IDLE_TIMEOUT };
-        verdict.unwitnessed_regions = wait_for_witnesses(client, report, idle_timeout).await;
-||||||| 8c602e51
-        verdict.unwitnessed_regions =
-            wait_for_witnesses(client, report, witness_idle_timeout).await;
-=======
         let mut idle_timeout = WITNESS_IDLE_TIMEOUT;
         if require_final && report.stopped_regions.is_empty() {
             idle_timeout =
                 idle_timeout.max(client.get_timeout().saturating_sub(start_time.elapsed()));
         }
         verdict.unwitnessed_regions = wait_for_witnesses(client, report, idle_timeout).await;
-        let is_required = require_final || from.is_some() || to.is_some();
-        flows = verdict.check_flows(client, report, query, is_required).await?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        flows = verdict.check_flows(client, report, query, arguments.has_period()).await?;
     }
     let overview = Monitor::new(config)?.poll_overview().await;
     verdict.add_alarms(&overview, report.as_ref());
@@ -289,7 +204,6 @@ async fn check_ledger(
 }
 
 impl Verdict {
-<<<<<<< HEAD
     /// Only the source knows its holds: a checkpoint lacks those of a region that is cut off.
     async fn add_incoming_holds(
         &mut self,
@@ -305,8 +219,8 @@ impl Verdict {
             }
             Err(error) => _ = self.unchecked_regions.insert(source.into(), error.to_string()),
         }
-||||||| 8c602e51
-=======
+    }
+
     fn collect_reports<'a, Report>(
         &mut self,
         results: impl Iterator<Item = (&'a String, Result<Report, Error>)>,
@@ -324,7 +238,7 @@ impl Verdict {
         reports
     }
 
-    /// Reads and compares the flows of the sources of `report`. A replica of release 0.1 has none,
+    /// Reads and compares the flows of the sources of `report`. A replica of release 0.3 has none,
     /// which is a failure only if the result `is_required`.
     async fn check_flows(
         &mut self,
@@ -343,7 +257,6 @@ impl Verdict {
         let flows = merge_flows(self.collect_reports(regions.iter().zip(results)));
         self.violations.extend(flows.as_ref().map_or(Ok(Vec::new()), find_flow_violations)?);
         Ok(flows)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     fn add_alarms(&mut self, overview: &Overview, report: Option<&Reconciliation>) {
@@ -396,20 +309,14 @@ impl Verdict {
                 regions.join(", ")
             ),
         };
-<<<<<<< HEAD
         let unreachable =
             self.unreachable_replicas.iter().map(|it| format!("{it} gave no status."));
         let gaps = unreachable.chain(self.unread_sources.iter().cloned());
         let gaps: String = gaps.map(|gap| format!("not checked: {gap}\n")).collect();
-        format!("Checked: the rows from {sources}, {totals}.\n{gaps}{verdict}")
-||||||| 8c602e51
-        format!("Checked: the rows from {sources}, {totals}.\n{verdict}")
-=======
         format!(
             "Checked: the rows from {sources}, {totals}.\n\
-             Channels whose two sides are final and were compared: {channel_count}.\n{verdict}"
+             Channels whose two sides are final and were compared: {channel_count}.\n{gaps}{verdict}"
         )
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 }
 
@@ -443,7 +350,6 @@ fn merge_reports(mut reports: Vec<Reconciliation>) -> Option<Reconciliation> {
     merged.banks.sort_by(|first, second| first.source.cmp(&second.source));
     Some(merged)
 }
-<<<<<<< HEAD
 
 fn check_finality(report: &Reconciliation, verdict: &Verdict) -> Result<()> {
     let open_count: u64 = report.banks.iter().map(|row| row.open.count).sum();
@@ -475,38 +381,3 @@ mod tests {
         assert!(check(&edits[..1], vec!["sg".into()]).unwrap_err().contains("state of sg"));
     }
 }
-||||||| 8c602e51
-
-fn check_finality(report: &Reconciliation, verdict: &Verdict) -> Result<()> {
-    let open_count: u64 = report.banks.iter().map(|row| row.open.count).sum();
-    ensure!(open_count == 0, "the report is not final: the count of open holds is {open_count}");
-    for (region, source) in &report.sources {
-        ensure!(source.is_covered, "checkpoint {} does not cover {region}", report.checkpoint);
-    }
-    let regions = &verdict.unwitnessed_regions;
-    ensure!(regions.is_empty(), "no checkpoint has the current state of {}", regions.join(", "));
-    Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use serde_json::json;
-
-    use super::equations::tests::build_report;
-    use super::*;
-
-    #[test]
-    fn a_final_report_is_covered_and_witnessed_and_has_no_open_hold() {
-        let check = |edits: &[_], unwitnessed_regions| {
-            let verdict = Verdict { unwitnessed_regions, ..Verdict::default() };
-            check_finality(&build_report(edits), &verdict).map_err(|it| it.to_string())
-        };
-        let edits = [("/banks/0/open/count", json!(0)), ("/sources/sg/is_covered", json!(false))];
-        assert_eq!(check(&edits[..1], vec![]), Ok(()));
-        assert!(check(&[], vec![]).unwrap_err().contains("open holds is 2"));
-        assert!(check(&edits, vec![]).unwrap_err().contains("does not cover sg"));
-        assert!(check(&edits[..1], vec!["sg".into()]).unwrap_err().contains("state of sg"));
-    }
-}
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947

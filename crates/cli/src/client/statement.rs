@@ -7,7 +7,7 @@ use std::io::Write;
 use anyhow::Result;
 use clap::{Args, ValueEnum};
 use indicatif::ProgressBar;
-use jiff::{Timestamp, Unit, civil::Date, tz::TimeZone};
+use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use zledger_client::{
     Client, Pager, StatementQuery,
     api::{
@@ -16,7 +16,7 @@ use zledger_client::{
     },
 };
 use zledger_iso20022::{
-    Camt053Encoder, MAX_SUMMARIZED_ITEM_COUNT, StatementContext, get_day_bounds, parse_time_zone,
+    BusinessCalendar, Camt053Encoder, MAX_SUMMARIZED_ITEM_COUNT, get_day_bounds, parse_time_zone,
     select_bics,
 };
 
@@ -36,10 +36,11 @@ pub struct Arguments {
     /// One business day, such as 2027-01-08
     #[arg(long, conflicts_with_all = ["from", "to"])]
     date: Option<Date>,
-    /// The IANA time zone of --date, and of the dates in a camt.053
-    #[arg(long, value_name = "NAME", env = "ZLEDGER_TIME_ZONE", default_value = "UTC")]
+    /// The IANA time zone of --date, and of the dates in a camt.053. With either option, a
+    /// camt.053 has booking dates and a summary [default: UTC]
+    #[arg(long, value_name = "NAME", env = "ZLEDGER_TIME_ZONE")]
     #[arg(value_parser = parse_time_zone)]
-    time_zone: TimeZone,
+    time_zone: Option<TimeZone>,
     /// List only the entries in this direction
     #[arg(long, value_parser = ["credit", "debit"])]
     direction: Option<String>,
@@ -58,57 +59,37 @@ enum Format {
 }
 
 pub(super) async fn print_statement(options: &Options, arguments: Arguments) -> Result<()> {
-<<<<<<< HEAD
-    let Arguments { account, from, to, direction, format } = arguments;
+    let Arguments { account, from, to, date, time_zone, direction, format } = arguments;
     let client = options.open_owner_session(&account)?.client;
+    let direction = direction.map(|name| serde_json::from_value(name.into())).transpose()?;
+    let [from, to] = match date {
+        Some(date) => get_day_bounds(date, time_zone.as_ref().unwrap_or(&TimeZone::UTC))?.map(Some),
+        None => [from, to],
+    };
     let is_camt053 = !options.json && matches!(format, Format::Camt053);
     let interim_end = match is_camt053 {
         true => camt053::find_interim_end(&client, &account, (from, to), options.timeout).await?,
         false => None,
     };
-||||||| 8c602e51
-    let Arguments { account, from, to, direction, format } = arguments;
-=======
-    let Arguments { account, from, to, date, time_zone, direction, format } = arguments;
-    let client = options.open_owner_session(&account)?.client;
-    let direction = direction.map(|name| serde_json::from_value(name.into())).transpose()?;
-    let [from, to] = match date {
-        Some(date) => get_day_bounds(date, &time_zone)?.map(Some),
-        None => [from, to],
-    };
+    let to = interim_end.or(to);
     let mut query =
         StatementQuery { from, to, direction, cursor: None, limit: Some(MAX_PAGE_ITEMS) };
     let mut pager = Pager::new(&client, account.get_region());
     let mut page = pager.get_account_statement(&account, &query).await?;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let (mut encoder, notation): (Box<dyn StatementEncoder>, _) =
         match if options.json { Format::Json } else { format } {
             Format::Text => (Box::new(TextEncoder::default()), Notation::Backslash),
             Format::Json => (Box::new(JsonEncoder::default()), Notation::Backslash),
             Format::Camt053 => {
-<<<<<<< HEAD
-                (Box::new(Camt053Encoder::new(interim_end.unwrap_or_default())), Notation::Xml)
-||||||| 8c602e51
-            Format::Camt053 => (Box::new(Camt053Encoder::new(Timestamp::now())), Notation::Xml),
-=======
-                let context = read_context(&client, &page, time_zone).await?;
-                (Box::new(Camt053Encoder::new(context.into())), Notation::Xml)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+                let calendar = match time_zone.or(date.map(|_| TimeZone::UTC)) {
+                    Some(time_zone) => Some(read_calendar(&client, &page, time_zone).await?.into()),
+                    None => None,
+                };
+                let encoder = Camt053Encoder::new(interim_end.unwrap_or_default());
+                (Box::new(encoder.with_calendar(calendar)), Notation::Xml)
             }
             Format::Csv => (Box::new(CsvEncoder::default()), Notation::choose_for_csv_on_stdout()),
         };
-<<<<<<< HEAD
-    let to = interim_end.or(to);
-    let direction = direction.map(|name| serde_json::from_value(name.into())).transpose()?;
-    let mut query =
-        StatementQuery { from, to, direction, cursor: None, limit: Some(MAX_PAGE_ITEMS) };
-||||||| 8c602e51
-    let client = options.open_owner_session(&account)?.client;
-    let direction = direction.map(|name| serde_json::from_value(name.into())).transpose()?;
-    let mut query =
-        StatementQuery { from, to, direction, cursor: None, limit: Some(MAX_PAGE_ITEMS) };
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let (progress, mut entry_count) = (ProgressBar::new_spinner(), 0);
     loop {
         let is_first = std::mem::replace(&mut query.cursor, page.next_cursor.take()).is_none();
@@ -130,17 +111,16 @@ pub(super) async fn print_statement(options: &Options, arguments: Arguments) -> 
     }
 }
 
-async fn read_context(
+async fn read_calendar(
     client: &Client,
     first_page: &StatementPage,
     time_zone: TimeZone,
-) -> Result<StatementContext> {
-    let request_time = Timestamp::now().round(Unit::Millisecond)?;
+) -> Result<BusinessCalendar> {
     let banks = client.get_directory(first_page.summary.account.get_region()).await?.banks;
     let identifiers =
         banks.into_iter().flat_map(|bank| std::iter::repeat(bank.bank).zip(bank.identifiers));
     let (bics, totals) = (select_bics(identifiers), read_totals(client, first_page).await?);
-    Ok(StatementContext { request_time, time_zone, bics, totals })
+    Ok(BusinessCalendar { time_zone, bics, totals })
 }
 
 /// Reads ahead to the end of the statement, unless it is too long to summarize.

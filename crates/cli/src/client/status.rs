@@ -119,16 +119,8 @@ fn format_region(name: &str, summary: &RegionSummary) -> [String; 9] {
 }
 
 fn format_link(
-<<<<<<< HEAD
     LinkSummary { source, destination, path, blocked_reason, link, drain, is_stale, .. }: &LinkSummary,
-) -> [String; 9] {
-||||||| 8c602e51
-    LinkSummary { source, destination, path, blocked_reason, link, drain, .. }: &LinkSummary,
-) -> [String; 9] {
-=======
-    LinkSummary { source, destination, path, blocked_reason, link, drain, .. }: &LinkSummary,
 ) -> [String; 10] {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let path = match path {
         PathState::Up => "up",
         PathState::Down => "DOWN",
@@ -146,20 +138,12 @@ fn format_link(
         format!("{source} -> {destination}"),
         if blocked_reason.is_some() { "BLOCKED".into() } else { link.mode.to_string() },
         path.into(),
-<<<<<<< HEAD
-        format_optional(link.rtt_ms.map(|ms| format_duration(ms.into()))),
-        format!("{}{}", link.buffered_count, if *is_stale { " (stale)" } else { "" }),
-||||||| 8c602e51
-        format_optional(link.rtt_ms.map(|ms| format_duration(ms.into()))),
-        link.buffered_count.to_string(),
-=======
         match &link.via {
             Some(via) => format!("via {via}"),
             None => format_optional(link.route),
         },
         format_optional(link.detour_rtt_ms.or(link.rtt_ms).map(|ms| format_duration(ms.into()))),
-        link.buffered_count.to_string(),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        format!("{}{}", link.buffered_count, if *is_stale { " (stale)" } else { "" }),
         format_optional(link.oldest_held_age_ms.map(format_duration)),
         format_optional(drain.map(|drain| drain.transfers_per_second.round())),
         format_optional(remaining_ms.map(format_duration)),

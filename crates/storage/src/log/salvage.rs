@@ -186,6 +186,11 @@ impl Salvage {
         self.runs.last().map_or(self.start.previous_index, |run| run.indexes.end - 1)
     }
 
+    /// Returns the index after the entries that were discarded for the archive.
+    pub fn get_first_index(&self) -> u64 {
+        self.start.previous_index + 1
+    }
+
     /// Returns the index and the term of the first intact entry at or after `index`.
     pub fn find_intact_entry(&self, index: u64) -> Option<(u64, u64)> {
         self.list_runs_from(index).first().map(|run| (run.indexes.start.max(index), run.term))

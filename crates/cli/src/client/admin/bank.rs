@@ -2,17 +2,10 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
-<<<<<<< HEAD
+use zledger_client::Error;
 use zledger_client::api::{
     Account, AccountId, AccountStatus, AdminAction, AdminRequest, Bank, Currency, DebitScope,
     DirectoryChange, OutcomeStatus, ProblemCode,
-||||||| 8c602e51
-use zledger_client::api::{AccountId, AdminAction, Bank, Currency, DirectoryChange};
-=======
-use zledger_client::Error;
-use zledger_client::api::{
-    AccountId, AccountStatus, AdminAction, AdminRequest, Bank, Currency, DirectoryChange,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 };
 
 use super::administrator::{Administrator, RegionResult, require_responses};
@@ -41,15 +34,9 @@ pub enum Command {
         /// Remove the default account for this currency
         #[arg(long = "remove-settlement-account", value_name = "CURRENCY")]
         removed_currencies: Vec<Currency>,
-<<<<<<< HEAD
         /// The regions in which its ISO 20022 payments are debited: home, home_checked or any
         #[arg(long, value_name = "SCOPE", value_parser = parse_debit_scope)]
         debit_scope: Option<DebitScope>,
-||||||| 8c602e51
-=======
-        /// Do not require the settlement accounts to exist, or their region to answer
-        #[arg(long)]
-        skip_account_check: bool,
     },
     /// Stop a bank from opening accounts, and from sending or receiving new transfers
     Suspend {
@@ -60,7 +47,6 @@ pub enum Command {
     Resume {
         /// The bank's number
         bank: u16,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     },
 }
 
@@ -90,55 +76,24 @@ impl Command {
     }
 }
 
-<<<<<<< HEAD
 pub async fn run(mut administrator: Administrator, command: Command) -> Result<()> {
     let mut is_new_bank = false;
     let (mut changes, entries): (Vec<_>, _) = match command {
         Command::List => return list_banks(&administrator).await,
-||||||| 8c602e51
-pub async fn run(administrator: &Administrator, command: Command) -> Result<()> {
-    let (mut changes, entries): (Vec<_>, _) = match command {
-        Command::List => return list_banks(administrator).await,
-=======
-pub async fn run(administrator: &Administrator, command: Command) -> Result<()> {
-    let is_addition = matches!(command, Command::Add { .. });
-    let (changes, entries): (Vec<_>, _) = match command {
-        Command::List => return list_banks(administrator).await,
         Command::Suspend { bank } => {
             return administrator.apply_action(AdminAction::SuspendBank { bank }).await;
         }
         Command::Resume { bank } => {
             return administrator.apply_action(AdminAction::ResumeBank { bank }).await;
         }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         Command::Add { entries, home } => {
-<<<<<<< HEAD
             is_new_bank = !check_home_region(&administrator, entries.bank, &home).await?;
-||||||| 8c602e51
-            check_home_region(administrator, entries.bank, &home).await?;
-=======
-            check_home_region(administrator, entries.bank, &home).await?;
-            for (currency, account) in &entries.settlement_accounts {
-                eprintln!(
-                    "note: the bank must open {account} in {currency} before it can be paid there"
-                );
-            }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             (
                 vec![DirectoryChange::AddBank { bank: entries.bank, home_region: home.into() }],
                 entries,
             )
         }
-<<<<<<< HEAD
         Command::Set { entries, removed_identifiers, removed_currencies, debit_scope } => {
-||||||| 8c602e51
-        Command::Set { entries, removed_identifiers, removed_currencies } => {
-=======
-        Command::Set { entries, removed_identifiers, removed_currencies, skip_account_check } => {
-            if !skip_account_check {
-                check_settlement_accounts(administrator, &entries).await?;
-            }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             let bank = entries.bank;
             let identifiers = (removed_identifiers.into_iter())
                 .map(|identifier| DirectoryChange::RemoveIdentifier { bank, identifier });
@@ -148,11 +103,12 @@ pub async fn run(administrator: &Administrator, command: Command) -> Result<()> 
             (identifiers.chain(accounts).chain(scope).collect(), entries)
         }
     };
-<<<<<<< HEAD
     let (bank, settlement_accounts) = (entries.bank, entries.settlement_accounts.clone());
-    changes.extend(entries.list_changes()?);
+    let is_addition = matches!(changes.first(), Some(DirectoryChange::AddBank { .. }));
+    let confirmed_changes = [changes.clone(), entries.list_changes(true)?].concat();
+    changes.extend(entries.list_changes(false)?);
     // A new bank has no account yet.
-    if !matches!(changes.first(), Some(DirectoryChange::AddBank { .. })) {
+    if !is_addition {
         for (currency, id) in &settlement_accounts {
             check_settlement_account(&administrator, bank, currency, id).await?;
         }
@@ -166,7 +122,25 @@ pub async fn run(administrator: &Administrator, command: Command) -> Result<()> 
         let id = *administrator.id.insert(resolve_request_id(administrator.id));
         apply_in_first_region(&administrator, AdminRequest { id, action: action.clone() }).await?;
     }
-    administrator.apply_action(action).await
+    if is_addition {
+        return administrator.apply_action(action).await;
+    }
+    // The accounts are checked above. Another region may not see them yet, or be cut off from theirs.
+    let confirmed_action = AdminAction::ChangeDirectory { changes: confirmed_changes };
+    let send_command = async |region: &str, id| {
+        let send_action = async |action: &AdminAction| {
+            let request = AdminRequest { id, action: action.clone() };
+            administrator.session.client.send_admin_command(region, &request).await
+        };
+        match send_action(&confirmed_action).await {
+            // A replica of release 0.3 has neither the check nor the field.
+            Err(Error::Refused(problem)) if problem.detail.contains("skip_account_check") => {
+                send_action(&action).await
+            }
+            result => result,
+        }
+    };
+    administrator.apply_command(send_command).await
 }
 
 /// Every new bank is added first in the region with the lowest name. Its chain orders concurrent
@@ -186,34 +160,6 @@ async fn apply_in_first_region(administrator: &Administrator, request: AdminRequ
         format_status(outcome.status, outcome.reason)
     );
     Ok(())
-||||||| 8c602e51
-    changes.extend(entries.list_changes()?);
-    ensure!(!changes.is_empty(), "nothing to change; pass --bic or --settlement-account");
-    administrator.apply_action(AdminAction::ChangeDirectory { changes }).await
-=======
-    let [checked, unchecked] = [false, true].map(|skips_check| entries.list_changes(skips_check));
-    let [checked, unchecked] =
-        [checked?, unchecked?].map(|added| [changes.clone(), added].concat());
-    ensure!(!checked.is_empty(), "nothing to change; pass --bic or --settlement-account");
-    if is_addition {
-        return administrator.apply_action(AdminAction::ChangeDirectory { changes: checked }).await;
-    }
-    // The home region has confirmed the accounts, which another region may not see yet.
-    let send = async |region: &str, id| {
-        let send_changes = async |changes| {
-            let request = AdminRequest { id, action: AdminAction::ChangeDirectory { changes } };
-            administrator.session.client.send_admin_command(region, &request).await
-        };
-        match send_changes(unchecked.clone()).await {
-            // Release 0.1 has neither the check nor the field.
-            Err(Error::Refused(problem)) if problem.detail.contains("skip_account_check") => {
-                send_changes(checked.clone()).await
-            }
-            result => result,
-        }
-    };
-    administrator.apply_command(send).await
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 impl Entries {
@@ -275,27 +221,8 @@ fn parse_settlement_account(text: &str) -> Result<(Currency, AccountId), &'stati
     Ok((currency.into(), account.into()))
 }
 
-<<<<<<< HEAD
 fn parse_debit_scope(text: &str) -> serde_json::Result<DebitScope> {
     serde_json::from_value(text.into())
-||||||| 8c602e51
-=======
-async fn check_settlement_accounts(administrator: &Administrator, entries: &Entries) -> Result<()> {
-    for (currency, id) in &entries.settlement_accounts {
-        let account = administrator.session.client.get_account(id).await.with_context(|| {
-            format!(
-                "cannot confirm that {id} exists, so nothing was changed; see --skip-account-check"
-            )
-        })?;
-        ensure!(
-            account.currency == *currency,
-            "{id} is in {}, not {currency}; nothing was changed",
-            account.currency
-        );
-        ensure!(account.status != AccountStatus::Closed, "{id} is closed; nothing was changed");
-    }
-    Ok(())
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// Keeps the regions from disagreeing about a bank that only some of them have added so far.
@@ -339,20 +266,14 @@ async fn list_banks(administrator: &Administrator) -> Result<()> {
     entries.sort_by_key(|(bank, _)| bank.bank);
     let rows = entries.iter().map(|(bank, regions)| format_row(bank, regions));
     let text = format_table(
-<<<<<<< HEAD
-        ["BANK", "HOME", "RECORDED IN", "BICS", "SETTLEMENT ACCOUNTS", "DEBIT SCOPE"],
-||||||| 8c602e51
-    let text = format_table(["BANK", "HOME", "RECORDED IN", "BICS", "SETTLEMENT ACCOUNTS"], rows);
-=======
-        ["BANK", "HOME", "RECORDED IN", "BICS", "SETTLEMENT ACCOUNTS", "STATUS"],
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        ["BANK", "HOME", "RECORDED IN", "BICS", "SETTLEMENT ACCOUNTS", "DEBIT SCOPE", "STATUS"],
         rows,
     );
     print_document(administrator.json, &results, &text)?;
     require_responses(&results)
 }
 
-fn format_row(bank: &Bank, regions: &[&str]) -> [String; 6] {
+fn format_row(bank: &Bank, regions: &[&str]) -> [String; 7] {
     let accounts = bank.settlement_accounts.iter().map(|(currency, id)| format!("{currency}={id}"));
     [
         bank.bank.to_string(),
@@ -360,11 +281,7 @@ fn format_row(bank: &Bank, regions: &[&str]) -> [String; 6] {
         regions.join(","),
         bank.identifiers.join(","),
         accounts.collect::<Vec<_>>().join(","),
-<<<<<<< HEAD
         serde_json::json!(bank.debit_scope).as_str().unwrap_or_default().to_owned(),
-||||||| 8c602e51
-=======
         if bank.is_suspended { "suspended" } else { "active" }.to_owned(),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     ]
 }

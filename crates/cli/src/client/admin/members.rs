@@ -14,14 +14,8 @@ use zledger_client::api::{
     AdminAction, AdminRequest, Member, MemberSets, OutcomeStatus, ProblemCode, Status, Uuid,
 };
 use zledger_client::{Client, ClientConfig};
-<<<<<<< HEAD
-use zledger_types::{MAX_REPLICA_COUNT, MemberChangeError};
-||||||| 8c602e51
+use zledger_state::rules::{MemberChangeError, derive_successor};
 use zledger_types::MAX_REPLICA_COUNT;
-=======
-use zledger_state::rules::derive_successor;
-use zledger_types::MAX_REPLICA_COUNT;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use super::Administrator;
 use crate::client::output::{format_table, print_document};

@@ -8,13 +8,17 @@ use serde_json::{Value, json};
 use zledger_backup::{Progress, ReadmissionOptions, prepare_readmission, request_readmission};
 use zledger_types::{HoldVerdict, LostWrite};
 
-use super::{OperatorBackup, Options, Report, format_clearance, run_to_completion};
+use super::{OperatorBackup, Options, Report, format_clearance, run_to_completion, warn_of_loss};
+use crate::unfinished::require_unfinished_features;
 
 /// The arguments of `zledger backup readmit`.
 #[derive(Args)]
 pub struct Arguments {
     /// The backup's directory, which has the approved request
     directory: PathBuf,
+    /// State that these replicas are stopped and stay so, as for `check`
+    #[arg(long = "stopped-replica", value_name = "INDEX", value_delimiter = ',')]
+    stopped_replicas: Vec<u8>,
     /// How to end the incoming holds that the lost blocks may have decided. Without it, the command
     /// lists them and fails
     #[arg(long, value_name = "VERDICT", requires = "justification")]
@@ -43,13 +47,14 @@ pub fn write_request(
     attestation: String,
     progress: Progress<'_>,
 ) -> Result<Report> {
+    require_unfinished_features("readmission")?;
     let OperatorBackup { session, genesis, archive, replicas, .. } =
         OperatorBackup::open(options, directory)?;
     let (request, path) = run_to_completion(request_readmission(
         &archive,
         &genesis,
         &session.client,
-        replicas,
+        &replicas,
         attestation,
         progress,
     ))?;
@@ -69,6 +74,7 @@ pub fn write_rebuild(
     arguments: Arguments,
     progress: Progress<'_>,
 ) -> Result<Report> {
+    require_unfinished_features("readmission")?;
     let OperatorBackup { session, genesis, archive, replicas, operator } =
         OperatorBackup::open(options, &arguments.directory)?;
     let verdict = arguments.indeterminate.map(|verdict| match verdict {
@@ -77,13 +83,17 @@ pub fn write_rebuild(
     });
     let receipts = arguments.receipts.iter().map(|path| load_receipts(path));
     let receipts = receipts.collect::<Result<Vec<_>>>()?.concat();
-    let options =
-        ReadmissionOptions { operator, decision: verdict.zip(arguments.justification), receipts };
+    let options = ReadmissionOptions {
+        operator,
+        stopped_replicas: arguments.stopped_replicas,
+        decision: verdict.zip(arguments.justification),
+        receipts,
+    };
     let report = run_to_completion(prepare_readmission(
         &archive,
         &genesis,
         &session.client,
-        replicas,
+        &replicas,
         options,
         progress,
     ))?;
@@ -103,8 +113,9 @@ pub fn write_rebuild(
         report.shortfall_count,
         report.indeterminate_count,
         report.indeterminate_file.display(),
-        format_clearance(&report.clearance, "Anything else")
+        format_clearance(&report.clearance)
     );
+    warn_of_loss(report.clearance.height);
     Ok((json!(report), text))
 }
 

@@ -4,16 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
-<<<<<<< HEAD
 use zledger_client::api::{Checkpoint, ProblemCode, Reconciliation, RegionName, ReportSource};
 use zledger_client::{Client, Error};
-||||||| 8c602e51
-use zledger_client::Client;
-use zledger_client::api::{Checkpoint, Reconciliation, RegionName, ReportSource};
-=======
-use zledger_client::Client;
-use zledger_client::api::{Checkpoint, ProblemCode, Reconciliation, RegionName, ReportSource};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
