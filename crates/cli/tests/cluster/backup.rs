@@ -1,18 +1,14 @@
 //! `zledger backup`: online and incremental copies, their verification, and restores.
 
-<<<<<<< HEAD
 mod accepted_rollback;
 mod members;
 mod receipts;
 mod surviving_disks;
-||||||| 8c602e51
-=======
 mod alarms;
 mod approval;
 mod drill;
 mod evidence;
 mod follow;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use std::fs;
 use std::time::Duration;

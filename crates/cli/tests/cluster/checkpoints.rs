@@ -113,7 +113,6 @@ async fn remote_reads_advance_while_two_mirror_replicas_stay_down() {
 }
 
 #[tokio::test]
-<<<<<<< HEAD
 async fn replaced_disk_is_not_ready_before_it_has_the_accounts_of_a_cut_off_region() {
     let cluster = start_funded_cluster(3).await;
     write_and_wait_for_checkpoint(&cluster, &REGIONS).await;
@@ -136,8 +135,9 @@ async fn replaced_disk_is_not_ready_before_it_has_the_accounts_of_a_cut_off_regi
     }
     let clients = replicas.iter().map(|replica| cluster.pin_client("bank-1", replica)).collect();
     assert_eq!(RemoteReader { clients, highest_checkpoint: 0 }.read_everywhere().await, [1; 6]);
-||||||| 8c602e51
-=======
+}
+
+#[tokio::test]
 async fn remote_reads_continue_in_an_outage_after_three_mirror_replicas_crash() {
     let cluster = TestCluster::start(&["sg", "fra"], 7).await;
     cluster.open_account("fra:1:1", 7).await;
@@ -162,7 +162,6 @@ async fn remote_reads_continue_in_an_outage_after_three_mirror_replicas_crash() 
         assert!(account.checkpoint >= checkpoint, "{account:?} after {checkpoint:?}");
         checkpoint = account.checkpoint;
     }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// Reads through the replicas of sg without `min_checkpoint`, so that only the region itself

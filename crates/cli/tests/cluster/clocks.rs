@@ -7,21 +7,9 @@ use std::time::{Duration, Instant};
 
 use jiff::{SignedDuration, Timestamp};
 use tempfile::TempDir;
-<<<<<<< HEAD
-||||||| 8c602e51
-use zledger_client::StatementQuery;
-=======
 use zledger_audit::verify_proof_document;
-use zledger_client::StatementQuery;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use zledger_client::api::{
-<<<<<<< HEAD
-    Clock, OutcomeStatus, ProblemCode, Reason, StatementPage, TimeSource, TransferRequest,
-||||||| 8c602e51
-    Clock, OutcomeStatus, Reason, StatementPage, TimeSource, TransferRequest,
-=======
-    Checkpoint, Clock, OutcomeStatus, Reason, StatementPage, StepKind, TimeSource, TransferRequest,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    Checkpoint, Clock, OutcomeStatus, ProblemCode, Reason, StatementPage, StepKind, TimeSource, TransferRequest,
 };
 use zledger_client::{FeedQuery, StatementQuery};
 use zledger_config::MAX_VALIDITY_DAYS;
@@ -402,15 +390,7 @@ async fn reset_brings_all_times_back_and_the_auditor_accepts_it() {
     cluster.check_time("sg:1:1", "sg:1:2").await;
     let (closed_end, future) = (Timestamp::now(), Timestamp::now() + HOUR);
     REGIONS.iter().for_each(|region| cluster.set_region_offset(region, STEP_SECONDS));
-<<<<<<< HEAD
     cluster.wait_for_checkpoint("sg", |it| it.time > future).await;
-||||||| 8c602e51
-    cluster.wait_for_checkpoint("sg", |it| it.time > future).await;
-    REGIONS.iter().for_each(|region| cluster.set_region_offset(region, 0));
-=======
-    cluster.wait_for_checkpoint("sg", |checkpoint| checkpoint.time > future).await;
-    REGIONS.iter().for_each(|region| cluster.set_region_offset(region, 0));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     wait_until("the statement closes early", async || {
         cluster.read_statement("sg:1:2", Some(future)).await.summary.is_closed
     })

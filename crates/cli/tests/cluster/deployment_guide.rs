@@ -3,12 +3,8 @@
 //! The guide's `bash` blocks run as written, apart from paths and addresses. `sudo` runs its command
 //! as the test's user, and the test stands in for systemd with the unit's own `ExecStart`.
 
-<<<<<<< HEAD
 mod procedures;
-||||||| 8c602e51
-=======
 mod rollover;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
@@ -95,29 +91,8 @@ async fn stop_service(service: &mut Child) {
     assert!(service.wait().await.unwrap().success());
 }
 
-<<<<<<< HEAD
 /// Returns the guide's `bash` blocks.
 fn list_scripts() -> [&'static str; 10] {
-||||||| 8c602e51
-#[tokio::test]
-async fn guide_settles_a_transfer_and_renews_a_certificate_without_moving_a_key() {
-    let (_permit, directory) = (reserve_processes(6).await, tempfile::tempdir().unwrap());
-    let (root, (deployment, _claim)) = (directory.path(), adapt_example(directory.path()));
-=======
-async fn wait_until_ready(operator: &Machine) {
-    let is_ready = async || {
-        let output = run_command(&operator.0, "status --json").await;
-        String::from_utf8_lossy(&output.stdout).matches(r#""ready": true"#).count()
-            >= REPLICAS.len()
-    };
-    wait_until("every replica is ready", is_ready).await;
-}
-
-#[tokio::test]
-async fn guide_settles_a_transfer_and_replaces_certificates_without_moving_a_key() {
-    let (_permit, directory) = (reserve_processes(6).await, tempfile::tempdir().unwrap());
-    let (root, (deployment, _claim)) = (directory.path(), adapt_example(directory.path()));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let blocks = GUIDE.split("```bash\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
     blocks.collect::<Vec<_>>().try_into().unwrap()
 }
@@ -206,13 +181,8 @@ async fn guide_settles_a_transfer_and_renews_a_certificate_without_moving_a_key(
     stop_service(&mut services[0]).await;
     services[0] = host.start_service();
     wait_until_ready(operator).await;
-<<<<<<< HEAD
-||||||| 8c602e51
-    wait_until("every replica is ready again", is_ready).await;
-=======
 
     rollover::replace_authority(&authority, (&hosts, &mut services), &clients, request_host).await;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
     for service in services {
         stop_service(service).await;

@@ -65,23 +65,7 @@ async fn start_cluster() -> TestCluster {
 async fn region_waits_for_the_current_disks_and_loses_nothing() {
     let cluster = start_cluster().await;
     let (replicas, transfers) = reboot_with_two_old_disks(&cluster).await;
-<<<<<<< HEAD
     assert_waits_for_voters(&cluster, &replicas[4], "[0, 1]").await;
-||||||| 8c602e51
-    wait_until("the five wait for the other voters", async || {
-        let status = cluster.get_replica_status(&replicas[4]).await;
-        status.and_then(|it| it.waiting_for).is_some_and(|it| it.contains("voters [0, 1]"))
-    })
-    .await;
-=======
-    wait_until("the five wait for the other voters", async || {
-        let status = cluster.get_replica_status(&replicas[4]).await;
-        status
-            .and_then(|status| status.waiting_for)
-            .is_some_and(|cause| cause.contains("voters [0, 1]"))
-    })
-    .await;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let restarts = replicas[..2].iter().map(|replica| cluster.controller.restart(replica));
     join_all(restarts).await.into_iter().for_each(Result::unwrap);
     for replica in &replicas {

@@ -184,7 +184,6 @@ async fn assert_first_read(client: &Client, account: &str, expected_available: &
 }
 
 #[tokio::test]
-<<<<<<< HEAD
 async fn limit_usage_is_not_read_from_an_isolated_replica() {
     let cluster = TestCluster::start_with_options(&["sg"], 3, |it| it.peer_proxies = true).await;
     cluster.open_account("sg:1:1", 0).await;
@@ -217,8 +216,9 @@ async fn replica_that_restarts_without_a_quorum_reports_the_value_of_its_backlog
     let read_status = async || cluster.get_replica_status(&replicas[0]).await;
     let status = crate::support::wait_for_value("the replica runs", read_status).await;
     assert_eq!(serde_json::json!(status.links["fra"].buffered_amounts)["JPY"], "70");
-||||||| 8c602e51
-=======
+}
+
+#[tokio::test]
 async fn isolated_replica_refuses_requests_without_waiting_for_their_deadline() {
     let cluster =
         TestCluster::start_with_options(&["sg"], 3, |options| options.peer_proxies = true).await;
@@ -244,5 +244,4 @@ async fn isolated_replica_refuses_requests_without_waiting_for_their_deadline() 
         cluster.controller.rejoin(&replica).await.unwrap();
         assert_first_read(&client, "sg:1:1", "100").await;
     }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }

@@ -253,119 +253,6 @@ async fn changed_row_under_a_used_label_is_paid_only_on_request() {
 }
 
 #[tokio::test]
-<<<<<<< HEAD
-||||||| 8c602e51
-async fn respelled_row_without_a_label_is_paid_only_on_request() {
-    let cluster = start_funded_cluster().await;
-    let import = |cells: &str, options: &[&str]| {
-        let rows = format!("sg:1:1,sg:2:1,10,JPY,{cells}\n");
-        run_import_on_new_machine(&cluster, &rows, options)
-    };
-    // More than a page of the payer's statement precedes the row.
-    cluster.open_account("sg:2:2", 0).await;
-    let earlier: String = (0..20_000).map(|it| format!("sg:1:1,sg:2:2,1,JPY,{it},\n")).collect();
-    assert!(run_import_on_new_machine(&cluster, &earlier, &[]).status.success());
-    assert!(import("007 Zo\u{eb},", &[]).status.success());
-    for cells in
-        ["007 Zoe\u{308},", "007\u{a0}Zo\u{eb},", " 7 ZO\u{cb},", "007 Zo\u{eb},2999-01-01T00:00Z"]
-    {
-        for options in [&[][..], &["--resume"]] {
-            assert_failure(&import(cells, options), "line 2 equals transfer");
-        }
-    }
-    assert_eq!(cluster.get_balances("sg:2:1").await, (10, 0));
-    assert!(import("008 Zo\u{eb},", &[]).status.success());
-    assert!(import("007 Zoe\u{308},", &["--allow-new-rows"]).status.success());
-    assert_eq!(cluster.get_balances("sg:2:1").await, (30, 0));
-
-    // The match is beyond the limit, so the search has no result.
-    let limit = "--max-search-entries=10000";
-    assert_failure(&import("8 ZO\u{cb},", &[limit]), "bank 1 has more than 10000 entries");
-    assert_failure(&import("8 ZO\u{cb},", &["--search-days=1"]), "line 2 equals transfer");
-    assert_eq!(cluster.get_balances("sg:2:1").await, (30, 0));
-    assert!(import("009,", &[limit, "--search-days=0"]).status.success());
-    assert!(import("010,", &[limit, "--label=new"]).status.success());
-    assert_eq!(cluster.get_balances("sg:2:1").await, (50, 0));
-}
-
-#[tokio::test]
-async fn respelled_row_of_the_last_of_many_payers_is_found() {
-    let cluster = start_funded_cluster().await;
-    let payers: Vec<_> = (1000..1300).map(|number| AccountId::new("sg", 1_u16, number)).collect();
-    cluster.open_accounts(&payers, 100).await;
-    let format_row = |payer: &AccountId, reference| format!("{payer},sg:2:1,1,JPY,{reference},\n");
-    // The search reads the statements of few payers, and the feed for many.
-    for payer_count in [20, payers.len()] {
-        let (last, others) = payers[..payer_count].split_last().unwrap();
-        assert!(
-            run_import_on_new_machine(&cluster, &format_row(last, "a b"), &[]).status.success()
-        );
-        let rows: String = others.iter().map(|payer| format_row(payer, "new")).collect();
-        let rows = rows + &format_row(last, "a\u{a0}b");
-        let expected = format!("line {} equals transfer", payer_count + 1);
-        assert_failure(&run_import_on_new_machine(&cluster, &rows, &[]), &expected);
-    }
-    assert_eq!(cluster.get_balances("sg:2:1").await, (2, 0));
-}
-
-#[tokio::test]
-=======
-async fn respelled_row_without_a_label_is_paid_only_on_request() {
-    let cluster = start_funded_cluster().await;
-    let import = |cells: &str, options: &[&str]| {
-        let rows = format!("sg:1:1,sg:2:1,10,JPY,{cells}\n");
-        run_import_on_new_machine(&cluster, &rows, options)
-    };
-    // More than a page of the payer's statement precedes the row.
-    cluster.open_account("sg:2:2", 0).await;
-    let earlier: String =
-        (0..20_000).map(|index| format!("sg:1:1,sg:2:2,1,JPY,{index},\n")).collect();
-    assert!(run_import_on_new_machine(&cluster, &earlier, &[]).status.success());
-    assert!(import("007 Zo\u{eb},", &[]).status.success());
-    for cells in
-        ["007 Zoe\u{308},", "007\u{a0}Zo\u{eb},", " 7 ZO\u{cb},", "007 Zo\u{eb},2999-01-01T00:00Z"]
-    {
-        for options in [&[][..], &["--resume"]] {
-            assert_failure(&import(cells, options), "line 2 equals transfer");
-        }
-    }
-    assert_eq!(cluster.get_balances("sg:2:1").await, (10, 0));
-    assert!(import("008 Zo\u{eb},", &[]).status.success());
-    assert!(import("007 Zoe\u{308},", &["--allow-new-rows"]).status.success());
-    assert_eq!(cluster.get_balances("sg:2:1").await, (30, 0));
-
-    // The match is beyond the limit, so the search has no result.
-    let limit = "--max-search-entries=10000";
-    assert_failure(&import("8 ZO\u{cb},", &[limit]), "bank 1 has more than 10000 entries");
-    assert_failure(&import("8 ZO\u{cb},", &["--search-days=1"]), "line 2 equals transfer");
-    assert_eq!(cluster.get_balances("sg:2:1").await, (30, 0));
-    assert!(import("009,", &[limit, "--search-days=0"]).status.success());
-    assert!(import("010,", &[limit, "--label=new"]).status.success());
-    assert_eq!(cluster.get_balances("sg:2:1").await, (50, 0));
-}
-
-#[tokio::test]
-async fn respelled_row_of_the_last_of_many_payers_is_found() {
-    let cluster = start_funded_cluster().await;
-    let payers: Vec<_> = (1000..1300).map(|number| AccountId::new("sg", 1_u16, number)).collect();
-    cluster.open_accounts(&payers, 100).await;
-    let format_row = |payer: &AccountId, reference| format!("{payer},sg:2:1,1,JPY,{reference},\n");
-    // The search reads the statements of few payers, and the feed for many.
-    for payer_count in [20, payers.len()] {
-        let (last, others) = payers[..payer_count].split_last().unwrap();
-        assert!(
-            run_import_on_new_machine(&cluster, &format_row(last, "a b"), &[]).status.success()
-        );
-        let rows: String = others.iter().map(|payer| format_row(payer, "new")).collect();
-        let rows = rows + &format_row(last, "a\u{a0}b");
-        let expected = format!("line {} equals transfer", payer_count + 1);
-        assert_failure(&run_import_on_new_machine(&cluster, &rows, &[]), &expected);
-    }
-    assert_eq!(cluster.get_balances("sg:2:1").await, (2, 0));
-}
-
-#[tokio::test]
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 async fn label_needs_an_answer_from_every_region_that_is_not_skipped() {
     let cluster = TestCluster::start(&["sg", "fra"], 1).await;
     for (account, balance) in [("sg:1:1", 100), ("fra:1:1", 100), ("sg:2:1", 0), ("fra:2:1", 0)] {
@@ -423,7 +310,6 @@ async fn killed_import_finishes_when_it_is_run_again() {
 }
 
 #[tokio::test]
-<<<<<<< HEAD
 async fn import_finishes_although_nothing_reads_its_output() {
     let cluster = start_funded_cluster().await;
     let file = create_file(format!("{HEADER}sg:1:1,sg:2:1,1,JPY,"));
@@ -540,14 +426,4 @@ async fn split_amount_that_reads_as_a_reference_is_refused() {
         "debit_account,credit_account,currency,reference,amount\nsg:1:1,sg:2:1,EUR,net 1,250.50\n";
     let output = run_import(&cluster, "transfer", csv, &[LABEL, "--dry-run"]);
     assert!(!output.status.success(), "another amount is accepted");
-||||||| 8c602e51
-=======
-async fn dry_run_fails_for_a_row_whose_deadline_has_passed() {
-    let cluster = start_funded_cluster().await;
-    let csv = "debit_account,credit_account,amount,currency,deadline\n\
-               sg:1:1,sg:2:1,1,JPY,2999-01-01T00:00Z\nsg:1:1,sg:2:1,2,JPY,2020-01-01T00:00Z\n";
-    let output = run_import(&cluster, "transfer", csv, &["--dry-run", "--json"]);
-    assert_eq!(list_members(&output, "status"), json!(["valid", "expired"]));
-    assert_failure(&output, "line 3");
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }

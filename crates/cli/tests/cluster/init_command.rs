@@ -38,12 +38,8 @@ fn claim_ports(count: u16) -> (u16, TcpListener) {
 }
 
 /// Returns the example with loopback addresses and directories under `root`, and its ports' claim.
-<<<<<<< HEAD
 /// The claim includes the next four ports, for two added replicas.
-||||||| 8c602e51
-=======
 /// The hosts of `sg` have an IP address, and those of `fra` a DNS name.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 pub fn adapt_example(root: &Path) -> (String, TcpListener) {
     let mut deployment = get_example()
         .replace("/var/lib/zledger", root.join("data").to_str().unwrap())
@@ -99,11 +95,6 @@ async fn documented_example_settles_a_cross_region_transfer() {
 }
 
 #[tokio::test]
-<<<<<<< HEAD
-async fn region_of_any_size_gets_the_warning_about_power_cuts() {
-||||||| 8c602e51
-async fn only_a_region_of_three_gets_the_warning_about_power_cuts() {
-=======
 async fn host_with_a_name_listens_on_all_addresses_and_any_other_on_its_own() {
     let directory = tempfile::tempdir().unwrap();
     let deployment = get_example().replace("10.1.0.1", "localhost");
@@ -117,8 +108,7 @@ async fn host_with_a_name_listens_on_all_addresses_and_any_other_on_its_own() {
 }
 
 #[tokio::test]
-async fn only_a_region_of_three_gets_the_warning_about_power_cuts() {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+async fn region_of_any_size_gets_the_warning_about_power_cuts() {
     let directory = tempfile::tempdir().unwrap();
     let last_host = get_example().split('"').rfind(|text| text.ends_with(":7100")).unwrap();
     let more_hosts = format!("{last_host}\", \"10.9.0.1:7100\", \"10.9.0.2:7100");

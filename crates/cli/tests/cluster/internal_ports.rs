@@ -35,24 +35,10 @@ fn substitute_certificates(cluster: &TestCluster, config: &ServerConfig) -> [Ser
 
 /// Returns whether replica 0 of `sg` leaves a connection from `config` open for `period`.
 async fn is_connection_kept(config: &ServerConfig, period: Duration) -> bool {
-<<<<<<< HEAD
     let mut stream =
         dial_peer_port(config, (0, config.peers[0].peer_address), ProtocolVersion::LATEST)
             .await
             .unwrap();
-||||||| 8c602e51
-    let connector = TlsConnector::from(Arc::new(config.load_client_tls().unwrap()));
-    let stream = TcpStream::connect(config.peers[0].peer_address).await.unwrap();
-    let server_name = get_replica_server_name("sg", 0).try_into().unwrap();
-    let mut stream = connector.connect(server_name, stream).await.unwrap();
-=======
-    let connector = TlsConnector::from(Arc::new(config.load_client_tls().unwrap()));
-    let stream = TcpStream::connect(config.peers[0].peer_address.get_socket_address().unwrap())
-        .await
-        .unwrap();
-    let server_name = get_replica_server_name("sg", 0).try_into().unwrap();
-    let mut stream = connector.connect(server_name, stream).await.unwrap();
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     timeout(period, stream.read_u8()).await.is_err()
 }
 

@@ -8,29 +8,13 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use serde_json::{Value, json};
-<<<<<<< HEAD
 use tokio::io::AsyncReadExt;
-use zledger_client::api::{AdminAction, AdminRequest, OutcomeStatus, TransferRequest, Uuid};
-||||||| 8c602e51
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use zledger_client::api::{AdminAction, AdminRequest, OutcomeStatus, TransferRequest, Uuid};
-use zledger_config::get_replica_server_name;
-=======
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use zledger_client::api::{
-    AdminAction, AdminRequest, OutcomeStatus, ProblemCode, TransferRequest, Uuid,
-};
-use zledger_config::get_replica_server_name;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use zledger_client::api::{AdminAction, AdminRequest, OutcomeStatus, ProblemCode, TransferRequest, Uuid};
 use zledger_testbed::{ClusterOptions, Isolation, ReplicaName};
 use zledger_types::ProtocolVersion;
 
 use crate::credentials::create_credential;
-<<<<<<< HEAD
 use crate::credentials::listing::{create_proof, dial_peer_port, send_proof};
-||||||| 8c602e51
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 use crate::support::{TIMEOUT, TestCluster, build_transfer, wait_for_value, wait_until};
 
 const SENDER_COUNT: usize = 6;
@@ -376,7 +360,6 @@ async fn change_needs_a_majority_before_and_after_it() {
     cluster.check_invariants().await;
 }
 
-<<<<<<< HEAD
 /// Its old disk lacks its removal, and it is a majority of the set there.
 #[tokio::test]
 async fn removed_replica_with_an_old_disk_learns_of_its_removal_from_another_region() {
@@ -402,8 +385,8 @@ async fn removed_replica_with_an_old_disk_learns_of_its_removal_from_another_reg
     client.send_transfer(&build_transfer("sg:1:1", "sg:1:2", 1)).await.unwrap_err();
     client.get_account(&"sg:1:1".into()).await.unwrap_err();
     cluster.settle_transfer("fra:1:1", "sg:1:2", 1).await;
-||||||| 8c602e51
-=======
+}
+
 /// After `init --requests`, or a rotation, only the chain lists the operator's credential.
 #[tokio::test]
 async fn operator_that_the_trust_root_does_not_list_adds_a_replica() {
@@ -427,5 +410,4 @@ async fn operator_that_the_trust_root_does_not_list_adds_a_replica() {
     let error = unrecorded_operator.enroll_key("sg").await.unwrap_err();
     assert!(error.has_code(ProblemCode::Forbidden), "{error}");
     assert_eq!(std::fs::read(&key_file).unwrap(), key);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }

@@ -57,16 +57,8 @@ async fn killed_region_resumes_with_four_replicas() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-<<<<<<< HEAD
 async fn region_that_lost_its_markers_resumes_with_all_replicas_and_no_operator() {
     check_region_failure(true, 7).await;
-||||||| 8c602e51
-async fn region_that_lost_its_markers_resumes_with_five_replicas_and_no_operator() {
-    check_region_failure(true, 5).await;
-=======
-async fn region_that_lost_its_watermarks_resumes_with_five_replicas_and_no_operator() {
-    check_region_failure(true, 5).await;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// Kills all of `sg`, which must resume with `quorum_size` replicas and not with fewer. The former
@@ -142,7 +134,6 @@ async fn restored_disk_and_three_stale_replicas_do_not_form_a_majority() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-<<<<<<< HEAD
 async fn restored_disk_without_its_marker_and_three_stale_replicas_do_not_form_a_majority() {
     check_restored_disk(MarkerState::Removed).await;
 }
@@ -157,13 +148,6 @@ enum MarkerState {
     Current,
     Removed,
     Restored,
-||||||| 8c602e51
-async fn restored_disk_without_its_marker_and_three_stale_replicas_do_not_form_a_majority() {
-    check_restored_disk(true).await;
-=======
-async fn restored_disk_without_its_watermark_and_three_stale_replicas_do_not_form_a_majority() {
-    check_restored_disk(true).await;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 /// Plain Raft elects one of the four replicas that lack the later writes, and so loses them.

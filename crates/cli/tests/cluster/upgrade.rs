@@ -43,21 +43,12 @@ struct Deployment {
 impl Deployment {
     async fn start(old_binary: PathBuf, replica_count: u8) -> Self {
         let directory = tempfile::tempdir().unwrap();
-<<<<<<< HEAD
         let [installed_binary, root] = ["zledger", "cluster"].map(|it| directory.path().join(it));
         // If this process wrote the file, a child that another thread forks meanwhile would inherit
         // the descriptor, and the file could not be executed until that child's `exec`.
         assert!(
             Command::new("cp").args([&old_binary, &installed_binary]).status().unwrap().success()
         );
-||||||| 8c602e51
-        let [installed_binary, root] = ["zledger", "cluster"].map(|it| directory.path().join(it));
-        fs::copy(&old_binary, &installed_binary).unwrap();
-=======
-        let [installed_binary, root] =
-            ["zledger", "cluster"].map(|name| directory.path().join(name));
-        fs::copy(&old_binary, &installed_binary).unwrap();
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let mut command = Command::new(&installed_binary);
         command.args(["dev", "up", "--replicas", &replica_count.to_string(), "--dir"]).arg(&root);
         let supervisor = DevUp::start(command, &root).await;

@@ -43,19 +43,8 @@ async fn new_payment_waits_for_version_3() {
     let cluster = start_set("0.1.0", |_| ()).await;
     let bank = cluster.get_client("bank-1");
     let long_id = "\u{20ac}".repeat(35);
-<<<<<<< HEAD
     let payment = Payment::new(PAYER, LOCAL_PAYEE, 1);
     let message = format_message(&[&payment]).replace(">E<", &format!(">{long_id}<"));
-||||||| 8c602e51
-    let format_with_long_id =
-        |payment: &Payment| format_message(&[payment]).replace(">E<", &format!(">{long_id}<"));
-    let [settled, rejected, later] = [1, 2, 4].map(|it| Payment::new(PAYER, LOCAL_PAYEE, it));
-=======
-    let format_with_long_id =
-        |payment: &Payment| format_message(&[payment]).replace(">E<", &format!(">{long_id}<"));
-    let [settled, rejected, later] =
-        [1, 2, 4].map(|amount| Payment::new(PAYER, LOCAL_PAYEE, amount));
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     let id = Uuid::new_v4();
     let reference = Some(format!("X [pacs.008 digest=0123456789abcdef uetr={id}]"));
     let imitation = TransferRequest { id, reference, ..build_transfer(PAYER, LOCAL_PAYEE, 8) };

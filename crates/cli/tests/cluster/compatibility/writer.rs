@@ -11,12 +11,8 @@ use zledger_types::Principal;
 
 use super::replies::{SavedReply, get_replies_path};
 use super::*;
-<<<<<<< HEAD
 use crate::iso20022::payment::Payment as IsoPayment;
-||||||| 8c602e51
-=======
 use crate::iso20022::payment;
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 /// An idle replica takes a snapshot after an eighth of this.
 const SNAPSHOT_INTERVAL: u64 = 16_000;
@@ -126,15 +122,6 @@ async fn write_history(cluster: &TestCluster) -> u64 {
         "admin rotate-key sg",
         "admin set-link --max-buffered-count 123456",
         "admin bank add 5 --home fra --bic CCCCDEFF --settlement-account JPY=fra:5:1",
-<<<<<<< HEAD
-||||||| 8c602e51
-        "admin credential revoke credentials/bank-2.pem",
-=======
-        "admin credential revoke credentials/retired.pem",
-        "admin limits set --bank 2 --max-accounts 1234",
-        "admin bank suspend 5",
-        "admin detour off",
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         "account freeze sg:4:1100",
         "account close sg:4:1101",
         "account redeem sg:4:1000 1 JPY",

@@ -82,7 +82,6 @@ pub async fn dial_peer_port(
 ) -> std::io::Result<TlsStream<TcpStream>> {
     let mut tls = config.load_client_tls().unwrap();
     tls.alpn_protocols = vec![format!("zledger-peer/{}", version.0 + 1).into()];
-<<<<<<< HEAD
     let stream = TcpStream::connect(address).await?;
     let server_name = get_replica_server_name(&config.region, replica).try_into().unwrap();
     TlsConnector::from(Arc::new(tls)).connect(server_name, stream).await
@@ -91,19 +90,6 @@ pub async fn dial_peer_port(
 /// Sends a dialler's first frames: an empty address, and `proof`.
 pub async fn send_proof(stream: &mut TlsStream<TcpStream>, proof: Vec<u8>) {
     for frame in [Vec::new(), proof] {
-||||||| 8c602e51
-    let stream = TcpStream::connect(config.peers[0].peer_address).await.unwrap();
-    let server_name = get_replica_server_name(&config.region, 0).try_into().unwrap();
-    let mut stream = TlsConnector::from(Arc::new(tls)).connect(server_name, stream).await.unwrap();
-    for frame in [Vec::new()].into_iter().chain(proof) {
-=======
-    let stream = TcpStream::connect(config.peers[0].peer_address.get_socket_address().unwrap())
-        .await
-        .unwrap();
-    let server_name = get_replica_server_name(&config.region, 0).try_into().unwrap();
-    let mut stream = TlsConnector::from(Arc::new(tls)).connect(server_name, stream).await.unwrap();
-    for frame in [Vec::new()].into_iter().chain(proof) {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         stream.write_u32_le(frame.len() as u32).await.unwrap();
         stream.write_all(&frame).await.unwrap();
     }
