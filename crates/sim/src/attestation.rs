@@ -1,15 +1,7 @@
 //! An operator who attests intact disks, in regions that cannot recover without that.
 //!
-<<<<<<< HEAD
 //! With a damaged disk and a power loss, 2 or 3 voters are no quorum. Nor is a region of any size
 //! that lacks both a voter and a proven majority. All others must recover by themselves.
-||||||| 8c602e51
-//! With a damaged disk and a power loss, 2 or 3 voters are no quorum. Larger regions, and those
-//! whose members do not change, get no attestation and must recover by themselves.
-=======
-//! With a corrupted disk and a power loss, 2 or 3 voters are no quorum. Larger regions, and those
-//! whose members do not change, get no attestation and must recover by themselves.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 use zledger_consensus::RecoveryState;
 use zledger_replica::KeyStore;
@@ -22,16 +14,8 @@ use crate::world::World;
 const MAX_ATTESTED_VOTER_COUNT: u8 = 3;
 
 impl World {
-<<<<<<< HEAD
     /// Attests each intact, unproven disk whose replica knows no leader, if `region` has a damaged
     /// disk or waits for a retired voter.
-||||||| 8c602e51
-    /// Attests each intact, unproven disk whose replica knows no leader, if `region` has a damaged
-    /// disk.
-=======
-    /// Attests each intact, recovering disk whose replica knows no leader, if `region` has a
-    /// corrupted disk.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub fn attest_intact_disks(&mut self, region: RegionId) {
         let voters = self.list_voters(region);
         let live = Vec::from_iter(voters.iter().filter(|&&it| !self.machines[it].is_retired));
@@ -62,24 +46,12 @@ impl World {
 
     fn attest_intact_disk(&self, address: Address) {
         let machine = &self.machines[address];
-<<<<<<< HEAD
         let Some(service) = machine.process.as_ref().map(|it| &it.replica.service) else { return };
         // A restart before the first commit withdraws an attestation, even of a replica that has led.
         let may_be_withdrawn = machine.recovery_state == RecoveryState::Recovered
             && machine.attested_height.get().is_some();
         let is_intact = (machine.recovery_state == RecoveryState::Unverified || may_be_withdrawn)
             && machine.disk_fault.is_none();
-||||||| 8c602e51
-        let Some(service) = machine.process.as_ref().map(|it| &it.replica.service) else { return };
-        let is_intact =
-            machine.recovery_state == RecoveryState::Unverified && machine.disk_fault.is_none();
-=======
-        let Some(service) = machine.process.as_ref().map(|process| &process.replica.service) else {
-            return;
-        };
-        let is_intact =
-            machine.recovery_state == RecoveryState::Unverified && machine.disk_fault.is_none();
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         if !is_intact || service.get_leader().is_some() {
             return;
         }

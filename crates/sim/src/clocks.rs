@@ -4,18 +4,10 @@ use std::collections::BTreeSet;
 
 use zledger_consensus::Entry;
 use zledger_replica::decode_block;
-use zledger_types::service::{ClockStatus, ReceiptMode, TimeSource};
+use zledger_types::service::{ClockStatus, ReceiptMode, ReplicaStatus, TimeSource};
 use zledger_types::{
-<<<<<<< HEAD
-    AdminAction, AdminRequest, ClockStatus, Command, Control, MemberSet, ProtocolVersion,
-    ReceiptMode, RegionId, ReplicaStatus, Request, TimeSource, TransferId, get_unix_ms,
-||||||| 8c602e51
-    AdminAction, AdminRequest, ClockStatus, Command, Control, MemberSet, ReceiptMode, RegionId,
-    Request, TimeSource, TransferId, get_unix_ms,
-=======
-    AdminAction, AdminRequest, Command, Control, MemberSet, RegionId, Request, TransferId,
-    get_unix_ms,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    AdminAction, AdminRequest, Command, Control, MemberSet, ProtocolVersion, RegionId, Request,
+    TransferId, get_unix_ms,
 };
 
 use crate::check::{Verdict, require};
@@ -77,7 +69,6 @@ impl World {
         addresses.into_iter().for_each(|address| self.set_clock_offset(address, 0));
     }
 
-<<<<<<< HEAD
     pub fn has_stepped_clocks(&self) -> bool {
         !self.clocks.past_offsets.is_empty()
     }
@@ -99,33 +90,6 @@ impl World {
         };
         self.has_stepped_clocks()
             && self.list_replicas(to).any(|it| self.is_true_on(&[it], has_undecidable_deadline))
-||||||| 8c602e51
-=======
-    /// A deadline cannot be decided where fewer than a majority of the voters run with a correct
-    /// clock. If one is waiting in such a region, corrects the clocks and returns true. All other
-    /// progress is required with wrong clocks too.
-    pub fn correct_clocks_for_deadline(&mut self) -> bool {
-        let is_waiting = |&region: &RegionId| {
-            let has_path = |source| self.has_path(source, region);
-            self.workload.paused_regions.contains(&region)
-                || self.checker.has_undecided_deadline(region, has_path)
-        };
-        let live_addresses = self.list_live_addresses();
-        let lacks_time = |region| {
-            let voters = self.list_voters(region);
-            let is_correct = |voter: &&Address| {
-                live_addresses.contains(voter)
-                    && self.machines[**voter].clock_offset_ms.abs() < MAX_LEAD_MS / 2
-            };
-            2 * voters.iter().filter(is_correct).count() <= voters.len()
-        };
-        let is_needed = self.genesis.region_ids().filter(is_waiting).any(lacks_time);
-        if is_needed {
-            self.coverage.count(Counter::UndecidableDeadline);
-            self.correct_clocks();
-        }
-        is_needed
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     fn set_clock_offset(&mut self, address: Address, offset_ms: i64) {

@@ -34,13 +34,7 @@ define_counters! {
     LogRepairMessage: "A replica asked for, or supplied, entries of a corrupted log.",
     CompactAppend: "An append referred to channel batches that were sent ahead of it.",
     DiskRestore: "A replica restarted with an old copy of its disk.",
-<<<<<<< HEAD
-    UndetectedRestore: "It did so without a marker or a commit index that shows the rollback.",
-||||||| 8c602e51
-    UndetectedRestore: "It did so without a marker that shows the rollback.",
-=======
-    UndetectedRestore: "It did so without a watermark that shows the rollback.",
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    UndetectedRestore: "It did so without a watermark or a commit index that shows the rollback.",
     RollbackElection: "A restored disk and stale replicas were a majority by themselves.",
     DoubleRollback: "A region rebooted with two restored disks and a stale minority.",
     RegionRollback: "Every replica of a region rebooted with an old data directory.",
@@ -204,14 +198,12 @@ impl Coverage {
         }
     }
 
-<<<<<<< HEAD
     pub fn get_count(&self, counter: Counter) -> u64 {
         self.0[counter as usize].load(Ordering::Relaxed)
-||||||| 8c602e51
-=======
+    }
+
     pub fn has_reached(&self, counter: Counter) -> bool {
-        self.0[counter as usize].load(Ordering::Relaxed) > 0
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        self.get_count(counter) > 0
     }
 
     pub fn get_counts(&self) -> Counts {

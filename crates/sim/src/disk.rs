@@ -40,18 +40,10 @@ pub(crate) struct ObservedDisk {
 impl ObservedDisk {
     fn wrap_file(&self, name: &str, file: Arc<dyn File>) -> Arc<dyn File> {
         let deferred_sync = self.deferred_sync.clone().filter(|_| name.starts_with(LOG_PREFIX));
-<<<<<<< HEAD
         let (coverage, has_block_records) = (self.coverage.clone(), name == BLOCK_RECORDS_NAME);
-        Arc::new(ObservedFile { file, deferred_sync, coverage, has_block_records })
-||||||| 8c602e51
-        let read_coverage = (name == BLOCK_RECORDS_NAME).then(|| self.coverage.clone());
-        Arc::new(ObservedFile { file, deferred_sync, read_coverage })
-=======
-        let read_coverage = (name == BLOCK_RECORDS_NAME).then(|| self.coverage.clone());
         let is_outbox = OUTBOX_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
         let wait_count = is_outbox.then(|| self.outbox_wait_count.clone());
-        Arc::new(ObservedFile { file, deferred_sync, read_coverage, wait_count })
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        Arc::new(ObservedFile { file, deferred_sync, coverage, has_block_records, wait_count })
     }
 }
 
@@ -99,33 +91,17 @@ impl Disk for ObservedDisk {
 struct ObservedFile {
     file: Arc<dyn File>,
     deferred_sync: Option<DeferredSync>,
-<<<<<<< HEAD
     coverage: Coverage,
     has_block_records: bool,
-||||||| 8c602e51
-    read_coverage: Option<Coverage>,
-=======
-    read_coverage: Option<Coverage>,
     wait_count: Option<Arc<AtomicU64>>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 }
 
 impl File for ObservedFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-<<<<<<< HEAD
         self.coverage.count_if(self.has_block_records && offset > 0, Counter::EvictedBlockRead);
-||||||| 8c602e51
-        if let Some(coverage) = &self.read_coverage {
-            coverage.count_if(offset > 0, Counter::EvictedBlockRead);
-        }
-=======
-        if let Some(coverage) = &self.read_coverage {
-            coverage.count_if(offset > 0, Counter::EvictedBlockRead);
-        }
         if let Some(wait_count) = &self.wait_count {
             wait_count.fetch_add(check_may_wait().is_ok().into(), Ordering::Relaxed);
         }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         self.file.read_at(offset, buffer)
     }
 

@@ -21,17 +21,8 @@ impl World {
         for address in self.list_replicas(region) {
             let is_losing_power = self.is_losing_power(address);
             let machine = &mut self.machines[address];
-<<<<<<< HEAD
             let status = machine.process.as_ref().map(|it| it.replica.service.get_status());
             if let Some(status) = status.filter(|status| status.waiting_for.is_none())
-||||||| 8c602e51
-            let status = machine.process.as_ref().map(|it| it.replica.service.get_status());
-            if status.is_some_and(|status| status.waiting_for.is_none())
-=======
-            let status =
-                machine.process.as_ref().map(|process| process.replica.service.get_status());
-            if status.is_some_and(|status| status.waiting_for.is_none())
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                 && !is_losing_power
                 && !machine.has_corrupt_log
                 && machine.disk_fault != Some(Fault::FailReads)
@@ -42,19 +33,9 @@ impl World {
         }
     }
 
-<<<<<<< HEAD
-    /// Returns whether the region, with `targets` lowered to `trust`, has at most as many damaged
+    /// Returns whether the region, with `targets` lowered to `recovery_state`, has at most as many damaged
     /// disks as it could survive if none of them were detected. Unless its members change, it must
     /// also remain a quorum by [`QuorumRule`].
-||||||| 8c602e51
-    /// Returns whether the region, with `targets` lowered to `trust`, has at most as many damaged
-    /// disks as it could survive if none of them were detected. Unless its members change, it must
-    /// also remain a quorum without an attestation.
-=======
-    /// Returns whether the region, with `targets` lowered to `recovery_state`, has at most as many
-    /// corrupted disks as it could survive if none of them were detected. Unless its members
-    /// change, it must also remain a quorum without an attestation.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub fn is_tolerable(&self, targets: &[Address], recovery_state: RecoveryState) -> bool {
         let get_recovery_state = |address| {
             let limit =
@@ -114,7 +95,6 @@ impl World {
         }
     }
 
-<<<<<<< HEAD
     pub fn inject_key_disk_error(&mut self, address: Address, until_us: u64) {
         let fault =
             self.random.choose_item(&[Fault::FailAfter(0), Fault::FailSync, Fault::FailReads]);
@@ -147,11 +127,6 @@ impl World {
     }
 
     /// Without a restart, only the scrub or a read of old data finds the damage.
-||||||| 8c602e51
-    /// Without a restart, only the scrub or a read of old data finds the damage.
-=======
-    /// Without a restart, only the scrub or a read of old data finds the corruption.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub fn corrupt_disk(&mut self, address: Address) {
         for _ in 0..self.random.draw_uniform(1..=6) {
             self.flip_bits(address).expect("the disk has no injected error");

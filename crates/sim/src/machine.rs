@@ -33,13 +33,7 @@ impl fmt::Display for Address {
     }
 }
 
-<<<<<<< HEAD
-/// A copy of a machine's disks, and its marker at that time.
-||||||| 8c602e51
-/// A copy of a machine's disk, and its marker at that time.
-=======
-/// A copy of a machine's disk, and its watermark at that time.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+/// A copy of a machine's disks, and its watermark at that time.
 pub(crate) struct Backup {
     pub disk: MemoryDisk,
     pub key_disk: MemoryDisk,
@@ -50,16 +44,12 @@ pub(crate) struct Machine {
     pub signer: Arc<Signer>,
     pub keys: MemoryKeyStore,
     pub disk: MemoryDisk,
-<<<<<<< HEAD
     /// The directory of the signing key, which has a second commit index.
     pub key_disk: MemoryDisk,
     /// Whether that directory has ever failed, or was rolled back.
     pub has_key_disk_fault: bool,
-||||||| 8c602e51
-=======
     /// See [`ObservedDisk::outbox_wait_count`].
     pub outbox_wait_count: Arc<AtomicU64>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     /// The injected fault. [`Fault::FailAfter`] ends in a power loss or a kill.
     pub disk_fault: Option<Fault>,
     /// Whether any file, or one that is not derived, has ever had a bit flipped.
@@ -97,13 +87,9 @@ impl Machine {
             keys: MemoryKeyStore::new(signer.key.clone()),
             signer: Arc::new(signer),
             disk: MemoryDisk::new(),
-<<<<<<< HEAD
             key_disk: MemoryDisk::new(),
             has_reported_fault: false,
-||||||| 8c602e51
-=======
             outbox_wait_count: Arc::default(),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             disk_fault: None,
             has_flipped_bit: false,
             has_destroyed_sector: false,
@@ -285,16 +271,10 @@ impl World {
             }
             _ if machine.has_failed_process() => {}
             Some(_) => self.coverage.count(Counter::DiskError),
-<<<<<<< HEAD
-            None if machine.has_damaged_file() && recovery == Some(Recovery::Reopen) => {
-||||||| 8c602e51
-            None if machine.has_flipped_bit && recovery == Some(Recovery::Reopen) => {
-=======
             None if let Some(counter) = classify_restart(error, recovery) => {
                 self.coverage.count(counter)
             }
-            None if machine.has_flipped_bit && recovery == Some(Recovery::Reopen) => {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            None if machine.has_damaged_file() && recovery == Some(Recovery::Reopen) => {
                 self.coverage.count(Counter::RestartAfterCorruption);
             }
             None => fail!(Stability, "replica {address} stopped: {error}"),

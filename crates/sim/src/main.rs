@@ -56,15 +56,9 @@ impl Arguments {
             has_exact_timers: self.exact_timers,
             max_event_count: self.max_events,
             changes_members: self.change_members,
-<<<<<<< HEAD
             omits_small_region_attestation: false,
-            injected_bug: self.plant,
-||||||| 8c602e51
-            injected_bug: self.plant,
-=======
             loses_regions: self.lose_regions,
             injected_bug: self.inject,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             is_verbose: self.verbose,
         }
     }

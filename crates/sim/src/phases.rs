@@ -126,18 +126,10 @@ impl World {
             self.require_operation(region, Some(replica), operation);
         }
         self.wait_for_replies("every replica accepts a write")?;
-<<<<<<< HEAD
-        self.wait_until("every hold on a working link is resolved", |world| {
-            let is_due =
-                |from, to| world.is_link_up(from, to) && !world.is_waiting_for_time(from, to);
-            world.checker.count_open_holds(is_due) == 0
-||||||| 8c602e51
-        self.wait_until("every hold on a working link is resolved", |world| {
-            world.checker.count_open_holds(|from, to| world.is_link_up(from, to)) == 0
-=======
         self.wait_until("every hold on a working link or detour is resolved", |world| {
-            world.checker.count_open_holds(|from, to| world.has_path(from, to)) == 0
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            let is_due =
+                |from, to| world.has_path(from, to) && !world.is_waiting_for_time(from, to);
+            world.checker.count_open_holds(is_due) == 0
         })?;
         self.wait_until("every unsent hold expires", |world| !world.checker.has_overdue_hold())?;
         let regions = self.list_connected_regions();
@@ -213,7 +205,6 @@ impl World {
     }
 
     pub fn wait_until(&mut self, condition: &str, is_met: impl Fn(&Self) -> bool) -> Verdict {
-<<<<<<< HEAD
         self.wait_within(LIVENESS_TIMEOUT_US, condition, is_met)
     }
 
@@ -224,26 +215,8 @@ impl World {
         is_met: impl Fn(&Self) -> bool,
     ) -> Verdict {
         let start_us = self.now_us;
-||||||| 8c602e51
-        let start_us = self.now_us;
-=======
-        let (start_us, mut timeout_us) = (self.now_us, LIVENESS_TIMEOUT_US);
-        self.workload.paused_regions.clear();
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         while !is_met(self) {
-<<<<<<< HEAD
             if self.now_us >= start_us + timeout_us {
-||||||| 8c602e51
-            if self.now_us >= start_us + LIVENESS_TIMEOUT_US {
-=======
-            let has_timed_out = self.now_us >= start_us + timeout_us;
-            if has_timed_out
-                && timeout_us == LIVENESS_TIMEOUT_US
-                && self.correct_clocks_for_deadline()
-            {
-                timeout_us += LIVENESS_TIMEOUT_US;
-            } else if has_timed_out {
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                 let lines: String = self.list_processes().map(describe_process).collect();
                 fail!(Liveness, "timed out waiting until {condition}{lines}");
             }

@@ -118,11 +118,8 @@ impl World {
             (machine.backup, machine.double_rollback_disk) = (None, None);
             machine.unmounted_disk = None;
             (machine.has_corrupt_log, machine.is_retired) = (false, true);
-<<<<<<< HEAD
             remove_host_record(&machine.key_disk, &machine.signer)
                 .expect("a power cut ends faults");
-||||||| 8c602e51
-=======
         }
     }
 
@@ -131,7 +128,6 @@ impl World {
         for address in self.list_replicas(region) {
             self.install_release_for(address, entries);
             let machine = &self.machines[address];
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             let disk: Arc<dyn Disk> = Arc::new(machine.disk.clone());
             let (pages, secret) = (std::iter::once(Ok(entries.to_vec())), self.random.draw_bytes());
             restore_directory(

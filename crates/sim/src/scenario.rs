@@ -5,13 +5,7 @@ use std::sync::Arc;
 
 use zledger_replica::{ArchiveDestination, ArchiveSettings, MemoryArchive, Settings};
 use zledger_storage::{IndexOptions, LogOptions};
-<<<<<<< HEAD
-use zledger_types::{LinkSettings, ProtocolVersion};
-||||||| 8c602e51
-use zledger_types::LinkSettings;
-=======
-use zledger_types::{LinkSettings, RegionId};
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+use zledger_types::{LinkSettings, ProtocolVersion, RegionId};
 
 use crate::InjectedBug;
 use crate::faults::FaultKind;
@@ -57,14 +51,10 @@ pub struct Options {
     pub max_event_count: Option<u64>,
     /// Whether replicas, keys and leaders are changed. By default, every third seed does so.
     pub changes_members: Option<bool>,
-<<<<<<< HEAD
     /// Limits the disk faults of small regions to those that need no attestation, and gives none.
     pub omits_small_region_attestation: bool,
-||||||| 8c602e51
-=======
     /// Whether regions lose every disk and are readmitted. By default, every seventh seed does so.
     pub loses_regions: Option<bool>,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     /// A bug that the checker is expected to find.
     pub injected_bug: Option<InjectedBug>,
     /// Prints the faults and the replicas' logs.
@@ -132,12 +122,8 @@ impl Scenario {
             .map(|&(kind, weight)| (kind, weight * random.choose_item(&[0, 0, 1, 3])))
             .collect();
         fault_weights.push((FaultKind::Stall, 1));
-<<<<<<< HEAD
         fault_weights.extend(crate::slow_replicas::list_fault_weights(seed));
-||||||| 8c602e51
-=======
         let (archives, archive) = create_archives(seed);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
         Self {
             region_count,
@@ -148,15 +134,9 @@ impl Scenario {
             min_voter_count: choose_min_voter_count(seed, replica_count),
             omits_small_region_attestation: options.omits_small_region_attestation,
             upgrade_plan: UpgradePlan::choose(seed),
-<<<<<<< HEAD
             initial_version: choose_initial_version(seed),
-            settings: generate_settings(random),
-||||||| 8c602e51
-            settings: generate_settings(random),
-=======
             settings: Settings { archive, ..generate_settings(random) },
             archives,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             safety_end_us: active_us + outage_length_us,
             outage_us: (!outage_us.is_empty()).then_some(outage_us),
             timer_slack_us: outage_length_us / OUTAGE_PERIOD_COUNT,
@@ -248,6 +228,8 @@ fn generate_settings(random: &mut Random) -> Settings {
             .collect(),
         overlap_rounds: random.draw_bool(0.5),
         min_prefetch_count: random.choose_item(&[1, 1, 32]),
+        are_state_roots_enabled: true,
+        is_readmission_enabled: true,
         ..Settings::default()
     }
 }

@@ -155,17 +155,12 @@ impl World {
 
     /// Checks that no machine stores, and no region originates, what its version lacks.
     pub fn check_versions(&mut self, address: Address, effect: &Effect) -> Verdict {
-<<<<<<< HEAD
         let initial_version = self.scenario.initial_version;
         let is_new =
             |entry: &&Entry| ProtocolVersion::of_encoding(&entry.payload) > initial_version;
-||||||| 8c602e51
-        let is_new = |entry: &&Entry| ProtocolVersion::of_encoding(&entry.payload) > OLD_VERSION;
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         match effect {
             _ if self.scenario.upgrade_plan == UpgradePlan::None => {}
-            Effect::Log(batch) if batch.entries.iter().any(is_new_entry) => {
+            Effect::Log(batch) if batch.entries.iter().any(|entry| is_new(&entry)) => {
                 require!(
                     self.get_installed_version(address) == NEW_VERSION,
                     Stability,
@@ -180,7 +175,7 @@ impl World {
                 self.upgrade.upgraded.entry(key).or_default().has_new_entry = true;
             }
             Effect::Executor(ExecutorInput::Execute { entries, .. }) => {
-                for entry in entries.iter().filter(|entry| is_new_entry(entry)) {
+                for entry in entries.iter().filter(is_new) {
                     self.check_new_entry(address.region, entry)?;
                 }
             }
@@ -213,16 +208,9 @@ impl World {
             self.upgrade.activation_heights.insert(region, entry.index);
             return Ok(());
         }
-<<<<<<< HEAD
-        let is_allowed = |command: &Command| {
-            matches!(command, Command::DeliverHolds(..)) || command.get_version() <= initial_version
-||||||| 8c602e51
-        let is_allowed = |command: &Command| {
-            matches!(command, Command::DeliverHolds(..)) || command.get_version() == OLD_VERSION
-=======
         let is_activated = |head: &Head| {
             let activation_height = self.upgrade.activation_heights.get(&head.region);
-            head.get_version() == OLD_VERSION
+            head.get_version() <= initial_version
                 || activation_height
                     .is_some_and(|&activation_height| activation_height <= head.blocks.size)
         };
@@ -236,13 +224,12 @@ impl World {
                     let regions = self.genesis.region_ids();
                     let heads =
                         Vec::from_iter(regions.filter_map(|region| proposal.cut.get_head(region)));
-                    let has_new_head = heads.iter().any(|head| head.get_version() > OLD_VERSION);
+                    let has_new_head = heads.iter().any(|head| head.get_version() > initial_version);
                     heads.iter().all(|head| is_activated(head))
-                        && (has_new_head || proposal.get_version() == OLD_VERSION)
+                        && (has_new_head || proposal.get_version() <= initial_version)
                 })
             }
-            _ => command.get_version() == OLD_VERSION,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            _ => command.get_version() <= initial_version,
         };
         require!(
             first_new_request.is_none() && block.commands.iter().all(is_allowed),

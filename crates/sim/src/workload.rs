@@ -101,7 +101,6 @@ impl World {
 
     pub fn start_job(&mut self, job: Job) {
         let random_replica = self.random.draw_index(self.list_replicas(job.region).count()) as u8;
-<<<<<<< HEAD
         let mut address =
             Address { region: job.region, replica: job.replica.unwrap_or(random_replica) };
         // Most machines may have been removed, and a required job must find a member in time.
@@ -111,28 +110,6 @@ impl World {
                 address = self.random.choose_item(&voters);
             }
         }
-||||||| 8c602e51
-        let address =
-            Address { region: job.region, replica: job.replica.unwrap_or(random_replica) };
-=======
-        self.send_job(job, random_replica);
-    }
-
-    /// After the faults, a retry goes to a member, as with an updated cluster file. A first attempt
-    /// can still go to a removed replica.
-    pub fn restart_job(&mut self, job: Job) {
-        if self.is_safety_phase() {
-            return self.start_job(job);
-        }
-        let members = &self.checker.get_membership(job.region).get_current().members;
-        let random_replica = self.random.choose_item(&Vec::from_iter(members.keys().copied()));
-        self.send_job(job, random_replica);
-    }
-
-    fn send_job(&mut self, job: Job, default_replica: u8) {
-        let address =
-            Address { region: job.region, replica: job.replica.unwrap_or(default_replica) };
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let Some(process) = &mut self.machines[address].process else {
             return self.retry_job(job);
         };

@@ -72,12 +72,8 @@ pub(crate) struct World {
     pub injected: Injected,
     pub clocks: ClockHistory,
     pub upgrade: UpgradeState,
-<<<<<<< HEAD
     pub throttles: Throttles,
-||||||| 8c602e51
-=======
     pub readmission: Readmission,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     budget: Budget,
     events: EventQueue<Event>,
     trace_hash: u64,
@@ -100,12 +96,8 @@ impl World {
             clocks: ClockHistory::default(),
             injected: Injected::new(options.injected_bug),
             upgrade: UpgradeState::default(),
-<<<<<<< HEAD
             throttles: Throttles::default(),
-||||||| 8c602e51
-=======
             readmission: Readmission::default(),
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
             budget: Budget::new(&scenario, options.max_event_count),
             events: EventQueue::default(),
             trace_hash: 0,
@@ -229,18 +221,9 @@ impl World {
 
     pub fn check_warnings(&self, address: Address) -> Verdict {
         let machine = &self.machines[address];
-<<<<<<< HEAD
         let is_expected = machine.disk_fault.is_some()
             || machine.has_damaged_file()
             || machine.has_failed_process();
-        let is_distrust = |line: &String| DISTRUST_WORDS.iter().any(|word| line.contains(word));
-||||||| 8c602e51
-        let is_expected =
-            machine.disk_fault.is_some() || machine.has_flipped_bit || machine.has_failed_process();
-        let is_distrust = |line: &String| DISTRUST_WORDS.iter().any(|word| line.contains(word));
-=======
-        let is_expected =
-            machine.disk_fault.is_some() || machine.has_flipped_bit || machine.has_failed_process();
         // Reads of archived blocks fail during an outage of the archive, and until they retry it.
         let is_archive_outage = |line: &str| {
             line.contains(" is archived: ") && self.coverage.has_reached(Counter::ArchiveOutage)
@@ -256,7 +239,6 @@ impl World {
                 && !is_archive_outage(line)
                 && !is_early_epoch(line)
         };
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         match logs::take_warnings().into_iter().find(is_distrust) {
             Some(line) if !is_expected => {
                 fail!(Stability, "replica {address} logged {line}")
@@ -329,23 +311,15 @@ impl World {
         let queued_count = state.inputs.len();
         let is_partial = queued_count > 1 && self.random.draw_bool(0.2);
         let count = if is_partial { self.random.draw_index(queued_count) } else { queued_count };
-<<<<<<< HEAD
         let previous_sync_count = self.coverage.get_count(Counter::FileSync);
-||||||| 8c602e51
-=======
         machine.outbox_wait_count.store(0, Ordering::Relaxed);
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         let result = process.run_step(thread, count, &machine.ports);
-<<<<<<< HEAD
         let sync_count = self.coverage.get_count(Counter::FileSync) - previous_sync_count;
-||||||| 8c602e51
-=======
         if thread == Thread::Actor(ActorKind::Gateway)
             && machine.outbox_wait_count.load(Ordering::Relaxed) > 0
         {
             fail!(Stability, "the gateway of replica {address} waited for a read of the outbox");
         }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
         let wake_us = result.map(|time_us| time_us.map(|time_us| process.started_at_us + time_us));
         let replies = std::mem::take(&mut process.clients.completed);

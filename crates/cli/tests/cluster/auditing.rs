@@ -111,6 +111,7 @@ async fn page_of_blocks_is_bounded_in_bytes() {
             account: opening.id,
             amount: amount.to_string().into(),
             currency: currency.into(),
+            reference: None,
         };
         treasury.issue_money(&issuance).await.unwrap();
         let transfer = build_transfer(&account, "sg:1:404", amount);

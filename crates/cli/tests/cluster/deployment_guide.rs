@@ -166,8 +166,8 @@ async fn deploy_ledger(root: &Path) -> Deployment {
 async fn guide_settles_a_transfer_and_renews_a_certificate_without_moving_a_key() {
     let (_permit, directory) = (reserve_processes(6).await, tempfile::tempdir().unwrap());
     let root = directory.path();
-    let Deployment { authority, hosts, clients: [operator, ..], services, .. } =
-        &mut deploy_ledger(root).await;
+    let Deployment { authority, hosts, clients, services, .. } = &mut deploy_ledger(root).await;
+    let (hosts, operator) = (&*hosts, &clients[0]);
     let [request_host, .., restart, sign_host, renew] = list_scripts();
 
     let (host, name) = (&hosts[0], REPLICAS[0]);
@@ -182,7 +182,7 @@ async fn guide_settles_a_transfer_and_renews_a_certificate_without_moving_a_key(
     services[0] = host.start_service();
     wait_until_ready(operator).await;
 
-    rollover::replace_authority(&authority, (&hosts, &mut services), &clients, request_host).await;
+    rollover::replace_authority(authority, (hosts, services), clients, request_host).await;
 
     for service in services {
         stop_service(service).await;

@@ -127,7 +127,7 @@ async fn only_the_treasury_decides_where_a_payment_goes() {
     for change in [
         "set 2 --remove-bic BBBBSGSG",
         "set 3 --bic BBBBSGSG001",
-        "set 2 --settlement-account JPY=sg:2:2 --skip-account-check",
+        "set 2 --settlement-account JPY=sg:2:2",
         "set 2 --remove-settlement-account JPY",
         "add 901 --home sg --bic BBBBSGSG001",
     ] {
@@ -229,7 +229,7 @@ async fn unusable_default_account_is_refused() {
     let get_directory = async || cluster.get_client("auditor").get_directory("fra").await.unwrap();
     let directory = get_directory().await;
     for (entry, expected) in [
-        ("JPY=sg:2:404", "HTTP 404"),
+        ("JPY=sg:2:404", "does not exist"),
         ("EUR=sg:2:1", "is in JPY, not EUR"),
         ("JPY=sg:2:2", "is closed"),
     ] {
@@ -238,8 +238,4 @@ async fn unusable_default_account_is_refused() {
         assert!(output.contains(expected), "{output}");
     }
     assert_eq!(get_directory().await, directory);
-    cluster
-        .run_text("admin bank set 2 --settlement-account JPY=sg:2:404 --skip-account-check")
-        .await;
-    assert_ne!(get_directory().await, directory);
 }

@@ -24,27 +24,23 @@ const MAX_CHANNEL_BATCHES_PER_SIGNING_POINT: usize = 4096;
 pub(super) struct Unsent {
     /// The first sequence number of each closed one.
     closed: VecDeque<u64>,
-    /// The first sequence number and the second of the open one.
-    open: Option<(u64, u64)>,
+    /// The first sequence number of the open one.
+    open: Option<u64>,
     send_limit: Option<u64>,
     needs_confirmation: bool,
 }
 
 impl Unsent {
-    pub fn add_hold(&mut self, sequence: u64, time_ms: u64, version: ProtocolVersion) {
-        if version >= ProtocolVersion::V2 && self.open.is_some_and(|open| open.1 != time_ms / 1000)
-        {
-            self.close_channel_batch(version);
-        }
-        let (first_sequence, _) = *self.open.get_or_insert((sequence, time_ms / 1000));
+    pub fn add_hold(&mut self, sequence: u64, version: ProtocolVersion) {
+        let first_sequence = *self.open.get_or_insert(sequence);
         if sequence + 1 - first_sequence == MAX_CHANNEL_BATCH_SIZE as u64 {
             self.close_channel_batch(version);
         }
     }
 
     pub fn add_signing_point(&mut self, version: ProtocolVersion) {
-        let limit = self.send_limit.filter(|_| version >= ProtocolVersion::V2).unwrap_or(u64::MAX);
-        if self.open.is_some_and(|(first_sequence, _)| first_sequence < limit) {
+        let limit = self.send_limit.filter(|_| version >= ProtocolVersion::V4).unwrap_or(u64::MAX);
+        if self.open.is_some_and(|first_sequence| first_sequence < limit) {
             self.close_channel_batch(version);
         }
         let count = self.closed.partition_point(|&first_sequence| first_sequence < limit);
@@ -52,8 +48,8 @@ impl Unsent {
     }
 
     pub fn close_channel_batch(&mut self, version: ProtocolVersion) {
-        let channel_batch = self.open.take().filter(|_| version >= ProtocolVersion::V2);
-        self.closed.extend(channel_batch.map(|(first_sequence, _)| first_sequence));
+        let channel_batch = self.open.take().filter(|_| version >= ProtocolVersion::V4);
+        self.closed.extend(channel_batch);
     }
 }
 
@@ -62,7 +58,7 @@ impl Channel {
     fn list_cancellable(&self) -> impl DoubleEndedIterator<Item = u64> {
         let Unsent { closed, open, needs_confirmation, .. } = &self.unsent;
         let first =
-            closed.front().copied().or(open.map(|open| open.0)).filter(|_| !needs_confirmation);
+            closed.front().copied().or(*open).filter(|_| !needs_confirmation);
         let sequences = first.unwrap_or(u64::MAX)..self.holds.len() as u64;
         sequences.filter(|&sequence| self.holds[sequence as usize].cancellation.is_none())
     }
@@ -74,7 +70,7 @@ impl Channel {
 }
 
 impl Checker {
-    pub(super) fn get_version(&self, region: RegionId) -> ProtocolVersion {
+    pub fn get_version(&self, region: RegionId) -> ProtocolVersion {
         self.chains[region.index()].activated_version.max(self.genesis.protocol_version())
     }
 
@@ -91,7 +87,7 @@ impl Checker {
             let header = self.chains[region.index()].headers.last();
             let unix_ms = header.map_or(0, |header| get_unix_ms(header.time_ms));
             let mut channels = self.channels[region.index()].iter();
-            self.get_version(region) >= ProtocolVersion::V2
+            self.get_version(region) >= ProtocolVersion::V4
                 && channels.any(|channel| {
                     let get_deadline =
                         |sequence: u64| channel.holds[sequence as usize].transfer.deadline_ms;
@@ -125,7 +121,7 @@ impl Checker {
         events: &mut Events,
     ) -> Result<bool, crate::Violation> {
         let (source, destination) = (events.region, transfer.credit_account.region());
-        let is_active = self.get_version(source) >= ProtocolVersion::V2;
+        let is_active = self.get_version(source) >= ProtocolVersion::V4;
         let channel = &mut self.channels[source.index()][destination.index()];
         let is_allowed = is_active && channel.can_cancel(sequence);
         let hold = channel.holds.get_mut(sequence as usize);

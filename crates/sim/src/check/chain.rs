@@ -155,11 +155,9 @@ impl Checker {
                 Command::DeliverOutcomes(peer, outcomes) => {
                     self.deliver_outcomes(*peer, outcomes, &mut events)?;
                 }
-<<<<<<< HEAD
                 Command::DeliverFinalOutcomes(..) => {
                     fail!(ExactlyOnce, "region {region} ended holds by a final head")
-||||||| 8c602e51
-=======
+                }
                 Command::ExpireHolds(holds) => {
                     for hold in holds {
                         self.cancel_hold(hold, Reason::DeadlineExpired, &mut events)?;
@@ -173,7 +171,6 @@ impl Checker {
                     if self.adopt_epoch(region, &adoption.start)? {
                         events.push(&Event::Control(Cow::Borrowed(control)));
                     }
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
                 }
                 Command::Control(control) => {
                     self.apply_link_control(region, control);

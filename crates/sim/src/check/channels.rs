@@ -83,7 +83,6 @@ impl Checker {
         channels.map(|channel| channel.holds.len() as u64 - channel.count_resolved(u64::MAX)).sum()
     }
 
-<<<<<<< HEAD
     /// Returns the deadlines that the channel's next parcel can have, once every decided hold is resolved.
     pub fn list_next_deadlines_ms(
         &self,
@@ -96,19 +95,6 @@ impl Checker {
         undecided
             .take(zledger_types::MAX_CHANNEL_BATCH_SIZE)
             .filter_map(|hold| hold.transfer.deadline_ms)
-||||||| 8c602e51
-=======
-    /// Returns whether `destination` has yet to decide a deadline from a source that `has_path` to it.
-    pub fn has_undecided_deadline(
-        &self,
-        destination: RegionId,
-        has_path: impl Fn(RegionId) -> bool,
-    ) -> bool {
-        let sources = self.genesis.region_ids().filter(|&source| has_path(source));
-        let mut holds =
-            sources.flat_map(|source| &self.channels[source.index()][destination.index()].holds);
-        holds.any(|hold| hold.decision.is_none() && hold.transfer.deadline_ms.is_some())
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     }
 
     /// Returns the oldest transfer of a channel that was decided, if `source` still holds it.

@@ -56,7 +56,7 @@ impl Checker {
     pub fn create_backup(&self, region: RegionId) -> Option<RegionBackup> {
         let (chain, membership) = (&self.chains[region.index()], self.get_membership(region));
         let is_active =
-            self.genesis.region_ids().all(|region| self.get_version(region) >= ProtocolVersion::V2);
+            self.genesis.region_ids().all(|region| self.get_version(region) >= ProtocolVersion::V4);
         (is_active && !chain.signing_points.is_empty()).then(|| RegionBackup {
             region,
             chain: chain.clone(),
@@ -130,7 +130,7 @@ impl Checker {
             RebuildStep::CloseChannelBatch(peer, zledger_types::Stream::Holds) => self.channels
                 [region.index()][peer.index()]
             .unsent
-            .close_channel_batch(ProtocolVersion::V2),
+            .close_channel_batch(ProtocolVersion::V4),
             RebuildStep::DecideHolds(decision) => rebuild.decisions.push(decision.clone()),
             RebuildStep::RecordShortfalls(shortfalls) => {
                 rebuild.shortfalls.extend_from_slice(shortfalls)

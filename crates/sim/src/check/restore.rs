@@ -11,7 +11,6 @@ use zledger_types::{Command, Control, ProtocolVersion, RegionId};
 use super::Checker;
 
 impl Checker {
-<<<<<<< HEAD
     /// Returns whether `region` had an unproven election after its first block with a payload, and
     /// above its head in the latest checkpoint that it knows.
     pub fn may_have_lost_vote(&self, region: RegionId) -> bool {
@@ -26,13 +25,6 @@ impl Checker {
 
     /// Returns the commands after the last seal of `region`, or `None` if it has no seal, or if a
     /// later block changes an account or a member set.
-||||||| 8c602e51
-    /// Returns the commands after the last seal of `region`, or `None` if it has no seal, or if a
-    /// later block changes an account or a member set.
-=======
-    /// Returns the commands after the last signing point of `region`, or `None` if it has no
-    /// signing point, or if a later block changes an account or a member set.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     pub fn list_controls_after_signing_point(&self, region: RegionId) -> Option<Vec<Control>> {
         let chain = &self.chains[region.index()];
         let mut controls = Vec::new();
@@ -51,7 +43,7 @@ impl Checker {
 
     /// Returns the regions that must confirm a head of `region` after its restore.
     pub fn list_unconfirmed_peers(&self, region: RegionId) -> Vec<RegionId> {
-        let can_cancel = self.get_version(region) >= ProtocolVersion::V2;
+        let can_cancel = self.get_version(region) >= ProtocolVersion::V4;
         self.genesis.region_ids().filter(|&peer| can_cancel && peer != region).collect()
     }
 

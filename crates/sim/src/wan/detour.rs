@@ -17,14 +17,17 @@ impl World {
         let settings = &self.scenario.settings;
         let supports_detours = |region| {
             let mut replicas = self.list_replicas(region);
-            replicas.all(|replica| self.get_installed_version(replica) >= ProtocolVersion::V2)
+            replicas.all(|replica| self.get_installed_version(replica) >= ProtocolVersion::V4)
+        };
+        let is_active = |region| {
+            supports_detours(region) && self.checker.get_version(region) >= ProtocolVersion::V4
         };
         let is_usable = |via: RegionId| {
             self.is_link_up(first, via) && self.is_link_up(via, second) && supports_detours(via)
         };
         [first, second]
             .iter()
-            .all(|&region| supports_detours(region) && !settings.disabled_detours.contains(&region))
+            .all(|&region| is_active(region) && !settings.disabled_detours.contains(&region))
             && self.genesis.region_ids().any(|via| via != first && via != second && is_usable(via))
     }
 
@@ -53,7 +56,7 @@ impl World {
         let find_sender = |receiver: Address, region| {
             let id = self.wan.find_direct(receiver, region)?;
             let sender = self.wan.ends.get(&(id ^ 1))?.address;
-            let has_tunnel = self.get_common_version(sender, receiver) >= ProtocolVersion::V2;
+            let has_tunnel = self.get_common_version(sender, receiver) >= ProtocolVersion::V4;
             (has_tunnel && self.is_reachable(region, receiver)).then_some(sender)
         };
         find_sender(find_sender(to, via)?, from)

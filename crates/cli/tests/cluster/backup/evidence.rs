@@ -1,4 +1,4 @@
-//! What a readmission concludes from returns, attempts and the banks' receipts.
+//! What a readmission concludes from returns, ISO 20022 payments and the banks' receipts.
 
 use serde_json::{Value, json};
 use zledger_client::api::{AccountAction, OutcomeStatus, Reason, Uuid};
@@ -7,7 +7,6 @@ use super::back_up;
 use super::drill::{
     APPROVE, REQUEST, WATCH, audit_ledger, lose_disks, readmit_region, reconcile, restore_region,
 };
-use crate::iso20022::attempts::send_attempt;
 use crate::iso20022::payment::Payment;
 use crate::iso20022::returns::send_return;
 use crate::iso20022::{BICS, start_cluster};
@@ -36,22 +35,19 @@ async fn settle_return(
 }
 
 #[tokio::test]
-async fn rebuilt_returns_and_attempts_are_not_paid_again() {
+async fn rebuilt_returns_and_payments_are_not_paid_again() {
     let cluster = start_cluster(1).await;
     cluster.open_account("fra:1:1", 1000).await;
     let kept_id = settle_original(&cluster).await;
     back_up(&cluster).await;
 
-    // The rebuild repeats neither rejection, which leaves a gap in the derived ids.
+    // The rebuild does not repeat the rejection.
     let lost_id = settle_original(&cluster).await;
     assert_eq!(settle_return(&cluster, lost_id, "A", 101).await, Some(Reason::ExceedsOriginal));
     assert_eq!(settle_return(&cluster, lost_id, "B", 60).await, None);
     let (bank, payment) = (cluster.get_client("bank-1"), Payment::new(BICS[0], BICS[2], 1000));
-    cluster.settle_transfer("sg:1:1", "sg:2:1", 1).await;
-    assert_eq!(cluster.send_payments(&[&payment]).await, ["RJCT AM04"]);
-    cluster.settle_transfer("sg:2:1", "sg:1:1", 1).await;
-    wait_until("attempt 2 settles", async || {
-        send_attempt(bank, &[&payment], 2).await.unwrap() == ["ACSC"]
+    wait_until("the payment settles", async || {
+        cluster.send_payments(&[&payment]).await == ["ACSC"]
     })
     .await;
     cluster.settle_transfer("fra:3:1", "sg:1:1", 1000).await;
@@ -74,9 +70,6 @@ async fn rebuilt_returns_and_attempts_are_not_paid_again() {
     assert_eq!(settle_return(&cluster, lost_id, "D", 40).await, None);
     assert_eq!(settle_return(&cluster, kept_id, "C", 1).await, Some(Reason::ExceedsOriginal));
     assert_eq!(cluster.send_payments(&[&payment]).await, ["ACSC"]);
-    for number in 1..=4 {
-        assert_eq!(send_attempt(bank, &[&payment], number).await.unwrap(), ["ACSC"]);
-    }
     for account in ["sg:1:1", "sg:2:1", "fra:1:1", "fra:3:1"] {
         assert_eq!(cluster.get_balances(account).await, (1000, 0), "{account}");
     }

@@ -5,14 +5,12 @@ use std::fs;
 use serde_json::{Value, json};
 use zledger_client::Method;
 use zledger_client::api::{AccountId, LinkMode, MAX_BATCH_ITEMS, Uuid};
-use zledger_config::{CertificateAuthority, layout, write_json};
+use zledger_config::write_json;
 use zledger_testbed::{ReplicaAction, ReplicaName};
-use zledger_types::Principal;
 
 use super::replies::{SavedReply, get_replies_path};
 use super::*;
-use crate::iso20022::payment::Payment as IsoPayment;
-use crate::iso20022::payment;
+use crate::iso20022::payment::{self, Payment as IsoPayment};
 
 /// An idle replica takes a snapshot after an eighth of this.
 const SNAPSHOT_INTERVAL: u64 = 16_000;
@@ -113,11 +111,6 @@ async fn write_history(cluster: &TestCluster) -> u64 {
         }
     };
     send_payments(&[LOCAL, OVERDRAFT]).await;
-    let root = cluster.get_directory();
-    let authority = CertificateAuthority::load(&layout::get_authority(root), 1).unwrap();
-    authority
-        .issue_client(Principal::Auditor, &layout::get_client_credential(root, "retired"))
-        .unwrap();
     for command in [
         "admin rotate-key sg",
         "admin set-link --max-buffered-count 123456",
@@ -126,7 +119,8 @@ async fn write_history(cluster: &TestCluster) -> u64 {
         "account close sg:4:1101",
         "account redeem sg:4:1000 1 JPY",
         "admin limits set --bank 4 --max-accounts 30000",
-        "admin credential revoke credentials/bank-4.pem",
+        "admin bank suspend 5",
+        "admin detour off",
     ] {
         cluster.run_text(command).await;
     }
@@ -149,6 +143,7 @@ async fn write_history(cluster: &TestCluster) -> u64 {
     cluster.controller.cut(None, false).await.unwrap();
     send_payments(&[HELD, HELD_INBOUND]).await;
     cancel_hold(cluster).await;
+    cluster.run_text("admin credential revoke credentials/bank-4.pem").await;
     force_snapshots(cluster, 2, 1).await;
     send_payments(&[HELD_AFTER_SNAPSHOT]).await;
     fs::write(cluster.get_directory().join("saved/receipts.jsonl"), receipts).unwrap();
@@ -161,14 +156,14 @@ async fn write_linked_transfers(cluster: &TestCluster) {
     assert_outcome(&cluster.send_transfer(&original).await, OutcomeStatus::Settled, None);
     let options = "--region sg --sender 4 --bank 4 --return-id case-1 --reason-code AC04";
     cluster.run_text(&format!("transfer return {} 30 JPY {options}", original.id)).await;
-    let message = payment::format_message(&[&payment::Payment::new(RETURNED.1, RETURNED.2, 60)]);
+    let message = payment::format_message(&[&IsoPayment::new(RETURNED.1, RETURNED.2, 60)]);
     assert_eq!(
         payment::send_message(cluster.get_client("bank-4"), message).await.unwrap(),
         ["ACSC"]
     );
 }
 
-/// Leaves a cancellation whose hold is not resolved, and a state root that covers it.
+/// Leaves a cancellation whose hold is not resolved.
 async fn cancel_hold(cluster: &TestCluster) {
     let is_autonomous = async || cluster.get_link("sg", "fra").await.mode == LinkMode::Autonomous;
     wait_until("the link is autonomous", is_autonomous).await;
@@ -176,9 +171,6 @@ async fn cancel_hold(cluster: &TestCluster) {
     assert_outcome(&cluster.send_transfer(&hold).await, OutcomeStatus::Held, None);
     let outcome = cluster.get_client("bank-4").cancel_transfer("sg", hold.id).await.unwrap();
     assert_outcome(&outcome, OutcomeStatus::Refunded, Some(Reason::Cancelled));
-    cluster
-        .run_text("audit export --cluster cluster.json --output saved/state-export --from-state")
-        .await;
 }
 
 /// Saves the reads whose replies do not change while the link is cut, and the proofs among them.

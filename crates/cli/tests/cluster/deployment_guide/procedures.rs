@@ -188,7 +188,7 @@ async fn configured_wan_address_overrides_a_wrongly_recorded_one() {
     let Deployment { hosts, clients, services, .. } = &mut deployment;
     let address = ServerConfig::load(&hosts[5].0.join("etc/server.toml")).unwrap().wan_address;
     for (service, host) in services.iter_mut().zip(&hosts[..3]) {
-        edit_config(host, |config| config.remote_regions[0].wan_addresses.push(address));
+        edit_config(host, |config| config.remote_regions[0].wan_addresses.push(address.into()));
         stop_service(service).await;
         *service = host.start_service();
         wait_until_ready(&clients[0]).await;
