@@ -56,7 +56,6 @@ define_counters! {
     MajorityClocksAhead: "The clocks of a majority of a region stepped forward together.",
     MajorityClocksBehind: "They stepped backward together.",
     LedgerTimePaused: "A leader added a signing point without a time.",
-    UndecidableDeadline: "The operator corrected clocks that left a deadline undecidable.",
     TimeRecovery: "The operator reset a time that was in the future.",
     RegionOutvoted: "A region whose clocks all stepped forward kept the other regions' time.",
     RegionOutvotedAfterRestart: "It did so although all of its replicas restarted.",

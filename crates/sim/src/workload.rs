@@ -1,6 +1,5 @@
 //! What the clients send, and when they send it again.
 
-use std::collections::BTreeSet;
 
 use zledger_types::service::{ReceiptMode, ServiceError};
 use zledger_types::{
@@ -29,8 +28,6 @@ pub(crate) struct Workload {
     pub transfers: Vec<Transfer>,
     /// The number of required jobs that have not succeeded.
     pub required_count: usize,
-    /// The regions that have refused one of them in the current wait, for an undecidable deadline.
-    pub paused_regions: BTreeSet<RegionId>,
     /// The last checkpoint that a remote read returned, in any region.
     remote_checkpoint: u64,
 }
@@ -128,9 +125,6 @@ impl World {
                 if job.is_required && self.is_outbox_stuck(&job.operation) => {}
             Reply::Error(error) => {
                 tracing::debug!(job.is_required, %error, "an operation failed");
-                if job.is_required && error.to_string().contains("ledger time is paused") {
-                    self.workload.paused_regions.insert(job.region);
-                }
                 self.retry_job(job);
                 return Ok(());
             }

@@ -270,7 +270,7 @@ impl World {
             Event::Readmission => self.continue_readmission()?,
             Event::Exit(address) => self.exit_failed_process(address),
             Event::Retry(job) if job.is_required || self.is_safety_phase() => {
-                self.restart_job(*job)
+                self.start_job(*job)
             }
             Event::Operation if self.is_safety_phase() => self.generate_operation(),
             Event::Fault(step) if self.is_safety_phase() => self.run_fault_step(step),

@@ -60,25 +60,14 @@ struct StoredFile {
 
 #[tokio::test]
 async fn release_0_1_0_is_opened_verified_and_continued() {
-    check_set("0.1.0", 5).await;
-}
-
-#[tokio::test]
-async fn release_0_2_0_is_opened_verified_and_continued() {
-    // One more hold was cancelled.
-    let cluster = check_set("0.2.0", 6).await;
-    let online = "--cluster cluster.json --trust-root trust-root.json --timeout 60";
-    cluster.run_text(&format!("audit export --output saved/state-export {online}")).await;
-    let report =
-        cluster.run_json("audit replay saved/state-export --trust-root trust-root.json").await;
-    assert!(report["regions"]["sg"]["start_root_height"].is_u64(), "{report}");
+    check_set("0.1.0").await;
 }
 
 #[tokio::test]
 async fn history_of_release_0_1_0_is_archived_and_still_served() {
     let cluster = start_set("0.1.0", |_| {}).await;
     continue_ledger(&cluster).await;
-    cluster.run_text("admin activate-version 2 --timeout 60").await;
+    cluster.run_text("admin activate-version 4 --timeout 60").await;
     let original = cluster.send_transfer(&LOCAL.build_request()).await;
     let directory = cluster.get_directory().join("archive");
     fs::create_dir(&directory).unwrap();
@@ -87,7 +76,7 @@ async fn history_of_release_0_1_0_is_archived_and_still_served() {
 
     let resend = cluster.send_transfer(&LOCAL.build_request()).await;
     assert_eq!((resend.status, resend.position), (original.status, original.position));
-    audit_continuation(&cluster, 5).await;
+    audit_continuation(&cluster).await;
 }
 
 #[tokio::test]
@@ -154,8 +143,7 @@ fn table_of_versions_lists_every_tag() {
     }
 }
 
-/// `sent_count` is the number of holds from `sg` after the continuation.
-async fn check_set(name: &str, sent_count: u64) -> TestCluster {
+async fn check_set(name: &str) {
     let mut files = Vec::new();
     let cluster =
         start_set(name, |root| files = REGIONS.map(|region| open_files(root, region)).into());
@@ -167,8 +155,7 @@ async fn check_set(name: &str, sent_count: u64) -> TestCluster {
         assert_files_are_used(&cluster, region, files).await;
     }
     continue_ledger(&cluster).await;
-    audit_continuation(&cluster, sent_count).await;
-    cluster
+    audit_continuation(&cluster).await;
 }
 
 /// Starts the cluster of a set after `prepare` has seen its directory. The link drops every
@@ -307,7 +294,7 @@ async fn continue_ledger(cluster: &TestCluster) {
 }
 
 /// Requires the new history to extend everything that was saved of the old one.
-async fn audit_continuation(cluster: &TestCluster, sent_count: u64) {
+async fn audit_continuation(cluster: &TestCluster) {
     cluster.wait_for_checkpoint("sg", |checkpoint| checkpoint.totals["JPY"].held == "0").await;
     let online = "--cluster cluster.json --trust-root trust-root.json --timeout 60";
     cluster.run_text(&format!("audit verify-receipt saved/receipts.jsonl {online}")).await;
@@ -319,7 +306,7 @@ async fn audit_continuation(cluster: &TestCluster, sent_count: u64) {
         .iter()
         .map(|channel| json!([channel["sent_count"], channel["open_count"]]))
         .collect();
-    assert_eq!(counts, [json!([sent_count, 0]), json!([1, 0])], "{report}");
+    assert_eq!(counts, [json!([5, 0]), json!([1, 0])], "{report}");
     cluster.run_text("backup create saved/backup --region sg --timeout 60").await;
     cluster.run_text("backup verify saved/backup --trust-root trust-root.json").await;
 }

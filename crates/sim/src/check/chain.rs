@@ -206,7 +206,7 @@ impl Checker {
                 let channel = &mut self.channels[region.index()][destination.index()];
                 balances.hold(transfer).map(|()| {
                     let sequence = channel.push(transfer, position);
-                    channel.unsent.add_hold(sequence, events.time_ms, version);
+                    channel.unsent.add_hold(sequence, version);
                     outcome = Outcome::Held { sequence };
                 })
             }
