@@ -224,7 +224,8 @@ impl World {
                     let regions = self.genesis.region_ids();
                     let heads =
                         Vec::from_iter(regions.filter_map(|region| proposal.cut.get_head(region)));
-                    let has_new_head = heads.iter().any(|head| head.get_version() > initial_version);
+                    let has_new_head =
+                        heads.iter().any(|head| head.get_version() > initial_version);
                     heads.iter().all(|head| is_activated(head))
                         && (has_new_head || proposal.get_version() <= initial_version)
                 })

@@ -1,6 +1,5 @@
 //! What the clients send, and when they send it again.
 
-
 use zledger_types::service::{ReceiptMode, ServiceError};
 use zledger_types::{
     AccountAction, AccountId, Amount, BankId, BulkIssuance, Currency, MAX_CHANNEL_BATCH_SIZE,

@@ -269,9 +269,7 @@ impl World {
             Event::Start(address) => self.start_process(address)?,
             Event::Readmission => self.continue_readmission()?,
             Event::Exit(address) => self.exit_failed_process(address),
-            Event::Retry(job) if job.is_required || self.is_safety_phase() => {
-                self.start_job(*job)
-            }
+            Event::Retry(job) if job.is_required || self.is_safety_phase() => self.start_job(*job),
             Event::Operation if self.is_safety_phase() => self.generate_operation(),
             Event::Fault(step) if self.is_safety_phase() => self.run_fault_step(step),
             Event::Retry(_) | Event::Operation | Event::Fault(_) => {}
@@ -328,7 +326,7 @@ impl World {
         let sync_end_us = self.throttles.get_sync_end_us(address, sync_count, now_us);
         // In the server, a request's sync blocks only that request.
         if sync_end_us > now_us && thread != Thread::Service && wake_us.is_ok() {
-            let state = &mut process.threads[thread as usize];
+            let state = &mut process.threads[thread.index()];
             state.stalled_until_us = sync_end_us;
             state.effects_after_sync = Some(std::mem::take(&mut effects));
             self.schedule_step(address, thread, sync_end_us);

@@ -94,7 +94,8 @@ impl Runner {
 
     async fn replay_history(&mut self) -> Result<()> {
         let (cluster, directory) = (self.audit.cluster.clone(), tempfile::tempdir()?);
-        let export = export_history(&cluster, directory.path(), Default::default(), |_, _| {}).await;
+        let export =
+            export_history(&cluster, directory.path(), Default::default(), |_, _| {}).await;
         export.findings.into_iter().for_each(|finding| self.record_finding(finding));
         export.manifest?;
         let replay = move || {

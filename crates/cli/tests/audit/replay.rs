@@ -852,19 +852,28 @@ fn cancelled_holds_of_a_stopped_channel_end_once() {
         }
         if round == 8 {
             let cancel = |offset: usize| {
-                let Request::Transfer(transfer) = block.requests[3 + offset].clone() else { panic!() };
-                Request::Cancel(NumberedHold { sequence: FIRST_SEQUENCE + offset as u64, transfer }.into())
+                let Request::Transfer(transfer) = block.requests[3 + offset].clone() else {
+                    panic!()
+                };
+                Request::Cancel(
+                    NumberedHold { sequence: FIRST_SEQUENCE + offset as u64, transfer }.into(),
+                )
             };
             block.requests.extend([0, 2].map(cancel));
             block.commands.push(Command::Control(Control::RaiseAlarm(alarm.clone())));
         } else if round == 9 {
             let outcomes = OutcomeBatch::refuse_undecided(FIRST_SEQUENCE + 1, 3);
             let (decided, cursor) = (FIRST_SEQUENCE - 4, FIRST_SEQUENCE + 1);
-            block.commands.push(Command::DeliverFinalOutcomes(final_head.clone(), outcomes, cursor - decided));
+            block.commands.push(Command::DeliverFinalOutcomes(
+                final_head.clone(),
+                outcomes,
+                cursor - decided,
+            ));
         }
     });
     let events = Vec::from_iter(chains[2].blocks.iter().flat_map(|block| &block.events));
-    let count_matches = |is_match: fn(&Event) -> bool| events.iter().filter(|it| is_match(it)).count();
+    let count_matches =
+        |is_match: fn(&Event) -> bool| events.iter().filter(|it| is_match(it)).count();
     assert_eq!(count_matches(|event| matches!(event, Event::Cancellation { .. })), 2);
     assert_eq!(count_matches(|event| matches!(event, Event::Skip { .. })), 1);
     export_and_replay(chains.clone()).expect_mixed_findings(&["sg fork"]);

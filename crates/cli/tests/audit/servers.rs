@@ -534,7 +534,6 @@ impl Servers {
                 identify: Arc::new(identify_client),
                 genesis: chain.genesis.clone(),
                 api_urls: Vec::new(),
-                on_light_thread_start: None,
             };
             let backend =
                 Arc::new(ChainBackend { replica, served: Mutex::new(Served::new(chain.clone())) });

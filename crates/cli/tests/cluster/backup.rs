@@ -1,14 +1,14 @@
 //! `zledger backup`: online and incremental copies, their verification, and restores.
 
 mod accepted_rollback;
-mod members;
-mod receipts;
-mod surviving_disks;
 mod alarms;
 mod approval;
 mod drill;
 mod evidence;
 mod follow;
+mod members;
+mod receipts;
+mod surviving_disks;
 
 use std::fs;
 use std::time::Duration;

@@ -9,7 +9,8 @@ use jiff::{SignedDuration, Timestamp};
 use tempfile::TempDir;
 use zledger_audit::verify_proof_document;
 use zledger_client::api::{
-    Checkpoint, Clock, OutcomeStatus, ProblemCode, Reason, StatementPage, StepKind, TimeSource, TransferRequest,
+    Checkpoint, Clock, OutcomeStatus, ProblemCode, Reason, StatementPage, StepKind, TimeSource,
+    TransferRequest,
 };
 use zledger_client::{FeedQuery, StatementQuery};
 use zledger_config::MAX_VALIDITY_DAYS;

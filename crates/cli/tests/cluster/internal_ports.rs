@@ -35,10 +35,13 @@ fn substitute_certificates(cluster: &TestCluster, config: &ServerConfig) -> [Ser
 
 /// Returns whether replica 0 of `sg` leaves a connection from `config` open for `period`.
 async fn is_connection_kept(config: &ServerConfig, period: Duration) -> bool {
-    let mut stream =
-        dial_peer_port(config, (0, config.peers[0].peer_address.get_socket_address().unwrap()), ProtocolVersion::LATEST)
-            .await
-            .unwrap();
+    let mut stream = dial_peer_port(
+        config,
+        (0, config.peers[0].peer_address.get_socket_address().unwrap()),
+        ProtocolVersion::LATEST,
+    )
+    .await
+    .unwrap();
     timeout(period, stream.read_u8()).await.is_err()
 }
 
@@ -92,8 +95,13 @@ async fn replica_port_refuses_clients_other_regions_and_old_versions() {
         assert!(!is_connection_kept(&substitute, TIMEOUT).await, "{:?}", substitute.certificate);
     }
     for version in [ProtocolVersion::V1, ProtocolVersion::V2] {
-        let error =
-            dial_peer_port(&config, (0, config.peers[0].peer_address.get_socket_address().unwrap()), version).await.unwrap_err();
+        let error = dial_peer_port(
+            &config,
+            (0, config.peers[0].peer_address.get_socket_address().unwrap()),
+            version,
+        )
+        .await
+        .unwrap_err();
         assert!(error.to_string().contains("NoApplicationProtocol"), "{error}");
     }
     assert!(is_connection_kept(&config, OBSERVATION_PERIOD).await);

@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
-use zledger_client::api::{AdminAction, AdminRequest, OutcomeStatus, ProblemCode, TransferRequest, Uuid};
+use zledger_client::api::{
+    AdminAction, AdminRequest, OutcomeStatus, ProblemCode, TransferRequest, Uuid,
+};
 use zledger_testbed::{ClusterOptions, Isolation, ReplicaName};
 use zledger_types::ProtocolVersion;
 

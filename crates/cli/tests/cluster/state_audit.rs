@@ -33,7 +33,7 @@ async fn wait_for_new_roots(cluster: &TestCluster) {
 async fn ledger_of_release_0_1_0_gains_roots_over_its_whole_history() {
     let cluster = start_set("0.1.0", |_| {}).await;
     cluster.controller.set_link(REGIONS, Default::default()).await.unwrap();
-    cluster.run_text("admin activate-version 2 --timeout 60").await;
+    cluster.run_text("admin activate-version 4 --timeout 60").await;
     let recent = export_and_replay(&cluster, "recent", " --from-state").await;
     let whole = export_and_replay(&cluster, "whole", "").await;
     for region in REGIONS {

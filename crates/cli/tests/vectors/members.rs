@@ -101,7 +101,7 @@ impl<'a> Chain<'a> {
             Challenge { salt: Hash::default(), commitments: vec![commitment.compute_hash()] };
         let Head { blocks, checkpoints, .. } = self.create_head(1, 0, &[]).head;
         let statement =
-            Statement { region: SG, nonce: challenge.compute_hash(), blocks, checkpoints };
+            TreeHeadClaim { region: SG, nonce: challenge.compute_hash(), blocks, checkpoints };
         let signature = self.sign_value(&statement, &[ROTATED])[0];
         let statement = SignedTreeHead { statement, signature };
         encode_base64(&Evidence::Rollback { commitment, challenge, statement })

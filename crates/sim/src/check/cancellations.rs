@@ -57,8 +57,7 @@ impl Channel {
     /// Iterates over the sequence numbers of the holds that a cancellation would end.
     fn list_cancellable(&self) -> impl DoubleEndedIterator<Item = u64> {
         let Unsent { closed, open, needs_confirmation, .. } = &self.unsent;
-        let first =
-            closed.front().copied().or(*open).filter(|_| !needs_confirmation);
+        let first = closed.front().copied().or(*open).filter(|_| !needs_confirmation);
         let sequences = first.unwrap_or(u64::MAX)..self.holds.len() as u64;
         sequences.filter(|&sequence| self.holds[sequence as usize].cancellation.is_none())
     }

@@ -98,10 +98,13 @@ pub async fn send_proof(stream: &mut TlsStream<TcpStream>, proof: Vec<u8>) {
 
 /// Returns whether the peer port of replica 0 answers a dialler with the certificate of `config`.
 async fn is_dialler_accepted(config: &ServerConfig, proof: Vec<u8>) -> bool {
-    let mut stream =
-        dial_peer_port(config, (0, config.peers[0].peer_address.get_socket_address().unwrap()), ProtocolVersion::LATEST)
-            .await
-            .unwrap();
+    let mut stream = dial_peer_port(
+        config,
+        (0, config.peers[0].peer_address.get_socket_address().unwrap()),
+        ProtocolVersion::LATEST,
+    )
+    .await
+    .unwrap();
     send_proof(&mut stream, proof).await;
     tokio::time::timeout(TIMEOUT, stream.read_u8()).await.expect("the connection is kept").is_ok()
 }
