@@ -119,10 +119,6 @@ impl Network {
         }
     }
 
-    pub fn get_certificate(&self, id: ReplicaId) -> CertificateDer<'static> {
-        self.credentials.iter().find(|(other, ..)| *other == id).unwrap().1.clone()
-    }
-
     /// Cuts or heals the link between regions 0 and 1.
     pub fn set_cut(&self, is_cut: bool) {
         self.relay.set_cut(0, 1, is_cut);

@@ -4,7 +4,7 @@ use std::sync::Mutex;
 
 use quinn::crypto::rustls::QuicClientConfig;
 use rustls::pki_types::CertificateDer;
-use zledger_wan::{Authenticate, DetourPolicy, Reachability, Standing};
+use zledger_wan::{Authenticate, DetourPolicy, Identify, Reachability, Standing};
 
 use super::*;
 
@@ -198,8 +198,8 @@ async fn region_behind_a_detour_is_reachable() {
     assert_eq!(first.wan.get_reachability(1), Reachability::None);
 }
 
-/// Lets one certificate expire a second after each handshake.
-struct ExpiringCertificate(CertificateDer<'static>);
+/// Lets the certificates of region 1 expire a second after each handshake.
+struct ExpiringCertificate(Identify);
 
 impl Authenticate for ExpiringCertificate {
     fn create_proof(&self) -> Vec<u8> {
@@ -211,7 +211,12 @@ impl Authenticate for ExpiringCertificate {
     }
 
     fn get_remaining_validity(&self, certificate: &[u8]) -> Duration {
-        if certificate == &*self.0 { Duration::from_secs(1) } else { TIMEOUT * 10 }
+        let identity = (self.0)(&CertificateDer::from(certificate));
+        if identity.is_some_and(|(region, _)| region == 1) {
+            Duration::from_secs(1)
+        } else {
+            TIMEOUT * 10
+        }
     }
 }
 
@@ -221,7 +226,7 @@ async fn detour_ends_when_the_certificate_of_its_peer_expires() {
     let _relay = start_relay(&network);
     let _second = start_leader(&network, (1, 1), 5, DetourPolicy::Accept);
     let mut config = network.create_config((0, 1));
-    config.authenticator = Some(Arc::new(ExpiringCertificate(network.get_certificate((1, 1)))));
+    config.authenticator = Some(Arc::new(ExpiringCertificate(config.identify.clone())));
     let mut first = Leader::start(config, 5);
     first.wan.set_detour_policy(1, DetourPolicy::Use(RELAY));
     expect_detour(&mut first).await;
