@@ -42,14 +42,8 @@ class Administration(Injector):
     async def run_episodes(self, end_time: float) -> None:
         """Run every episode in random order, and repeat until `end_time`."""
         episodes = [self._fill_outbox, self._limit_drain, self._revoke_credential]
-<<<<<<< HEAD
         episodes.append(self._limit_bank)
-||||||| 8c602e51
-        episodes += [] if self.client.has_previous_release else [self._limit_bank]
-=======
-        episodes += [] if self.client.has_previous_release else [self._limit_bank]
         episodes += [self._suspend_briefly] if self.client.is_latest_version_active else []
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         await self._change_settings({})
         while True:
             for episode in self.random.sample(episodes, len(episodes)):

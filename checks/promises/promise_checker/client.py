@@ -12,6 +12,7 @@ from typing import TypeAlias
 from urllib.parse import urlsplit
 
 from . import iso20022
+from .formats import LATEST_VERSION
 from .record import NO_REPLY, NOT_SENT, Exchange, Json, Record, get_unix_ms
 
 # Longer than a typical pause, so that a resumed replica answers the requests that it buffered.
@@ -43,15 +44,7 @@ class Client:
         self.record = record
         self.period_seconds = period_seconds  # The length of the statements' periods.
         self.is_final = False
-<<<<<<< HEAD
-||||||| 8c602e51
-        # While true, a request may reach a replica that lacks the behaviour of this release.
-        self.has_previous_release = record.trust_root["version"] < LATEST_VERSION
-=======
-        # While true, a request may reach a replica that lacks the behaviour of this release.
-        self.has_previous_release = record.trust_root["version"] < LATEST_VERSION
-        self.is_latest_version_active = not self.has_previous_release
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+        self.is_latest_version_active = record.trust_root["version"] == LATEST_VERSION
         self._directory = directory
         self._start_time = time.monotonic()
         self._idle: defaultdict[tuple[str, str], list[Connection]] = defaultdict(list)

@@ -10,19 +10,7 @@ from .record import Fault
 # A certificate is valid from a day before its creation, so a clock may also be this far behind.
 MAX_OFFSET_SECONDS = 20 * 3_600
 OFFSET_RANGES = ((10, 50), (100, MAX_OFFSET_SECONDS))
-<<<<<<< HEAD
-||||||| 8c602e51
-# A sample counts for 5 s, so successive minorities with one offset would be an agreeing majority.
-# An episode lasts at least 1 s, and its offset keeps this distance from a region's last few.
-MIN_OFFSET_DISTANCE_SECONDS = 3
-RECENT_OFFSET_COUNT = 6
-=======
-# A sample counts for 5 s, so successive minorities with one offset would be an agreeing majority.
-# An episode lasts at least 1 s, and its offset keeps this distance from a region's last few.
-MIN_OFFSET_DISTANCE_SECONDS = 3
-RECENT_OFFSET_COUNT = 6
 PAUSE_SECONDS = 6  # Long enough that deadlines pass while ledger time is paused.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 
 class ClockFaults(Injector):

@@ -173,33 +173,8 @@ def verify_proof(proof: Proof, root: bytes, unavailable_regions: list[str]) -> N
     first, *later = (step.chained.event for step in proof.steps)
     destination = get_region(first.request.credit_account)
     _verify_outcome(proof, root)
-<<<<<<< HEAD
     _verify_refund(proof)
-    expected_regions = [source]
-    if first.kind == "hold" or first.kind in ENDINGS_BY_DECISION:
-        outgoing = _get_channel(checkpoint, source, destination)
-        if first.sequence >= outgoing.sent_count:
-            raise EvidenceError(f"checkpoint {number} does not cover the hold of {first}")
-        is_decided = first.sequence < _get_channel(checkpoint, destination, source).decided_count
-        if is_decided and destination not in unavailable_regions:
-            expected_regions.append(destination)
-        has_refund = any(event.kind == "refund" for event in later)
-        if has_refund or first.sequence < outgoing.resolved_count:
-            expected_regions.append(source)
-||||||| 8c602e51
-    expected_regions = [source]
-    if first.kind == "hold" or first.kind in ENDINGS_BY_DECISION:
-        outgoing = _get_channel(checkpoint, source, destination)
-        if first.sequence >= outgoing.sent_count:
-            raise EvidenceError(f"checkpoint {number} does not cover the hold of {first}")
-        is_decided = first.sequence < _get_channel(checkpoint, destination, source).decided_count
-        if is_decided and destination not in unavailable_regions:
-            expected_regions.append(destination)
-        if first.sequence < outgoing.resolved_count:
-            expected_regions.append(source)
-=======
     expected_regions = _list_expected_regions(proof, unavailable_regions)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     regions = [step["region"] for step in list_steps(proof)]
     if regions != expected_regions:
         raise EvidenceError(f"the steps are in {regions}, expected {expected_regions}")
@@ -209,7 +184,6 @@ def verify_proof(proof: Proof, root: bytes, unavailable_regions: list[str]) -> N
             raise EvidenceError(f"the step {event} does not belong to {first}")
 
 
-<<<<<<< HEAD
 def _verify_refund(proof: Proof) -> None:
     """Verify a refund in `proof` against its decision, and the heads in its checkpoint."""
     events = [step.chained.event for step in proof.steps]
@@ -244,8 +218,8 @@ def _verify_refund(proof: Proof) -> None:
     has_skipped_hold = is_stopped and outgoing.resolved_count < min(sequence, ending_count)
     if not has_skipped_hold or count == 0 or amount < transfer.amount:
         raise EvidenceError(f"the head of {source} does not count {refund}")
-||||||| 8c602e51
-=======
+
+
 def _list_expected_regions(proof: Proof, unavailable_regions: list[str]) -> list[str]:
     """Return the region of each step that the checkpoint's counters require."""
     checkpoint = proof.checkpoint
@@ -263,10 +237,10 @@ def _list_expected_regions(proof: Proof, unavailable_regions: list[str]) -> list
         is_decided = first.sequence < _get_channel(checkpoint, destination, source).decided_count
         if is_decided and destination not in unavailable_regions:
             regions.append(destination)
-        if first.sequence < outgoing.resolved_count:
+        has_refund = any(event.kind == "refund" for event in later)
+        if has_refund or first.sequence < outgoing.resolved_count:
             regions.append(source)
     return regions
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 
 def _verify_outcome(proof: Proof, root: bytes) -> None:

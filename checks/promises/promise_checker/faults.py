@@ -139,22 +139,10 @@ class RegionFaults(Injector):
             self._rotate_key_then_restore,
             self._replace_replica,
             self._interrupt_batch,
-<<<<<<< HEAD
             self._reboot_old_disks,
-||||||| 8c602e51
-=======
             self._stop_minority,
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+            self._restore_backup,
         ]
-<<<<<<< HEAD
-||||||| 8c602e51
-        # A leader of the previous release does not wait for the current disks.
-        return episodes + ([] if self.client.has_previous_release else [self._reboot_old_disks])
-=======
-        # A leader of the previous release does not wait for the current disks.
-        latest_episodes: list[Episode] = [self._reboot_old_disks, self._restore_backup]
-        return episodes + ([] if self.client.has_previous_release else latest_episodes)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
     async def apply_fault(self, name: str, replicas: Iterable[int]) -> None:
         """Run the `dev` command `name` on each of `replicas`."""

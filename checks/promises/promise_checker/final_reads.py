@@ -17,7 +17,7 @@ from .client import Call, Client
 from .cluster import ClusterError
 from .formats import Request
 from .history import READMISSIONS_PATH, SETTINGS_PATH, History, Key, build_history, get_region
-from .linked_writes import derive_attempt_id, parse_linked_write
+from .linked_writes import parse_linked_write
 from .listings import build_search_call, list_complete_calls, read_pages
 from .readers import STATEMENT_FORMATS, build_statement_call, get_current_period
 from .record import Exchange
@@ -68,7 +68,7 @@ async def read_state_after_losses(client: Client) -> None:
     calls = {}
     for exchange in sorted(client.record.exchanges, key=attrgetter("start")):
         if exchange.method == "POST":
-            # A loss can remove an attempt's predecessor, or refund a return's original.
+            # A loss can refund a return's original.
             allowed_status = 400 if parse_linked_write(exchange) else None
             fields = exchange.credential, exchange.region, exchange.path
             call = Call(*fields, exchange.body, "POST", allowed_status)
@@ -112,7 +112,7 @@ async def _resend_writes(client: Client) -> None:
 
 
 async def _read_linked_transfers(client: Client) -> None:
-    """Read every return and later attempt, whose ids a client without a reply does not know."""
+    """Read every return, whose id a client without a reply does not know."""
     history, first_index = build_history(client.record), len(client.record.exchanges)
     await _send_calls(client, _build_return_listings(history))
     keys = {
@@ -120,16 +120,12 @@ async def _read_linked_transfers(client: Client) -> None:
         for exchange in client.record.exchanges[first_index:]
         if exchange.status == 200
         for item in exchange.reply["returns"]
-    } | {
-        Key(w.exchange.region, w.exchange.credential, derive_attempt_id(w.original_id, int(w.name)))
-        for w in history.linked_writes
-        if w.kind == "attempt"
     }
     await _send_calls(client, map(_build_status_call, keys - history.first_events.keys()))
 
 
 def _build_return_listings(history: History) -> list[Call]:
-    ids = {write.original_id for write in history.linked_writes if write.kind == "return"}
+    ids = {write.original_id for write in history.linked_writes}
     originals = [c.event.request for key, c in history.first_events.items() if key.id in ids]
     return [build_payee_read(t.id, t.account, t.credit_account, "/returns") for t in originals]
 

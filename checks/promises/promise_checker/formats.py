@@ -18,6 +18,14 @@ LATEST_VERSION = 4
 GENESIS_TAG, EVENT_TAG, HEADER_TAG, HEAD_TAG, CHECKPOINT_TAG = 1, 4, 5, 6, 7
 OUTCOME_PARCEL_TAG, RECEIPT_TAG, PROOF_TAG, SIGNED_MESSAGE_TAG = 9, 10, 11, 12
 MEMBER_SET_TAG, ENDORSED_MEMBER_SET_TAG = 70, 71
+# The reasons that follow those of version 1, in order, with their versions.
+REASON_VERSIONS = {
+    "channel_stopped": 3,
+    "cancelled": 4,
+    "too_late": 4,
+    "bank_suspended": 4,
+    "exceeds_original": 4,
+}
 REASONS = (
     "insufficient_funds",
     "account_not_found",
@@ -34,12 +42,8 @@ REASONS = (
     "bank_not_found",
     "identifier_in_use",
     "home_region_mismatch",
-    "cancelled",  # The first of version 2.
-    "too_late",
-    "bank_suspended",
-    "exceeds_original",
+    *REASON_VERSIONS,
 )
-CHANNEL_STOPPED_VARIANT = bytes([15])
 STATUS_CHANGES = ("freeze", "unfreeze", "close")
 REQUEST_KINDS = (
     *("transfer", "open", "change", "issue", "redeem", "issue_bulk", "administer"),
@@ -74,12 +78,11 @@ class Signature(NamedTuple):
 
 
 class Link(NamedTuple):
-    """What a return or a later attempt of a payment records about its original."""
+    """What a return records about its original."""
 
-    kind: str  # return or attempt
     original_id: str
-    name: str  # The `return_id`, or the number of the attempt.
-    route: str = "iso20022"
+    return_id: str
+    route: str
 
 
 @dataclass(frozen=True)
@@ -334,19 +337,9 @@ class _Reader:
         return self.read_variant(self.regions)
 
     def read_reason(self) -> str:
-<<<<<<< HEAD
-        if self.data.startswith(CHANNEL_STOPPED_VARIANT, self.offset):
-            self.read_bytes(1)
-            self.record_version(3)
-            return "channel_stopped"
-        return self.read_variant(REASONS)
-||||||| 8c602e51
-        return self.read_variant(REASONS)
-=======
-        if REASONS.index(reason := self.read_variant(REASONS)) >= REASONS.index("cancelled"):
-            self.record_version(2)
+        reason = self.read_variant(REASONS)
+        self.record_version(REASON_VERSIONS.get(reason, VERSION))
         return reason
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
     def read_currency(self) -> str:
         return CURRENCIES_BY_NUMBER[self.read_integer()]
@@ -378,37 +371,26 @@ class _Reader:
             amount=self.read_integer(),
             currency=self.read_currency(),
         )
-        kind = self.read_variant(("none", "text", "payment", "literal", "attempt", "return"))
-        if kind in ("attempt", "return"):
-            reference, link = self.read_link(kind)
+        kind = self.read_variant(("none", "text", "payment", "literal", "origin", "return"))
+        if kind == "return":
+            reference, link = self.read_link()
         else:
             reference, link = self.read_reference(kind, transfer.id), None
         deadline_ms = self.read_optional(self.read_integer)
         return replace(transfer, reference=reference, deadline_ms=deadline_ms, link=link)
 
-    def read_link(self, kind: str) -> tuple[str | None, Link]:
-        self.record_version(2)
+    def read_link(self) -> tuple[str | None, Link]:
+        self.record_version(4)
         original_id, _height, _index = self.read_id(), self.read_integer(), self.read_integer()
-        number = self.read_byte()
-        if kind == "attempt":
-            return self.read_payment("pacs.008", original_id), Link(kind, original_id, str(number))
-        _returnable_amount, return_id = self.read_integer(), self.read_string()
+        _number, _returnable_amount = self.read_byte(), self.read_integer()
+        return_id = self.read_string()
         _reason_code, text = (self.read_optional(self.read_string) for _ in range(2))
         is_json = self.read_optional(lambda: self.read_payment("pacs.004", None)) is None
-        return text, Link(kind, original_id, return_id, "json" if is_json else "iso20022")
+        _is_flagged = self.read_bool()
+        return text, Link(original_id, return_id, "json" if is_json else "iso20022")
 
-<<<<<<< HEAD
-        Each payment of the workload is a pacs.008 whose only other id is its UETR, `transfer_id`.
-        """
-        kind = self.read_variant(("none", "text", "payment", "literal", "origin"))
-||||||| 8c602e51
-        Each payment of the workload is a pacs.008 whose only other id is its UETR, `transfer_id`.
-        """
-        kind = self.read_variant(("none", "text", "payment", "literal"))
-=======
     def read_reference(self, kind: str, transfer_id: str) -> str | None:
         """Return the text of a reference, which for a payment is its `EndToEndId`."""
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         if kind == "none":
             return None
         if kind == "text":
@@ -419,7 +401,14 @@ class _Reader:
         self.record_version(2)
         if kind == "literal":
             return self.read_string()
-        return self.read_payment("pacs.008", transfer_id)
+        end_to_end_id = self.read_payment("pacs.008", transfer_id)
+        if kind == "origin":
+            self.record_version(3)
+            _message_and_content_digests = self.read_bytes(16)
+            origin = (self.read_optional(self.read_integer), self.read_bool(), self.read_integer())
+            if origin != (None, False, 0):
+                raise EvidenceError(f"the payment {transfer_id} has the date and flags {origin}")
+        return end_to_end_id
 
     def read_payment(self, expected_type: str, expected_uetr: str | None) -> str:
         """Return the `EndToEndId`. The workload's messages have no other id but the UETR."""
@@ -435,18 +424,12 @@ class _Reader:
         ):
             raise EvidenceError(f"the {expected_type} {expected_uetr} is recorded with {actual}")
         _rejection_code = self.read_optional(self.read_string)
-        if kind == "origin":
-            self.record_version(3)
-            _message_and_content_digests = self.read_bytes(16)
-            origin = (self.read_optional(self.read_integer), self.read_bool(), self.read_integer())
-            if origin != (None, False, 0):
-                raise EvidenceError(f"the payment {transfer_id} has the date and flags {origin}")
         return end_to_end_id
 
     def read_request(self) -> Request:
         if (kind := self.read_variant(REQUEST_KINDS)) != "attributed":
             return self.read_operation(kind)
-        self.record_version(2)
+        self.record_version(4)
         _credential, reference = self.read_hash(), self.read_optional(self.read_string)
         return replace(self.read_request(), reference=reference)
 
@@ -483,7 +466,7 @@ class _Reader:
         """Skip one of the actions whose receipts the checker gets."""
         action = ADMIN_ACTIONS[self.read_integer()]
         if action == "set_suspension":
-            self.record_version(2)
+            self.record_version(4)
             _bank, _is_suspended = self.read_integer(), self.read_bool()
             return
         if action != "set_link_settings":
@@ -521,7 +504,7 @@ class _Reader:
                 raise EvidenceError("no receipt or proof has a control event")
             case kind:
                 if kind == "cancellation":
-                    self.record_version(2)
+                    self.record_version(4)
                 sequence, transfer = self.read_integer(), self.read_transfer()
                 event = Event(kind, transfer, self.read_reason(), sequence)
         return event, self.hash_since(start, EVENT_TAG)
@@ -555,7 +538,7 @@ class _Reader:
         flows = self.read_by_currency(FLOW_NAMES, self.read_tally)
         is_stopped, cancelled = self.read_variant((False, True, None)), {}
         if is_stopped is None:
-            self.record_version(2)
+            self.record_version(4)
             is_stopped = self.read_bool()
             cancelled = dict(self.read_list(lambda: (self.read_currency(), self.read_tally())))
         counts = sent_count, resolved_count, decided_count

@@ -1,5 +1,6 @@
 """Indexes a record by what each request asked and each reply stated. It judges nothing."""
 
+import math
 import re
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
@@ -69,7 +70,7 @@ class TransferRead(NamedTuple):
 class StatusReport(NamedTuple):
     """A status without a receipt: the codes in a pacs.002, or an imported row's status and reason.
 
-    `request` is None in the answer to a pacs.028, a pacs.004 or a later attempt.
+    `request` is None in the answer to a pacs.028 or a pacs.004.
     """
 
     exchange: Exchange
@@ -292,10 +293,8 @@ def build_history(record: Record) -> History:
 
 def is_recorded_as(write: LinkedWrite, transfer: Request) -> bool:
     """Return whether `transfer` has the link and the content of `write`."""
-    if transfer.link != (write.kind, write.original_id, write.name, write.exchange.get_format()):
+    if transfer.link != (write.original_id, write.return_id, write.exchange.get_format()):
         return False
-    if write.kind == "attempt":
-        return transfer == parse_transfer(write.body | {"id": transfer.id})
     currency = write.body["currency"]
     return (transfer.amount, transfer.currency) == (
         parse_amount(write.body["amount"], currency),
@@ -304,7 +303,7 @@ def is_recorded_as(write: LinkedWrite, transfer: Request) -> bool:
 
 
 def _add_linked_writes(history: History) -> None:
-    """Add each return and later attempt as an attempt of the transfer that records it, if any."""
+    """Add each return as an attempt of the transfer that records it, if any."""
     transfers = defaultdict(list)
     for chained in history.first_events.values():
         if link := chained.event.request.link:

@@ -66,8 +66,7 @@ def _list_arguments(call: Call, message: Path, report: Path) -> list[str]:
     url, body, region = urlsplit(call.path), call.body, f"--region={call.region}"
     query = dict(parse_qsl(url.query))
     if url.path == iso20022.PATH:
-        attempt = f"--attempt={query.get('attempt', 1)}"
-        return ["iso20022", "submit", str(message), f"--output={report}", attempt, region]
+        return ["iso20022", "submit", str(message), f"--output={report}", region]
     if url.path == "/v1/transfers":
         values = [body[name] for name in ("debit_account", "credit_account", "amount", "currency")]
         names = [name for name in ("id", "reference", "deadline") if name in body]

@@ -1,8 +1,8 @@
-"""Races returns of one transfer against each other, and attempts of one payment against funding."""
+"""Races returns of one transfer against each other."""
 
 import asyncio
 import random
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from contextlib import suppress
 from uuid import UUID
 
@@ -11,12 +11,12 @@ from .cancellations import build_cancellation
 from .client import Call, Client
 from .history import get_owner, get_region
 from .linked_writes import parse_linked_write
-from .money import format_amount, parse_amount
+from .money import format_amount
 from .programs import Programs
 from .record import Exchange, Json
 
 # Only this workload uses these accounts. One sequence of requests at a time debits each payer.
-PAYEE_NUMBER, PAYER_NUMBER, UNFUNDED_PAYER_NUMBER = 300, 301, 302
+PAYEE_NUMBER, PAYER_NUMBER = 300, 301
 CURRENCY = "EUR"
 ORIGINAL_AMOUNT = 100
 RETURN_AMOUNTS = (25, 40, 50, 60, ORIGINAL_AMOUNT)
@@ -30,7 +30,7 @@ class _StoppedError(Exception):
 
 
 class ReturnWorkload:
-    """Sends more returns than an original allows, and more attempts than a payment needs."""
+    """Sends more returns than an original allows."""
 
     def __init__(
         self, client: Client, programs: Programs, is_stopped: Callable[[], bool], index: int = 0
@@ -45,25 +45,20 @@ class ReturnWorkload:
     def list_setup_calls(self, region: str) -> list[Call]:
         """Return the calls that open and fund the accounts of `region`, in order."""
         calls = []
-        for number in (PAYEE_NUMBER, PAYER_NUMBER, UNFUNDED_PAYER_NUMBER):
+        for number in (PAYEE_NUMBER, PAYER_NUMBER):
             account = self._get_account(region, number)
             opening = {"id": account, "currency": CURRENCY}
             calls.append(Call(get_owner(account), region, "/v1/accounts", opening, "POST"))
-            if number != UNFUNDED_PAYER_NUMBER:
-                calls.append(self._build_issuance(account, 10**7))
+            calls.append(self._build_issuance(account, 10**7))
         return calls
 
     async def run_region(self, region: str, interval_seconds: float) -> None:
-        """Repeat both races in `region`, with a mean pause of `interval_seconds`."""
-
-        async def repeat_race(race: Callable[[str], Awaitable[None]]) -> None:
-            with suppress(_StoppedError):
-                while not self._is_stopped():
-                    if self._client.is_latest_version_active:
-                        await race(region)
-                    await asyncio.sleep(self._random.uniform(0, 2 * interval_seconds))
-
-        await asyncio.gather(repeat_race(self._race_returns), repeat_race(self._race_attempts))
+        """Repeat the race in `region`, with a mean pause of `interval_seconds`."""
+        with suppress(_StoppedError):
+            while not self._is_stopped():
+                if self._client.is_latest_version_active:
+                    await self._race_returns(region)
+                await asyncio.sleep(self._random.uniform(0, 2 * interval_seconds))
 
     def _get_account(self, region: str, number: int) -> str:
         bank = self._client.banks[region][number == PAYEE_NUMBER]
@@ -136,27 +131,6 @@ class ReturnWorkload:
             bank = original["debit_account"].split(":")[1]
             path, body = iso20022.PATH, body | {"original_id": original["id"], "bank": bank}
         return _build_write(original["credit_account"], path, body)
-
-    async def _race_attempts(self, region: str) -> None:
-        """Overdraw an account, and try again while it gets enough to pay twice."""
-        payer = self._get_account(region, UNFUNDED_PAYER_NUMBER)
-        account = await self._send_call(Call(get_owner(payer), region, f"/v1/accounts/{payer}"))
-        amount = parse_amount(account.reply["available"], CURRENCY) + 1
-        payment = self._draw_transfer(payer, amount)
-        payment["reference"] = iso20022.format_reference(payment["id"])
-
-        def build_attempt(number: int) -> Call:
-            query = f"?attempt={number}" if number > 1 else ""
-            return _build_write(payer, iso20022.PATH + query, {"items": [payment]})
-
-        await self._send_call(build_attempt(1))
-        funding = self._build_issuance(payer, amount + 1)
-        await self._send_calls([*map(build_attempt, (2, 2, 3)), funding])
-        for numbers in ((3, 4), (1, 4)):
-            await self._send_calls(list(map(build_attempt, numbers)))
-        # Unless the payment moved money, this keeps the next amount from doubling.
-        redemption = {"id": self._draw_id(), "account": payer} | _format_money(amount)
-        await self._send_call(Call("treasury", region, "/v1/redemptions", redemption, "POST"))
 
 
 def _format_money(amount: int) -> Json:

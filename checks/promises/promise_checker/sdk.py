@@ -101,9 +101,8 @@ def _send_write(call: Call, sdk: zledger.Client) -> Json:
     url = urlsplit(call.path)
     query = dict(parse_qsl(url.query))
     if url.path == iso20022.PATH:
-        attempt = int(query["attempt"]) if query else None
         message = iso20022.encode_message(call.body)
-        return sdk.submit_iso20022(call.region, message, attempt=attempt).xml.decode()
+        return sdk.submit_iso20022(call.region, message).xml.decode()
     if url.path == "/v1/transfers":
         return _dump_reply(sdk.send_transfer(zledger.TransferRequest(**call.body)))
     *_, transfer_id, action = url.path.split("/")

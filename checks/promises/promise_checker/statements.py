@@ -133,7 +133,7 @@ def _decode_camt053(exchange: Exchange) -> Statement:
         Line(
             get_text(entry, "BkTxCd/Prtry/Cd"),
             {"CRDT": "credit", "DBIT": "debit"}[get_text(entry, "CdtDbtInd")],
-            # Release 0.1 has the time in `BookgDt`.
+            # Without `date` or `time_zone`, the time is in `BookgDt`.
             parse_time(entry.findtext(".//{*}TxDtTm") or get_text(entry, "BookgDt/DtTm")),
             str(UUID(get_text(entry, "NtryDtls/TxDtls/Refs/ClrSysRef"))),
             get_text(entry, "Amt"),

@@ -29,13 +29,7 @@ async def run_upgrade(cluster: Cluster, client: Client, links: LinkFaults) -> No
         activation = group.create_task(_activate_version(links))
         for injector in (links, *regions):
             group.create_task(_repeat_episode(injector, activation))
-<<<<<<< HEAD
-||||||| 8c602e51
-    await links.administer("credential", "record-initial")
-=======
     client.is_latest_version_active = True
-    await links.administer("credential", "record-initial")
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 
 async def _upgrade_region(faults: RegionFaults) -> None:

@@ -74,7 +74,7 @@ class Workload:
         self._sdk = sdk
         self._programs = Programs(cluster, client, sdk)
         self._random = random.Random(f"workload {seed}")
-        self._first_flows_ms = 0  # Only from protocol version 2 does a period cut exactly.
+        self._first_flows_ms = 0  # Only from protocol version 4 does a period cut exactly.
         self._numbers = count(1_000)
         self._highest_checkpoints: Counter[str] = Counter()
         self._stable = {

@@ -10,14 +10,8 @@ import pickle
 import unittest
 from collections.abc import Callable
 from copy import deepcopy
-<<<<<<< HEAD
 from dataclasses import replace
-from functools import cached_property
-||||||| 8c602e51
-from functools import cached_property
-=======
 from functools import cache, cached_property
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 from pathlib import Path
 from uuid import UUID
 

@@ -59,10 +59,6 @@ class LossTest(RecordTest):
         self.edit_feeds(lambda event: [event] if "return_of" in event else [])
         self.assert_violation("readmitted_links", "returns")
 
-    def test_two_attempts_are_paid(self) -> None:
-        self.edit_feeds(lambda e: [e, e | {"id": f"copy {e['id']}"}] if "iso20022" in e else [e])
-        self.assert_violation("readmitted_links", "attempts")
-
     def test_replay_omits_an_incident(self) -> None:
         self.record.losses.append(self.record.losses[0])
         self.assert_violation("readmitted_audits", "incidents")

@@ -126,7 +126,6 @@ def test_receipts_are_verified_across_a_key_rotation(cluster: LocalCluster, tmp_
     assert "verified results: 2;" in verdict
 
 
-<<<<<<< HEAD
 def test_keys_that_another_region_reports_are_saved(cluster: LocalCluster, tmp_path: Path) -> None:
     receipt_path = tmp_path / "receipts.jsonl"
     bank = cluster.create_client("bank-3", receipt_path)
@@ -143,8 +142,8 @@ def test_keys_that_another_region_reports_are_saved(cluster: LocalCluster, tmp_p
     trust_root = cluster.directory / "trust-root.json"
     verdict = run_zledger("audit", "verify-receipt", receipt_path, "--trust-root", trust_root)
     assert "verified results: 3;" in verdict
-||||||| 8c602e51
-=======
+
+
 @pytest.mark.parametrize("has_connection", [True, False])
 def test_paused_leader_is_left_without_any_timeout(
     cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch, *, has_connection: bool
@@ -159,4 +158,3 @@ def test_paused_leader_is_left_without_any_timeout(
     with cluster.inject_fault("pause", "resume", "sg", leader):
         assert bank.send_transfer(build_transfer(payer, payee, "1")).status is Status.SETTLED
     assert bank.get_account(payee).available == 1
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947

@@ -94,7 +94,7 @@ def test_slow_failure_moves_past_the_whole_minority(*, is_paused: bool) -> None:
         body = json.dumps({"status": 503, "code": "unavailable", "detail": ""}).encode()
         return httpx.Response(503, stream=httpx.ByteStream(body))
 
-    region = _Region([f"https://{name}.invalid" for name in "abcdefg"], 0)
+    region = Region([f"https://{name}.invalid" for name in "abcdefg"], 0)
     with httpx.Client(transport=httpx.MockTransport(send_reply)) as http:
         _Attempts(http, region, Call("sg", "/", body=b"", is_write=True), 60).run_until_final()
         is_done.set()
@@ -125,7 +125,7 @@ def test_timeout_interrupts_no_attempt_of_a_refused_write(
     virtual_time = SimpleNamespace(monotonic=lambda: clock[0], sleep=advance_clock)
     monkeypatch.setattr("zledger._transport.time", virtual_time)
     expected = UnavailableError if first_code == "unavailable" else OutcomeUnknownError
-    region = _Region([f"https://{name}.invalid" for name in "abc"], 0)
+    region = Region([f"https://{name}.invalid" for name in "abc"], 0)
     with httpx.Client(transport=httpx.MockTransport(send_reply)) as http:
         for timeout in range(3, 60):
             codes.clear()

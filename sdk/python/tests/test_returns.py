@@ -1,4 +1,4 @@
-"""Returns, later attempts and business-day statements."""
+"""Returns and business-day statements."""
 
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
@@ -46,22 +46,17 @@ def test_returns_are_linked_and_bounded(cluster: LocalCluster) -> None:
     assert (returns.returnable_amount, len(returns.returns)) == (Decimal("2.50"), 2)
 
 
-def test_second_attempt_settles_and_is_returned_by_its_uetr(cluster: LocalCluster) -> None:
+def test_payment_is_returned_by_its_uetr(cluster: LocalCluster) -> None:
     sender, receiver = cluster.create_client("bank-1"), cluster.create_client("bank-2")
-    message = build_message(cluster).replace(b"125.50", b"250")
-    [first] = sender.submit_iso20022("sg", message).transactions
-    assert (first.reason, first.settlement_time) == ("AM04", None)
-    payer = sender.get_transfer("sg", UUID(first.uetr)).debit_account
-    sender.send_transfer(build_transfer(cluster.open_account("sg", 1, "50"), payer, "50"))
-    [second] = sender.submit_iso20022("sg", message, attempt=2).transactions
-    assert (second.status, second.uetr) == ("ACSC", first.uetr)
-    assert second.transfer_id is not None
-    assert second.settlement_time == sender.get_transfer("sg", second.transfer_id).time
-    assert sender.submit_iso20022("sg", message).transactions == [first]
+    [first] = sender.submit_iso20022("sg", build_message(cluster)).transactions
+    original = sender.get_transfer("sg", UUID(first.uetr))
+    assert (first.status, first.settlement_time) == ("ACSC", original.time)
+    payer = original.debit_account
+    expected_balance = sender.get_account(payer).available + Decimal("25.50")
 
     message = RETURN_EXAMPLE.replace(EXAMPLE_UETR, str(first.uetr)).encode()
     report = receiver.submit_iso20022("sg", message)
-    assert (report.group_status, sender.get_account(payer).available) == ("ACSC", Decimal("25.50"))
+    assert (report.group_status, sender.get_account(payer).available) == ("ACSC", expected_balance)
     events = ProvenEvents(report.receipts, TrustRoot.load(cluster.directory / "trust-root.json"))
     for other in (
         message.replace(b"25.50", b"25.51"),

@@ -17,7 +17,7 @@ from promise_checker.iso20022 import remove_summary
 from promise_checker.model import END_INDEX, Model
 from promise_checker.money import format_amount, parse_amount
 from promise_checker.readers import list_feed_events
-from promise_checker.record import Json
+from promise_checker.record import Exchange, Json
 from promise_checker.statements import Line, Statement, list_statements
 
 from .conservation import get_heights
@@ -136,61 +136,16 @@ def _tally(entries: list[Entry], currency: str) -> Json:
 
 def check_repeatable_statements(history: History, _: Model, findings: Findings) -> None:
     """Once a statement is closed, every replica returns the same reply to the same request."""
-<<<<<<< HEAD
     first_pulls: dict[str, Exchange] = {}
-||||||| 8c602e51
-    first_pulls: dict[str, Exchange] = {}
-    upgrade_end = history.find_activation()[0]
-=======
-    first_pulls: dict[str, Statement] = {}
-    upgrade_end = history.find_activation()[0]
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
     for statement in list_statements(history):
         exchange = statement.exchange
-        if (pull := first_pulls.get(exchange.path)) and pull.exchange.end < exchange.start:
-            first = pull.exchange
+        if (first := first_pulls.get(exchange.path)) and first.end < exchange.start:
             subject = "same replica" if first.replica == exchange.replica else "other replica"
-<<<<<<< HEAD
             findings.expect_true(subject, exchange.reply == first.reply, exchange, first)
-||||||| 8c602e51
-            replies = [exchange.reply, first.reply]
-            if first.start < upgrade_end:
-                replies = list(map(_remove_parsed_summaries, replies))
-            findings.expect_true(subject, replies[0] == replies[1], exchange, first)
-=======
-            replies = [exchange.reply, first.reply]
-            if first.start < upgrade_end:
-                replies = list(map(_select_upgrade_invariants, (statement, pull)))
-            findings.expect_true(subject, replies[0] == replies[1], exchange, first)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         elif statement.is_closed:
-            first_pulls.setdefault(exchange.path, statement)
+            first_pulls.setdefault(exchange.path, exchange)
 
 
-<<<<<<< HEAD
-||||||| 8c602e51
-def _remove_parsed_summaries(reply: Json) -> str:
-    """Return a statement without the `iso20022` fields that release 0.1 does not render."""
-    text = reply if isinstance(reply, str) else json.dumps(reply, separators=(",", ":"))
-    return re.sub(r'(?<=\]"),"iso20022":\{[^}]*\}', "", text)
-
-
-=======
-def _select_upgrade_invariants(statement: Statement) -> object:
-    """Return what release 0.1 renders alike: all but `iso20022`, or the content of a camt.053."""
-    if statement.query.get("format") == "camt053":
-        return (
-            statement.is_closed,
-            statement.opening_balance,
-            statement.closing_balance,
-            statement.lines,
-        )
-    reply = statement.exchange.reply
-    text = reply if isinstance(reply, str) else json.dumps(reply, separators=(",", ":"))
-    return re.sub(r'(?<=\]"),"iso20022":\{[^}]*\}', "", text)
-
-
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 def check_statement_coverage(history: History, _: Model, findings: Findings) -> None:
     """Consecutive statements carry the balance over, and book each side of a transfer once.
 

@@ -60,11 +60,9 @@ def check_health(history: History, _: Model, findings: Findings) -> None:
     findings.expect_equal("malformed replies", history.malformed[:3], [])
     for exchange in record.exchanges:
         is_expected = exchange.status in (*DOCUMENTED_STATUSES, exchange.expected_status)
-        # `payment_attempts` checks that such an attempt may have overtaken its predecessor.
-        # A readmission can also refund the original of a return.
-        is_linked = "?attempt=" in exchange.path or (record.losses and "/returns" in exchange.path)
-        is_gap = exchange.status == 400 and is_linked
-        findings.expect_true("reply", is_expected or is_gap, exchange, exchange.reply)
+        # A readmission can refund the original of a return.
+        is_refunded = exchange.status == 400 and record.losses and "/returns" in exchange.path
+        findings.expect_true("reply", bool(is_expected or is_refunded), exchange, exchange.reply)
         if exchange.path == "/v1/status" and exchange.status == 200:
             findings.expect_equal("alarms", exchange.reply["alarms"], [], exchange)
 

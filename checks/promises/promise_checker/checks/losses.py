@@ -148,25 +148,21 @@ def check_readmitted_replies(history: History, _: Model, findings: Findings) -> 
 
 
 def check_readmitted_links(history: History, _: Model, findings: Findings) -> None:
-    """Returns repay at most what their original paid, and one attempt of a payment is paid."""
+    """Returns repay at most what their original paid."""
     paid = {
         transfer_id: events[0]
         for transfer_id, events in _index_transfers(history).items()
         if _get_status(events) == "settled"
     }
-    returns, attempts = defaultdict(list), defaultdict(list)
+    returns = defaultdict(list)
     for event in paid.values():
         if link := event.get("return_of"):
             returns[link["original_id"]].append(event)
-        elif payment := event.get("iso20022"):
-            attempts[payment["uetr"]].append(event)
     for original_id, events in returns.items():
         limit = _get_amount(paid[original_id]) if original_id in paid else 0
         total, names = sum(map(_get_amount, events)), {e["return_of"]["return_id"] for e in events}
         findings.expect_true("returns", total <= limit, f"{total} of {limit} returned", events)
         findings.expect_equal("return ids", len(names), len(events), events)
-    for events in attempts.values():
-        findings.expect_equal("attempts", len(events), 1, events)
 
 
 def check_readmitted_audits(history: History, _: Model, findings: Findings) -> None:
@@ -183,6 +179,6 @@ CHECKS = [
     Check("P2", check_readmitted_transfers, ("transfer", "replica")),
     Check("P3", check_readmitted_balances, ("event", "balance", "shortfalls")),
     Check("P1", check_readmitted_replies, ("in the backup", "incoming", "rebuilt", "resent")),
-    Check("returns", check_readmitted_links, ("returns", "attempts")),
+    Check("returns", check_readmitted_links, ("returns",)),
     Check("P5", check_readmitted_audits, ("audit watch", "backup verify", "incidents")),
 ]

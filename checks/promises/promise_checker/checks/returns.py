@@ -1,8 +1,4 @@
-"""Returns never exceed their original, and at most one attempt of a payment moves money.
-
-Each recorded return or attempt is also an ordinary transfer to the other checks. `linearizability`
-thus checks that a plain resend of a payment gets the outcome of its first attempt.
-"""
+"""Returns never exceed their original. Each is also an ordinary transfer to the other checks."""
 
 from collections import defaultdict
 from urllib.parse import urlsplit
@@ -16,18 +12,17 @@ from .findings import Check, Findings
 from .reads import compute_floors
 
 
-def _group_by_original(history: History, kind: str) -> defaultdict[str, list[ChainedEvent]]:
-    """Return the first events of the returns or attempts of each transfer id, in order."""
+def _group_by_original(history: History) -> defaultdict[str, list[ChainedEvent]]:
+    """Return the first events of the returns of each transfer id, in order."""
     groups = defaultdict(list)
     for chained in sorted(history.first_events.values(), key=lambda chained: chained.position):
-        if (link := chained.event.request.link) and link.kind == kind:
+        if link := chained.event.request.link:
             groups[link.original_id].append(chained)
     return groups
 
 
-def _get_name(chained: ChainedEvent) -> str:
-    """Return the `return_id` of a return, or the number of an attempt."""
-    return link.name if (link := chained.event.request.link) else "1"
+def _get_return_id(chained: ChainedEvent) -> str | None:
+    return link.return_id if (link := chained.event.request.link) else None
 
 
 def _sum_paid(model: Model, returns: list[ChainedEvent], refund_position: Position | None) -> int:
@@ -44,7 +39,7 @@ def _sum_paid(model: Model, returns: list[ChainedEvent], refund_position: Positi
 def check_return_totals(history: History, model: Model, findings: Findings) -> None:
     """Settled and held returns never exceed their original, and only an excess is rejected."""
     originals = {key.id: chained.event.request for key, chained in history.first_events.items()}
-    groups, floors = _group_by_original(history, "return"), compute_floors(history)
+    groups, floors = _group_by_original(history), compute_floors(history)
     send_times = history.compute_send_times()
     for original_id, returns in groups.items():
         original = originals[original_id]
@@ -70,7 +65,7 @@ def check_return_totals(history: History, model: Model, findings: Findings) -> N
             original = originals[find_key(history, exchange, path.split("/")[3]).id]
             returns, reply = groups[original.id], exchange.reply
             listed = [(parse_transfer(r), r["return_of"]["return_id"]) for r in reply["returns"]]
-            recorded = [(chained.event.request, _get_name(chained)) for chained in returns]
+            recorded = [(chained.event.request, _get_return_id(chained)) for chained in returns]
             findings.expect_equal("listing", listed, recorded, exchange)
             returnable = parse_amount(reply["returnable_amount"], original.currency)
             remainder = original.amount - _sum_paid(model, returns, None)
@@ -79,41 +74,19 @@ def check_return_totals(history: History, model: Model, findings: Findings) -> N
 
 def check_return_ids(history: History, _: Model, findings: Findings) -> None:
     """One body wins a `return_id`. Its copies get that return, and any other body a conflict."""
-    groups = _group_by_original(history, "return")
+    groups = _group_by_original(history)
     for write in history.linked_writes:
-        if write.kind != "return" or write.exchange.status not in (200, 404, 409):
+        if write.exchange.status not in (200, 404, 409):
             continue
-        winners = [c.event.request for c in groups[write.original_id] if _get_name(c) == write.name]
+        winners = [
+            c.event.request
+            for c in groups[write.original_id]
+            if _get_return_id(c) == write.return_id
+        ]
         ids = [winner.id if is_recorded_as(write, winner) else "conflict" for winner in winners]
         subject = "conflict" if write.is_conflict else write.exchange.get_route()
         answer = "conflict" if write.is_conflict else write.transfer_id
         findings.expect_equal(subject, [answer], ids, write.exchange, write.body)
-
-
-def check_payment_attempts(history: History, _: Model, findings: Findings) -> None:
-    """An attempt repeats its payment, and only after each earlier one lacked the funds."""
-    first_attempts = {key.id: chained for key, chained in history.first_events.items()}
-    groups, floors = _group_by_original(history, "attempt"), compute_floors(history)
-    for first_id, later in groups.items():
-        attempts = [first_attempts[first_id], *later]
-        numbers = [int(_get_name(chained)) for chained in attempts]
-        findings.expect_equal("numbers", numbers, list(range(1, len(attempts) + 1)), first_id)
-        reasons = {chained.event.reason for chained in attempts[:-1]}
-        subject = "rejected" if later[-1].event.kind == "rejection" else "paid"
-        findings.expect_equal(subject, reasons, {"insufficient_funds"}, first_id)
-    for write in (write for write in history.linked_writes if write.kind == "attempt"):
-        exchange, number = write.exchange, int(write.name)
-        attempts = [first_attempts[write.original_id], *groups[write.original_id]][:number]
-        if exchange.status == 200:
-            last = attempts[-1].event
-            is_decided = len(attempts) == number or last.reason != "insufficient_funds"
-            findings.expect_equal(
-                "reply", write.transfer_id, is_decided and last.request.id, exchange
-            )
-        elif exchange.status == 400:
-            floor = floors[exchange.region].get_highest(exchange.start)[0]
-            known_count = sum(chained.position <= floor for chained in attempts)
-            findings.expect_true("gap", known_count < number - 1, exchange, exchange.reply)
 
 
 CHECKS = [
@@ -124,5 +97,4 @@ CHECKS = [
         ("json", "iso20022", "cli", "sdk", "conflict"),
         needs_model=True,
     ),
-    Check("routes", check_payment_attempts, ("paid", "reply"), needs_model=True),
 ]

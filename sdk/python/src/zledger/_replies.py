@@ -199,23 +199,10 @@ def check_reconciliation(report: Reconciliation, region: str, bank: int | None) 
 
 
 def check_status_report(report: bytes, message: bytes) -> None:
-<<<<<<< HEAD
-    """Compare the `MsgId`, unless `message` is malformed."""
+    """Compare the `MsgId`, or the `Assgnmt/Id` of a camt.056, unless `message` is malformed."""
     element = parse_message(message)
-    message_id = None if element is None else element.findtext("GrpHdr/MsgId")
-||||||| 8c602e51
-    """Compare the `MsgId`, unless `message` is in an encoding that only the server reads."""
-    try:
-        message_id = ElementTree.fromstring(message).findtext(".//{*}GrpHdr/{*}MsgId")
-    except (ParseError, ValueError, LookupError):
+    if element is None:
         return
-=======
-    """Compare the `MsgId`, unless `message` is in an encoding that only the server reads."""
-    try:
-        root = ElementTree.fromstring(message)
-    except (ParseError, ValueError, LookupError):
-        return
-    message_id = root.findtext(".//{*}GrpHdr/{*}MsgId") or root.findtext(".//{*}Assgnmt/{*}Id")
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    message_id = element.findtext("GrpHdr/MsgId") or element.findtext("Assgnmt/Id")
     original_id = ElementTree.fromstring(report).findtext(".//{*}OrgnlGrpInfAndSts/{*}OrgnlMsgId")
     check_field("MsgId", (original_id or "").strip(), message_id and message_id.strip())

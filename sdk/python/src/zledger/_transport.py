@@ -4,14 +4,8 @@ import queue
 import random
 import threading
 import time
-<<<<<<< HEAD
-from collections.abc import Mapping, Sequence
-from contextlib import suppress
-||||||| 8c602e51
-from collections.abc import Mapping, Sequence
-=======
 from collections.abc import Mapping
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+from contextlib import suppress
 from dataclasses import dataclass, field
 from http import HTTPStatus
 
@@ -91,13 +85,9 @@ class _Attempts:
         self._silence_seconds = INITIAL_SILENCE_SECONDS + call.wait_seconds
         self._is_sent = False
         self._may_have_applied = False
-<<<<<<< HEAD
         self._failure_count = 0
         self._refusal_seconds: float | None = None
-||||||| 8c602e51
-=======
         self._timed_out_indexes: set[int] = set()
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         self._last_failure = "no attempt was made"
 
     def run_until_final(self) -> bytes:

@@ -40,15 +40,9 @@ from .errors import (
     UnknownKeyError,
     ZledgerError,
 )
-<<<<<<< HEAD
-from .iso20022 import StatusReport, check_proven_statuses, parse_status_report
-||||||| 8c602e51
-from .iso20022 import StatusReport, add_missing_receipts, check_proven_statuses, parse_status_report
-=======
 from .feed import FeedEvent, parse_feed_page
-from .iso20022 import StatusReport, add_missing_receipts, check_proven_statuses, parse_status_report
+from .iso20022 import StatusReport, check_proven_statuses, parse_status_report
 from .listings import AuditRecord, Bank, Directory, Item, ListedAccount, ListPage, ListQuery
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 from .models import (
     Account,
     AccountAction,
@@ -174,7 +168,7 @@ class Client:
         """
         original = TransferRead(original_id, bank, source_region)
         path, query = f"/v1/transfers/{original_id}/returns", original.build_query()
-        call = Call(region, path, query, _encode_request(request), is_write=True)
+        call = Call(region, path, query, _encode_request(request)[0], is_write=True)
         deadline = time.monotonic() + self._timeout
         body = self._transport.execute_call(call, self._timeout)
         with _report_unknown_outcome():
@@ -258,31 +252,15 @@ class Client:
         """Read the copy of the bank directory that `region` has."""
         return self._read_document(Call(region, "/v1/directory"), Directory).banks
 
-    def submit_iso20022(
-        self, region: str, message: bytes, *, attempt: int | None = None
-    ) -> StatusReport:
+    def submit_iso20022(self, region: str, message: bytes) -> StatusReport:
         """Send a pacs.004, pacs.008, pacs.009, pacs.028 or camt.056 to the payer's `region`.
 
         The ledger derives the ids from the message, so resending the same message is safe. Each
-<<<<<<< HEAD
         status is verified against its receipt. A message that Python cannot decode is not sent,
         and raises `ValueError`.
-||||||| 8c602e51
-        status is verified against its receipt.
-=======
-        status is verified against its receipt. With `attempt`, each payment whose earlier attempts
-        were all rejected for lack of funds is tried again.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         """
-<<<<<<< HEAD
         decode_document(message)
         call = Call(region, "/v1/iso20022", {}, message, "application/xml", is_write=True)
-||||||| 8c602e51
-        call = Call(region, "/v1/iso20022", {}, message, "application/xml", is_write=True)
-=======
-        query = {"attempt": attempt}
-        call = Call(region, "/v1/iso20022", query, message, "application/xml", is_write=True)
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         deadline = time.monotonic() + self._timeout
         body = self._transport.execute_call(call, self._timeout)
         with _report_unknown_outcome():

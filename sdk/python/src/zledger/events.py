@@ -30,11 +30,12 @@ REASONS = {
     9: "credential_revoked",
     12: "bank_not_found",
     14: "home_region_mismatch",
-    15: "cancelled",
-    17: "bank_suspended",
-    18: "exceeds_original",
+    16: "cancelled",
+    18: "bank_suspended",
+    19: "exceeds_original",
 }
 MESSAGE_TYPES = ("pacs.008", "pacs.009", "pacs.004")
+COMMAND_OPERATIONS = ("change_directory", "suspend_bank", "resume_bank")
 
 Fields = dict[str, object]
 RequestReaders = Mapping[int, Callable[[], tuple[str, Fields]]]
@@ -53,25 +54,23 @@ class Event:
     reason: str | None
     payment: Iso20022Payment | None = None
     """The ids of an ISO 20022 payment, from protocol version 2."""
-<<<<<<< HEAD
     is_decision: bool = False
     """Whether the transfer's destination recorded this, and not its source."""
+    return_of: ReturnLink | None = None
+    credential: str | None = None
+    """The id of the sender's credential, if the request records it."""
 
     def is_foreign_to(self, region: str) -> bool:
         """Return whether the event is about an account that `region` does not hold."""
+        if self.operation in COMMAND_OPERATIONS:
+            return False
         if self.operation == "bulk_issuance":
             accounts = [it for it, _ in cast("list[tuple[str, Decimal]]", self.fields["items"])]
         else:
             side = "credit_account" if self.is_decision else "debit_account"
-            name = {"transfer": side, "open": "id"}.get(self.operation, "account")
-            accounts = [str(self.fields[name])]
+            names = {"transfer": side, "cancellation": side, "open": "id"}
+            accounts = [str(self.fields[names.get(self.operation, "account")])]
         return any(not account.startswith(f"{region}:") for account in accounts)
-||||||| 8c602e51
-=======
-    return_of: ReturnLink | None = None
-    credential: str | None = None
-    """The id of the sender's credential, if the request records it."""
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 
 class EventDecoder:
@@ -124,12 +123,12 @@ class EventDecoder:
         return "change_directory", {"changes": self._reader.read_list(read_change)}
 
     def _read_suspension(self) -> tuple[str, Fields]:
-        self._reader.raise_version(2)
+        self._reader.raise_version(4)
         fields: Fields = {"bank": self._reader.read_integer(16)}
         return "suspend_bank" if self._reader.read_boolean() else "resume_bank", fields
 
     def _read_attributed_request(self) -> tuple[str, Fields]:
-        self._reader.raise_version(2)
+        self._reader.raise_version(4)
         self._credential = self._reader.read_bytes(32).hex()
         reference = self._reader.read_optional(self._reader.read_text)
         return self._reader.read_variant(self._list_operation_readers(reference))()
@@ -150,7 +149,7 @@ class EventDecoder:
         return Event("transfer", fields, status, refusal, is_decision=True)
 
     def _read_cancellation(self) -> Event:
-        self._reader.raise_version(2)
+        self._reader.raise_version(4)
         self._reader.read_integer()
         return Event("cancellation", self._read_transfer(), Status.REFUNDED, self._read_reason())
 
@@ -172,22 +171,18 @@ class EventDecoder:
             (1, read_text),
             (2, self._read_payment),
             (2, read_text),
-            (2, lambda: self._read_payment(attempt=self._read_link()[1])),
-            (2, self._read_return),
+            (3, self._read_payment_with_origin),
+            (4, self._read_return),
         )
         version, read_variant = self._reader.read_variant(variants)
         self._reader.raise_version(version)
         return read_variant()
 
-    def _read_link(self) -> tuple[UUID, int]:
-        """Return the id of the original or first attempt, and the number of this transfer."""
-        transfer_id = self._read_id()
-        _height, _index = self._reader.read_integer(), self._reader.read_integer(32)
-        return transfer_id, self._reader.read_byte()
-
     def _read_return(self) -> str | None:
         reader = self._reader
-        (original_id, number), _returnable_amount = self._read_link(), reader.read_integer()
+        original_id = self._read_id()
+        _height, _index = reader.read_integer(), reader.read_integer(32)
+        number, _returnable_amount = reader.read_byte(), reader.read_integer()
         self._return_link = ReturnLink(
             original_id=original_id,
             number=number,
@@ -196,25 +191,14 @@ class EventDecoder:
         )
         text = reader.read_optional(reader.read_text)
         reader.read_optional(self._read_payment)
+        _is_flagged = reader.read_boolean()
         return text
 
-    def _read_payment(self, attempt: int | None = None) -> str:
+    def _read_payment(self) -> str:
         reader = self._reader
-<<<<<<< HEAD
-        kind = reader.read_variant((None, "text", "payment", "literal", "payment_with_origin"))
-        if kind in ("payment", "literal"):
-            reader.raise_version(2)
-        if kind in (None, "text", "literal"):
-            return reader.read_text() if kind else None
-||||||| 8c602e51
-        kind = reader.read_variant((None, "text", "payment", "literal"))
-        if kind in ("payment", "literal"):
-            reader.raise_version(2)
-        if kind != "payment":
-            return reader.read_text() if kind else None
-=======
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
         message_type, end_to_end_id = reader.read_variant(MESSAGE_TYPES), reader.read_text()
+        if message_type == "pacs.004":
+            reader.raise_version(4)
         self._payment = Iso20022Payment(
             message_type=message_type,
             end_to_end_id=end_to_end_id,
@@ -222,15 +206,16 @@ class EventDecoder:
             transaction_id=reader.read_optional(reader.read_text),
             uetr=reader.read_optional(self._read_id),
             rejection_code=self._read_rejection_code(),
-            attempt=attempt,
         )
-        if kind == "payment_with_origin":
-            reader.raise_version(3)
-            _message_digest = reader.read_bytes(8)
-            _content_digest = reader.read_bytes(8)
-            _settlement_day = reader.read_optional(reader.read_integer)
-            _is_flagged = reader.read_boolean()
-            _sibling_count = reader.read_integer()
+        return end_to_end_id
+
+    def _read_payment_with_origin(self) -> str:
+        reader, end_to_end_id = self._reader, self._read_payment()
+        _message_digest = reader.read_bytes(8)
+        _content_digest = reader.read_bytes(8)
+        _settlement_day = reader.read_optional(reader.read_integer)
+        _is_flagged = reader.read_boolean()
+        _sibling_count = reader.read_integer()
         return end_to_end_id
 
     def _read_rejection_code(self) -> str | None:
@@ -281,7 +266,7 @@ class EventDecoder:
     def _read_reason(self) -> str:
         reason = self._reader.read_variant(REASONS)
         if reason in ("cancelled", "bank_suspended", "exceeds_original"):
-            self._reader.raise_version(2)
+            self._reader.raise_version(4)
         return reason
 
 

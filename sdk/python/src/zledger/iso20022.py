@@ -1,19 +1,9 @@
 """The pacs.002 or camt.029 that answers an ISO 20022 message, and its verification."""
 
-<<<<<<< HEAD
+from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field
-||||||| 8c602e51
-import re
-from collections.abc import Callable
-from contextlib import suppress
-from dataclasses import dataclass, field, replace
-=======
-import re
-from collections.abc import Callable, Iterator
-from contextlib import suppress
-from dataclasses import dataclass, field, replace
 from datetime import datetime
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 from decimal import Decimal, InvalidOperation
 from uuid import UUID
 from xml.etree.ElementTree import Element, ParseError
@@ -31,36 +21,18 @@ STATUS_CODES = {Status.SETTLED: "ACSC", Status.HELD: "PDNG"}
 NOT_FOUND_CODES = {"AG09", "NARR"}
 # The statuses that have no record, and so no receipt.
 UNRECORDED_CODES = {
-<<<<<<< HEAD
     "PDNG": {"AG09", "DUPL", "NARR"},
-    "RJCT": {"AG03", "AM01", "AM02", "AM05", "AM11", "AM12", "FF01"},
-||||||| 8c602e51
-    "PDNG": {"AG09", "NARR"},
-    "RJCT": {"AM01", "AM02", "AM05", "AM11", "AM12", "FF01"},
-=======
-    "PDNG": NOT_FOUND_CODES,
-    "RJCT": {"AM01", "AM02", "AM05", "AM09", "AM11", "AM12", "FF01"},
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    "RJCT": {"AG03", "AM01", "AM02", "AM05", "AM09", "AM11", "AM12", "FF01"},
 }
-<<<<<<< HEAD
-||||||| 8c602e51
-XML_WHITESPACE = " \t\r\n"
-=======
 UNRECORDED_RETURN_CODES = UNRECORDED_CODES | {"RJCT": UNRECORDED_CODES["RJCT"] | NOT_FOUND_CODES}
-DERIVED_ID = "[0-9a-f]{12}8[0-9a-f]{19}"
-XML_WHITESPACE = " \t\r\n"
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 
 @dataclass(frozen=True)
 class TransactionStatus:
-<<<<<<< HEAD
-    """A transaction's status: `ACSC`, `PDNG` or `RJCT`. `PDNG` with a `reason` is no hold."""
-||||||| 8c602e51
-    """The status of one transaction: `ACSC`, `PDNG`, or `RJCT` with a reason code."""
-=======
-    """`ACSC`, `PDNG` or `RJCT` for a payment, and `ACCR` or `RJCR` for a cancellation."""
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    """A payment's status, `ACSC`, `PDNG` or `RJCT`, or a cancellation's, `ACCR` or `RJCR`.
+
+    `PDNG` with a `reason` is no hold.
+    """
 
     end_to_end_id: str | None
     uetr: str | None
@@ -122,31 +94,16 @@ def parse_status_report(xml: bytes) -> StatusReport:
 
 def check_proven_statuses(report: StatusReport, message: bytes, events: ProvenEvents) -> None:
     """Check that `events` prove each status in `report` for its transaction in `message`."""
-<<<<<<< HEAD
-    statuses = {item.status for item in report.transactions} or {"RJCT"}
-    # Before protocol version 4, a mix without a settled payment is `PART` too.
-    mixed = {"PART"} if "ACSC" in statuses else {"PART", None}
-    if report.group_status not in (statuses if len(statuses) == 1 else mixed):
-        raise InvalidReplyError(f"GrpSts {report.group_status} is not that of the transactions")
-    payments = _list_payments(message)
-||||||| 8c602e51
-    statuses = {item.status for item in report.transactions} or {"RJCT"}
-    if report.group_status != (statuses.pop() if len(statuses) == 1 else "PART"):
-        raise InvalidReplyError(f"GrpSts {report.group_status} is not that of the transactions")
-    payments = _list_payments(message)
-=======
-    rejected, partial = ("RJCR", "PACR") if report.is_resolution else ("RJCT", "PART")
-    statuses = {item.status for item in report.transactions} or {rejected}
-    if report.group_status != (statuses.pop() if len(statuses) == 1 else partial):
-        raise InvalidReplyError(f"the status {report.group_status} is not that of the transactions")
+    _check_group_status(report)
+    if (root := parse_message(message)) is None:
+        raise InvalidReplyError("the message of the report has no GrpHdr or Assgnmt")
     if report.is_resolution:
-        _check_cancellations(report, _parse_message(message), events)
+        _check_cancellations(report, root, events)
         return
-    payments = _find_payments(_parse_message(message))
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+    is_return = root.tag == "PmtRtr"
+    payments = root.findall("TxInf" if is_return else "CdtTrfTxInf")
     if payments and len(report.transactions) not in (0, len(payments)):
         raise InvalidReplyError(f"{len(report.transactions)} statuses for {len(payments)} payments")
-    is_return = bool(payments) and payments[0].tag.rpartition("}")[2] == "TxInf"
     unrecorded_codes = UNRECORDED_RETURN_CODES if is_return else UNRECORDED_CODES
     used_positions = set()
     for index, item in enumerate(report.transactions):
@@ -166,89 +123,23 @@ def check_proven_statuses(report: StatusReport, message: bytes, events: ProvenEv
         used_positions.add(position)
 
 
-<<<<<<< HEAD
-||||||| 8c602e51
-def add_missing_receipts(
-    report: StatusReport, get_transfer: Callable[[UUID], Transfer]
-) -> StatusReport:
-    """Return `report` with the outcomes and receipts that a replica of release 0.1 omits."""
-    if report.receipts:
-        return report
-    transactions, receipts = list(report.transactions), []
-    for index, item in enumerate(transactions):
-        if item.transfer_id and item.reason != "AM05":
-            transfer = get_transfer(item.transfer_id)
-            # A hold can have ended since the report.
-            is_held = item.status == "PDNG"
-            outcome = Outcome(
-                id=str(transfer.id),
-                status=Status.HELD if is_held else transfer.status,
-                reason=None if is_held else transfer.reason,
-                position=transfer.position,
-            )
-            transactions[index] = replace(item, outcome=outcome)
-            receipts.append(transfer.receipt or "")
-    return replace(report, transactions=transactions, receipts=receipts)
+def _check_group_status(report: StatusReport) -> None:
+    rejected, partial = ("RJCR", "PACR") if report.is_resolution else ("RJCT", "PART")
+    statuses = {item.status for item in report.transactions} or {rejected}
+    # Before protocol version 4, a mix without a settled payment is `PART` too.
+    mixed = {partial} if "ACSC" in statuses or report.is_resolution else {partial, None}
+    if report.group_status not in (statuses if len(statuses) == 1 else mixed):
+        raise InvalidReplyError(f"GrpSts {report.group_status} is not that of the transactions")
 
 
-=======
-def add_missing_receipts(
-    report: StatusReport, get_transfer: Callable[[UUID], Transfer]
-) -> StatusReport:
-    """Return `report` with the outcomes and receipts that a replica of release 0.1 omits."""
-    if report.receipts or report.is_resolution:
-        return report
-    transactions, receipts = list(report.transactions), []
-    for index, item in enumerate(transactions):
-        if item.transfer_id and item.reason != "AM05":
-            transfer = get_transfer(item.transfer_id)
-            # A hold can have ended since the report.
-            is_held = item.status == "PDNG"
-            outcome = Outcome(
-                id=str(transfer.id),
-                status=Status.HELD if is_held else transfer.status,
-                reason=None if is_held else transfer.reason,
-                position=transfer.position,
-            )
-            transactions[index] = replace(item, outcome=outcome)
-            receipts.append(transfer.receipt or "")
-    return replace(report, transactions=transactions, receipts=receipts)
-
-
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 def _describe_ids(event: Event) -> str:
     """Return a text with the event's UETR, wherever its protocol version and route keep that."""
     uetr = event.payment.uetr if event.payment else event.fields["reference"]
     return f"{event.fields['id']} {uetr}"
 
 
-<<<<<<< HEAD
-def _list_payments(message: bytes) -> list[Element]:
-    """Return each `CdtTrfTxInf` of a document in any form that the ledger accepts."""
-    element = parse_message(message)
-    if element is None:
-        raise InvalidReplyError("the message of the report has no GrpHdr")
-    return element.findall("CdtTrfTxInf")
-||||||| 8c602e51
-def _list_payments(message: bytes) -> list[Element]:
-    """Return each `CdtTrfTxInf` of a document in any form that the ledger accepts."""
-    with suppress(ParseError, ValueError, LookupError):
-        return _find_payments(ElementTree.fromstring(message))
-    # Expat refuses white space before the declaration, and encodings with several bytes.
-    declared = re.match(rb"\s*<\?xml[^>]*encoding=.([\w.:-]+)", message)
-    for encoding in (declared[1].decode() if declared else "utf-8", "utf-8-sig", "utf-16"):
-        with suppress(ParseError, ValueError, LookupError):
-            text = re.sub(r"^\s*<\?xml[^>]*>", "", message.decode(encoding))
-            return _find_payments(ElementTree.fromstring(text))
-    raise InvalidReplyError("the message cannot be parsed, so the report cannot be compared")
-
-
-def _find_payments(root: Element) -> list[Element]:
-    messages = (element for element in root.iter() if element.find("{*}GrpHdr") is not None)
-    return next(messages, root).findall("{*}CdtTrfTxInf")
-=======
 def _check_cancellations(report: StatusReport, root: Element, events: ProvenEvents) -> None:
-    requests = root.findall(".//{*}Undrlyg/{*}TxInf")
+    requests = root.findall("Undrlyg/TxInf")
     if not report.transactions:
         return
     if len(report.transactions) != len(requests):
@@ -269,7 +160,7 @@ def _is_named_by(request: Element, event: Event) -> bool:
     def read_text(name: str) -> str:
         return request.findtext(f"{{*}}Orgnl{name}", "").strip(XML_WHITESPACE)
 
-    for name in ("UETR", "ClrSysRef"):
+    for name in ("ClrSysRef", "UETR"):
         with suppress(ValueError):
             return str(UUID(read_text(name))) in _describe_ids(event)
     # Protocol version 1 does not record these ids in full.
@@ -277,26 +168,6 @@ def _is_named_by(request: Element, event: Event) -> bool:
         read_text("TxId") == event.payment.transaction_id
         or read_text("EndToEndId") == event.payment.end_to_end_id
     )
-
-
-def _parse_message(message: bytes) -> Element:
-    """Parse a document in any form that the ledger accepts."""
-    with suppress(ParseError, ValueError, LookupError):
-        return ElementTree.fromstring(message)
-    # Expat refuses white space before the declaration, and encodings with several bytes.
-    declared = re.match(rb"\s*<\?xml[^>]*encoding=.([\w.:-]+)", message)
-    for encoding in (declared[1].decode() if declared else "utf-8", "utf-8-sig", "utf-16"):
-        with suppress(ParseError, ValueError, LookupError):
-            text = re.sub(r"^\s*<\?xml[^>]*>", "", message.decode(encoding))
-            return ElementTree.fromstring(text)
-    raise InvalidReplyError("the message cannot be parsed, so the report cannot be compared")
-
-
-def _find_payments(root: Element) -> list[Element]:
-    messages = (element for element in root.iter() if element.find("{*}GrpHdr") is not None)
-    message = next(messages, root)
-    return message.findall("{*}TxInf" if message.tag.endswith("PmtRtr") else "{*}CdtTrfTxInf")
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 
 def _is_event_of(payment: Element, event: Event) -> bool:
@@ -315,10 +186,9 @@ def _is_event_of(payment: Element, event: Event) -> bool:
         return False
     if is_return:
         link, return_id = event.return_of, read_text("{*}RtrId")
-        # The ledger derives the key of a return whose `RtrId` is absent or a placeholder.
         has_ids = (
             link is not None
-            and (link.return_id == return_id or bool(re.fullmatch(DERIVED_ID, link.return_id)))
+            and link.return_id == return_id
             and str(parsed_uetr or "") in f"{link.original_id} {_describe_ids(event)}"
         )
     elif event.payment:

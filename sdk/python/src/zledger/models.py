@@ -169,8 +169,6 @@ class Iso20022Payment(Reply):
     transaction_id: str | None = None
     uetr: UUID | None = None
     rejection_code: str | None = None
-    attempt: int | None = None
-    """The number of the attempt, unless it is the first."""
 
 
 class ReturnLink(Reply):

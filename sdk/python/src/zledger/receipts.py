@@ -17,14 +17,8 @@ from typing import BinaryIO
 from ._encoding import Reader, Tag, compute_range_root, decode_base64
 from .errors import InvalidReceiptError
 from .events import Event, EventDecoder, read_block_time
-<<<<<<< HEAD
-from .models import MemberSets, Outcome, Position, Status, Transfer
-||||||| 8c602e51
-from .models import Outcome, Position, Status, Transfer
-=======
 from .listings import AuditRecord
-from .models import Outcome, Position, Status, Transfer
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
+from .models import MemberSets, Outcome, Position, Status, Transfer
 from .trust_root import Signature, TrustRoot
 
 

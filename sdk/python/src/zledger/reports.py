@@ -139,12 +139,7 @@ class Reconciliation(Reply):
     banks: list[BankReport]
     stopped_regions: list[str]
     """The regions that an alarm has stopped. Unless it is empty, the ledger does not reconcile,
-<<<<<<< HEAD
     although the equations hold."""
-||||||| 8c602e51
-    although the equations hold. It is None from a replica of version 0.1.0, which does not say."""
-=======
-    although the equations hold. It is None from a replica of version 0.1.0, which does not say."""
 
 
 class Flow(Reply):
@@ -194,4 +189,3 @@ class FlowReport(Reply):
     outgoing: list[ChannelFlows[OutgoingFlow]]
     incoming: list[ChannelFlows[IncomingFlow]]
     stopped_regions: list[str]
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
