@@ -197,15 +197,13 @@ impl SurvivingLog {
                 "after the backup's height {backup_height}; extend the backup with `zledger backup \
                  create --from-disk`"
             ),
-            Difference::Gap(next_height) if next_height == self.salvage.get_first_index() => {
-                format!(
-                    "but its blocks below height {next_height} are only in the replica's archive, and \
-                 the backup ends at height {backup_height}; first extend the backup from another \
-                 disk, or from a running region with --region"
-                )
-            }
+            Difference::Gap(height) if height == self.salvage.get_first_index() => format!(
+                "but its blocks below height {height} are only in the replica's archive, and the \
+                 backup ends at height {backup_height}; first extend the backup from another disk, \
+                 or from a running region with --region"
+            ),
             Difference::Gap(next_height) => format!(
-                "after the backup's height {backup_height}, but is corrupted before height \
+                "after the backup's height {backup_height}, but is damaged before height \
                  {next_height}; extend the backup from the other disks, and then from this one"
             ),
             Difference::Conflict(conflict_height) => format!(

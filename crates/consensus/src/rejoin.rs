@@ -119,7 +119,7 @@ impl fmt::Display for RejoinWait {
             ),
             Self::Voters { reachable, unreachable, attestation_count } => write!(
                 formatter,
-                "no recovered quorum; waiting for voters {:?}, which may have newer logs, to start, or \
+                "no proven quorum; waiting for voters {:?}, which may have newer logs, to start, or \
                  for {attestation_count} more current disk(s) to be attested (docs/storage.md, \
                  Resuming after a power cut); reachable: {reachable}",
                 Vec::from_iter(unreachable.iter())

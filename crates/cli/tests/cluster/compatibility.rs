@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use zledger_client::api::{OutcomeStatus, Reason, TransferRequest, Uuid};
 use zledger_config::DestinationConfig;
 use zledger_testbed::relay::LinkConditions;
-use zledger_testbed::{LinkOptions, ReplicaName};
+use zledger_testbed::{ClusterOptions, LinkOptions, ReplicaName};
 
 use crate::support::{TestCluster, assert_outcome, build_transfer, wait_until};
 
@@ -161,9 +161,16 @@ async fn check_set(name: &str) {
 /// Starts the cluster of a set after `prepare` has seen its directory. The link drops every
 /// datagram, so holds stay open and only the stored mirrors can answer remote reads.
 pub async fn start_set(name: &str, prepare: impl FnOnce(&Path)) -> TestCluster {
+    start_set_with_options(name, |options| prepare(&options.directory)).await
+}
+
+pub async fn start_set_with_options(
+    name: &str,
+    prepare: impl FnOnce(&mut ClusterOptions),
+) -> TestCluster {
     TestCluster::start_with_options(&REGIONS, 1, |options| {
         archive::unpack_set(name, &options.directory);
-        prepare(&options.directory);
+        prepare(options);
         let conditions = LinkConditions { loss_percent: 100.0, ..LinkConditions::default() };
         options.links = vec![LinkOptions { between: REGIONS.map(String::from), conditions }];
         // The default is too long for a new snapshot to replace the stored ones.

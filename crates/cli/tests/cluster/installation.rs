@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use zledger_client::api::OutcomeStatus;
 use zledger_testbed::ReplicaName;
 
-use crate::support::{TIMEOUT, TestCluster, build_transfer, wait_until};
+use crate::support::{TIMEOUT, TestCluster, build_transfer, enable_state_roots, wait_until};
 
 /// Returns the number of blocks that the last start of `replica` did not have to execute.
 pub fn read_loaded_height(cluster: &TestCluster, replica: &ReplicaName) -> u64 {
@@ -27,6 +27,7 @@ pub fn flip_bits(path: &Path) {
 async fn wiped_and_added_replicas_install_a_snapshot_during_an_outage() {
     let cluster = TestCluster::start_with_options(&["sg", "fra"], 3, |options| {
         options.topology.spare_count = 1;
+        enable_state_roots(options);
     })
     .await;
     cluster.open_account("sg:1:1", 10_000).await;

@@ -5,8 +5,8 @@ use std::fs;
 use serde_json::Value;
 use zledger_client::api::{LinkMode, OutcomeStatus};
 
-use crate::compatibility::start_set;
-use crate::support::{TestCluster, build_transfer, run_command, wait_until};
+use crate::compatibility::start_set_with_options;
+use crate::support::{TestCluster, build_transfer, enable_state_roots, run_command, wait_until};
 
 const REGIONS: [&str; 2] = ["sg", "fra"];
 
@@ -31,7 +31,7 @@ async fn wait_for_new_roots(cluster: &TestCluster) {
 
 #[tokio::test]
 async fn ledger_of_release_0_1_0_gains_roots_over_its_whole_history() {
-    let cluster = start_set("0.1.0", |_| {}).await;
+    let cluster = start_set_with_options("0.1.0", enable_state_roots).await;
     cluster.controller.set_link(REGIONS, Default::default()).await.unwrap();
     cluster.run_text("admin activate-version 4 --timeout 60").await;
     let recent = export_and_replay(&cluster, "recent", " --from-state").await;
@@ -45,7 +45,7 @@ async fn ledger_of_release_0_1_0_gains_roots_over_its_whole_history() {
 
 #[tokio::test]
 async fn replay_starts_at_a_state_root_and_recomputes_the_later_ones() {
-    let cluster = TestCluster::start(&REGIONS, 3).await;
+    let cluster = TestCluster::start_with_options(&REGIONS, 3, enable_state_roots).await;
     for region in REGIONS {
         cluster.open_account(&format!("{region}:1:1"), 1000).await;
     }

@@ -9,9 +9,11 @@ use zledger_client::Method;
 use zledger_client::api::{
     Checkpoint, LinkMode, Outcome, OutcomeStatus, ProblemCode, Status, TransferRequest, Uuid,
 };
-use zledger_testbed::ReplicaName;
+use zledger_testbed::{ClusterOptions, ReplicaName};
 
-use crate::support::{BINARY, TIMEOUT, TestCluster, build_transfer, wait_for_value, wait_until};
+use crate::support::{
+    BINARY, TIMEOUT, TestCluster, build_transfer, enable_state_roots, wait_for_value, wait_until,
+};
 
 const REGIONS: [&str; 3] = ["sg", "fra", "va"];
 const HONEST_REGIONS: [&str; 2] = ["fra", "va"];
@@ -41,7 +43,19 @@ struct Fixture {
 
 impl Fixture {
     async fn start(regions: &[&str], replica_count: u8) -> Self {
-        let cluster = TestCluster::start_without_detours(regions, replica_count).await;
+        Self::start_with_options(regions, replica_count, |_| {}).await
+    }
+
+    async fn start_with_options(
+        regions: &[&str],
+        replica_count: u8,
+        customize: impl FnOnce(&mut ClusterOptions),
+    ) -> Self {
+        let cluster = TestCluster::start_with_options(regions, replica_count, |options| {
+            options.allows_detours = false;
+            customize(options);
+        })
+        .await;
         for region in regions {
             cluster
                 .open_accounts(&[1, 2].map(|number| format!("{region}:1:{number}").into()), 100_000)
@@ -461,13 +475,6 @@ async fn restore_that_only_receipts_witness_is_proven() {
 async fn start_snapshotted_region() -> Fixture {
     let mut fixture = Fixture::start(&["sg"], 3).await;
     let height = fixture.send_transfers(&["sg:1:2"; 3]).await;
-    // The snapshots then have the transfers' section, which a restart would otherwise hash again.
-    let height = wait_for_value("a state root covers the transfers", async || {
-        fixture.cluster.open_account("sg:2:1", 0).await;
-        let status = fixture.cluster.get_client("operator").get_status("sg").await.ok()?;
-        (status.storage.state_root_height? >= height).then_some(status.height)
-    })
-    .await;
     wait_until("sg has snapshots", async || fixture.cluster.has_snapshots("sg", height)).await;
     fixture.assert_no_finding().await;
     fixture
@@ -494,7 +501,7 @@ async fn edit_without_rehashing_is_detected() {
 /// A restart may hash the transfers' section again, and a later state root then contradicts it.
 #[tokio::test]
 async fn edit_without_rehashing_is_detected_before_a_state_root_covers_it() {
-    let mut fixture = Fixture::start(&["sg"], 3).await;
+    let mut fixture = Fixture::start_with_options(&["sg"], 3, enable_state_roots).await;
     let height = fixture.send_transfers(&["sg:1:2"; 3]).await;
     wait_until("sg has snapshots", async || fixture.cluster.has_snapshots("sg", height)).await;
     fixture.assert_no_finding().await;

@@ -156,8 +156,8 @@ async fn check_position<B: Backend>(
     }
     let detail = format!(
         "the region's chain lacks the block of event {sequence}, at height {height}, as after a \
-         restore from a backup, or the cursor is corrupted; read the feed from its start, and \
-         compare it with your balances"
+         restore from a backup, or the cursor is damaged; read the feed from its start, and \
+         compare it with your books"
     );
     Err(Error::new(ProblemCode::NotFound, detail))
 }

@@ -82,7 +82,7 @@ async fn rolled_back_region_is_readmitted_from_the_common_prefix_of_its_disk() {
     replace_backup("").await;
     cluster.run_json(REQUEST).await;
     cluster.run_json(APPROVE).await;
-    let refusal = cluster.run_failing("backup readmit backup --timeout 90").await;
+    let refusal = cluster.run_failing(super::drill::READMIT).await;
     let (_, height) = refusal.split_once("--last-height ").expect(&refusal);
     replace_backup(&format!(" --last-height {}", height.split_once('`').unwrap().0)).await;
     readmit_region(&cluster, "deliver").await;

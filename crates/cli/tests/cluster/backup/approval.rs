@@ -7,10 +7,8 @@ use zledger_client::api::{AdminAction, AdminRequest, ReadmissionRequest, Uuid};
 use zledger_testbed::ReplicaName;
 
 use super::back_up;
-use super::drill::{APPROVE, REQUEST, WATCH, audit_ledger, lose_disks, restore_region};
+use super::drill::{APPROVE, READMIT, REQUEST, WATCH, audit_ledger, lose_disks, restore_region};
 use crate::support::{TestCluster, wait_until};
-
-const READMIT: &str = "backup readmit backup --timeout 90";
 
 async fn assert_refusal(cluster: &TestCluster, command: &str, expected: &str) {
     let refusal = cluster.run_failing(command).await;

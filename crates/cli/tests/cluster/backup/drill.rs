@@ -12,7 +12,7 @@ use zledger_testbed::relay::LinkConditions;
 
 use super::follow::{start_follower, wait_until_complete};
 use super::{back_up, format_restore};
-use crate::support::{TestCluster, build_transfer, wait_for_value, wait_until};
+use crate::support::{TestCluster, build_transfer, enable_state_roots, wait_for_value, wait_until};
 
 const REGIONS: [&str; 3] = ["sg", "fra", "va"];
 const BALANCE: u64 = 1_000_000_000;
@@ -21,6 +21,8 @@ pub(super) const REQUEST: &str =
     "backup request-readmission backup --attestation destroyed --timeout 90";
 pub(super) const APPROVE: &str =
     "admin approve-readmission backup/readmission-request.json --timeout 90";
+pub(super) const READMIT: &str =
+    "backup readmit backup --stopped-replica 0,1,2,3,4,5,6 --timeout 90";
 pub(super) const WATCH: &str = "audit watch --once --timeout 90 --state";
 
 pub(super) async fn lose_disks(cluster: &TestCluster) {
@@ -33,13 +35,9 @@ pub(super) async fn lose_disks(cluster: &TestCluster) {
 
 pub(super) async fn readmit_region(cluster: &TestCluster, verdict: &str) {
     let start_time = Instant::now();
-    for command in [
-        REQUEST,
-        APPROVE,
-        &format!(
-            "backup readmit backup --indeterminate {verdict} --justification drill --timeout 90"
-        ),
-    ] {
+    for command in
+        [REQUEST, APPROVE, &format!("{READMIT} --indeterminate {verdict} --justification drill")]
+    {
         println!("{}{command}: at {:.1?}", cluster.run_text(command).await, start_time.elapsed());
     }
     restore_region(cluster).await;
@@ -202,7 +200,11 @@ async fn reference_cluster_recovers_from_a_lost_region() {
 
 #[tokio::test]
 async fn lost_funding_is_a_listed_shortfall_and_old_evidence_stays_verifiable() {
-    let cluster = TestCluster::start_without_detours(&REGIONS, 1).await;
+    let cluster = TestCluster::start_with_options(&REGIONS, 1, |options| {
+        options.allows_detours = false;
+        enable_state_roots(options);
+    })
+    .await;
     for (account, balance) in
         [("sg:1:1", 1000), ("sg:1:2", 100), ("fra:1:1", 1000), ("va:1:1", 1000)]
     {

@@ -5,7 +5,8 @@ use zledger_client::api::{AccountAction, OutcomeStatus, Reason, Uuid};
 
 use super::back_up;
 use super::drill::{
-    APPROVE, REQUEST, WATCH, audit_ledger, lose_disks, readmit_region, reconcile, restore_region,
+    APPROVE, READMIT, REQUEST, WATCH, audit_ledger, lose_disks, readmit_region, reconcile,
+    restore_region,
 };
 use crate::iso20022::payment::Payment;
 use crate::iso20022::returns::send_return;
@@ -116,7 +117,7 @@ async fn receipts_of_a_credit_or_of_its_return_override_the_verdict() {
 
     cluster.run_json(REQUEST).await;
     cluster.run_json(APPROVE).await;
-    let readmit = "backup readmit backup --receipts replies.jsonl --timeout 90";
+    let readmit = &*format!("{READMIT} --receipts replies.jsonl");
     let refusal = cluster.run_failing(readmit).await;
     assert!(refusal.contains("lists 3 holds"), "{refusal}");
     let report =
@@ -166,8 +167,7 @@ async fn incident_lists_the_lost_writes_and_a_lost_revocation_is_repeated() {
 
     cluster.run_json(REQUEST).await;
     cluster.run_json(APPROVE).await;
-    let report =
-        cluster.run_json("backup readmit backup --receipts replies.jsonl --timeout 90").await;
+    let report = cluster.run_json(&format!("{READMIT} --receipts replies.jsonl")).await;
     let expected = [
         ("issuance", "has 7 JPY more in total"),
         ("redemption", "has 400 JPY more in total"),

@@ -8,17 +8,22 @@ use futures_util::future::join_all;
 use jiff::Timestamp;
 use tokio::process::{Child, Command};
 use zledger_client::api::OutcomeStatus::Settled;
+use zledger_config::ClusterFile;
 use zledger_testbed::ReplicaName;
 
-use super::{VERIFY, format_restore};
+use super::{VERIFY, format_check, format_restore};
 use crate::support::{BINARY, TestCluster, build_transfer, wait_for_value, wait_until};
 
 const FOLLOW: &str = "backup follow backup --region sg --metrics-file backup.prom";
 
 pub(super) fn start_follower(cluster: &TestCluster) -> Child {
+    build_follower(cluster, FOLLOW).spawn().unwrap()
+}
+
+fn build_follower(cluster: &TestCluster, arguments: &str) -> Command {
     let mut command = Command::new(BINARY);
-    command.current_dir(cluster.get_directory()).args(FOLLOW.split(' '));
-    command.kill_on_drop(true).spawn().unwrap()
+    command.current_dir(cluster.get_directory()).args(arguments.split(' ')).kill_on_drop(true);
+    command
 }
 
 fn read_complete_until(cluster: &TestCluster) -> Option<Timestamp> {
@@ -41,7 +46,7 @@ async fn start_cluster(replica_count: u8) -> TestCluster {
 }
 
 async fn restore_region(cluster: &TestCluster, directory: &str, replicas: &[ReplicaName]) {
-    cluster.run_json(&format!("backup check {directory}")).await;
+    cluster.run_json(&format_check(directory)).await;
     for replica in replicas {
         let command =
             format_restore(replica).replace("restore backup", &format!("restore {directory}"));
@@ -185,4 +190,37 @@ async fn follower_refuses_a_rewritten_history_and_keeps_its_copy() {
     let refusal = cluster.run_failing(FOLLOW).await;
     assert!(refusal.contains("has another block at height"), "{refusal}");
     assert_eq!(cluster.run_json(VERIFY).await, copy);
+}
+
+#[tokio::test]
+async fn follower_copies_nothing_from_a_url_of_another_region() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("fra:2:1", 0).await;
+    cluster.settle_transfer("sg:1:1", "fra:2:1", 10).await;
+    let directory = cluster.get_directory();
+    let mut file = ClusterFile::load(&directory.join("cluster.json")).unwrap();
+    // The follower starts with the last replica.
+    let foreign_replica = file.regions["fra"].replicas[0].clone();
+    file.regions.get_mut("sg").unwrap().replicas.push(foreign_replica);
+    file.save(&directory.join("misdirected.json")).unwrap();
+    let log_path = directory.join("follower.log");
+    let mut command = build_follower(&cluster, &format!("{FOLLOW} --cluster misdirected.json"));
+    let _follower = command.stderr(fs::File::create(&log_path).unwrap()).spawn().unwrap();
+    wait_until_complete(&cluster).await;
+    let log = fs::read_to_string(log_path).unwrap();
+    assert!(log.contains("cannot read from sg-1"), "{log}");
+}
+
+#[tokio::test]
+async fn follower_fails_for_an_earlier_file_that_is_damaged() {
+    let cluster = start_cluster(1).await;
+    super::back_up(&cluster).await;
+    let mut follower = start_follower(&cluster);
+    wait_until_complete(&cluster).await;
+    fs::write(cluster.get_directory().join(format!("backup/blocks-{:020}", 1)), "damaged").unwrap();
+    let status = wait_for_value("the follower exits", async || follower.try_wait().unwrap()).await;
+    assert_eq!(status.code(), Some(1));
+    let refusal = cluster.run_failing(FOLLOW).await;
+    assert!(refusal.contains("the backup is damaged"), "{refusal}");
 }

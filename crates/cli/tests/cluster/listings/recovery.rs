@@ -8,7 +8,7 @@ use zledger_testbed::ReplicaName;
 use super::{list_fields, list_transfers};
 use crate::compatibility::start_set;
 use crate::installation::{flip_bits, read_loaded_height};
-use crate::support::{TIMEOUT, TestCluster, build_transfer, wait_until};
+use crate::support::{TIMEOUT, TestCluster, build_transfer, enable_state_roots, wait_until};
 
 /// Each batch is a segment of the index, and 32 segments are a stored leaf.
 const BATCH_COUNT: usize = 70;
@@ -55,7 +55,7 @@ async fn check_searches(cluster: &TestCluster, replica: &ReplicaName, expected: 
 
 #[tokio::test]
 async fn searches_are_complete_after_an_installation_and_corruption_to_the_index() {
-    let cluster = TestCluster::start(&["sg"], 3).await;
+    let cluster = TestCluster::start_with_options(&["sg"], 3, enable_state_roots).await;
     cluster.open_account("sg:1:1", 1 << 30).await;
     cluster.open_accounts(&["sg:2:1".into(), "sg:2:2".into()], 0).await;
     let mut expected = Vec::new();
