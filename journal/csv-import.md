@@ -97,6 +97,13 @@ markers, and the lookups of what earlier releases paid.
 What remains is the contract: a file that differs from a paid one is paid in full under a new label. Only
 `--total` detects `net 1,250.50` in a row that omits a cell, because its bytes are also a valid row.
 
+A test with the released binaries found three errors in this design. The search for equal debits does not replace the
+spellings: a file of 0.1.0 whose references had all changed was paid under its label in another case, which 0.3.0
+refused. The spellings are back. A match is an exact hash, and at most two rows of each block are tried, so a changed
+amount no longer hides the label either. An interrupted import of 0.3.0 whose untrimmed rows were all unsent could not
+continue; the digest in its marker now selects the untrimmed file. And trimming the last line removed a tab that was the
+delimiter, so a file that was cut before its deadline seemed to end in a quotation mark.
+
 The released binaries imported five files each, clean and with spaces, with ids, a label or neither. After
 the upgrade, 50 resends for each release, under the same, respelled, new and no labels, paid nothing.
 `released_requests.json` has those binaries' requests, which the tests repeat on each release's fixture.

@@ -107,7 +107,7 @@ the debit scopes and the leader's check for release 0.3, all source lost about 1
 | Recurring payments after a flagged one | An exact key alone would block them forever. A later settlement date exempts them, as in 0.3 |
 | The status of a conflict | `RJCT` invites a bank to pay again under new ids, and needs a record to stay true. Only an equal `TxId` without two UETRs, which is one payment by contract, gets it. The others are `PDNG` `DUPL` |
 | Keeping the keys of 0.3 | It needs no rebuild and no code for mixed releases, but keeps 16 kinds of key, and has none for `MsgId` with `EndToEndId`. Not built. The manifest has a key version instead |
-| Old debits in another region | Asking for every payment of an upgraded ledger would stop all of them in an outage, and a cached answer is lost by a restart. The activating command finds the banks that have such debits, and records `home_checked` for only those |
+| Old debits in another region | Asking for every payment of an upgraded ledger would stop all of them in an outage, and a cached answer is lost by a restart. At first the activating command recorded `home_checked` for only the banks with such debits. See below for why it is now the default |
 
 A leader checks a precondition against the keys of its own release. So until version 4, a new replica also
 sends the keys of 0.3, and a new leader replaces the keys of a 0.3 replica with the amount and `TxId`. The first
@@ -126,6 +126,16 @@ with their originals under a leader of each, and no pair was paid twice.
 
 Two cases stay undecidable. A resend that replaces its UETR or `TxId` without a flag is a new payment by
 contract. And a bank with the scope `any` can pay one UETR in two regions, because neither may wait for the other.
+
+A test on real processes paid a payment of 0.3 in another region twice, in three ways with two causes:
+
+| Cause | Options | Chosen |
+|---|---|---|
+| The default was `home` from the activation on, and the CLI recorded `home_checked` afterwards, or never if the API activated | Record the scopes first, which version 3 cannot store; let each region record the others' answers in its chain, which needs a new event; make `home_checked` the default of a ledger that began before version 4 | The default. It needs no command to be safe, and the CLI's search and its index key are deleted. Its cost is one treasury command for each bank, without which new payments wait in an outage |
+| Other regions were asked only for transfer ids, and a region outside the scope answered "send it to the home region" before it had read its keys | Send more ids, which misses `MsgId` and `EndToEndId`; return one bit for each key, which needs a second table for dates and truncation; return the matching transfers | The transfers. The one table runs again on the records of all regions, also before a copy or malformed terms are rejected, and the scope is its last row. Asking 0.3 for ids alone would keep the bug during an upgrade, so flagged payments wait for it |
+
+The same test found that `PDIndication` was a flag only with text, as the first test had invented it. Swift's element is
+empty or has an `EmissionList`.
 
 The fixtures `0.1.0-payments` and `0.3.0-payments` exist because this release can no longer write old records,
 and the set of 0.1.0 has no ISO 20022 payment. The released binaries wrote them with

@@ -106,6 +106,11 @@ The rule is now that nothing unreadable is overwritten until its contents are kn
   abstains. Its other use was to allow an attestation, so a first `--attest-disk` now ends the wait.
 - **A repaired log that covers the rejoin marker has lost nothing**, and is not behind.
 
+The first version also gave up when half of the voters were proven and had no leader, as a repair does for a gap. Simulator seed
+8100206 then left two of three voters behind while members changed. They gave up within 250 ms, which only that rule allows, and
+it counts the voters that the replying peer has executed, which may be outdated. The rule no longer ends this wait, so a region
+of two needs an operator for a permanently unreadable end of a log.
+
 Rejected: returning to `retained-*` when it becomes readable. The replica may have voted or acknowledged since, so that
 needs a second kind of proof in consensus.
 
@@ -126,15 +131,28 @@ With every data directory rolled back and the hosts rebooted, a cut-off region l
 ([8](bug-008-cut-off-region-rolled-back.md)). That entry rejected a counter outside the directory, because it is restored with the
 host. That holds for images of whole machines, but not for the commoner restore of a data volume.
 
-The maintenance thread writes the record with `commit-index`, so the commit path has no new write or sync.
+A thread of its own writes the record, so the commit path has no new write or sync. The first version used the maintenance
+thread. A stalled key volume then stopped index flushes, and after 4.2 million transfers execution, with no alert.
 
 | Choice | Reason |
 |---|---|
 | It has the term, and is compared as Raft compares logs | An index alone misses an old copy with a long uncommitted tail, and would refuse a region that release 0.3 restored, whose terms are higher |
 | It has the cluster's creation time | Release 0.3 can create a cluster again without resetting it. Directories of an earlier cluster are caught too |
 | It is not bound to one directory, and only advances | A copy from before a wipe is old too, also while the replacement is still empty |
-| It is removed after a restore of the region, a creation, or a rejoin with an older log | Those give up history on purpose. A repeated restore can have lower terms |
+| It is removed by a restore of the region, `--format new`, or a rejoin with an older log | Those give up history on purpose. A repeated restore can have lower terms. Removing it at the first start instead let copies of the formatted directories serve an empty ledger |
 | A failed write only shows in the status | The replica is then as safe as in 0.3, and keys on a read-only mount keep working |
+
+The first version made such a directory behind. That was a regression: three old directories of seven, two of five or one of
+three used to pass unnoticed after a power cut, and the newest log won. Known to be behind, they stopped the region until an
+attestation, because the quorum rule still allows for one more that is not known. The promise checker got stuck on that.
+
+The directory now stays unverified, and its replica votes only for a log that reaches the record, its own included. That only
+removes votes from the behaviour without a record, so it is as safe. It refuses only a candidate that lacks a committed entry, so
+it stops only a region that would have lost one. If every directory is old, the longest log refuses itself. No message changed.
+The price is that a majority of old directories can elect a log that lacks what their records had not stored, which the first
+version refused. That case cannot be told from one with a current minority, which must resume. In the rejoin model, two restored
+disks of three lose a committed entry without records, and none with exact ones. A first guess, that the records make this case
+safe altogether, was wrong: the two can still elect a second leader in a term that they have forgotten.
 
 What remains is a rollback of whole machines, for which the proof of entry 8 holds, and a copy that lacks only the last 50 ms,
 or 2 s with a power cut. Closing that gap takes a second sync for each commit.
@@ -143,6 +161,18 @@ or 2 s with a power cut. Closing that gap takes a second sync for each commit.
 other voter reports term 0. It then becomes unverified, where 0.3 made it proven if it had found a marker. Proof would skip the
 wait for the other regions, which is what stops a region whose every disk was formatted by mistake. Two details keep a
 creation from stalling: the result is stored before any message leaves, and no marker is written while it is unknown.
+
+Simulator seed 3800017 showed a third. Five voters of seven elected a leader before the other two had heard from everyone, since an
+election does not wait for a voter that is behind. Term 0 was then over, so those two stayed behind, and one damaged disk before their
+rejoin stopped the region. A voter that has seen no term above 0 now announces itself as unverified and does not vote, so the first
+election waits for it.
+
+## Periodic syncs starved the id index
+
+The maintenance thread scheduled the derived files' next sync 2 s after the start of the last. With three regions that is about 22
+syncs, so from 90 ms a sync they were due at every poll, and the index got one step between them: 1,500 entries/s at 500 ms, half of
+what the region commits. Execution then stopped for a minute at a time. The period is now at least four times the syncs' duration.
+Those files are derived, and a snapshot syncs what it needs, so a longer period loses nothing.
 
 ## No option for a region of one voter
 

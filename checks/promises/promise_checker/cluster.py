@@ -106,6 +106,11 @@ class Cluster:
         for path in Path(tomllib.loads(config)["runtime_directory"]).iterdir():
             path.unlink()
 
+    def remove_commit_record(self, region: str, replica: int) -> None:
+        """Hide a rollback of a replica that does not run, as a restore of its machine does."""
+        for path in self._get_replica_directory(region, replica).glob("commit-index-*"):
+            path.unlink()
+
     def _get_replica_directory(self, region: str, replica: int) -> Path:
         return self.directory / "replicas" / f"{region}-{replica}"
 

@@ -138,6 +138,7 @@ class RegionFaults(Injector):
             self._replace_replica,
             self._interrupt_batch,
             self._reboot_old_disks,
+            self._reboot_old_machines,
         ]
 
     async def apply_fault(self, name: str, replicas: Iterable[int]) -> None:
@@ -239,7 +240,11 @@ class RegionFaults(Injector):
         await self._hold_region("no_majority")
         await self.apply_fault("restart", killed)
 
-    async def _reboot_old_disks(self, replicas: list[int]) -> None:
+    async def _reboot_old_machines(self, replicas: list[int]) -> None:
+        """Reboot the region with old disks whose hosts have no commit index that shows them."""
+        await self._reboot_old_disks(replicas, is_undetected=True)
+
+    async def _reboot_old_disks(self, replicas: list[int], *, is_undetected: bool = False) -> None:
         """Reboot the region. Old and lagging disks return first, and the few current ones last."""
         majority, lagging = replicas[: -self._minority], replicas[-self._minority :]
         current_count = self.random.randint(1, len(majority) // 2)
@@ -250,6 +255,8 @@ class RegionFaults(Injector):
         await self.apply_fault("kill", replicas)
         for replica in replicas:
             self.cluster.clear_runtime_directory(self.region, replica)
+            if is_undetected and replica in restored:
+                self.cluster.remove_commit_record(self.region, replica)
         await self.apply_fault("rejoin", lagging)
         await self.apply_fault("restore-disk", restored)
         await self.apply_fault("restart", lagging)
@@ -284,6 +291,10 @@ class RegionFaults(Injector):
 
     async def _rotate_key(self, replica: int) -> None:
         await self.administer("rotate-key", self.region, str(replica))
+        await self._read_member_sets()
+
+    async def _read_member_sets(self) -> None:
+        """Record the new keys at once, because a run that ends early has no final reads."""
         await send_until_answered(self.client, Call("auditor", self.region, "/v1/member-sets"))
 
     async def _rotate_keys(self, replicas: list[int]) -> None:
@@ -327,6 +338,7 @@ class RegionFaults(Injector):
         )
         self._replicas[self._replicas.index(target)] = spare
         await self.apply_fault("kill", [target])
+        await self._read_member_sets()
 
     async def _kill_region(self, replicas: list[int]) -> None:
         await self.apply_fault("kill", replicas)

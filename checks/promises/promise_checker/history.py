@@ -289,9 +289,13 @@ def _add_message(history: History, exchange: Exchange) -> None:
         _add_unanswered_items(history, exchange, items)
         return
     codes = iso20022.decode_statuses(exchange.reply, ids)
+    # From the activation on, an upgraded ledger withholds a payment if a region does not answer.
+    may_withhold = 0 < history.find_activation()[0] <= exchange.end
     for index, (item, code) in enumerate(zip(items, codes, strict=False)):
         is_duplicate = code == iso20022.DUPLICATE_CODE
-        if item["id"] not in ids[:index]:
+        if may_withhold and code == iso20022.WITHHELD_CODE and item["id"] not in ids[:index]:
+            _add_item(history, exchange, item, "not_sent")
+        elif item["id"] not in ids[:index]:
             _add_item(history, exchange, item, "id_conflict" if is_duplicate else code)
         else:  # `message_repeats` checks its code.
             _add_item(history, exchange, item, "not_sent")

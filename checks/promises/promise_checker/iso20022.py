@@ -13,6 +13,7 @@ from .record import Json
 PATH = "/v1/iso20022"
 DUPLICATE_CODE = "RJCT AM05"
 NOT_FOUND_CODE = "PDNG AG09"
+WITHHELD_CODE = "PDNG DUPL"
 # Messages name this account of each bank only by the bank's BIC.
 SETTLEMENT_ACCOUNT_NUMBER = 2
 SETTLEMENT_CURRENCY = "EUR"

@@ -25,13 +25,10 @@ pub struct Bank {
     pub identifiers: Vec<String>,
     /// Its default account for each currency. A bank sees only its own.
     pub settlement_accounts: BTreeMap<Currency, AccountId>,
-    /// The recorded scope. Without one it is `home`, or `any` before protocol version 4.
+    /// The recorded scope. Without one it is `any` before protocol version 4, and then `home_checked`,
+    /// or `home` on a ledger that was created with version 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub debit_scope: Option<DebitScope>,
-    /// Whether it has no recorded scope, and an earlier protocol version has recorded its ISO 20022
-    /// payments in this region, which is not its home. A bank does not see this.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_remote_debits: bool,
 }
 
 /// A change of the directory: an object whose only key names it. Repeating one changes nothing.

@@ -82,12 +82,13 @@ impl Cluster {
     }
 
     pub(crate) async fn read_alarms(replicas: impl IntoIterator<Item = &Remote>) -> Alarms {
-        let read_replica = async |it: &Remote| Some((it.region, it.read_alarms().await.ok()?));
-        let responses = join_all(replicas.into_iter().map(read_replica)).await;
+        let reads = replicas.into_iter().map(async |it| Some((it, it.read_alarms().await.ok()?)));
+        // An alarm can need a member set that its region has lost, and that only another one serves.
+        let responses = join_all(reads).await;
         let mut alarms = Alarms::default();
-        for (region, (replica, findings)) in responses.into_iter().flatten() {
-            alarms.reporters.insert((region, replica));
-            alarms.findings.extend(findings);
+        for (remote, unverified) in responses.into_iter().flatten() {
+            alarms.reporters.insert((remote.region, unverified.replica));
+            alarms.findings.extend(remote.verify_alarms(unverified));
         }
         alarms.findings.sort_by_key(|alarm| alarm.evidence.is_none());
         alarms

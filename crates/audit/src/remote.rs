@@ -35,6 +35,16 @@ pub(crate) struct Remote {
     pub replica: Option<usize>,
 }
 
+/// The alarms that one replica reports.
+pub(crate) struct UnverifiedAlarms {
+    pub replica: u8,
+    alarms: Vec<api::Alarm>,
+    /// Whether all member sets that the replica has recorded were added.
+    has_member_sets: bool,
+    /// The finding that prevented that.
+    fork: Option<Finding>,
+}
+
 impl Remote {
     pub fn get_region_name(&self) -> &str {
         get_region_name(&self.genesis, self.region)
@@ -131,22 +141,25 @@ impl Remote {
         Ok(certified)
     }
 
-    /// Returns the index of the replica that answers, and the faults that it reports.
-    pub async fn read_alarms(&self) -> Result<(u8, Vec<Finding>), Failure> {
+    /// Returns the alarms of the replica that answers, and adds its member sets if it has any alarm.
+    pub async fn read_alarms(&self) -> Result<UnverifiedAlarms, Failure> {
         let status = self.require_reply(self.client.get_status(self.get_region_name()).await)?;
         self.require_own_region(*status.region == *self.get_region_name())?;
-        Ok((status.replica, self.verify_alarms(&status.alarms).await))
-    }
-
-    async fn verify_alarms(&self, alarms: &[api::Alarm]) -> Vec<Finding> {
-        if alarms.is_empty() {
-            return Vec::new();
-        }
-        let (has_member_sets, fork) = match self.merge_member_sets().await {
+        let merged = match status.alarms.is_empty() {
+            true => Ok(None),
+            false => self.merge_member_sets().await,
+        };
+        let (has_member_sets, fork) = match merged {
             Ok(Some(fork)) => (false, Some(fork)),
             Err(Failure::Finding(fork)) => (false, Some(*fork)),
             result => (result.is_ok(), None),
         };
+        let (replica, alarms) = (status.replica, status.alarms);
+        Ok(UnverifiedAlarms { replica, alarms, has_member_sets, fork })
+    }
+
+    pub fn verify_alarms(&self, unverified: UnverifiedAlarms) -> Vec<Finding> {
+        let UnverifiedAlarms { alarms, has_member_sets, fork, .. } = unverified;
         let findings = alarms.iter().map(|alarm| self.verify_alarm(alarm, has_member_sets));
         // Evidence with the keys of the other side of `fork` cannot be verified.
         let findings = findings.filter(|it| fork.is_none() || it.region.is_some());

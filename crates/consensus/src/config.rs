@@ -42,8 +42,23 @@ pub struct RejoinConfig {
     pub tolerated_rollbacks: u8,
     /// The last voters that the caller recorded outside the data directory.
     pub recorded_voters: Option<RecordedVoters>,
+    /// The last committed entry that the caller recorded outside the data directory.
+    pub recorded_commit: Option<RecordedCommit>,
     /// Why the data directory was formatted.
     pub disk: DiskOrigin,
+}
+
+/// An entry that was committed, and durable on this member.
+///
+/// A disk that ends before it was rolled back. The member still votes as an unverified one, as it
+/// would without the record, but only for a candidate whose log reaches the entry. Counting it as
+/// behind would stop groups that resume without a loss when the rollback is undetected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RecordedCommit {
+    /// Term of the entry.
+    pub term: u64,
+    /// Index of the entry.
+    pub index: u64,
 }
 
 /// The voters of a committed configuration.
@@ -65,8 +80,8 @@ pub enum DiskOrigin {
     /// It lost writes, and the member was not proven since. The caller stores this when a member
     /// starts as [`Trust::Behind`](crate::Trust::Behind), because a reboot erases the marker.
     RolledBack,
-    /// It was formatted for a new group while a marker existed, which may be of an earlier group or
-    /// of this one. The member is behind, unless every other member is still in term 0.
+    /// It was formatted for a new group, perhaps by mistake, and the member has yet to find that
+    /// out. The member is behind, unless every other member is still in term 0.
     Reformatted,
 }
 

@@ -355,6 +355,9 @@ impl<L: LogSource> Consensus<L> {
                 | Body::AppendRejected { .. }
                 | Body::HeartbeatReply { .. }
                 | Body::UncountedAttestation => self.rejoin.get_trust_for_leader(term, recipient),
+                Body::Announcement if self.rejoin.is_awaiting_creation(term) => {
+                    RecoveryState::Unverified
+                }
                 _ => self.rejoin.get_recovery_state(),
             };
             // The notice is added with the trust, because an attestation can follow the request.

@@ -33,7 +33,8 @@ mod store;
 mod writes;
 
 pub use config::{
-    Config, DiskOrigin, Error, MAX_MEMBER_COUNT, RecordedVoters, Recovered, RejoinConfig,
+    Config, DiskOrigin, Error, MAX_MEMBER_COUNT, RecordedCommit, RecordedVoters, Recovered,
+    RejoinConfig,
 };
 pub use configuration::{Configuration, MemberMask};
 pub use driver::Consensus;

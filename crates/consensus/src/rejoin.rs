@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::message::Position;
 use crate::{
-    Config, DiskOrigin, Entry, HardState, LogSource, MemberMask, Recovered, RecoveryState,
-    RejoinConfig, Tally,
+    Config, DiskOrigin, Entry, HardState, LogSource, MemberMask, RecordedCommit, Recovered,
+    RecoveryState, RejoinConfig, Tally,
 };
 
 const WATERMARK_VERSION: u8 = 1;
@@ -87,6 +87,8 @@ pub enum RejoinWait {
     Election,
     /// The member's log ends before the recorded member set at this index, which a leader must have.
     RecordedSet(u64),
+    /// The member's log ends before the recorded commit at this index, which a leader must have.
+    RecordedCommit(u64),
     /// A restored log lacks the entries that an unrestored one has from this index on. One of the
     /// two is this member's.
     Restore(u64),
@@ -138,6 +140,11 @@ impl fmt::Display for RejoinWait {
                 formatter,
                 "waiting for a candidate with the member set of height {index}, which this host has \
                  recorded; if every disk is older, see docs/backup.md, Restoring a region"
+            ),
+            Self::RecordedCommit(index) => write!(
+                formatter,
+                "waiting for a candidate with the committed index {index}, which this host has \
+                 recorded and its data directory lacks (docs/storage.md, Rollback detection)"
             ),
             Self::Election => write!(formatter, "waiting for an election"),
             Self::Restore(index) => write!(
@@ -202,6 +209,8 @@ pub(crate) struct Rejoin {
     is_enabled: bool,
     /// Whether the disk is [`DiskOrigin::Reformatted`], and the group is not yet known to be new.
     may_be_new_group: bool,
+    /// Whether a member has announced a term above 0.
+    has_seen_election: bool,
     emitted_watermark: Option<Watermark>,
 }
 
@@ -219,6 +228,7 @@ impl Rejoin {
             entry_index: None,
             is_enabled: config.rejoin.is_some(),
             may_be_new_group: config.rejoin.is_some_and(|it| it.disk == DiskOrigin::Reformatted),
+            has_seen_election: false,
             emitted_watermark: None,
         })
     }
@@ -285,6 +295,20 @@ impl Rejoin {
         }
     }
 
+    pub fn record_announced_term(&mut self, term: u64) {
+        self.has_seen_election |= term > 0;
+    }
+
+    /// Returns whether this member, which is in `term`, is behind only until it has heard from every
+    /// voter. It then takes no part in elections, and announces itself as unverified, so that the first
+    /// election waits for it. That election would otherwise end term 0, and leave it behind.
+    pub fn is_awaiting_creation(&self, term: u64) -> bool {
+        self.may_be_new_group
+            && term == 0
+            && !self.has_seen_election
+            && self.get_recovery_state() == RecoveryState::DataLost
+    }
+
     pub fn mark_attested(&mut self) {
         self.attestation.get_or_insert_default();
     }
@@ -342,11 +366,16 @@ fn assess_disk(
     }
     let find_term =
         |index| (index <= recovered.last_index).then(|| log.get_term(index)).transpose();
-    Ok(match config.watermark.filter(|watermark| watermark.version == WATERMARK_VERSION) {
-        None => RecoveryState::Unverified,
-        Some(watermark) if watermark.is_covered_by(recovered.hard_state, find_term)? => {
-            watermark.recovery_state
-        }
-        Some(_) => RecoveryState::DataLost,
-    })
+    let recovery_state =
+        match config.watermark.filter(|watermark| watermark.version == WATERMARK_VERSION) {
+            None => RecoveryState::Unverified,
+            Some(watermark) if watermark.is_covered_by(recovered.hard_state, find_term)? => {
+                watermark.recovery_state
+            }
+            Some(_) => RecoveryState::DataLost,
+        };
+    let index = recovered.last_index;
+    let term = if index == 0 { 0 } else { log.get_term(index)? };
+    let is_older_copy = config.recorded_commit > Some(RecordedCommit { term, index });
+    Ok(if is_older_copy { recovery_state.min(RecoveryState::Unverified) } else { recovery_state })
 }

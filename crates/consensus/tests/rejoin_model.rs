@@ -57,6 +57,8 @@ struct Member {
     has_voted: bool,
     /// The members, as a bit set, whose unverified incarnation counts for this candidate or leader.
     electorate: u8,
+    /// The position of the last committed entry that the disk had before its restore, if recorded.
+    recorded_commit: (Option<u8>, usize),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -94,6 +96,10 @@ struct Group {
     campaigns: &'static [(usize, &'static [u8])],
     restored_members: &'static [usize],
     max_reboot_count: u8,
+    /// Whether a restore leaves the member a record of its last committed entry.
+    has_commit_records: bool,
+    /// Whether a second leader of one term is a violation.
+    checks_unique_leaders: bool,
 }
 
 impl Member {
@@ -120,6 +126,12 @@ impl Member {
 
     fn get_log_position(&self) -> (Option<u8>, usize) {
         (self.disk.log.last().map(|entry| entry.term), self.disk.log.len())
+    }
+
+    fn accepts_position(&self, position: (Option<u8>, usize)) -> bool {
+        position >= self.get_log_position()
+            && (self.recovery_state != RecoveryState::Unverified
+                || position >= self.recorded_commit)
     }
 }
 
@@ -170,12 +182,13 @@ impl Group {
 
     fn start_campaign(&self, state: &mut State, index: usize, term: u8) -> Option<()> {
         let position = state.members[index].get_log_position();
-        let is_granting = |it: &Member| it.disk.term < term && it.get_log_position() <= position;
+        let is_granting = |it: &Member| it.disk.term < term && it.accepts_position(position);
         let has_all_voters =
             matches!(self.variant, Variant::AllVoters | Variant::AllVotersOnlyInElections)
                 && state.members.iter().all(is_granting);
         let member = &mut state.members[index];
         require(member.disk.term < term && self.get_rule().is_voter(member.recovery_state))?;
+        require(member.accepts_position(position))?;
         member.observe_term(term);
         member.electorate = if has_all_voters { u8::MAX } else { 0 };
         member.disk.vote = Some(index);
@@ -190,7 +203,7 @@ impl Group {
         voter.observe_term(candidate.disk.term);
         let may_repeat = matches!(self.variant, Variant::RepeatedVote | Variant::PlainRaft);
         let is_free = voter.disk.vote.is_none_or(|vote| may_repeat && vote == candidate_index);
-        if is_free && candidate.get_log_position() >= voter.get_log_position() {
+        if is_free && voter.accepts_position(candidate.get_log_position()) {
             voter.disk.vote = Some(candidate_index);
             voter.has_voted = self.variant == Variant::RecoveredByMatchingLog;
             candidate.replies[index] =
@@ -205,7 +218,7 @@ impl Group {
         member.set_role(Role::Leader);
         let term = member.disk.term;
         member.disk.log.push(Entry { term });
-        state.is_violated |= state.led_terms & (1 << term) != 0;
+        state.is_violated |= self.checks_unique_leaders && state.led_terms & (1 << term) != 0;
         state.led_terms |= 1 << term;
         Some(())
     }
@@ -284,7 +297,14 @@ impl Group {
             recovery_state
         };
         for (&index, disk) in self.restored_members.iter().zip(state.backups.take()?) {
-            state.members[index].disk = disk;
+            let member = &mut state.members[index];
+            if self.has_commit_records {
+                let pairs = member.disk.log.iter().zip(&state.committed);
+                let length = pairs.take_while(|(own, committed)| own == committed).count();
+                member.recorded_commit =
+                    (state.committed[..length].last().map(|it| it.term), length);
+            }
+            member.disk = disk;
             state.restart_member(index, recovery_state);
         }
         state.is_restored = true;
@@ -305,6 +325,7 @@ impl Model for Group {
             admissions: Vec::new(),
             has_voted: false,
             electorate: 0,
+            recorded_commit: (None, 0),
         };
         vec![State {
             members: vec![member; self.member_count],
@@ -378,6 +399,8 @@ const THREE_MEMBERS: Group = Group {
     campaigns: &[(0, &[1, 2]), (1, &[1, 2]), (2, &[1, 2])],
     restored_members: &[0],
     max_reboot_count: 0,
+    has_commit_records: false,
+    checks_unique_leaders: true,
 };
 
 /// The smallest group in which a forgotten vote can elect a leader after the rollback.
@@ -453,4 +476,24 @@ fn two_rollbacks_are_unsafe_once_the_wait_expires() {
 #[test]
 fn two_rollbacks_are_unsafe_if_a_leader_counts_them_without_an_election() {
     assert_counterexample(Group { variant: Variant::AllVotersOnlyInElections, ..TWO_ROLLBACKS });
+}
+
+#[test]
+fn rule_is_safe_for_three_members_with_commit_records() {
+    assert_safety(Group { has_commit_records: true, ..THREE_MEMBERS });
+}
+
+/// Two of three disks are restored, so they may be all that had a committed entry. They can also
+/// elect a second leader in one term, which no record of commits prevents.
+#[test]
+fn rollback_of_a_majority_keeps_committed_entries_only_with_commit_records() {
+    let group = Group {
+        variant: Variant::AllVoters,
+        campaigns: &[(0, &[1]), (2, &[2])],
+        restored_members: &[0, 1],
+        checks_unique_leaders: false,
+        ..THREE_MEMBERS
+    };
+    assert_counterexample(group);
+    assert_safety(Group { has_commit_records: true, ..group });
 }

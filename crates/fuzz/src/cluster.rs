@@ -247,7 +247,14 @@ impl Member {
     fn new(genesis: &Arc<Genesis>, signer: Arc<Signer>, clock_us: Arc<AtomicU64>) -> Self {
         let disk = Arc::new(MemoryDisk::new());
         let config = configure_replica(genesis, &signer, disk.clone());
-        format_directory(&config.disk, &signer, DiskOrigin::Existing, [0; 16]).unwrap();
+        format_directory(
+            &config.disk,
+            &config.key_directory,
+            &signer,
+            DiskOrigin::Existing,
+            [0; 16],
+        )
+        .unwrap();
         let ports = QueuePorts { clock_us, ..QueuePorts::default() };
         let replica = Replica::open(config, ports.clone()).unwrap();
         Self { signer, disk, failure: None, replica, ports, router: None, is_wan_active: false }
@@ -283,6 +290,7 @@ impl Member {
         replica.gateway.poll(ports)?;
         replica.mirror.poll(ports)?;
         replica.calls.poll(ports)?;
+        replica.host_record.poll(ports)?;
         replica.maintenance.poll(ports).map(drop)
     }
 }

@@ -8,7 +8,7 @@ use zledger_types::{
     HostStatus, Membership, PaymentLookup, PaymentRecords, Position, Precondition, PrefixProof,
     PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode, RegionId, RegionSettings,
     RemoteAccount, ReplicaStatus, Request, ServiceError, SignedTreeHead, StatementCursor,
-    StatementPage, StatementQuery, TransferId, TransferRecord,
+    StatementPage, StatementQuery, Transfer, TransferId, TransferRecord,
 };
 
 /// The future of a [`Backend`] operation. It ends within a few seconds, and may be dropped.
@@ -82,13 +82,13 @@ pub trait Backend: Send + Sync + 'static {
     /// whatever an earlier linearizable read has seen.
     fn find_payments(&self, bank: BankId, lookup: PaymentLookup) -> impl Reply<PaymentRecords>;
 
-    /// Returns those of `ids` under which another region confirms that `bank` has sent a transfer.
-    /// It fails if a region does not answer, unless its link is autonomous or stopped.
-    fn find_remotely_used_ids(
+    /// Reads, linearizably, the transfers of the sender `bank` that match `lookup` in the other
+    /// regions. It fails unless each of those answers.
+    fn find_remote_payments(
         &self,
         bank: BankId,
-        ids: Vec<TransferId>,
-    ) -> impl Reply<Vec<TransferId>>;
+        lookup: PaymentLookup,
+    ) -> impl Reply<Vec<Transfer>>;
 
     /// Reads accounts of this region, linearizably and all at one height.
     fn read_accounts(&self, ids: Vec<AccountId>) -> impl Reply<Vec<Option<Account>>>;

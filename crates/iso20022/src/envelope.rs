@@ -27,11 +27,11 @@ impl<'a> Envelope<'a> {
         match element.name.as_str() {
             // The header of another message.
             "Rltd" => {}
-            // The last three are from Swift's Alliance Access (`DataPDU`) and SWIFTNet Link.
-            "PssblDplct" | "PossibleDuplicate" | "IsPossibleDuplicate" | "PDIndication" => {
-                self.is_flagged |= is_set;
-            }
+            // `IsPossibleDuplicate` and `DuplicateHistory` are from Swift's Alliance Access (`DataPDU`).
+            "PssblDplct" | "PossibleDuplicate" | "IsPossibleDuplicate" => self.is_flagged |= is_set,
             "DuplicateHistory" => self.is_flagged |= is_set || !element.children.is_empty(),
+            // In SWIFTNet Link, its presence is the flag: it is empty or has an `EmissionList`.
+            "PDIndication" => self.is_flagged |= is_set || text.is_empty(),
             "CpyDplct" if is_set => {
                 self.is_flagged = true;
                 self.is_copy |= matches!(text, "COPY" | "CODU");

@@ -4,14 +4,17 @@
 //! |---|---|
 //! | Has neither UETR nor `TxId` | `RJCT FF01`, or `PDNG NARR` if an earlier release may have paid it |
 //! | Has a transfer id that this region has sent | That transfer's status; `RJCT AM05` for other content |
-//! | Has a transfer id that this region has received | `PDNG DUPL` |
+//! | Has a transfer id that another region has sent | `PDNG DUPL` |
 //! | Is a copy or an advice, or has malformed terms | `RJCT` |
-//! | Arrives below protocol version 3, or in a region that its bank may not debit | `PDNG NARR` |
-//! | Shares its `TxId` with another, and either lacks a UETR | `RJCT AM05`, recorded |
+//! | Arrives below protocol version 3 | `PDNG NARR` |
+//! | Shares its `TxId` with another, and either lacks a UETR | `RJCT AM05`, recorded; `PDNG DUPL` in a region that its bank may not debit |
 //! | Shares a key with another, and either is flagged | `PDNG DUPL` |
 //! | Can be an old record that lacks its UETR or `TxId` | `PDNG DUPL` |
-//! | May be in another region, which has it or does not answer | `PDNG DUPL` |
+//! | Arrives in a region that its bank may not debit | `PDNG NARR` |
 //! | Any other | It is routed and recorded |
+//!
+//! Where the debit scope requires it, the table is applied again with the records of all regions
+//! before a payment is recorded or rejected. If a region does not answer, that payment is `PDNG DUPL`.
 //!
 //! The caller submits the message on the condition that the keys of the lookup have no newer record,
 //! so that concurrent messages see each other.
@@ -25,9 +28,10 @@ use zledger_types::PaymentAttribute::{
 };
 use zledger_types::{
     Amount, DebitScope, PaymentKey, PaymentLookup, PaymentRecords, PaymentType, ProtocolVersion,
-    RegionId, ServiceError, Transfer, TransferId, TransferRecord,
+    RegionId, ServiceError, Transfer, TransferId,
 };
 
+use crate::known_transfers::KnownTransfers;
 use crate::{Instruction, Payment, PaymentStatus, ReasonCode, StatusReason};
 
 /// The number of records of a key that are read beyond one for each payment that has the key. If the
@@ -78,15 +82,51 @@ pub fn create_lookup(payments: &[Payment]) -> PaymentLookup {
     PaymentLookup { ids: Vec::from_iter(ids), keys }
 }
 
-/// Decides what becomes of each of `payments`, apart from [`apply_remote_lookup`]. It replaces the
+/// Decides what becomes of each of `payments`, as far as this region's `records` show. It replaces the
 /// result of an earlier call.
 pub fn resolve_payments(
     payments: &mut [Payment],
     records: &PaymentRecords,
     context: IdentityContext,
 ) {
+    resolve_with_transfers(payments, &KnownTransfers::new(records, &[]), context);
+}
+
+/// Returns whether the result of [`resolve_payments`] needs [`apply_remote_lookup`].
+pub fn needs_remote_lookup(payments: &[Payment], context: IdentityContext) -> bool {
+    payments.iter().flat_map(|it| &it.instruction).any(|it| it.needs_remote_lookup(context))
+}
+
+/// Resolves `payments` again with `remote_transfers`, the other regions' result for the lookup of
+/// `records`. If that is an error, it withholds each payment that depends on it.
+pub fn apply_remote_lookup(
+    payments: &mut [Payment],
+    records: &PaymentRecords,
+    context: IdentityContext,
+    remote_transfers: Result<Vec<Transfer>, ServiceError>,
+) {
+    match remote_transfers {
+        Ok(transfers) if transfers.is_empty() => {}
+        Ok(transfers) => {
+            resolve_with_transfers(payments, &KnownTransfers::new(records, &transfers), context);
+        }
+        Err(error) => {
+            let detail = format!("another region may have this payment, so resend it: {error}");
+            let instructions = payments.iter_mut().flat_map(|payment| &mut payment.instruction);
+            for instruction in instructions.filter(|it| it.needs_remote_lookup(context)) {
+                instruction.resolution = withhold_payment(ReasonCode::DuplicatePayment, &detail);
+            }
+        }
+    }
+}
+
+fn resolve_with_transfers(
+    payments: &mut [Payment],
+    transfers: &KnownTransfers<'_>,
+    context: IdentityContext,
+) {
     let mut resolver = Resolver {
-        records,
+        transfers,
         context,
         resent_ids: HashSet::new(),
         message_keys: HashMap::new(),
@@ -98,7 +138,7 @@ pub fn resolve_payments(
     for instruction in payments.iter_mut().flat_map(|payment| &mut payment.instruction) {
         let shared_keys = instruction.list_shared_keys();
         shared_keys.iter().for_each(|it| *resolver.key_counts.entry(it.0).or_default() += 1);
-        for TransferRecord { transfer, .. } in records.get_by_id(instruction.fallback_id) {
+        for transfer in transfers.get_by_id(instruction.fallback_id) {
             let key = (instruction.end_to_end_id().to_owned(), transfer.amount);
             resolver.fallback_records.insert(key, transfer.id);
         }
@@ -113,40 +153,11 @@ pub fn resolve_payments(
     }
 }
 
-/// Returns the transfer ids that no other region may have if the new ones of `payments` are to be paid.
-pub fn list_remote_ids(payments: &[Payment], context: IdentityContext) -> Vec<TransferId> {
-    let instructions = payments.iter().flat_map(|payment| &payment.instruction);
-    instructions.flat_map(|instruction| instruction.list_remote_ids(context)).collect()
-}
-
-/// Withholds each new payment unless `used_ids`, the other regions' answer to [`list_remote_ids`],
-/// shows that they lack it.
-pub fn apply_remote_lookup(
-    payments: &mut [Payment],
-    context: IdentityContext,
-    used_ids: Result<Vec<TransferId>, ServiceError>,
-) {
-    let used_ids = used_ids.map(HashSet::<_>::from_iter);
-    for instruction in payments.iter_mut().flat_map(|payment| &mut payment.instruction) {
-        let mut ids = instruction.list_remote_ids(context);
-        let resolution = match &used_ids {
-            Ok(used_ids) => ids.find(|id| used_ids.contains(id)).map(withhold_remote_duplicate),
-            Err(error) => ids.next().map(|_| {
-                let detail = format!("another region may have this payment, so resend it: {error}");
-                withhold_payment(ReasonCode::DuplicatePayment, &detail)
-            }),
-        };
-        if let Some(resolution) = resolution {
-            instruction.resolution = resolution;
-        }
-    }
-}
-
 /// A key, and the earliest settlement day of a record with it that can be the same payment.
 type SharedKey = (PaymentKey, u32);
 
 struct Resolver<'a> {
-    records: &'a PaymentRecords,
+    transfers: &'a KnownTransfers<'a>,
     context: IdentityContext,
     /// The records of the message's other payments, which are distinct from a new one.
     resent_ids: HashSet<TransferId>,
@@ -193,9 +204,7 @@ impl Resolver<'_> {
                 ),
             });
         }
-        if let Some(TransferRecord { transfer, .. }) =
-            self.records.get_by_id(instruction.id).first()
-        {
+        if let Some(&transfer) = self.transfers.get_by_id(instruction.id).first() {
             return Some(if transfer.debit_account.region() != region {
                 withhold_remote_duplicate(transfer.id)
             } else if instruction.is_recorded_as(transfer) {
@@ -207,39 +216,48 @@ impl Resolver<'_> {
         if let Some(reason) = instruction.check_message() {
             return Some(reject_payment(reason));
         }
-        let cause = if version < ProtocolVersion::V3 {
-            "a new payment needs protocol version 3 or later; resend it after the activation"
-        } else if !self.context.is_home_region && self.context.debit_scope != DebitScope::Any {
-            "the bank's payments may debit only its home region, which may have this one; send it \
-             there, with an account of that region"
-        } else {
-            return None;
-        };
-        Some(withhold_payment(ReasonCode::Narrative, cause))
+        let cause =
+            "a new payment needs protocol version 3 or later; resend it after the activation";
+        (version < ProtocolVersion::V3).then(|| withhold_payment(ReasonCode::Narrative, cause))
     }
 
     fn resolve_by_keys(&mut self, instruction: &Instruction, keys: &[SharedKey]) -> Resolution {
-        let records = self.records;
-        let find_record = |key| Some(records.get_by_key(key).first()?.transfer.id);
+        let transfers = self.transfers;
+        let is_in_scope =
+            self.context.is_home_region || self.context.debit_scope == DebitScope::Any;
+        let find_record = |key| Some(transfers.get_by_key(key).first()?.id);
         let find_copy = |key| find_record(key).or(self.message_keys.get(&key).copied());
         // A summary has no key of its `TxId`.
-        let summary = instruction.id_without_uetr.and_then(|id| records.get_by_id(id).first());
-        let summary = summary.map(|record| &record.transfer).filter(|transfer| {
+        let summary = instruction.id_without_uetr.and_then(|id| transfers.get_by_id(id).first());
+        let summary = summary.filter(|transfer| {
             transfer.get_payment().is_some_and(|payment| !payment.is_duplicate())
         });
         let copy_id = instruction.list_transaction_keys().into_iter().find_map(find_copy);
         if let Some(id) = copy_id.or(summary.map(|transfer| transfer.id)) {
-            return Resolution::Rejected(ReasonCode::Duplication.with_detail(format!(
-                "this copy is not paid: the payment with ClrSysRef {} has its TxId, and one of them \
-                 has no UETR",
+            let cause = format!(
+                "the payment with ClrSysRef {} has its TxId, and one of them has no UETR",
                 Uuid::from(id).simple()
-            )));
+            );
+            // The home region would not see a rejection that is recorded outside the scope.
+            return match is_in_scope {
+                true => Resolution::Rejected(
+                    ReasonCode::Duplication.with_detail(format!("this copy is not paid: {cause}")),
+                ),
+                false => withhold_payment(ReasonCode::DuplicatePayment, &cause),
+            };
         }
         let shared_id = keys.iter().find_map(|&(key, earliest_day)| {
             self.find_latest_record(key).filter(|&(day, _)| day >= earliest_day).map(|it| it.1)
         });
         let Some(id) = shared_id.or_else(|| self.find_fallback_record(instruction)) else {
-            return Resolution::New;
+            return match is_in_scope {
+                true => Resolution::New,
+                false => withhold_payment(
+                    ReasonCode::Narrative,
+                    "the bank's payments may debit only its home region, which may have this one; \
+                     send it there, with an account of that region",
+                ),
+            };
         };
         let remedy = match instruction.origin.is_flagged {
             true => "send it without the duplicate flag",
@@ -253,10 +271,10 @@ impl Resolver<'_> {
     /// A record without a date, and the unread ones, can have any day.
     fn find_latest_record(&mut self, key: PaymentKey) -> Option<(u32, TransferId)> {
         *self.latest_records.entry(key).or_insert_with(|| {
-            let records = self.records.get_by_key(key);
-            let is_truncated = records.len() >= self.key_counts[&key] + EXTRA_RECORD_COUNT;
-            let transfers = records.iter().map(|record| &record.transfer);
-            let others = transfers.filter(|it| is_truncated || !self.resent_ids.contains(&it.id));
+            let transfers = self.transfers.get_by_key(key);
+            let is_truncated = transfers.len() >= self.key_counts[&key] + EXTRA_RECORD_COUNT;
+            let others =
+                transfers.iter().filter(|it| is_truncated || !self.resent_ids.contains(&it.id));
             let get_day = |transfer: &Transfer| transfer.get_payment()?.origin?.settlement_day;
             others
                 .map(|it| (get_day(it).filter(|_| !is_truncated).unwrap_or(u32::MAX), it.id))
@@ -268,8 +286,8 @@ impl Resolver<'_> {
     fn find_fallback_record(&self, instruction: &Instruction) -> Option<TransferId> {
         let key = (instruction.end_to_end_id().to_owned(), instruction.amount);
         self.fallback_records.get(&key).copied().or_else(|| {
-            let mut records = self.records.get_by_id(instruction.placeholder_id?).iter();
-            records.find(|it| instruction.has_content_of(&it.transfer)).map(|it| it.transfer.id)
+            let mut transfers = self.transfers.get_by_id(instruction.placeholder_id?).iter();
+            transfers.find(|it| instruction.has_content_of(it)).map(|it| it.id)
         })
     }
 }
@@ -365,17 +383,15 @@ impl Instruction {
         keys
     }
 
-    fn list_remote_ids(
-        &self,
-        context: IdentityContext,
-    ) -> impl Iterator<Item = TransferId> + use<> {
-        let is_needed = match context.debit_scope {
+    /// Returns whether the payment would be recorded or rejected, although another region may have it.
+    fn needs_remote_lookup(&self, context: IdentityContext) -> bool {
+        let is_checked = match context.debit_scope {
             DebitScope::Home => false,
             DebitScope::HomeChecked => true,
             DebitScope::Any => self.origin.is_flagged,
         };
-        let ids = [self.id].into_iter().chain(self.id_without_uetr);
-        let is_needed = is_needed && matches!(self.resolution, Resolution::New);
-        ids.filter(move |_| is_needed)
+        let is_rejected =
+            matches!(self.resolution, Resolution::Unrecorded(PaymentStatus::Rejected(_)));
+        is_checked && self.details.has_own_id() && (is_rejected || self.needs_new_record())
     }
 }

@@ -13,6 +13,7 @@ mod envelope;
 mod identification;
 mod identity;
 mod instruction;
+mod known_transfers;
 mod message;
 mod party;
 mod payment;
@@ -32,7 +33,7 @@ mod xml;
 
 pub use identification::{PaymentIds, convert_payment};
 pub use identity::{
-    IdentityContext, apply_remote_lookup, create_lookup, list_remote_ids, resolve_payments,
+    IdentityContext, apply_remote_lookup, create_lookup, needs_remote_lookup, resolve_payments,
 };
 pub use instruction::{Instruction, Payment};
 pub use message::{Body, Message, MessageError, MessageHeader, parse_message};

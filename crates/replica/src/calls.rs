@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use zledger_storage::LogRepair;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AccountId, BankId, CertifiedHead, EventProof, PriorityClass, ProtocolVersion, RegionId,
-    RemoteAccount, RequestKey, TransferId,
+    AccountId, BankId, CertifiedHead, EventProof, PaymentLookup, PriorityClass, ProtocolVersion,
+    RegionId, RemoteAccount, RequestKey, Transfer, TransferId,
 };
 
 use crate::consensus_actor::EXPIRY_INTERVAL_US;
@@ -60,8 +60,10 @@ pub enum Call {
     /// Reads the protocol versions that the members of the callee's region support.
     ReadMemberVersions,
     /// Selects, linearizably, the ids under which the bank has sent a transfer from the callee's
-    /// region.
+    /// region. Only release 0.3 sends it.
     FindUsedIds(BankId, Vec<TransferId>),
+    /// Reads, linearizably, the bank's transfers in the callee's region that match the lookup.
+    FindPayments(BankId, PaymentLookup),
 }
 
 /// The answer to a [`Call`].
@@ -79,6 +81,8 @@ pub enum CallResult {
     MemberVersions(MemberVersions),
     /// See [`Call::FindUsedIds`].
     UsedIds(Vec<TransferId>),
+    /// See [`Call::FindPayments`].
+    Payments(Vec<Transfer>),
 }
 
 impl Call {
@@ -105,6 +109,13 @@ impl Call {
                     used_ids.extend(event.get_transfer().map(|transfer| transfer.id));
                 })?;
                 CallResult::UsedIds(used_ids)
+            }
+            Self::FindPayments(bank, ref lookup) => {
+                match HistoryReader::new(&context.history).find_payments(bank, lookup)? {
+                    // An index that is not verified yet covers no block.
+                    records if records.height == 0 => CallResult::Unavailable,
+                    records => CallResult::Payments(records.into_transfers()),
+                }
             }
             Self::ProveSteps { side, source, key, height } => {
                 let mut reader = HistoryReader::new(&context.history);
@@ -151,6 +162,9 @@ impl CallMessage {
             }
             Body::Call(Call::FindUsedIds(..)) | Body::Result(CallResult::UsedIds(_)) => {
                 ProtocolVersion::V3
+            }
+            Body::Call(Call::FindPayments(..)) | Body::Result(CallResult::Payments(_)) => {
+                ProtocolVersion::V4
             }
         }
     }
@@ -300,10 +314,12 @@ impl CallActor {
             Body::Call(call @ Call::ProveSteps { key: RequestKey { bank, .. }, .. }) => {
                 self.queue_call(from, id, call, bank, ports);
             }
-            Body::Call(Call::FindUsedIds(..)) if self.waiting_calls.len() >= MAX_JOB_COUNT => {
+            Body::Call(Call::FindUsedIds(..) | Call::FindPayments(..))
+                if self.waiting_calls.len() >= MAX_JOB_COUNT =>
+            {
                 self.send_result(from, id, CallResult::Unavailable, ports);
             }
-            Body::Call(call @ Call::FindUsedIds(bank, _)) => {
+            Body::Call(call @ (Call::FindUsedIds(bank, _) | Call::FindPayments(bank, _))) => {
                 let (sender, barrier) = oneshot::channel();
                 let timeout_us = self.context.settings.get_request_timeout_us();
                 ports.send(ConsensusInput::Read {

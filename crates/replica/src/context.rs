@@ -94,6 +94,12 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    /// Returns the last index that is both committed and durable on this replica.
+    pub fn get_durable_commit_index(&self) -> u64 {
+        let status = self.consensus_status.lock();
+        status.commit_index.min(status.durable_index)
+    }
+
     /// Returns the disk bandwidth that maintenance may use now, and the mirror likewise.
     pub fn get_background_bytes_per_second(&self) -> u64 {
         /// No client waits for the disk of an idle replica.

@@ -14,6 +14,9 @@ use zledger_types::Signer;
 
 use crate::hint_file::{load_hint, store_hint};
 
+/// A write that lasts this long is reported like a failed one.
+const STALL_TIMEOUT_US: u64 = 10_000_000;
+
 /// The directory of a replica's signing key.
 #[derive(Clone, Debug)]
 pub struct KeyDirectory {
@@ -42,6 +45,20 @@ fn get_host_record_name(signer: &Signer) -> String {
 /// Durably removes the record of `signer`'s replica, whose log is shortened on purpose.
 pub fn remove_host_record(key_disk: &dyn Disk, signer: &Signer) -> io::Result<()> {
     remove_file(key_disk, &get_host_record_name(signer))
+}
+
+/// Prepares `key_directory` for a data directory that is formatted for a new cluster. A record that
+/// exists later therefore shows that the formatted directory is an old copy.
+pub(crate) fn reset_host_record(key_directory: &KeyDirectory, signer: &Signer) -> io::Result<()> {
+    let name = get_host_record_name(signer);
+    // A start also ignores a record that cannot be loaded.
+    match key_directory.get_disk() {
+        Ok(disk) if load_hint(disk, &name).is_some() => remove_file(disk, &name).map_err(|error| {
+            let message = format!("cannot remove {name:?} beside the signing key: {error}");
+            io::Error::new(error.kind(), message)
+        }),
+        _ => Ok(()),
+    }
 }
 
 fn remove_file(disk: &dyn Disk, name: &str) -> io::Result<()> {
@@ -92,6 +109,8 @@ struct RecordState {
     has_unsynced_write: bool,
     /// The cause of the last write's failure.
     error: Option<String>,
+    /// The start of the write in progress.
+    write_start_us: Option<u64>,
 }
 
 pub(crate) struct HostRecord {
@@ -121,14 +140,23 @@ impl HostRecord {
         self.directory.is_on_data_volume
     }
 
+    pub fn detect_stall(&self, now_us: u64) {
+        let mut state = self.state.lock();
+        if state.write_start_us.is_some_and(|start_us| now_us >= start_us + STALL_TIMEOUT_US) {
+            let timeout_s = STALL_TIMEOUT_US / 1_000_000;
+            state.error.get_or_insert_with(|| format!("a write has lasted over {timeout_s} s"));
+        }
+    }
+
     /// Records `entry`, unless the record is later. After a failure, only a sync tries again.
-    pub fn advance(&self, entry: CommittedEntry, must_sync: bool) {
-        let state = self.state.lock();
+    pub fn advance(&self, entry: CommittedEntry, must_sync: bool, now_us: u64) {
+        let mut state = self.state.lock();
         let is_due = match must_sync {
             true => Some(entry) > state.entry || state.has_unsynced_write,
             false => Some(entry) > state.entry && state.error.is_none(),
         };
         let entry = state.entry.map_or(entry, |recorded| recorded.max(entry));
+        state.write_start_us = is_due.then_some(now_us);
         drop(state);
         if is_due {
             let result = (self.directory.get_disk())
@@ -156,6 +184,27 @@ impl HostRecord {
         if let (Some(error), None) = (&error, &state.error) {
             tracing::warn!(error, "cannot store the commit index beside the signing key");
         }
-        *state = RecordState { entry, has_unsynced_write, error };
+        *state = RecordState { entry, has_unsynced_write, error, write_start_us: None };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use zledger_storage::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn stalled_write_is_an_error_until_it_ends() {
+        let state = RecordState { write_start_us: Some(5), ..RecordState::default() };
+        let directory = KeyDirectory::new(MemoryDisk::new());
+        let record = HostRecord { directory, name: "record".to_owned(), state: state.into() };
+        record.detect_stall(STALL_TIMEOUT_US);
+        assert_eq!(record.get_error(), None);
+        record.detect_stall(STALL_TIMEOUT_US + 5);
+        assert!(record.get_error().is_some());
+        record.advance(CommittedEntry { creation_time_ms: 1, term: 1, index: 1 }, true, 5);
+        record.detect_stall(2 * STALL_TIMEOUT_US);
+        assert_eq!(record.get_error(), None);
     }
 }

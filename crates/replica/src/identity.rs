@@ -14,6 +14,8 @@ use zledger_storage::{Disk, Log, is_damage, is_read_error, open_for_overwrite};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{DiskAttestation, Hash, ProtocolVersion, Quarantine, RegionId, Signer};
 
+use crate::host_record::{KeyDirectory, reset_host_record};
+
 const FILE_NAMES: [&str; 2] = ["identity", "identity.copy"];
 /// The hash of the rest (32), the encoding's length (2), the encoding, and zeros. With the hash
 /// first, an update without long texts changes one sector, and so a power cut cannot tear it.
@@ -58,6 +60,7 @@ impl Format for Identity {
 /// A replica never does this by itself, because an empty directory may be a lost one.
 pub fn format_directory(
     disk: &Arc<dyn Disk>,
+    key_directory: &KeyDirectory,
     signer: &Signer,
     origin: DiskOrigin,
     index_secret: [u8; 16],
@@ -66,8 +69,11 @@ pub fn format_directory(
         let message = format!("the data directory is not empty: it contains {name:?}");
         return Err(io::Error::new(io::ErrorKind::AlreadyExists, message));
     }
-    Log::format(disk)?;
     let is_unused = origin == DiskOrigin::Existing;
+    if is_unused {
+        reset_host_record(key_directory, signer)?;
+    }
+    Log::format(disk)?;
     Identity { is_unused, ..Identity::new(signer, origin, index_secret) }.store(&**disk)
 }
 

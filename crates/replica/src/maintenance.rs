@@ -7,7 +7,6 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use zledger_consensus::LogSource;
 use zledger_storage::{Disk, IndexMaintainer};
 use zledger_types::{DrainTimer, ProtocolVersion};
 
@@ -15,7 +14,6 @@ use crate::activity::ActivityMaintainer;
 use crate::commit_record::store_commit_index;
 use crate::consensus_actor::clock::TimeRecordWriter;
 use crate::context::Context;
-use crate::host_record::CommittedEntry;
 use crate::scrub::Scrub;
 use crate::snapshots::PendingSnapshot;
 use crate::{Actor, DiskOrigin, Ports, SnapshotJob};
@@ -23,6 +21,9 @@ use crate::{Actor, DiskOrigin, Ports, SnapshotJob};
 /// Maintenance resumes when one replay has lasted this long.
 const MAX_DEFERRAL_US: u64 = 600_000_000;
 const FILE_SYNC_INTERVAL_US: u64 = 2_000_000;
+/// The period of the derived files' syncs is at least this multiple of their duration, so that a
+/// slow disk leaves time for the id index, which execution waits for.
+const FILE_SYNC_PERIOD_FACTOR: u64 = 4;
 const IDLE_INTERVAL_US: u64 = 50_000;
 const INDEX_BYTES_PER_ENTRY: u64 = 13;
 /// A merge also reads its inputs and frees their space, so its writes count several times.
@@ -47,6 +48,7 @@ pub struct Maintenance {
     first_needed_channel_batches: Vec<u64>,
     step_count: u64,
     next_file_sync_us: u64,
+    next_commit_sync_us: u64,
     scrub: Scrub,
     next_scrub_us: u64,
     drain_timer: DrainTimer,
@@ -75,6 +77,7 @@ impl Maintenance {
             first_needed_channel_batches: Vec::new(),
             step_count: 0,
             next_file_sync_us: 0,
+            next_commit_sync_us: 0,
         }
     }
 
@@ -93,7 +96,7 @@ impl Maintenance {
             return Ok(0);
         }
         // A block can be executed before it is durable, but the index is never ahead of the log.
-        let durable_height = self.get_durable_commit_index();
+        let durable_height = self.context.get_durable_commit_index();
         let has_work = self.index.run_step(|height| {
             let compute = || self.context.history.compute_index_fingerprint(height);
             (height <= durable_height).then(compute).transpose()
@@ -131,27 +134,31 @@ impl Maintenance {
         }
     }
 
-    fn get_durable_commit_index(&self) -> u64 {
-        let status = self.context.consensus_status.lock();
-        status.commit_index.min(status.durable_index)
-    }
-
-    fn record_commit_index(&mut self, must_sync: bool) -> io::Result<()> {
-        let Context { health, history, cluster_id, .. } = &*self.context;
+    fn record_commit_index(&mut self, ports: &impl Ports) {
         // Until the replica has caught up, the stored index tells a restore what this disk has lost.
-        if health.get_identity().origin == DiskOrigin::RolledBack {
-            return Ok(());
+        if self.context.health.get_identity().origin == DiskOrigin::RolledBack {
+            return;
         }
-        let index = self.get_durable_commit_index();
+        let must_sync = ports.now().monotonic_us >= self.next_commit_sync_us;
+        let index = self.context.get_durable_commit_index();
         if std::mem::replace(&mut self.stored_commit_index, index) != index || must_sync {
             // A lack of space or of file descriptors only leaves an older bound.
             _ = store_commit_index(&*self.disk, index, must_sync);
-            if let Some(creation_time_ms) = cluster_id.get_creation_time_ms().filter(|_| index > 0)
-            {
-                let entry =
-                    CommittedEntry { creation_time_ms, term: history.log.get_term(index)?, index };
-                health.host_record.advance(entry, must_sync);
-            }
+        }
+        if must_sync {
+            self.next_commit_sync_us = ports.now().monotonic_us + FILE_SYNC_INTERVAL_US;
+        }
+    }
+
+    fn sync_files_if_due(&mut self, ports: &impl Ports) -> io::Result<()> {
+        let start_us = ports.now().monotonic_us;
+        if start_us >= self.next_file_sync_us {
+            self.context.history.files.sync()?;
+            // After a lack of space or of file descriptors, the next call tries again.
+            _ = self.context.cluster_id.store_creation_time(&*self.disk);
+            let duration_us = ports.now().monotonic_us - start_us;
+            self.next_file_sync_us =
+                start_us + FILE_SYNC_INTERVAL_US.max(FILE_SYNC_PERIOD_FACTOR * duration_us);
         }
         Ok(())
     }
@@ -213,16 +220,11 @@ impl Actor for Maintenance {
         let start_us = ports.now().monotonic_us;
         self.context.health.measure_available_bytes()?;
         self.context.health.measure_corruption_age_ms(start_us / 1000);
+        self.context.health.host_record.detect_stall(start_us);
         self.observe_view(start_us);
-        let is_sync_due = start_us >= self.next_file_sync_us;
-        self.record_commit_index(is_sync_due)?;
+        self.record_commit_index(ports);
         self.time_record.update_record(&self.context, &*self.disk, ports);
-        if is_sync_due {
-            self.next_file_sync_us = start_us + FILE_SYNC_INTERVAL_US;
-            self.context.history.files.sync()?;
-            // After a lack of space or of file descriptors, the next call tries again.
-            _ = self.context.cluster_id.store_creation_time(&*self.disk);
-        }
+        self.sync_files_if_due(ports)?;
         let cost = self.step_indexes()? + self.step_snapshot()?;
         let delay_us = match cost + self.step_discard(cost)? {
             0 => self.step_scrub(start_us)?,

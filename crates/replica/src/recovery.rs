@@ -7,7 +7,8 @@ use std::io;
 use std::sync::Arc;
 
 use zledger_consensus::{
-    Consensus, DiskOrigin, LogSource, RecordedVoters, Recovered, RecoveryState, RejoinConfig,
+    Consensus, DiskOrigin, LogSource, RecordedCommit, RecordedVoters, Recovered, RecoveryState,
+    RejoinConfig,
 };
 use zledger_merkle::hash_leaf;
 use zledger_state::Ledger;
@@ -25,6 +26,7 @@ use crate::executor::may_follow_loss;
 use crate::history::{
     BlockRecord, ExecutedBlock, Files, INDEX_NAME, IndexRecovery, decode_block, is_derived_name,
 };
+use crate::host_record::CommittedEntry;
 use crate::rejoin_record::keep_earlier_retained_log;
 use crate::settings::TICK_US;
 use crate::snapshots::{LoadedSnapshot, load_latest_snapshot};
@@ -97,7 +99,7 @@ pub(crate) fn recover_state(
         let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
         Log::format(&disk)?;
         let log = Log::open(disk.clone(), config.settings.log)?;
-        Ok((open_state(config, health, disk, log, DiskOrigin::Replaced)?, Some(suspension)))
+        Ok((open_state(config, health, disk, log, DiskOrigin::Replaced, None)?, Some(suspension)))
     };
     let identity = health.get_identity();
     if let Some(quarantine) = identity.quarantine {
@@ -165,9 +167,9 @@ fn open_intact_state(config: &ReplicaConfig, health: &Health) -> io::Result<Stor
     if let Some(corruption) = writer.get_restored_damage() {
         health.count_corruption(corruption.to_owned())?;
     }
-    detect_lost_tail(&log, writer.get_hard_state().commit_index, health)?;
+    let recorded = detect_lost_tail(&log, writer.get_hard_state().commit_index, health)?;
     let origin = health.get_identity().origin;
-    let state = open_state(config, health, config.disk.clone(), (writer, log), origin)?;
+    let state = open_state(config, health, config.disk.clone(), (writer, log), origin, recorded)?;
     if state.consensus.get_recovery_state() == RecoveryState::DataLost
         && origin == DiskOrigin::Existing
     {
@@ -176,32 +178,46 @@ fn open_intact_state(config: &ReplicaConfig, health: &Health) -> io::Result<Stor
     Ok(state)
 }
 
-/// Marks the replica as behind if its log once reached further.
-fn detect_lost_tail(log: &LogReader, stored_commit_index: u64, health: &Health) -> io::Result<()> {
+/// Reports a log that once reached further. If only the record beside the signing key shows that,
+/// and it is of the same cluster, returns its entry. Otherwise marks the replica as behind.
+fn detect_lost_tail(
+    log: &LogReader,
+    stored_commit_index: u64,
+    health: &Health,
+) -> io::Result<Option<RecordedCommit>> {
     let (last_index, commit_index) = (log.get_last_index(), load_commit_index(&*health.disk));
-    let origin = health.get_identity().origin;
+    let identity = health.get_identity();
     // Such a directory is behind anyway, and the host's record is of the one that it replaced.
-    let is_formatted = origin == DiskOrigin::Reformatted
-        || (origin == DiskOrigin::Replaced && stored_commit_index == 0);
+    let is_replacement = identity.origin == DiskOrigin::Replaced && stored_commit_index == 0;
     let creation_time_ms = ClusterId::load_stored_time(&*health.disk);
-    let cause = match health.host_record.get_entry() {
-        _ if origin == DiskOrigin::RolledBack => return Ok(()),
-        _ if commit_index > last_index => format!(
-            "the log ends at index {last_index}, but had committed entries up to {commit_index}"
-        ),
-        Some(entry)
-            if !is_formatted && entry.is_after_log(log, last_index, creation_time_ms)? =>
-        {
-            format!(
-                "the data directory is an older copy: its log ends at index {last_index}, but the \
-                 record beside the signing key has the committed index {} of term {}",
-                entry.index, entry.term
-            )
+    let (cause, recorded) = match health.host_record.get_entry() {
+        _ if identity.origin == DiskOrigin::RolledBack => return Ok(None),
+        _ if commit_index > last_index => {
+            let cause = format!(
+                "the log ends at index {last_index}, but had committed entries up to {commit_index}"
+            );
+            (cause, None)
         }
-        _ => return Ok(()),
+        Some(entry)
+            if !is_replacement && entry.is_after_log(log, last_index, creation_time_ms)? =>
+        {
+            let CommittedEntry { term, index, .. } = entry;
+            let cause = format!(
+                "the data directory is an older copy: its log ends at index {last_index}, but the \
+                 record beside the signing key has the committed index {index} of term {term}"
+            );
+            let is_same_cluster = creation_time_ms.is_none_or(|it| it == entry.creation_time_ms);
+            (cause, is_same_cluster.then_some(RecordedCommit { term, index }))
+        }
+        _ => return Ok(None),
     };
-    health.count_corruption(cause)?;
-    health.update_identity(|identity| identity.origin = DiskOrigin::RolledBack)
+    if identity.last_damage.as_ref() != Some(&cause) {
+        health.count_corruption(cause)?;
+    }
+    if recorded.is_none() {
+        health.update_identity(|identity| identity.origin = DiskOrigin::RolledBack)?;
+    }
+    Ok(recorded)
 }
 
 fn open_state(
@@ -210,6 +226,7 @@ fn open_state(
     disk: Arc<dyn Disk>,
     (writer, log): (LogWriter, LogReader),
     origin: DiskOrigin,
+    recorded_commit: Option<RecordedCommit>,
 ) -> io::Result<StoredState> {
     let (LoadedSnapshot { ledger, base_height, .. }, files, index) =
         load_derived(config, &disk, &log, &health.get_identity().index_secret)?;
@@ -219,7 +236,8 @@ fn open_state(
         applied_index: ledger.height(),
     };
     tracing::info!(recovered.applied_index, recovered.last_index, ?origin, "loaded the state");
-    let consensus = Consensus::new(configure_consensus(config, origin), recovered, log.clone())?;
+    let consensus_config = configure_consensus(config, origin, recorded_commit);
+    let consensus = Consensus::new(consensus_config, recovered, log.clone())?;
     Ok(StoredState { disk, writer, log, ledger, base_height, files, index, consensus })
 }
 
@@ -228,7 +246,11 @@ fn decode_marker(config: &ReplicaConfig) -> Option<StoredWatermark> {
     StoredWatermark::decode(config.watermark.as_deref()?).ok()
 }
 
-fn configure_consensus(config: &ReplicaConfig, origin: DiskOrigin) -> zledger_consensus::Config {
+fn configure_consensus(
+    config: &ReplicaConfig,
+    origin: DiskOrigin,
+    recorded_commit: Option<RecordedCommit>,
+) -> zledger_consensus::Config {
     let election_ticks = (config.settings.election_timeout_ms * 1000 / TICK_US).max(6) as u32;
     zledger_consensus::Config {
         member: config.signer.replica,
@@ -247,6 +269,7 @@ fn configure_consensus(config: &ReplicaConfig, origin: DiskOrigin) -> zledger_co
                 min_index: set.height,
                 voters: set.list_voters().collect(),
             }),
+            recorded_commit,
             disk: origin,
         }),
     }

@@ -15,17 +15,14 @@ pub(crate) fn record_creation(health: &Health) -> io::Result<()> {
     if health.get_identity().origin != DiskOrigin::Reformatted {
         return Ok(());
     }
-    health.host_record.remove();
     health.update_identity(|identity| identity.origin = DiskOrigin::Existing)
 }
 
 /// Stores that the replica is proven, with a log that is durable up to `durable_index`.
 pub(crate) fn record_rejoin(context: &Context, durable_index: u64) -> io::Result<()> {
     let Context { health, history, cluster_id, .. } = context;
-    if health.get_identity().origin == DiskOrigin::Existing {
-        return Ok(());
-    }
-    if LogRepair::has_removable_segments(&*health.disk)? {
+    let was_behind = health.get_identity().origin != DiskOrigin::Existing;
+    if was_behind && LogRepair::has_removable_segments(&*health.disk)? {
         match supersedes_retained_log(context, durable_index)? {
             true => LogRepair::remove_retained_segments(&*health.disk)?,
             false => keep_retained_log(health)?,
@@ -36,6 +33,9 @@ pub(crate) fn record_rejoin(context: &Context, durable_index: u64) -> io::Result
         && entry.is_after_log(&history.log, durable_index, cluster_id.get_creation_time_ms())?
     {
         health.host_record.remove();
+    }
+    if !was_behind {
+        return Ok(());
     }
     health.update_identity(|identity| identity.origin = DiskOrigin::Existing)
 }

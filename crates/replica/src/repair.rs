@@ -309,6 +309,9 @@ impl RepairActor {
             let is_decided =
                 self.read_wait.as_mut().is_none_or(|it| it.observe_leader(commit_index, now_us));
             if is_decided { self.finish_repair(true, context) } else { Ok(()) }
+        } else if gap.next_term == 0 {
+            // `voters` may be outdated, so only a leader's commit shows that unknown data is unneeded.
+            Ok(())
         } else if is_recovered_without_leader && !has_next_entry && !is_next_committed {
             // Half of an even region has every committed entry, but cannot elect a leader without
             // this replica. So the replica must give up the entries without one.

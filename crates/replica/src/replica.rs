@@ -19,8 +19,8 @@ use crate::peer_versions::PeerVersions;
 use crate::recovery::{StoredState, Suspension, recover_state};
 use crate::sync_monitor::SyncMonitor;
 use crate::{
-    CallActor, ConsensusActor, Executor, GatewayActor, Health, KeyDirectory, LogActor, Maintenance,
-    MirrorActor, Ports, Preallocation, Service, Settings,
+    CallActor, ConsensusActor, Executor, GatewayActor, Health, HostRecordWriter, KeyDirectory,
+    LogActor, Maintenance, MirrorActor, Ports, Preallocation, Service, Settings,
 };
 
 /// What a replica starts from.
@@ -54,6 +54,7 @@ pub struct Replica<P> {
     pub mirror: MirrorActor,
     pub calls: CallActor,
     pub maintenance: Maintenance,
+    pub host_record: HostRecordWriter,
     pub service: Service<P>,
     pub health: Arc<Health>,
 }
@@ -146,6 +147,7 @@ impl<P: Ports> Replica<P> {
             mirror: MirrorActor::new(context.clone(), mirror),
             calls: CallActor::new(context.clone(), incarnation, repair),
             maintenance: Maintenance::new(context.clone(), disk, base_height),
+            host_record: HostRecordWriter::new(context.clone()),
             service: Service::new(context, ports),
             health,
         })

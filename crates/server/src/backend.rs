@@ -11,7 +11,7 @@ use zledger_types::{
     HostStatus, Membership, PaymentLookup, PaymentRecords, Position, Precondition, PrefixProof,
     PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode, RegionId, RegionSettings,
     RemoteAccount, ReplicaStatus, Request, ServiceError, SignedTreeHead, StatementCursor,
-    StatementPage, StatementQuery, TransferId, TransferRecord,
+    StatementPage, StatementQuery, Transfer, TransferId, TransferRecord,
 };
 
 use crate::HostMonitor;
@@ -87,12 +87,12 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         self.service.find_payments(bank, lookup)
     }
 
-    fn find_remotely_used_ids(
+    fn find_remote_payments(
         &self,
         bank: BankId,
-        ids: Vec<TransferId>,
-    ) -> impl Reply<Vec<TransferId>> {
-        self.service.find_remotely_used_ids(bank, ids)
+        lookup: PaymentLookup,
+    ) -> impl Reply<Vec<Transfer>> {
+        self.service.find_remote_payments(bank, lookup)
     }
 
     fn read_accounts(&self, ids: Vec<AccountId>) -> impl Reply<Vec<Option<Account>>> {

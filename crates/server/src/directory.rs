@@ -18,8 +18,14 @@ pub fn format_directory(config: &ServerConfig, origin: DiskOrigin) -> anyhow::Re
     let directory = &config.data_directory;
     create_directory(directory, Access::Public).context("cannot create data_directory")?;
     let disk: Arc<dyn Disk> = Arc::new(FileSystemDisk::new(directory)?);
-    zledger_replica::format_directory(&disk, &signer, origin, rand::random())
-        .with_context(|| format!("cannot format {directory:?}"))?;
+    zledger_replica::format_directory(
+        &disk,
+        &open_key_directory(config),
+        &signer,
+        origin,
+        rand::random(),
+    )
+    .with_context(|| format!("cannot format {directory:?}"))?;
     disk_failure::remove_records(config)?;
     restrict_directory(directory)
 }

@@ -42,6 +42,7 @@ pub(crate) fn start_actors(
     spawner.spawn_actor("mirror", Background, replica.mirror, receivers.mirror)?;
     spawner.spawn_actor("calls", Bulk, replica.calls, receivers.calls)?;
     spawner.spawn_actor("maintenance", Background, replica.maintenance, receivers.snapshots)?;
+    spawner.spawn_actor("host-record", Bulk, replica.host_record, mpsc::unbounded_channel().1)?;
     spawner.spawn_thread("node", Foreground, move |ports| {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             peer_network.start(peer_listener, ports)?;

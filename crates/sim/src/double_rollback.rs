@@ -60,10 +60,15 @@ impl World {
             self.schedule_event(self.now_us + delay_us, Event::Start(address));
         }
         for (address, disk) in restored.into_iter().zip([first, second]) {
+            let is_whole_machine = self.random.draw_bool(0.5);
             let machine = &mut self.machines[address];
             (machine.disk, machine.recovery_state) = (disk, RecoveryState::DataLost);
-            // Whole machines are restored, so no commit index shows the rollback.
-            (machine.key_disk, machine.has_key_disk_fault) = (MemoryDisk::new(), true);
+            if is_whole_machine {
+                // No commit index shows the rollback.
+                (machine.key_disk, machine.has_key_disk_fault) = (MemoryDisk::new(), true);
+            } else {
+                machine.has_reported_fault = true;
+            }
         }
     }
 

@@ -111,7 +111,9 @@ impl Machine {
         self.disk = MemoryDisk::new();
         self.attested_height.set(None);
         let disk: Arc<dyn Disk> = Arc::new(self.disk.clone());
-        format_directory(&disk, &self.signer, origin, index_secret).expect("the disk is empty");
+        let key_directory = KeyDirectory::new(self.key_disk.clone());
+        format_directory(&disk, &key_directory, &self.signer, origin, index_secret)
+            .expect("the disk is empty");
     }
 
     pub fn set_disk_fault(&mut self, fault: Option<Fault>) {

@@ -20,6 +20,7 @@ pub(crate) enum Thread {
     Gateway,
     Mirror,
     Calls,
+    /// Also runs the writer of the commit index beside the key.
     Maintenance,
     /// Polls the futures of client requests.
     Service,
@@ -146,7 +147,10 @@ impl Process {
             Thread::Gateway => replica.gateway.poll(ports),
             Thread::Mirror => replica.mirror.poll(ports),
             Thread::Calls => replica.calls.poll(ports),
-            Thread::Maintenance => replica.maintenance.poll(ports),
+            Thread::Maintenance => {
+                replica.host_record.poll(ports)?;
+                replica.maintenance.poll(ports)
+            }
             Thread::Service => {
                 self.clients.poll_requests();
                 Ok(None)

@@ -286,10 +286,16 @@ impl Administration {
         self.directory.clone().unwrap_or_else(|| Arc::new(Directory::new(genesis)))
     }
 
-    /// Returns the scope of `bank`. Before version 4, a replica of release 0.3 debits any region.
-    pub fn get_debit_scope(&self, bank: BankId) -> DebitScope {
-        let is_restricted = self.protocol_version >= ProtocolVersion::V4;
-        let default = if is_restricted { DebitScope::Home } else { DebitScope::Any };
+    /// Returns the scope of `bank`. Before version 4, a replica of release 0.3 debits any region, so on
+    /// a ledger that began then, another region may have a payment of any bank.
+    pub fn get_debit_scope(&self, genesis: &Genesis, bank: BankId) -> DebitScope {
+        let default = if self.protocol_version < ProtocolVersion::V4 {
+            DebitScope::Any
+        } else if genesis.protocol_version() < ProtocolVersion::V4 {
+            DebitScope::HomeChecked
+        } else {
+            DebitScope::Home
+        };
         self.debit_scopes.get(&bank).copied().unwrap_or(default)
     }
 }

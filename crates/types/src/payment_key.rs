@@ -59,7 +59,7 @@ pub enum PaymentAttribute<'a> {
 }
 
 /// The records to read of one bank.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PaymentLookup {
     /// Transfer ids, without repeats.
     pub ids: Vec<TransferId>,
@@ -98,8 +98,6 @@ pub fn is_placeholder(id: &str) -> bool {
 }
 
 impl PaymentKey {
-    /// The key of each payment that debits a region which is not its bank's in the trust root.
-    pub const REMOTE_DEBIT: Self = Self([0; 16]);
     /// No record has this key. It tells a [`Precondition`] from one with the keys of release 0.3.
     pub const VERSION_MARKER: Self = Self([1; 16]);
 
@@ -220,5 +218,11 @@ impl PaymentRecords {
     /// Returns the records with `key`.
     pub fn get_by_key(&self, key: PaymentKey) -> &[TransferRecord] {
         self.by_key.get(&key).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the transfer of each record once.
+    pub fn into_transfers(self) -> Vec<Transfer> {
+        let records = self.by_id.into_values().chain(self.by_key.into_values()).flatten();
+        BTreeMap::from_iter(records.map(|it| (it.position, it.transfer))).into_values().collect()
     }
 }

@@ -155,11 +155,11 @@ impl Backend for ChainBackend {
         refuse_request()
     }
 
-    async fn find_remotely_used_ids(
+    async fn find_remote_payments(
         &self,
         _: BankId,
-        _: Vec<TransferId>,
-    ) -> Result<Vec<TransferId>, ServiceError> {
+        _: PaymentLookup,
+    ) -> Result<Vec<Transfer>, ServiceError> {
         refuse_request()
     }
 

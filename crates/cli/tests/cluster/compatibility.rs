@@ -137,6 +137,7 @@ async fn check_set(name: &str) {
         assert_files_are_used(&cluster, region, files).await;
     }
     continue_ledger(&cluster).await;
+    activate_latest_version(&cluster, name).await;
     audit_continuation(&cluster).await;
 }
 
@@ -275,6 +276,26 @@ async fn continue_ledger(cluster: &TestCluster) {
     assert_balances(cluster, [(8_300, 0), (150, 0), (1_550, 0)]).await;
 }
 
+/// Activates the latest version in one step, whatever the set's is. Old ids stay used.
+async fn activate_latest_version(cluster: &TestCluster, name: &str) {
+    let version = zledger_types::ProtocolVersion::LATEST.0;
+    let command = format!("admin activate-version {version} --timeout 60");
+    let output = crate::support::run_command(cluster.get_directory(), &command).await;
+    let messages = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success(), "{messages}");
+    assert_eq!(messages.contains("record-initial"), name == "0.1.0", "{messages}");
+    for region in REGIONS {
+        let settings = cluster.get_client("operator").get_settings(region).await.unwrap();
+        assert_eq!(settings.protocol_version, version, "{region}");
+    }
+    for payment in [LOCAL, RELEASED, HELD] {
+        let outcome = cluster.send_transfer(&payment.build_request()).await;
+        assert_outcome(&outcome, OutcomeStatus::Settled, None);
+    }
+    cluster.settle_transfer(PAYER, REMOTE_PAYEE, 300).await;
+    assert_balances(cluster, [(8_000, 0), (150, 0), (1_850, 0)]).await;
+}
+
 /// Requires the new history to extend everything that was saved of the old one.
 async fn audit_continuation(cluster: &TestCluster) {
     cluster.wait_for_checkpoint("sg", |it| it.totals["JPY"].held == "0").await;
@@ -286,7 +307,7 @@ async fn audit_continuation(cluster: &TestCluster) {
     let channels = report["channels"].as_array().unwrap();
     let counts: Vec<_> =
         channels.iter().map(|it| json!([it["sent_count"], it["open_count"]])).collect();
-    assert_eq!(counts, [json!([5, 0]), json!([1, 0])], "{report}");
+    assert_eq!(counts, [json!([6, 0]), json!([1, 0])], "{report}");
     cluster.run_text("backup create saved/backup --region sg --timeout 60").await;
     cluster.run_text("backup verify saved/backup --trust-root trust-root.json").await;
 }

@@ -15,10 +15,26 @@ const BALANCE: u64 = 500;
 /// Longer than an election and than the wait for the other regions.
 const REFUSAL_DURATION: Duration = Duration::from_secs(16);
 
+/// What a rollback includes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Rollback {
+    DataDirectory,
+    /// Also the commit index beside the key, so nothing on the host shows the rollback.
+    Machine,
+}
+
+async fn restore_disk(cluster: &TestCluster, replica: &ReplicaName, rollback: Rollback) {
+    if rollback == Rollback::Machine {
+        cluster.remove_commit_record(replica);
+    }
+    cluster.controller.restore_disk(replica).await.unwrap();
+}
+
 /// Spends the payer's balance on replicas 0 to 3, and reboots the region. It returns the replicas
 /// and the transfers while 2 to 6 run, which have none of the transfers.
 async fn reboot_with_two_old_disks(
     cluster: &TestCluster,
+    rollback: Rollback,
 ) -> (Vec<ReplicaName>, [TransferRequest; 2]) {
     let (controller, replicas) = (&cluster.controller, cluster.topology.list_region_replicas("sg"));
     cluster.open_account(PAYER, BALANCE).await;
@@ -37,7 +53,7 @@ async fn reboot_with_two_old_disks(
     cluster.kill_replicas(&replicas[..4]).await;
     replicas.iter().for_each(|replica| cluster.remove_watermark(replica));
     for replica in &replicas[2..4] {
-        controller.restore_disk(replica).await.unwrap();
+        restore_disk(cluster, replica, rollback).await;
     }
     for replica in &replicas[4..] {
         controller.restart(replica).await.unwrap();
@@ -63,8 +79,17 @@ async fn start_cluster() -> TestCluster {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn region_waits_for_the_current_disks_and_loses_nothing() {
+    check_wait_for_current_disks(Rollback::DataDirectory).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn region_with_undetected_rollbacks_waits_for_the_current_disks_and_loses_nothing() {
+    check_wait_for_current_disks(Rollback::Machine).await;
+}
+
+async fn check_wait_for_current_disks(rollback: Rollback) {
     let cluster = start_cluster().await;
-    let (replicas, transfers) = reboot_with_two_old_disks(&cluster).await;
+    let (replicas, transfers) = reboot_with_two_old_disks(&cluster, rollback).await;
     assert_waits_for_voters(&cluster, &replicas[4], "[0, 1]").await;
     let restarts = replicas[..2].iter().map(|replica| cluster.controller.restart(replica));
     join_all(restarts).await.into_iter().for_each(Result::unwrap);
@@ -82,7 +107,7 @@ async fn region_waits_for_the_current_disks_and_loses_nothing() {
 async fn region_that_resumed_on_false_attestations_accepts_no_write_and_late_disks_keep_their_logs()
 {
     let cluster = start_cluster().await;
-    let (replicas, _) = reboot_with_two_old_disks(&cluster).await;
+    let (replicas, _) = reboot_with_two_old_disks(&cluster, Rollback::DataDirectory).await;
     cluster.kill_replicas(&replicas[6..]).await;
     for replica in &replicas[2..6] {
         wait_for_value("the replica runs", async || cluster.get_replica_status(replica).await)
@@ -112,15 +137,21 @@ async fn region_that_resumed_on_false_attestations_accepts_no_write_and_late_dis
 
 #[tokio::test]
 async fn disk_from_before_the_growth_of_its_region_waits_for_the_added_voters() {
-    check_grown_region(false).await;
+    check_grown_region(Some(Rollback::DataDirectory)).await;
+}
+
+#[tokio::test]
+async fn undetected_disk_from_before_the_growth_of_its_region_waits_for_the_added_voters() {
+    check_grown_region(Some(Rollback::Machine)).await;
 }
 
 #[tokio::test]
 async fn initial_voter_that_is_formatted_as_new_waits_for_the_added_voters() {
-    check_grown_region(true).await;
+    check_grown_region(None).await;
 }
 
-async fn check_grown_region(is_formatted: bool) {
+/// Without a `rollback`, the initial voter is formatted as new.
+async fn check_grown_region(rollback: Option<Rollback>) {
     let cluster =
         TestCluster::start_with_options(&["sg"], 1, |it| it.topology.spare_count = 2).await;
     let (controller, replicas) =
@@ -140,13 +171,13 @@ async fn check_grown_region(is_formatted: bool) {
     })
     .await;
     cluster.kill_replicas(&replicas).await;
-    if is_formatted {
+    if let Some(rollback) = rollback {
+        cluster.remove_watermark(&replicas[0]);
+        restore_disk(&cluster, &replicas[0], rollback).await;
+    } else {
         std::fs::remove_dir_all(&config.data_directory).unwrap();
         cluster.run_text("server --config replicas/sg-0/server.toml --format new").await;
         controller.restart(&replicas[0]).await.unwrap();
-    } else {
-        cluster.remove_watermark(&replicas[0]);
-        controller.restore_disk(&replicas[0]).await.unwrap();
     }
     assert_waits_for_voters(&cluster, &replicas[0], "[1, 2]").await;
 
@@ -167,22 +198,13 @@ async fn settle_after_saving_disks() -> TestCluster {
     cluster
 }
 
-/// Returns the commit index beside the signing key of `replica`, or 0.
-fn read_recorded_index(cluster: &TestCluster, replica: &ReplicaName) -> u64 {
-    let directory = cluster.load_config(replica).signing_key.with_file_name(".");
-    let mut paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
-    let path = paths.find(|path| path.to_string_lossy().contains("commit-index-"));
-    let bytes = path.map_or(Vec::new(), |path| std::fs::read(path).unwrap());
-    bytes.last_chunk().map_or(0, |&index| u64::from_le_bytes(index))
-}
-
 #[tokio::test]
 async fn rollback_of_every_disk_loses_no_transfer() {
     let cluster = settle_after_saving_disks().await;
     let replicas = cluster.topology.list_region_replicas("sg");
     let height = cluster.get_newest_status("sg").await.height;
     wait_until("every host has recorded the transfer's commit", async || {
-        replicas.iter().all(|replica| read_recorded_index(&cluster, replica) >= height)
+        replicas.iter().all(|replica| cluster.read_recorded_index(replica) >= height)
     })
     .await;
     cluster.kill_replicas(&replicas).await;
@@ -194,14 +216,21 @@ async fn rollback_of_every_disk_loses_no_transfer() {
         cluster.controller.restore_disk(replica).await.unwrap();
     }
     for replica in &replicas {
-        let status = wait_for_value("all three are behind", async || {
+        let status = wait_for_value("the replica refuses all three logs", async || {
             let status = cluster.get_replica_status(replica).await?;
-            status.waiting_for.as_ref()?.contains("3 behind").then_some(status)
+            status
+                .waiting_for
+                .as_ref()?
+                .contains("a candidate with the committed index")
+                .then_some(status)
         })
         .await;
         assert!(status.storage.last_damage.unwrap().contains("older copy"));
         assert_eq!(status.storage.is_key_on_data_volume, Some(true));
     }
+    let client = cluster.get_client("bank-1").with_timeout(REFUSAL_DURATION);
+    let read = client.get_account(&PAYER.into()).await;
+    assert!(matches!(read, Err(Error::Unavailable(_))), "{read:?}");
 
     cluster.kill_replicas(&replicas).await;
     for (replica, directory) in replicas.iter().zip(&directories) {

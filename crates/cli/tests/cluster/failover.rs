@@ -7,7 +7,7 @@ use zledger_client::api::OutcomeStatus::Settled;
 use zledger_client::api::{ProblemCode, ReceiptMode, TransferRequest};
 use zledger_client::{Client, ClientConfig, Error};
 use zledger_config::ClusterFile;
-use zledger_testbed::{Isolation, ReplicaName};
+use zledger_testbed::{Isolation, ReplicaName, Throttle};
 
 use crate::support::{
     TIMEOUT, TestCluster, assert_outcome, build_transfer, wait_for_value, wait_until,
@@ -53,6 +53,29 @@ async fn region_without_a_majority_answers_503_and_resumes_with_one() {
     cluster.restart_replicas(&replicas[..1]).await;
     assert_outcome(&cluster.send_transfer(&request).await, Settled, None);
     assert_eq!(cluster.get_balances("sg:1:1").await, (70, 0));
+    cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn region_elects_a_leader_while_syncs_outlast_the_election_timeout() {
+    let cluster = TestCluster::start_with_options(&["sg"], 3, |options| {
+        (options.sync_delays, options.election_timeout_ms) = (true, Some(300));
+    })
+    .await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("sg:1:2", 0).await;
+    let set_throttles = async |throttle| {
+        for replica in cluster.topology.list_replicas() {
+            cluster.controller.set_throttle(&replica, throttle).await.unwrap();
+        }
+    };
+    set_throttles(Throttle { sync_delay_ms: 1000, ..Throttle::NONE }).await;
+    let leader = cluster.wait_for_leader("sg", None).await;
+    cluster.controller.kill(&leader).await.unwrap();
+    cluster.wait_for_leader("sg", Some(&leader)).await;
+    cluster.settle_transfer("sg:1:1", "sg:1:2", 10).await;
+    set_throttles(Throttle::NONE).await;
+    cluster.restart_replicas(&[leader]).await;
     cluster.check_invariants().await;
 }
 

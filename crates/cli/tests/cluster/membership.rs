@@ -354,13 +354,28 @@ async fn change_needs_a_majority_before_and_after_it() {
     cluster.check_invariants().await;
 }
 
-/// Its old disk lacks its removal, and it is a majority of the set there.
 #[tokio::test]
 async fn removed_replica_with_an_old_disk_learns_of_its_removal_from_another_region() {
+    check_removed_replica_with_old_disk(false, "it was removed").await;
+}
+
+#[tokio::test]
+async fn removed_replica_with_a_detected_old_disk_does_not_lead() {
+    check_removed_replica_with_old_disk(true, "a candidate with the committed index").await;
+}
+
+/// Its old disk lacks its removal, and it is a majority of the set there.
+async fn check_removed_replica_with_old_disk(has_commit_record: bool, expected_status: &str) {
     let cluster =
         start_cluster(&["sg", "fra"], 1, |options| options.topology.spare_count = 1).await;
     let removed = ReplicaName::new("sg", 0);
     cluster.controller.save_disk(&removed).await.unwrap();
+    cluster.settle_transfer("sg:1:1", "sg:1:2", 1).await;
+    let height = cluster.get_newest_status("sg").await.height;
+    wait_until("the host has recorded a later commit", async || {
+        cluster.read_recorded_index(&removed) >= height
+    })
+    .await;
     let url = get_url(&cluster, "sg", 1).await;
     cluster.run_text(&format!("admin replace-replica sg 0 {url}")).await;
     cluster.settle_transfer("sg:1:1", "fra:1:2", 1).await;
@@ -370,9 +385,12 @@ async fn removed_replica_with_an_old_disk_learns_of_its_removal_from_another_reg
     for entry in std::fs::read_dir(config.runtime_directory).unwrap() {
         std::fs::remove_file(entry.unwrap().path()).unwrap();
     }
+    if !has_commit_record {
+        cluster.remove_commit_record(&removed);
+    }
     cluster.controller.restore_disk(&removed).await.unwrap();
-    wait_until("the replica reports its removal", async || {
-        json!(cluster.get_replica_status(&removed).await).to_string().contains("it was removed")
+    wait_until("the replica reports why it does not serve", async || {
+        json!(cluster.get_replica_status(&removed).await).to_string().contains(expected_status)
     })
     .await;
     let client = cluster.pin_client("bank-1", &removed);

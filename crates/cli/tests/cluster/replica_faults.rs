@@ -130,17 +130,34 @@ async fn wiped_and_restored_replicas_catch_up_and_serve_the_full_history() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restored_disk_and_three_stale_replicas_do_not_form_a_majority() {
-    check_restored_disk(MarkerState::Current).await;
+    check_restored_disk(MarkerState::Current, RecordState::Current).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restored_disk_without_its_marker_and_three_stale_replicas_do_not_form_a_majority() {
-    check_restored_disk(MarkerState::Removed).await;
+    check_restored_disk(MarkerState::Removed, RecordState::Current).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn disk_restored_with_its_marker_and_three_stale_replicas_do_not_form_a_majority() {
-    check_restored_disk(MarkerState::Restored).await;
+    check_restored_disk(MarkerState::Restored, RecordState::Current).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restored_machine_without_its_marker_and_three_stale_replicas_do_not_form_a_majority() {
+    check_restored_disk(MarkerState::Removed, RecordState::Removed).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn machine_restored_with_its_marker_and_three_stale_replicas_do_not_form_a_majority() {
+    check_restored_disk(MarkerState::Restored, RecordState::Removed).await;
+}
+
+/// The state of the commit index beside the key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum RecordState {
+    Current,
+    Removed,
 }
 
 #[derive(Clone, Copy)]
@@ -151,7 +168,7 @@ enum MarkerState {
 }
 
 /// Plain Raft elects one of the four replicas that lack the later writes, and so loses them.
-async fn check_restored_disk(marker_state: MarkerState) {
+async fn check_restored_disk(marker_state: MarkerState, record_state: RecordState) {
     let cluster = TestCluster::start_one_region().await;
     let (controller, mut record) = (&cluster.controller, Record::open(&cluster).await);
     let script = async |phases: &Phases| {
@@ -171,6 +188,9 @@ async fn check_restored_disk(marker_state: MarkerState) {
         record.commit_transfers().await;
         cluster.kill_replicas(majority).await;
         phases.start_next().await;
+        if record_state == RecordState::Removed {
+            cluster.remove_commit_record(restored);
+        }
         match marker_state {
             MarkerState::Current => {}
             MarkerState::Removed => cluster.remove_watermark(restored),

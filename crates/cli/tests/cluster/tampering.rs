@@ -361,7 +361,7 @@ async fn lost_key_rotation_does_not_prevent_the_audit_of_other_regions() {
 /// The other region refuses that replica as a leader, and must still hear its heads.
 #[tokio::test]
 async fn restore_that_a_removed_replica_leads_is_proven() {
-    let mut fixture = Fixture::start(&REGIONS[..2], 5).await;
+    let mut fixture = Fixture::start(&REGIONS[..2], 4).await;
     fixture.save_disks().await;
     fixture.assert_success("admin remove-replica sg 2 --cluster CLUSTER").await;
     let height = fixture.send_transfers(&["fra:1:1"]).await;

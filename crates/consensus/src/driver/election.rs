@@ -195,6 +195,11 @@ impl<L: LogSource> Consensus<L> {
         if !self.rejoin.is_recovered() && recorded.is_some_and(|it| last.index < it.min_index) {
             return;
         }
+        if self.find_missing_commit(last).is_some()
+            || self.rejoin.is_awaiting_creation(self.raft.term)
+        {
+            return;
+        }
         // raft-rs repeats a vote for the same candidate. One that rolled back could then lead the
         // same term twice, and create two entries with the same term and index.
         let has_voted = sender.term == self.raft.term && self.raft.vote != raft::INVALID_ID;
@@ -286,6 +291,7 @@ impl<L: LogSource> Consensus<L> {
     fn is_voter(&self) -> bool {
         self.active_configuration.get_voters().contains(self.config.member)
             && self.is_counted(self.rejoin.get_recovery_state())
+            && !self.rejoin.is_awaiting_creation(self.raft.term)
     }
 
     /// Returns whether the vote of a member with `trust` can complete a quorum.

@@ -69,6 +69,7 @@ impl<L: LogSource> Consensus<L> {
 
     /// If no member has left term 0, a reformatted disk cannot have forgotten a vote or an entry.
     pub(super) fn handle_announcement(&mut self, member: u8, term: u64) {
+        self.rejoin.record_announced_term(term);
         if term == 0 && self.config.rejoin.is_some_and(|it| it.disk == DiskOrigin::Reformatted) {
             self.unannounced_members = self.unannounced_members.without(member);
             if self.unannounced_members.count_members() == 0 {
@@ -140,7 +141,9 @@ impl<L: LogSource> Consensus<L> {
         match self.count_missing(get_recovery_state) {
             0 => (self.config.rejoin.and_then(|it| it.recorded_voters))
                 .filter(|it| self.raft.raft_log.last_index() < it.min_index)
-                .map_or(RejoinWait::Election, |it| RejoinWait::RecordedSet(it.min_index)),
+                .map(|it| RejoinWait::RecordedSet(it.min_index))
+                .or_else(|| self.find_own_missing_commit().map(RejoinWait::RecordedCommit))
+                .unwrap_or(RejoinWait::Election),
             missing_count => RejoinWait::Members { reachable, missing_count },
         }
     }

@@ -12,7 +12,8 @@ use bytes::Bytes;
 use raft::StateRole;
 
 use super::{Consensus, Sender};
-use crate::{LogSource, MemberMask, RecordedVoters, RecoveryState, Resumption};
+use crate::message::Position;
+use crate::{LogSource, MemberMask, RecordedCommit, RecordedVoters, RecoveryState, Resumption};
 
 /// The unverified incarnations that count in one term.
 #[derive(Default)]
@@ -34,7 +35,7 @@ pub(super) enum PreVoteQuorum {
 impl<L: LogSource> Consensus<L> {
     /// Returns whether and why `grants`, with this member's own, complete its pre-vote.
     pub(super) fn evaluate_pre_vote(&self, grants: &[Sender]) -> Option<PreVoteQuorum> {
-        if self.must_postpone_restore() {
+        if self.must_postpone_restore() || self.find_own_missing_commit().is_some() {
             return None;
         }
         let get_recovery_state = |member| Some(self.find_grant(grants, member)?.1);
@@ -53,6 +54,20 @@ impl<L: LogSource> Consensus<L> {
         let is_complete = is_unanimous && self.list_uncompared_learners().count_members() == 0;
         (is_complete && self.count_missing(get_recovery_state) == 0)
             .then_some(PreVoteQuorum::AllVoters)
+    }
+
+    /// Returns the index of the recorded commit, if it keeps this member from voting for a log that
+    /// ends at `last`. An attestation overrides the record.
+    pub(super) fn find_missing_commit(&self, last: Position) -> Option<u64> {
+        let recorded = self.config.rejoin?.recorded_commit?;
+        let is_missing = recorded > RecordedCommit { term: last.term, index: last.index };
+        (is_missing && self.rejoin.get_recovery_state() == RecoveryState::Unverified)
+            .then_some(recorded.index)
+    }
+
+    /// Applies [`Self::find_missing_commit`] to this member's own log.
+    pub(super) fn find_own_missing_commit(&self) -> Option<u64> {
+        self.find_missing_commit(self.get_position(self.raft.raft_log.last_index()))
     }
 
     /// Like [`Self::count_missing`], but counts unverified members as behind.

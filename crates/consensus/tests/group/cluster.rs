@@ -62,6 +62,7 @@ pub struct Member {
     pub disk: SharedDisk,
     pub watermark: Option<Watermark>,
     pub recorded_voters: Option<zledger_consensus::RecordedVoters>,
+    pub recorded_commit: Option<zledger_consensus::RecordedCommit>,
     pub process: Option<Process>,
     pub is_sync_stalled: bool,
     /// The range of the extra steps that a sync takes. It covers the batches issued before its start.
@@ -77,6 +78,7 @@ impl Member {
             disk,
             watermark: None,
             recorded_voters: None,
+            recorded_commit: None,
             process: None,
             is_sync_stalled: false,
             sync_steps: None,
@@ -363,6 +365,7 @@ impl Cluster {
                 watermark: *watermark,
                 tolerated_rollbacks,
                 recorded_voters: self.members[usize::from(member)].recorded_voters,
+                recorded_commit: self.members[usize::from(member)].recorded_commit,
                 disk: origin,
             }),
         };

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::io;
 use std::rc::Rc;
 
-use zledger_consensus::{DiskOrigin, Entry, HardState, LogSource, WriteBatch};
+use zledger_consensus::{DiskOrigin, Entry, HardState, LogSource, RecordedCommit, WriteBatch};
 
 #[derive(Clone)]
 pub struct Disk {
@@ -29,6 +29,11 @@ impl Disk {
         self.entries.extend(batch.entries);
         self.hard_state = batch.hard_state;
         assert!(self.hard_state.commit_index <= self.entries.len() as u64);
+    }
+
+    pub fn find_last_commit(&self) -> Option<RecordedCommit> {
+        let entry = &self.entries[self.hard_state.commit_index.checked_sub(1)? as usize];
+        Some(RecordedCommit { term: entry.term, index: entry.index })
     }
 
     fn check_readable(&self) -> io::Result<()> {

@@ -9,6 +9,7 @@ mod malformed;
 mod membership;
 mod randomized;
 mod reads;
+mod recorded_commit;
 mod rejoin;
 mod replication;
 mod restore;

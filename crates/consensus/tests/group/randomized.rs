@@ -173,6 +173,12 @@ impl Simulation {
                 Corruption::Wiped => Disk::format(DiskOrigin::Replaced),
                 _ => self.backups[index].clone(),
             };
+            // Every second host has recorded its last commit, which must not prevent the recovery.
+            if member.is_multiple_of(2) {
+                let recorded = self.cluster.get_disk(member).find_last_commit();
+                let host = self.cluster.get_member(member);
+                host.recorded_commit = host.recorded_commit.max(recorded);
+            }
             self.cluster.replace_disk(member, disk);
             self.has_proof[index] = false;
             if is_unmarked {

@@ -273,3 +273,35 @@ fn member_that_has_rejoined_waits_for_no_voter_of_a_lost_configuration() {
     cluster.start_members(&[1, 2]);
     cluster.assert_convergence();
 }
+
+#[test]
+fn first_election_waits_for_a_formatted_voter_that_has_not_heard_from_every_other() {
+    for member_count in 3..=7 {
+        let mut cluster = Cluster::format(Options::new(member_count));
+        let members = cluster.list_members();
+        members
+            .iter()
+            .for_each(|&it| cluster.replace_disk(it, Disk::format(DiskOrigin::Reformatted)));
+        cluster.cut_links.insert((1, 0));
+        cluster.start_members(&members);
+        cluster.assert_leaderless();
+        cluster.partition(&[]);
+        cluster.wait_until(|cluster| cluster.find_leader().is_some());
+        for member in members {
+            assert_ne!(
+                cluster.get_process(member).consensus.get_recovery_state(),
+                RecoveryState::DataLost
+            );
+        }
+        cluster.assert_convergence();
+    }
+}
+
+#[test]
+fn election_does_not_wait_for_a_voter_that_is_formatted_as_new_by_mistake() {
+    let mut cluster = Cluster::start(Options::new(5));
+    cluster.cut_power(&cluster.list_members());
+    cluster.replace_disk(0, Disk::format(DiskOrigin::Reformatted));
+    cluster.start_members(&cluster.list_members());
+    cluster.assert_convergence();
+}

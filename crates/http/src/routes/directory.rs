@@ -1,12 +1,10 @@
 //! The bank directory, and the validation of the operator's changes to it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use axum::{Extension, extract::State, response::Response};
 use zledger_api as api;
-use zledger_types::{
-    Administration, BankId, DebitScope, PaymentKey, PaymentLookup, Principal, ProtocolVersion,
-};
+use zledger_types::{Administration, DebitScope, Principal};
 
 use super::{Caller, Shared};
 use crate::{Backend, access::can_access_account, decode::Query, error::Result, render::Renderer};
@@ -24,31 +22,15 @@ pub(crate) async fn get_directory<B: Backend>(
     // This read makes the next one linearizable.
     let directory = service.read_directory().await?;
     let administration = service.backend.get_administration();
-    let mut remote_senders = BTreeSet::new();
-    if service.renderer.genesis.protocol_version() < ProtocolVersion::V4
-        && !matches!(principal, Principal::Bank(_))
-    {
-        let banks = Vec::from_iter(directory.list_banks().filter(|&(bank, home_region)| {
-            home_region != service.region && !administration.debit_scopes.contains_key(&bank)
-        }));
-        for (bank, _) in banks {
-            let keys = [(PaymentKey::REMOTE_DEBIT, 1)].into();
-            let records =
-                service.backend.find_payments(bank, PaymentLookup { ids: Vec::new(), keys });
-            remote_senders.extend((!records.await?.by_key.is_empty()).then_some(bank));
-        }
-    }
     let item_count = directory.list_banks().count() + directory.list_identifiers().count();
-    let render = move |renderer: &Renderer| {
-        Ok(render_directory(renderer, &administration, &remote_senders, principal))
-    };
+    let render =
+        move |renderer: &Renderer| Ok(render_directory(renderer, &administration, principal));
     service.render_reply(item_count, render).await
 }
 
 fn render_directory(
     renderer: &Renderer,
     administration: &Administration,
-    remote_senders: &BTreeSet<BankId>,
     principal: Principal,
 ) -> api::Directory {
     let (directory, mut banks) = (administration.get_directory(&renderer.genesis), BTreeMap::new());
@@ -64,7 +46,6 @@ fn render_directory(
             identifiers: Vec::new(),
             settlement_accounts: BTreeMap::new(),
             debit_scope,
-            has_remote_debits: remote_senders.contains(&bank),
         };
         banks.insert(bank, entry);
     }

@@ -1,11 +1,12 @@
 //! The records of bank 1 in one region, in memory.
 
 use zledger_iso20022::{
-    IdentityContext, TransactionReport, apply_remote_lookup, create_lookup, resolve_payments,
+    IdentityContext, TransactionReport, apply_remote_lookup, create_lookup, needs_remote_lookup,
+    resolve_payments,
 };
 use zledger_types::{
     BankId, DebitScope, PaymentLookup, PaymentRecords, Position, Reason, RegionId, ServiceError,
-    Status, Transfer, TransferId, TransferRecord,
+    Status, Transfer, TransferRecord,
 };
 
 use crate::status::parse_query;
@@ -21,8 +22,8 @@ pub struct Chain {
     pub region_index: u8,
     /// `None` stands for [`DebitScope::Home`].
     pub debit_scope: Option<DebitScope>,
-    /// The ids that other regions have, or `None` if one of them does not answer.
-    pub remote_ids: Option<Vec<TransferId>>,
+    /// The records of the other regions, or `None` if one of them does not answer.
+    pub remote_records: Option<Vec<TransferRecord>>,
 }
 
 impl Chain {
@@ -98,10 +99,16 @@ impl Chain {
             initial_version: ledger.genesis.protocol_version(),
         };
         let mut payments = parse_payments(message).unwrap();
-        let found = self.find_payments(&create_lookup(&payments));
+        let lookup = create_lookup(&payments);
+        let found = self.find_payments(&lookup);
         resolve_payments(&mut payments, &found, context);
-        let remote_ids = self.remote_ids.clone().ok_or(ServiceError::Unavailable(String::new()));
-        apply_remote_lookup(&mut payments, context, remote_ids);
+        if needs_remote_lookup(&payments, context) {
+            let remote =
+                self.remote_records.clone().map(|records| Self { records, ..Self::default() });
+            let transfers = remote.map(|it| it.find_payments(&lookup).into_transfers());
+            let transfers = transfers.ok_or(ServiceError::Unavailable(String::new()));
+            apply_remote_lookup(&mut payments, &found, context, transfers);
+        }
         let reports = payments.into_iter().map(|payment| {
             let instruction = payment.instruction.as_ref().ok().filter(|it| it.is_recorded());
             let transfer = instruction.map(|it| Ledger::new().create_transfer(it));

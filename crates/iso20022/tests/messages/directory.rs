@@ -56,6 +56,18 @@ fn a_debit_scope_needs_version_4() {
     assert_eq!(earlier.apply(context, &create_request(1)), Err(Reason::InvalidCommand));
     assert_eq!(latest.apply(context, &create_request(9)), Err(Reason::BankNotFound));
     let next = latest.apply(context, &create_request(1)).unwrap();
-    let scopes = [1, 2].map(|bank| next.get_debit_scope(BankId(bank)));
+    let scopes = [1, 2].map(|bank| next.get_debit_scope(genesis, BankId(bank)));
     assert_eq!(scopes, [DebitScope::Any, DebitScope::Home]);
+}
+
+#[test]
+fn the_activation_of_version_4_alone_makes_every_bank_check_the_other_regions() {
+    let genesis = &Ledger::create_upgraded().genesis;
+    let context = AdminContext { genesis, region: RegionId(0), height: 1, time_ms: 0 };
+    let action = AdminAction::ActivateProtocolVersion(ProtocolVersion::V4);
+    let request = AdminRequest { id: TransferId([1; 16]), operator: Default::default(), action };
+    let earlier = Administration::new(genesis);
+    let next = earlier.apply(context, &request).unwrap();
+    let scopes = [earlier, next].map(|it| it.get_debit_scope(genesis, BankId(1)));
+    assert_eq!(scopes, [DebitScope::Any, DebitScope::HomeChecked]);
 }

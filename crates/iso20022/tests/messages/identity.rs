@@ -55,13 +55,22 @@ fn a_duplicate_flag_counts_in_any_header() {
     };
     let format_swift_flag = |it| format!("<Saa:IsPossibleDuplicate>{it}</Saa:IsPossibleDuplicate>");
     let history = "<Saa:DuplicateHistory><Saa:PDE>1</Saa:PDE></Saa:DuplicateHistory>";
+    let add_indication = |it: &str| {
+        format!("<Request><RequestE2EControl>{it}</RequestE2EControl>{resend}</Request>")
+    };
+    let emissions =
+        "<EmissionList><EmissionTime>2026-03-02T05:00:00Z</EmissionTime></EmissionList>";
     for (message, is_flagged) in [
         (add_header(&resend, "<PssblDplct>true</PssblDplct>"), true),
         (add_header(&resend, "<PssblDplct>1</PssblDplct>"), true),
         (add_header(&resend, "<CpyDplct>DUPL</CpyDplct>"), true),
         (resend.replace("</GrpHdr>", "<PssblDplct>true</PssblDplct></GrpHdr>"), true),
         (format!("<AppHdr><PssblDplct>true</PssblDplct></AppHdr>\n{resend}"), true),
-        (format!("<Request><PDIndication>TRUE</PDIndication>{resend}</Request>"), true),
+        (add_indication("<PDIndication/>"), true),
+        (add_indication(&format!("<PDIndication>\n {emissions}\n</PDIndication>")), true),
+        (add_indication("<PDIndication>TRUE</PDIndication>"), true),
+        (add_indication("<PDIndication>FALSE</PDIndication>"), false),
+        (add_indication(""), false),
         (wrap_in_swift_envelope(&format_swift_flag(true)), true),
         (wrap_in_swift_envelope(history), true),
         (wrap_in_swift_envelope(&format_swift_flag(false)), false),

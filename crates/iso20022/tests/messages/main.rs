@@ -7,6 +7,7 @@ mod identity;
 mod payments;
 mod preconditions;
 mod queries;
+mod regions;
 mod resends;
 mod routing;
 mod status;

@@ -4,12 +4,13 @@ use uuid::Uuid;
 use zledger_iso20022::{
     ReportContext, SavedReport, StatusReport, TransactionSummary, parse_message,
 };
-use zledger_types::{DebitScope, RegionId};
+use zledger_types::{DebitScope, ProtocolVersion, RegionId};
 
 use crate::chain::Chain;
 use crate::support::{
     Ledger, UETR, edit_message, format_account, format_agent, format_message, format_transaction,
 };
+use crate::versions::create_chain;
 
 /// Returns a transaction with `ids`, which has words such as `TxId=T-1`. A UETR is a number.
 pub fn format_payment(ids: &str) -> String {
@@ -203,7 +204,6 @@ fn the_debit_scope_decides_where_a_new_payment_is_paid() {
     use DebitScope::{Any, Home, HomeChecked};
     let home = format_payment("EndToEndId=E UETR=1");
     let remote = home.replace("<Cdtr>", &(format_account("DbtrAcct", "fra:1:1") + "<Cdtr>"));
-    let id = format!("00000001{}", &UETR[8..]).parse::<Uuid>().unwrap().into();
     let [paid, refused, withheld] = ["ACSC", "PDNG NARR", "PDNG DUPL"];
     // The other regions lack the payment, have it, and do not answer.
     for (scope, region_index, is_flagged, expected_statuses) in [
@@ -218,9 +218,15 @@ fn the_debit_scope_decides_where_a_new_payment_is_paid() {
         let payments = [[&home, &remote][usize::from(region_index)].clone()];
         let message =
             if is_flagged { format_flagged_message(&payments) } else { format_message(&payments) };
-        let statuses = [Some(Vec::new()), Some(vec![id]), None].map(|remote_ids| {
-            let mut chain =
-                Chain { region_index, debit_scope: Some(scope), remote_ids, ..Chain::default() };
+        let original = format_message(&[[&remote, &home][usize::from(region_index)].clone()]);
+        let records = create_chain(ProtocolVersion::LATEST, &original).records;
+        let statuses = [Some(Vec::new()), Some(records), None].map(|remote_records| {
+            let mut chain = Chain {
+                region_index,
+                debit_scope: Some(scope),
+                remote_records,
+                ..Chain::default()
+            };
             let status = chain.submit_message(&Ledger::new(), &message);
             assert_eq!(chain.records.len(), usize::from(status == paid));
             status

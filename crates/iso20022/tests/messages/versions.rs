@@ -245,6 +245,9 @@ fn a_summary_is_not_paid_again_by_a_resend_that_keeps_only_its_transaction_id() 
             (format_with_ids("TxId=T", 1), "PDNG DUPL"),
             (format_with_ids("TxId=T", 2), "PDNG DUPL"),
             (format_with_ids("TxId=U", 2).replace("12.50", "7"), "ACSC"),
+            // No key has the payee, so a distinct payment needs a UETR.
+            (format_with_ids("TxId=U", 2).replace("Erika", "Max"), "PDNG DUPL"),
+            (format_with_ids("TxId=U UETR=2", 2).replace("Erika", "Max"), "ACSC"),
             (format_with_ids("TxId=U UETR=2", 2), "ACSC"),
         ] {
             assert_eq!(submit_after_upgrade(V1, &original, &resend), expected, "{resend}");
@@ -261,10 +264,50 @@ fn a_payment_whose_id_release_0_1_has_shortened_is_not_paid_again_under_another_
     let mut chain = Chain::default();
     chain.record_transfer(Transfer { reference: Some(summary.into()), ..transfer });
     let resend = format_flagged_message(&[format_payment(&format!("EndToEndId={long_id} UETR=1"))]);
+    let other_payee = resend.replace("Erika", "Max");
     let distinct = resend.replace(&long_id, "F");
-    let statuses =
-        [resend, distinct].map(|it| chain.submit_message(&Ledger::create_upgraded(), &it));
-    assert_eq!(statuses, ["PDNG DUPL", "ACSC"]);
+    let statuses = [resend, other_payee, distinct]
+        .map(|it| chain.submit_message(&Ledger::create_upgraded(), &it));
+    assert_eq!(
+        (statuses, chain.count_settled()),
+        (["PDNG DUPL", "PDNG DUPL", "ACSC"].map(String::from), 2)
+    );
+}
+
+#[test]
+fn a_summary_with_only_a_uetr_is_not_paid_again_by_a_flagged_resend_with_another() {
+    let format_attempt = |uetr: u8| {
+        [format_payment(&format!("InstrId=I EndToEndId=NOTPROVIDED TxId=T UETR={uetr}"))]
+    };
+    let original = format_message(&format_attempt(1));
+    let resend = format_flagged_message(&format_attempt(2));
+    // A summary has no content digest, so only its amount tells a flagged payment from it.
+    for (message, expected) in [
+        (resend.replace("Erika", "Max"), "PDNG DUPL"),
+        (resend.replace("12.50", "7"), "ACSC"),
+        (format_message(&format_attempt(3)).replace("Erika", "Max"), "ACSC"),
+        (resend, "PDNG DUPL"),
+    ] {
+        assert_eq!(submit_after_upgrade(V1, &original, &message), expected, "{message}");
+    }
+}
+
+#[test]
+fn a_payment_without_its_own_id_is_not_paid_again_after_any_number_of_removals() {
+    let long_id = "\u{20ac}".repeat(25);
+    for version in RELEASED_VERSIONS {
+        for (end_to_end_id, invalid_count) in [("E", 257), (&long_id, 257), ("NONE", 8191)] {
+            let [valid, with_uetr] = ["", "UETR=1"]
+                .map(|it| [format_payment(&format!("EndToEndId={end_to_end_id} {it}"))]);
+            let invalid = vec![valid[0].replace("12.50", "0"); invalid_count];
+            let mut chain =
+                create_chain(version, &format_message(&[&invalid[..], &valid].concat()));
+            let statuses = [format_message(&valid), format_flagged_message(&with_uetr)]
+                .map(|it| chain.submit_message(&Ledger::create_upgraded(), &it));
+            assert_eq!(statuses, ["PDNG NARR", "PDNG DUPL"], "{version} {end_to_end_id}");
+            assert_eq!(chain.count_settled(), 1);
+        }
+    }
 }
 
 #[test]

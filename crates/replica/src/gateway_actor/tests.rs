@@ -37,7 +37,14 @@ fn open_host(ports: &RecordingPorts) -> GatewayActor {
     let [key, ..] = keys;
     let signer = Arc::new(Signer { ledger: genesis.id(), region: RegionId(0), replica: 0, key });
     let disk: Arc<dyn Disk> = Arc::new(MemoryDisk::new());
-    format_directory(&disk, &signer, DiskOrigin::Existing, [0; 16]).unwrap();
+    format_directory(
+        &disk,
+        &KeyDirectory::new(MemoryDisk::new()),
+        &signer,
+        DiskOrigin::Existing,
+        [0; 16],
+    )
+    .unwrap();
     let settings = Settings::default();
     let config = ReplicaConfig {
         genesis,

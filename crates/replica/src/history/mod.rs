@@ -7,6 +7,7 @@ mod block;
 mod event_path;
 mod files;
 mod index_recovery;
+mod key_probe;
 mod outcomes;
 mod payments;
 mod reader;

@@ -32,10 +32,6 @@ impl History {
         if is_received && !self.genesis.has_bank(sender) {
             keys.push((receiver, PaymentKey::from_unlisted_sender(transfer.id)));
         }
-        let region = &self.genesis.regions()[transfer.debit_account.region().index()];
-        if !is_received && transfer.get_payment().is_some() && !region.banks.contains(&sender) {
-            keys.push((sender, PaymentKey::REMOTE_DEBIT));
-        }
         keys
     }
 

@@ -6,7 +6,7 @@ use futures_channel::oneshot;
 use zledger_state::Ledger;
 use zledger_types::{
     Account, AccountId, BankId, LinkMode, PaymentLookup, PaymentRecords, Position, Receipt,
-    RegionId, RemoteAccount, RequestKey, ServiceError, TransferId, TransferRecord,
+    RegionId, RemoteAccount, RequestKey, ServiceError, Transfer, TransferId, TransferRecord,
 };
 
 use super::Service;
@@ -16,8 +16,8 @@ use crate::{CallInput, ExecutorInput, Ports};
 
 /// How long one mirror holder may take before the next is asked.
 const MIRROR_REPLICA_TIMEOUT_US: u64 = 500_000;
-/// The time that one transfer id and its echo take on a link of 256 kbit/s.
-const USED_ID_TRANSMISSION_US: u64 = 1_000;
+/// The time that one id or key of a lookup, and its share of the result, take on a link of 256 kbit/s.
+const LOOKUP_KEY_TRANSMISSION_US: u64 = 1_000;
 /// A lookup of more accounts than this waits until the executor has no block to execute.
 const MAX_SMALL_LOOKUP_SIZE: usize = 64;
 
@@ -106,13 +106,13 @@ impl<P: Ports> Service<P> {
             .await
     }
 
-    /// Returns those of `ids` under which `bank` has sent a transfer from another region. It fails
-    /// unless each of those answers.
-    pub async fn find_remotely_used_ids(
+    /// Reads, linearizably, the transfers of the sender `bank` that match `lookup` in the other
+    /// regions. It fails unless each of those answers.
+    pub async fn find_remote_payments(
         &self,
         bank: BankId,
-        ids: Vec<TransferId>,
-    ) -> Result<Vec<TransferId>, ServiceError> {
+        lookup: PaymentLookup,
+    ) -> Result<Vec<Transfer>, ServiceError> {
         let (context, view) = (&self.context, self.context.history.get_view());
         let regions = || context.genesis.region_ids().filter(|&it| it != context.region());
         let create_error = |region| {
@@ -122,24 +122,24 @@ impl<P: Ports> Service<P> {
         if let Some(region) = regions().find(|&it| !self.is_connected_to(it)) {
             return Err(create_error(region));
         }
-        // It covers the callee's read, the round trip and one retransmission, and the ids.
+        // It covers the callee's read, the round trip and one retransmission, and `lookup`.
         let timeout_us = context.settings.get_request_timeout_us()
             + 2 * 1000 * context.get_link_settings(&view).enter_rtt_ms
-            + ids.len() as u64 * USED_ID_TRANSMISSION_US;
+            + (lookup.ids.len() + lookup.keys.len()) as u64 * LOOKUP_KEY_TRANSMISSION_US;
         let start_call = |region| {
             let (to, (reply, receiver)) = (Address { region, replica: None }, oneshot::channel());
-            let call = Call::FindUsedIds(bank, ids.clone());
+            let call = Call::FindPayments(bank, lookup.clone());
             self.ports.send(CallInput::Start { to, call, timeout_us, reply });
             (region, receiver)
         };
-        let mut used_ids = Vec::new();
+        let mut transfers = Vec::new();
         for (region, receiver) in Vec::from_iter(regions().map(start_call)) {
             match receiver.await {
-                Ok(CallResult::UsedIds(ids)) => used_ids.extend(ids),
+                Ok(CallResult::Payments(found)) => transfers.extend(found),
                 _ => return Err(create_error(region)),
             }
         }
-        Ok(used_ids)
+        Ok(transfers)
     }
 
     /// Returns whether `region` is another one, whose link is neither autonomous nor stopped.

@@ -4,6 +4,7 @@
 //! to its `covered_height`, and the leader refuses the submission if there is one above that. The
 //! same holds for alarms and member changes, so every check is repeated with each lookup.
 
+use std::collections::HashSet;
 use std::io;
 use std::ops::Range;
 
@@ -96,10 +97,26 @@ impl<P: Ports> Service<P> {
             ServiceError::Unavailable(cause) if records.has_earlier => {
                 ServiceError::UnknownOutcome(format!("an earlier request has this id, and {cause}"))
             }
+            ServiceError::Unavailable(cause) if self.may_be_leaderless_resend(&requests) => {
+                let message = format!("an earlier request may have this id, and {cause}");
+                ServiceError::UnknownOutcome(message)
+            }
             error => error,
         });
         timer.finish(result.as_ref().err());
         result
+    }
+
+    /// Returns whether the replica has no leader, and its log may have a key of `requests`. A
+    /// lookup covers only executed blocks, and after a restart it needs a leader.
+    fn may_be_leaderless_resend(&self, requests: &[Request]) -> bool {
+        if self.context.consensus_status.lock().leader.is_some() {
+            return false;
+        }
+        let keys: HashSet<_> = requests.iter().filter_map(Request::get_key).collect();
+        // A failed read is not reported as damage, because a new leader may truncate the log.
+        !keys.is_empty()
+            && self.ports.run_blocking(|| self.context.history.may_have_key(&keys)).unwrap_or(true)
     }
 
     /// Returns, for each request, the executed position of the first request with its key, and

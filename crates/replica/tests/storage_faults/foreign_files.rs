@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use zledger_replica::{DiskOrigin, Recovery, format_directory};
+use zledger_replica::{DiskOrigin, KeyDirectory, Recovery, format_directory};
 use zledger_storage::{Disk, MemoryDisk, find_stream_end};
 use zledger_types::{Amount, BankId, Request, SupplyChange, TransferId};
 
@@ -43,7 +43,9 @@ fn identity_of_an_earlier_format_hides_no_transfer() {
         region.kill(0);
         let (machine, earlier) = (&region.machines[0], MemoryDisk::new());
         let shared: Arc<dyn Disk> = Arc::new(earlier.clone());
-        format_directory(&shared, &machine.signer, DiskOrigin::Replaced, [9; 16]).unwrap();
+        let key_directory = KeyDirectory::new(machine.key_disk.clone());
+        format_directory(&shared, &key_directory, &machine.signer, DiskOrigin::Replaced, [9; 16])
+            .unwrap();
         names.iter().for_each(|name| write_file(&machine.disk, name, &read_file(&earlier, name)));
         assert_rebuilt(&mut region, "the identity");
     }

@@ -30,9 +30,78 @@ fn roll_back_every_disk(region: &mut Region) -> Vec<MemoryDisk> {
     let current_disks = copy_disks(region);
     reboot_with_disks(region, old_disks);
     region.run_for(15_000);
-    assert_waiting(region, 0, &format!("0 unverified, {} behind", current_disks.len()));
-    assert!(region.get_status(0).storage.last_damage.unwrap().contains("older copy"));
+    assert_refuses_to_resume(region);
     current_disks
+}
+
+fn assert_refuses_to_resume(region: &mut Region) {
+    for index in region.list_indexes() {
+        assert_waiting(region, index, "a candidate with the committed index");
+        let status = region.get_status(index);
+        assert_eq!(status.leader, None);
+        assert!(status.storage.last_damage.unwrap().contains("older copy"));
+    }
+}
+
+#[test]
+fn region_resumes_after_a_power_cut_while_one_data_directory_is_current() {
+    for (replica_count, old_count) in [(2, 1), (3, 1), (3, 2), (4, 2), (5, 2), (7, 3), (7, 6)] {
+        let mut region = Region::create(replica_count, 20);
+        let mut disks = copy_disks(&region);
+        region.send_transfers(4);
+        region.run_for(SYNC_DELAY_MS);
+        disks.splice(old_count.., copy_disks(&region).split_off(old_count));
+        reboot_with_disks(&mut region, disks);
+        region.check_history();
+        assert!(region.get_status(0).storage.last_damage.unwrap().contains("older copy"));
+    }
+}
+
+#[test]
+fn old_data_directories_do_not_elect_a_replica_that_missed_their_recorded_commit() {
+    let mut region = Region::create(3, 20);
+    region.run_for(100);
+    let mut disks = copy_disks(&region);
+    region.send_transfers(4);
+    region.run_for(100);
+    region.kill(2);
+    disks[2] = region.machines[2].disk.deep_copy();
+    region.send_transfers(4);
+    region.run_for(SYNC_DELAY_MS);
+    let current_disks = copy_disks(&region);
+    reboot_with_disks(&mut region, disks);
+    // Neither a restart nor a reboot forgets the record.
+    for _ in 0..2 {
+        region.run_for(15_000);
+        assert!(region.list_indexes().all(|index| region.get_status(index).leader.is_none()));
+        assert_waiting(&mut region, 0, "a candidate with the committed index");
+        let disks = copy_disks(&region);
+        reboot_with_disks(&mut region, disks);
+    }
+    assert_eq!(region.get_status(0).storage.damage_count, 1);
+    region.kill(1);
+    region.machines[1].disk = current_disks[1].clone();
+    region.start(1);
+    region.check_history();
+}
+
+#[test]
+fn rollback_to_directories_from_before_their_first_start_is_detected() {
+    let mut region = Region::create(3, 20);
+    for index in region.list_indexes() {
+        region.cut_power(index, 0);
+        region.format(index, DiskOrigin::Existing);
+    }
+    let formatted_disks = copy_disks(&region);
+    region.start_all();
+    region.fund_accounts();
+    region.run_for(SYNC_DELAY_MS);
+    reboot_with_disks(&mut region, formatted_disks);
+    for _ in 0..2 {
+        region.run_for(15_000);
+        assert_refuses_to_resume(&mut region);
+        region.start_all();
+    }
 }
 
 #[test]
@@ -60,7 +129,7 @@ fn directories_of_an_earlier_cluster_are_detected_despite_their_longer_logs() {
 #[test]
 fn directory_from_before_a_wipe_is_detected_while_its_replacement_is_empty() {
     let mut region = Region::create(3, 20);
-    let old_disk = region.machines[0].disk.deep_copy();
+    let old_disks = copy_disks(&region);
     region.send_transfers(4);
     region.run_for(SYNC_DELAY_MS);
     region.kill_all();
@@ -69,10 +138,19 @@ fn directory_from_before_a_wipe_is_detected_while_its_replacement_is_empty() {
     region.run_for(SYNC_DELAY_MS);
     assert_eq!(region.get_status(0).storage.damage_count, 0);
     region.cut_power(0, 0);
-    region.machines[0].disk = old_disk;
+    region.machines[0].disk = old_disks[0].clone();
     region.start(0);
     region.run_for(3000);
-    assert_waiting(&mut region, 0, "0 unverified, 1 behind");
+    assert!(region.get_status(0).storage.last_damage.unwrap().contains("older copy"));
+    // Only its record shows that the other two machines are rolled back too.
+    for index in [1, 2] {
+        region.cut_power(index, 0);
+        region.restore_machine(index, old_disks[index].clone());
+        region.start(index);
+    }
+    region.run_for(15_000);
+    assert!(region.list_indexes().all(|index| region.get_status(index).leader.is_none()));
+    assert_waiting(&mut region, 0, "a candidate with the committed index");
 }
 
 #[test]

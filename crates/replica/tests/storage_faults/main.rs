@@ -18,5 +18,6 @@ mod rejoin;
 mod repair;
 mod resumption;
 mod revocation;
+mod slow_syncs;
 mod snapshots;
 mod used_ids;

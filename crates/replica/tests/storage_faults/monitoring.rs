@@ -107,3 +107,25 @@ fn write_waits_for_each_election_and_is_unknown_once_a_leader_has_it() {
     let (result, _) = send_transfer(&mut region, leader, 3);
     assert!(matches!(result, Err(ServiceError::UnknownOutcome(_))), "{result:?}");
 }
+
+#[test]
+fn resend_without_a_leader_is_unknown_if_the_log_has_it_unexecuted_or_unconfirmed() {
+    for must_restart in [false, true] {
+        let mut region = Region::create(3, 1);
+        let leader = region.wait_for_leader();
+        region.run_for(100);
+        [1, 2].into_iter().for_each(|offset| region.kill((leader + offset) % 3));
+        let (result, _) = send_transfer(&mut region, leader, 1);
+        assert!(matches!(result, Err(ServiceError::UnknownOutcome(_))), "{result:?}");
+        if must_restart {
+            region.start(leader);
+        }
+        region.run_for(5000);
+        for number in [0, 1] {
+            let (result, _) = send_transfer(&mut region, leader, number);
+            assert!(matches!(result, Err(ServiceError::UnknownOutcome(_))), "{number}: {result:?}");
+        }
+        let (result, _) = send_transfer(&mut region, leader, 2);
+        assert!(matches!(result, Err(ServiceError::Unavailable(_))), "{result:?}");
+    }
+}

@@ -21,17 +21,24 @@ fn create_cluster_twice(replica_count: u8) -> (Vec<MemoryDisk>, Region) {
     (disks, region)
 }
 
-fn reboot_with_disks(region: &mut Region, disks: &[MemoryDisk]) {
+type Restore = fn(&mut Region, usize, MemoryDisk);
+
+/// Restores a data directory with and without the commit index that shows it.
+const RESTORES: [Restore; 2] =
+    [|region, index, disk| region.machines[index].disk = disk, Region::restore_machine];
+
+fn reboot_with_disks(region: &mut Region, disks: &[MemoryDisk], restore_disk: Restore) {
     region.list_indexes().for_each(|index| region.cut_power(index, 0));
-    region.machines.iter_mut().zip(disks).for_each(|(machine, disk)| machine.disk = disk.clone());
+    (0..).zip(disks).for_each(|(index, disk)| restore_disk(region, index, disk.clone()));
     region.start_all();
 }
 
 #[test]
 fn region_continues_without_a_minority_of_disks_from_an_earlier_cluster() {
-    for (replica_count, earlier_count) in [(3, 1), (5, 2)] {
+    let cases = RESTORES.into_iter().flat_map(|it| [(3, 1, it), (5, 2, it)]);
+    for (replica_count, earlier_count, restore_disk) in cases {
         let (earlier_disks, mut region) = create_cluster_twice(replica_count);
-        reboot_with_disks(&mut region, &earlier_disks[..earlier_count]);
+        reboot_with_disks(&mut region, &earlier_disks[..earlier_count], restore_disk);
         region.run_for(15_000);
         for index in earlier_count..replica_count.into() {
             region.check_resends(index);
@@ -43,25 +50,31 @@ fn region_continues_without_a_minority_of_disks_from_an_earlier_cluster() {
 
 #[test]
 fn earlier_cluster_does_not_resume_beside_a_disk_of_the_later_one() {
-    let (earlier_disks, mut region) = create_cluster_twice(3);
-    reboot_with_disks(&mut region, &earlier_disks[..2]);
-    region.run_for(45_000);
-    region.list_indexes().for_each(|index| assert_waiting(&mut region, index, "another cluster"));
+    for restore_disk in RESTORES {
+        let (earlier_disks, mut region) = create_cluster_twice(3);
+        reboot_with_disks(&mut region, &earlier_disks[..2], restore_disk);
+        region.run_for(45_000);
+        region
+            .list_indexes()
+            .for_each(|index| assert_waiting(&mut region, index, "another cluster"));
+    }
 }
 
 #[test]
 fn log_is_not_repaired_from_an_earlier_cluster() {
-    let (earlier_disks, mut region) = create_cluster_twice(3);
-    region.kill_all();
-    region.machines[0].disk = earlier_disks[0].clone();
-    let disk = &region.machines[1].disk;
-    corrupt_file(disk, &list_segments(disk)[1], Corruption::Removal, 0);
-    [0, 1].into_iter().for_each(|index| region.start(index));
-    region.run_for(3000);
-    assert_waiting(&mut region, 1, "the repair of its log");
-    region.start(2);
-    region.wait_until("replica 1 is ready", |region| region.is_ready(1));
-    region.check_resends(1);
+    for restore_disk in RESTORES {
+        let (earlier_disks, mut region) = create_cluster_twice(3);
+        region.kill_all();
+        restore_disk(&mut region, 0, earlier_disks[0].clone());
+        let disk = &region.machines[1].disk;
+        corrupt_file(disk, &list_segments(disk)[1], Corruption::Removal, 0);
+        [0, 1].into_iter().for_each(|index| region.start(index));
+        region.run_for(3000);
+        assert_waiting(&mut region, 1, "the repair of its log");
+        region.start(2);
+        region.wait_until("replica 1 is ready", |region| region.is_ready(1));
+        region.check_resends(1);
+    }
 }
 
 #[test]

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use zledger_storage::{Disk, Fault, Log, LogRepair, MemoryDisk};
+use zledger_consensus::{Entry, LogSource};
+use zledger_storage::{Disk, Fault, Log, LogRepair, MemoryDisk, find_stream_end};
 use zledger_types::{DiskAttestation, DiskStatement, RegionId};
 
 use crate::corruption::{list_segments, read_file};
@@ -37,12 +38,13 @@ fn list_retained_names(disk: &MemoryDisk) -> Vec<String> {
     disk.list().unwrap().into_iter().filter(|name| name.starts_with("retained-")).collect()
 }
 
-#[track_caller]
-fn assert_retained_height(region: &Region, index: usize, height: u64) {
+/// Returns the entries up to `height` of the oldest log that the replica has retained, or else of
+/// its current one.
+fn read_oldest_log(region: &Region, index: usize, height: u64) -> Vec<Entry> {
     let copy = region.machines[index].disk.deep_copy();
     while LogRepair::revert_to_retained_segments(&copy).unwrap() {}
     let (_, log) = Log::open(Arc::new(copy), region.settings.log).unwrap();
-    assert!(log.get_last_index() >= height, "the log ends at {}", log.get_last_index());
+    log.read_entries(1, height.min(log.get_last_index()) + 1, u64::MAX).unwrap()
 }
 
 #[test]
@@ -91,6 +93,17 @@ fn read_errors_in_the_logs_of_a_majority_of_followers_need_no_operator() {
 }
 
 #[test]
+fn peer_without_a_leader_does_not_make_a_replica_give_up_its_unreadable_log() {
+    let mut region = Region::create(2, 20);
+    make_log_unreadable(&region, 0);
+    region.start(0);
+    region.run_for(LONG_FAULT_MS);
+    assert_waiting(&mut region, 0, "a successful read");
+    give_up_unreadable_data(&mut region, 0);
+    region.check_history();
+}
+
+#[test]
 fn permanently_unreadable_data_of_a_minority_is_replaced_also_after_a_power_cut() {
     let mut region = Region::create(7, 100);
     for must_reboot in [false, true] {
@@ -106,15 +119,17 @@ fn permanently_unreadable_data_of_a_minority_is_replaced_also_after_a_power_cut(
     }
 }
 
+/// With a damaged slot, only the marker shows that the intact copy is the latest.
 #[test]
-fn unreadable_sectors_after_the_acknowledged_log_leave_the_only_voter_proven() {
+fn repaired_log_that_covers_the_marker_leaves_the_only_voter_proven() {
     let mut region = Region::create(1, 100);
     region.kill(0);
     let disk = region.machines[0].disk.clone();
     let name = list_segments(&disk).pop().unwrap();
     let bytes = read_file(&disk, &name);
-    let start = zledger_storage::find_stream_end(&bytes).next_multiple_of(4096);
-    (start..bytes.len()).step_by(4096).for_each(|it| disk.make_unreadable(&name, it).unwrap());
+    for offset in [find_stream_end(&bytes) - 1, bytes.len() - 1] {
+        disk.make_unreadable(&name, offset).unwrap();
+    }
     region.start(0);
     region.check_history();
     assert_eq!(list_retained_names(&disk), [""; 0]);
@@ -125,6 +140,7 @@ fn log_that_no_peer_has_replaced_survives_long_read_errors_and_a_false_attestati
     let mut region = Region::create(1, 100);
     let height = region.get_status(0).height;
     region.run_for(100);
+    let expected = read_oldest_log(&region, 0, height);
     make_log_unreadable(&region, 0);
     region.start(0);
     region.run_for(LONG_FAULT_MS);
@@ -135,7 +151,7 @@ fn log_that_no_peer_has_replaced_survives_long_read_errors_and_a_false_attestati
     region.wait_for_leader();
     region.start(0);
     region.run_for(3000);
-    assert_retained_height(&region, 0, height);
+    assert!(read_oldest_log(&region, 0, height) == expected, "the retained log is lost");
 }
 
 /// Replica 2 has the only copy of the last transfers when the others are falsely attested.
@@ -148,6 +164,7 @@ fn no_rejoin_removes_a_retained_log_after_the_region_has_lost_history() {
         region.run_for(100);
         let height = region.get_status(2).height;
         region.kill_all();
+        let expected = read_oldest_log(&region, 2, height);
         make_log_unreadable(&region, 2);
         for (index, disk) in old_disks.into_iter().enumerate() {
             region.machines[index].disk = disk;
@@ -163,7 +180,7 @@ fn no_rejoin_removes_a_retained_log_after_the_region_has_lost_history() {
             region.start(2);
             region.run_for(20_000);
             assert!(region.is_ready(2), "{:?}", region.get_status(2).waiting_for);
-            assert_retained_height(&region, 2, height);
+            assert!(read_oldest_log(&region, 2, height) == expected, "the retained log is lost");
             make_log_unreadable(&region, 2);
         }
     }

@@ -194,7 +194,14 @@ impl Region {
         let machine = &mut self.machines[index];
         machine.disk = MemoryDisk::new();
         let disk: Arc<dyn Disk> = Arc::new(machine.disk.clone());
-        format_directory(&disk, &machine.signer, origin, [index as u8; 16]).unwrap();
+        let key_directory = KeyDirectory::new(machine.key_disk.clone());
+        format_directory(&disk, &key_directory, &machine.signer, origin, [index as u8; 16])
+            .unwrap();
+    }
+
+    /// Replaces the data directory, and leaves no commit index beside the key that shows it.
+    pub fn restore_machine(&mut self, index: usize, disk: MemoryDisk) {
+        (self.machines[index].disk, self.machines[index].key_disk) = (disk, MemoryDisk::new());
     }
 
     pub fn try_start(&mut self, index: usize) -> io::Result<()> {
@@ -469,6 +476,7 @@ impl Region {
         replica.gateway.poll(ports)?;
         replica.mirror.poll(ports)?;
         replica.calls.poll(ports)?;
+        replica.host_record.poll(ports)?;
         if *is_maintenance_stalled { Ok(()) } else { replica.maintenance.poll(ports).map(drop) }
     }
 }

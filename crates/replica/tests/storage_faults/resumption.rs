@@ -137,6 +137,15 @@ fn election_after_a_power_cut_does_not_wait_for_a_repair_that_needs_a_leader() {
 
 #[test]
 fn election_after_a_power_cut_waits_for_a_repair_that_peers_can_complete() {
+    check_election_waits_for_repair(|region, index, disk| region.machines[index].disk = disk);
+}
+
+#[test]
+fn election_after_undetected_rollbacks_waits_for_a_repair_that_peers_can_complete() {
+    check_election_waits_for_repair(Region::restore_machine);
+}
+
+fn check_election_waits_for_repair(restore_disk: fn(&mut Region, usize, MemoryDisk)) {
     let mut region = Region::create(5, 200);
     region.run_for(500);
     let leader = region.wait_for_leader();
@@ -145,7 +154,7 @@ fn election_after_a_power_cut_waits_for_a_repair_that_peers_can_complete() {
     [3, 4].into_iter().for_each(|offset| region.kill((leader + offset) % 5));
     region.send_transfers(4);
     region.list_indexes().for_each(|index| region.cut_power(index, 0));
-    backups.into_iter().for_each(|(index, disk)| region.machines[index].disk = disk);
+    backups.into_iter().for_each(|(index, disk)| restore_disk(&mut region, index, disk));
     let disk = region.machines[leader].disk.clone();
     corrupt_file(&disk, &list_segments(&disk)[0], Corruption::FlippedBits, 50);
     region.machines[leader].are_calls_stalled = true;

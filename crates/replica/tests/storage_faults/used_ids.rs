@@ -2,17 +2,21 @@
 
 use futures_channel::oneshot;
 use zledger_replica::{Address, Call, CallInput, CallResult, Ports};
-use zledger_types::{BankId, RegionId, TransferId};
+use zledger_types::{BankId, PaymentLookup, RegionId, TransferId};
 
 use crate::region::Region;
 
 /// The id of the second transfer of [`Region::send_transfers`].
 const TRANSFER_ID: TransferId = TransferId(1_u128.to_le_bytes());
 
-fn start_call(region: &Region, index: usize) -> oneshot::Receiver<CallResult> {
+fn list_calls() -> [Call; 2] {
+    let lookup = PaymentLookup { ids: vec![TRANSFER_ID], ..PaymentLookup::default() };
+    [Call::FindUsedIds(BankId(1), vec![TRANSFER_ID]), Call::FindPayments(BankId(1), lookup)]
+}
+
+fn start_call(region: &Region, index: usize, call: Call) -> oneshot::Receiver<CallResult> {
     let to = Address { region: RegionId(0), replica: Some(index as u8) };
-    let (call, (reply, receiver)) =
-        (Call::FindUsedIds(BankId(1), vec![TRANSFER_ID]), oneshot::channel());
+    let (reply, receiver) = oneshot::channel();
     region.machines[index].ports.send(CallInput::Start { to, call, timeout_us: 10_000_000, reply });
     receiver
 }
@@ -27,8 +31,10 @@ fn deposed_leader_does_not_deny_a_transfer_of_its_successor() {
         !is_leader(leader) && region.list_indexes().any(is_leader)
     });
     region.send_transfers(1);
-    let result = region.run_to_completion(start_call(&region, leader));
-    assert!(matches!(result, Ok(CallResult::Unavailable)), "{result:?}");
+    for receiver in list_calls().map(|call| start_call(&region, leader, call)) {
+        let result = region.run_to_completion(receiver);
+        assert!(matches!(result, Ok(CallResult::Unavailable)), "{result:?}");
+    }
 }
 
 #[test]
@@ -38,9 +44,13 @@ fn replica_answers_only_after_it_has_executed_the_acknowledged_transfers() {
     region.run_for(500);
     region.machines[follower].is_executor_stalled = true;
     region.send_transfers(1);
-    let receiver = start_call(&region, follower);
+    let [id_receiver, payment_receiver] =
+        list_calls().map(|call| start_call(&region, follower, call));
     region.run_for(100);
     region.machines[follower].is_executor_stalled = false;
-    let result = region.run_to_completion(receiver);
+    let result = region.run_to_completion(id_receiver);
     assert!(matches!(&result, Ok(CallResult::UsedIds(ids)) if *ids == [TRANSFER_ID]), "{result:?}");
+    let result = region.run_to_completion(payment_receiver);
+    let Ok(CallResult::Payments(transfers)) = result else { panic!("{result:?}") };
+    assert_eq!(Vec::from_iter(transfers.iter().map(|it| it.id)), [TRANSFER_ID]);
 }

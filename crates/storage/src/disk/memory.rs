@@ -110,6 +110,11 @@ impl MemoryDisk {
         self.state.lock().read_bytes
     }
 
+    /// Returns the number of calls of [`File::sync`] since the last crash.
+    pub fn get_sync_count(&self) -> u64 {
+        self.state.lock().sync_count
+    }
+
     fn create_handle(&self, state: &DiskState, name: &str) -> io::Result<Arc<dyn File>> {
         Ok(Arc::new(MemoryFile {
             disk: self.clone(),
@@ -176,6 +181,7 @@ type Directory = BTreeMap<String, SharedInode>;
 #[derive(Default)]
 struct DiskState {
     read_bytes: u64,
+    sync_count: u64,
     names: Directory,
     durable_names: Directory,
     unsynced_operations: Vec<DirectoryOperation>,
@@ -375,6 +381,7 @@ impl File for MemoryFile {
     fn sync(&self) -> io::Result<()> {
         let mut state = self.lock_disk()?;
         state.begin_mutation()?;
+        state.sync_count += 1;
         let mut inode = self.inode.lock();
         if state.fault == Some(Fault::FailSync) {
             inode.revert_unsynced(&mut |_| Some(0));

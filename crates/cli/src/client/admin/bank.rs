@@ -213,10 +213,9 @@ async fn list_banks(administrator: &Administrator) -> Result<()> {
     for (&region, result) in &results {
         let RegionResult::Answered(directory) = result else { continue };
         for bank in &directory.banks {
-            let bank = Bank { has_remote_debits: false, ..bank.clone() };
-            match entries.iter_mut().find(|(other, _)| *other == bank) {
+            match entries.iter_mut().find(|(other, _)| other == bank) {
                 Some((_, regions)) => regions.push(region),
-                None => entries.push((bank, vec![region])),
+                None => entries.push((bank.clone(), vec![region])),
             }
         }
     }

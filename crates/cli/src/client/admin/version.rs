@@ -1,12 +1,9 @@
 //! `zledger admin activate-version`.
 
-use std::collections::BTreeSet;
-
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use clap::{Args, value_parser};
-use zledger_client::api::{
-    AdminAction, AdminRequest, Bank, DebitScope, DirectoryChange, OutcomeStatus, Uuid,
-};
+use zledger_client::api::AdminAction;
+use zledger_config::load_trust_root;
 use zledger_types::ProtocolVersion;
 
 use super::Administrator;
@@ -20,47 +17,29 @@ pub struct Arguments {
 
 pub async fn run(administrator: &Administrator, Arguments { version }: Arguments) -> Result<()> {
     administrator.apply_action(AdminAction::ActivateProtocolVersion { version }).await?;
-    if version >= ProtocolVersion::V4.0 {
-        record_debit_scopes(administrator).await.context(
-            "the version is active, but the banks' debit scopes are not recorded; repeat the command \
-             for all regions",
-        )?;
+    let genesis = load_trust_root(&administrator.session.cluster.trust_root);
+    if version >= ProtocolVersion::V4.0
+        && genesis.is_ok_and(|it| it.protocol_version() < ProtocolVersion::V4)
+    {
+        eprintln!(
+            "warning: a bank without a recorded debit scope now has home_checked, so its new ISO 20022 \
+             payments wait while another region is unreachable. For each bank that has no unknown \
+             outcome outside its home region, run `zledger admin bank set BANK --debit-scope home`"
+        );
     }
+    warn_of_unrecorded_certificates(administrator).await;
     Ok(())
 }
 
-/// Gives the scope `home_checked` to each bank that has ISO 20022 payments outside its home region, so
-/// that the home region does not pay them again.
-async fn record_debit_scopes(administrator: &Administrator) -> Result<()> {
-    let (client, cluster) = (&administrator.session.client, &administrator.session.cluster);
-    let mut directories = Vec::new();
-    for region in cluster.regions.keys() {
-        directories.push((region, client.get_directory(region).await?.banks));
-    }
-    let entries = directories.iter().flat_map(|(_, banks)| banks);
-    let senders = BTreeSet::from_iter(entries.filter(|it| it.has_remote_debits).map(|it| it.bank));
-    // An entry hides `has_remote_debits`, so the regions that report a bank record it last.
-    for is_reporting in [false, true] {
-        for (region, banks) in &directories {
-            for Bank { bank, .. } in banks.iter().filter(|it| {
-                senders.contains(&it.bank)
-                    && it.debit_scope.is_none()
-                    && it.has_remote_debits == is_reporting
-            }) {
-                let scope = DebitScope::HomeChecked;
-                let changes = vec![DirectoryChange::SetDebitScope { bank: *bank, scope }];
-                let (id, action) = (Uuid::new_v4(), AdminAction::ChangeDirectory { changes });
-                let outcome =
-                    client.send_admin_command(region, &AdminRequest { id, action }).await?;
-                ensure!(outcome.status == OutcomeStatus::Settled, "{region} rejected bank {bank}");
-            }
+/// The activation permits the command that ends them, but cannot know which are genuine.
+async fn warn_of_unrecorded_certificates(administrator: &Administrator) {
+    for region in &administrator.regions {
+        let status = administrator.session.client.get_status(region).await;
+        if status.is_ok_and(|it| !it.is_listing_enforced) {
+            eprintln!(
+                "warning: release 0.1 created this ledger, so {region} accepts certificates that its \
+                 chain does not record; run `zledger admin credential record-initial`"
+            );
         }
     }
-    for bank in senders {
-        eprintln!(
-            "bank {bank} has ISO 20022 payments outside its home region, so it now has the debit scope \
-             home_checked; the treasury can change that with `admin bank set {bank} --debit-scope`"
-        );
-    }
-    Ok(())
 }

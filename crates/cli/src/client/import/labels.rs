@@ -6,7 +6,10 @@
 //! of the label's spelling. Of two concurrent imports, only one can record that id. A label
 //! whose folded form differs from its normalized one also has a marker under the folded form.
 
-use std::collections::{BTreeMap, HashSet};
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, HashSet},
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::{join_all, try_join_all};
@@ -18,9 +21,11 @@ use zledger_types::{Genesis, ProtocolVersion};
 
 use super::{
     Rows,
-    derived_ids::{DERIVED_ID_VERSION, compute_id},
+    derived_ids::{DERIVED_ID_VERSION, NO_LABEL, compute_id},
     earlier_debits::{Debit, SearchScope, search_debits},
-    label_spellings::{fold_label, list_other_marker_names, normalize_label},
+    label_spellings::{
+        fold_label, list_likely_spellings, list_other_marker_names, normalize_label,
+    },
     markers::{
         build_marker, compute_digest, compute_file_digest, compute_marker_id, get_note,
         record_marker,
@@ -95,7 +100,7 @@ impl<'a> LabeledImport<'a> {
             other_lanes: other_lanes.collect(),
             may_have_unmarked_imports: genesis.protocol_version() == ProtocolVersion::V1,
             file_note: format_file_note(rows.items.iter().map(|row| row.id)),
-            spelling_digest: format!("{:032x}", compute_digest(label)),
+            spelling_digest: format_spelling_digest(label),
         }
     }
 
@@ -140,7 +145,7 @@ impl<'a> LabeledImport<'a> {
                 old.lacks_folded_marker
                     .then(|| compute_marker_id(MARKER_DOMAIN, 0, &fold_label(self.label))),
                 (old.last_file_note.as_ref() != Some(&self.file_note))
-                    .then(|| self.compute_marker_id(old.count)),
+                    .then(|| compute_label_marker_id(self.label, old.count)),
             ];
             new_markers
                 .extend(ids.into_iter().flatten().map(|id| (lane, build_marker(lane, id, &note))));
@@ -200,12 +205,8 @@ impl<'a> LabeledImport<'a> {
         )
     }
 
-    fn compute_marker_id(&self, number: u64) -> Uuid {
-        compute_marker_id(MARKER_DOMAIN, number, &normalize_label(self.label))
-    }
-
     async fn read_markers(&self, client: &Client, region: &str) -> Result<Markers> {
-        let mut markers = self.read_numbered_markers(client, region).await?;
+        let mut markers = read_numbered_markers(self.label, client, region).await?;
         let (names, folded) = (list_other_marker_names(self.label), fold_label(self.label));
         let ids: Vec<_> = names.iter().map(|it| compute_marker_id(MARKER_DOMAIN, 0, it)).collect();
         for (name, marker) in names.iter().zip(lookup_sent_transfers(client, region, &ids).await?) {
@@ -217,22 +218,6 @@ impl<'a> LabeledImport<'a> {
             }
         }
         Ok(markers)
-    }
-
-    async fn read_numbered_markers(&self, client: &Client, region: &str) -> Result<Markers> {
-        let mut markers = Markers::default();
-        loop {
-            let numbers = markers.count..markers.count + MARKERS_PER_LOOKUP;
-            let ids: Vec<_> = numbers.map(|number| self.compute_marker_id(number)).collect();
-            for marker in lookup_sent_transfers(client, region, &ids).await? {
-                let Some(marker) = marker else { return Ok(markers) };
-                let mut parts = get_note(&marker).split(SPELLING_SEPARATOR);
-                markers.count += 1;
-                markers.last_file_note = parts.next().map(str::to_owned);
-                markers.has_other_spelling |=
-                    parts.next().is_some_and(|digest| digest != self.spelling_digest);
-            }
-        }
     }
 
     /// Finds an earlier file whose debit accounts were in another region. Fails if it finds none
@@ -264,19 +249,39 @@ impl<'a> LabeledImport<'a> {
     }
 
     /// Searches the debits for a row that release 0.1.0 paid under the label, and that this file lacks.
+    /// Fails if it finds a row under another spelling.
     async fn has_unmarked_row_of_other_file(&self) -> Result<bool> {
         if !self.may_have_unmarked_imports {
             return Ok(false);
         }
         let file_ids: HashSet<_> = self.rows.items.iter().map(|row| row.id).collect();
+        let file_credits: HashSet<_> =
+            self.rows.items.iter().map(|row| (&row.credit_account, &row.amount)).collect();
+        let spellings = LazyCell::new(|| list_likely_spellings(self.label));
         let find_row = async |lane: &PriorityClass, debits: &[Debit]| {
             let ids = debits.iter().map(|debit| debit.id);
             let ids = ids
                 .filter(|id| id.get_version_num() == DERIVED_ID_VERSION && !file_ids.contains(id));
             let ids: Vec<_> = ids.collect();
             let found = lookup_sent_transfers(&lane.client, &lane.region, &ids).await?;
-            let mut transfers = found.into_iter().flatten().map(TransferRequest::from);
-            Ok(transfers.find(|it| it.id == compute_id(self.label, it, 0)))
+            let mut tried_batches = HashSet::new();
+            for transfer in found.into_iter().flatten().filter(|it| it.iso20022.is_none()) {
+                let (height, row) = (transfer.position.height, TransferRequest::from(transfer));
+                let has_label = |label: &str| row.id == compute_id(label, &row, 0);
+                if has_label(self.label) {
+                    return Ok(Some(()));
+                }
+                // The rows of a batch share their block and label, so the thousands of spellings are
+                // tried on one. `file_credits` selects a second one, because a block can have two batches.
+                let batch = (height, file_credits.contains(&(&row.credit_account, &row.amount)));
+                if !has_label(NO_LABEL) && tried_batches.insert(batch) {
+                    ensure!(
+                        !spellings.iter().any(|it| has_label(it)),
+                        self.describe_other_spelling()
+                    );
+                }
+            }
+            Ok(None)
         };
         let lanes = self.sender.list_partitions().iter().chain(&self.other_lanes);
         let (lanes, search) = (lanes.map(|lane| (lane, u64::MAX)), &self.arguments.search);
@@ -287,4 +292,39 @@ impl<'a> LabeledImport<'a> {
 
 fn format_file_note(ids: impl Iterator<Item = Uuid>) -> String {
     format!("file {:032x}", compute_file_digest(ids))
+}
+
+fn format_spelling_digest(label: &str) -> String {
+    format!("{:032x}", compute_digest(label))
+}
+
+fn compute_label_marker_id(label: &str, number: u64) -> Uuid {
+    compute_marker_id(MARKER_DOMAIN, number, &normalize_label(label))
+}
+
+/// Returns whether the last marker of `label` in any of `lanes` is that of the file with `rows`.
+pub async fn is_label_bound_to(
+    label: &str,
+    lanes: &[PriorityClass],
+    rows: &[TransferRequest],
+) -> Result<bool> {
+    let file_note = Some(format_file_note(rows.iter().map(|row| row.id)));
+    let reads = lanes.iter().map(|lane| read_numbered_markers(label, &lane.client, &lane.region));
+    Ok(try_join_all(reads).await?.iter().any(|it| it.last_file_note == file_note))
+}
+
+async fn read_numbered_markers(label: &str, client: &Client, region: &str) -> Result<Markers> {
+    let (mut markers, spelling_digest) = (Markers::default(), format_spelling_digest(label));
+    loop {
+        let numbers = markers.count..markers.count + MARKERS_PER_LOOKUP;
+        let ids: Vec<_> = numbers.map(|number| compute_label_marker_id(label, number)).collect();
+        for marker in lookup_sent_transfers(client, region, &ids).await? {
+            let Some(marker) = marker else { return Ok(markers) };
+            let mut parts = get_note(&marker).split(SPELLING_SEPARATOR);
+            markers.count += 1;
+            markers.last_file_note = parts.next().map(str::to_owned);
+            markers.has_other_spelling |=
+                parts.next().is_some_and(|digest| digest != spelling_digest);
+        }
+    }
 }

@@ -83,9 +83,11 @@ impl<'a, const N: usize> Table<'a, N> {
     /// Returns the index of the known column in which the file ends, unless a line end or a
     /// quotation mark shows that its last cell is complete.
     pub fn find_unterminated_column(&self) -> Option<usize> {
-        let last_line = self.text.rsplit(['\r', '\n']).next()?.trim_end();
-        if is_blank(&last_line.replace(char::from(self.delimiter), "")) || last_line.ends_with('"')
-        {
+        let (last_line, delimiter) =
+            (self.text.rsplit(['\r', '\n']).next()?, char::from(self.delimiter));
+        let last_line =
+            last_line.trim_end_matches(|it: char| it.is_whitespace() && it != delimiter);
+        if is_blank(&last_line.replace(delimiter, "")) || last_line.ends_with('"') {
             return None;
         }
         self.indexes.iter().position(|&index| index == Some(self.header.len() - 1))

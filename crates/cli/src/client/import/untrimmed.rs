@@ -9,6 +9,7 @@ use zledger_client::api::{Transfer, TransferRequest, Uuid};
 use super::{
     Options, Rows,
     derived_ids::{NO_LABEL, assign_ids, derive_ids},
+    labels::is_label_bound_to,
     sender::Sender,
 };
 
@@ -36,8 +37,8 @@ impl UntrimmedReferences {
         }
     }
 
-    /// Replaces each of `rows` that the ledger has recorded untrimmed. Under a `label`, one such row
-    /// replaces all, because the label is bound to the untrimmed file.
+    /// Replaces each of `rows` that the ledger has recorded untrimmed. It replaces all if such a row,
+    /// or a marker, shows that `label` is bound to the untrimmed file.
     pub async fn restore_recorded(
         self,
         options: &Options,
@@ -50,8 +51,12 @@ impl UntrimmedReferences {
         }
         let get_id = |index| self.0.contains_key(&index).then(|| untrimmed[index].id);
         let is_untrimmed = |index: usize, it: &Transfer| it.reference == untrimmed[index].reference;
-        let recorded = Sender::new(options, rows)?.find_transfers(get_id, is_untrimmed).await?;
-        if label.is_some() && !recorded.is_empty() {
+        let sender = Sender::new(options, rows)?;
+        let recorded = sender.find_transfers(get_id, is_untrimmed).await?;
+        if let Some(label) = label
+            && (!recorded.is_empty()
+                || is_label_bound_to(label, sender.list_partitions(), &untrimmed).await?)
+        {
             rows.items = untrimmed;
         } else {
             recorded.into_keys().for_each(|index| rows.items[index] = untrimmed[index].clone());

@@ -273,6 +273,8 @@ async fn fetch_statements_around_reset() -> [String; 2] {
     wait_until("the period is known not to have ended", async || !is_closed().await).await;
     cluster.run_text("admin time reset").await;
     cluster.check_time("sg:1:1", "sg:1:2").await;
+    // `region-time` keeps the contradiction for up to 1 s, which can delay the next clock by 60 s.
+    tokio::time::sleep(REFUSAL_TIMEOUT).await;
     [first, fetch_statement().await]
 }
 

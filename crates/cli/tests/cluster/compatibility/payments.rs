@@ -3,7 +3,7 @@
 //! The set `0.1.0-payments` was written by release 0.1.0, and `0.3.0-payments` continues it with
 //! releases 0.2.0 and 0.3.0, each at its own protocol version. `saved/VERSION-NAME.xml` has the messages.
 
-use zledger_client::api::{DebitScope, LinkMode, Reason, TransferRequest, Uuid};
+use zledger_client::api::{AdminAction, AdminRequest, LinkMode, Reason, TransferRequest, Uuid};
 
 use super::{LOCAL_PAYEE, PAYER, REGIONS, start_set};
 use crate::iso20022::payment::{Payment, format_message, send_message};
@@ -19,6 +19,13 @@ async fn activate_version(cluster: &TestCluster, version: u8) {
         run_command(cluster.get_directory(), &command).await.status.success()
     })
     .await;
+}
+
+/// Waits until `sg` gets answers from `fra`, without which a copy is `PDNG`.
+async fn wait_for_other_region(cluster: &TestCluster) {
+    let message = format_message(&[&Payment::new(PAYER, LOCAL_PAYEE, 999)]);
+    let copy = message.replace("</GrpHdr>", "<CpyDplct>COPY</CpyDplct></GrpHdr>");
+    wait_until("fra answers", async || submit_text(cluster, &copy).await == "RJCT AG03").await;
 }
 
 fn read_message(cluster: &TestCluster, version: u8, name: &str) -> String {
@@ -100,6 +107,7 @@ async fn payments_in_the_set_of_each_release_are_not_paid_again() {
         assert_eq!(cluster.send_payments(&[&original]).await, ["ACSC"]);
         activate_version(&cluster, 4).await;
         assert_eq!(cluster.send_payments(&[&original]).await, ["ACSC"]);
+        wait_for_other_region(&cluster).await;
         let rejected = Payment::new("sg:1:9", "sg:4:1200", 1000);
         for (payment, expected) in
             [(renewed, "PDNG DUPL"), (rejected, "PDNG DUPL"), (distinct, "ACSC")]
@@ -119,6 +127,7 @@ async fn payment_of_any_release_is_not_paid_again_under_any_ids() {
     for is_activated in [false, true] {
         if is_activated {
             activate_version(&cluster, 4).await;
+            wait_for_other_region(&cluster).await;
         }
         for version in 1..=3 {
             let read = |name| read_message(&cluster, version, name);
@@ -148,10 +157,20 @@ async fn payment_of_any_release_is_not_paid_again_under_any_ids() {
 #[tokio::test]
 async fn payment_that_an_earlier_release_debited_in_another_region_is_not_paid_again() {
     let cluster = start_set("0.3.0-payments", |_| ()).await;
-    activate_version(&cluster, 4).await;
-    let banks = cluster.get_client("operator").get_directory("sg").await.unwrap().banks;
-    let scopes = banks.iter().filter_map(|it| Some((it.bank, it.debit_scope?)));
-    assert_eq!(Vec::from_iter(scopes), [(2, DebitScope::HomeChecked)]);
+    cluster.controller.set_link(REGIONS, Default::default()).await.unwrap();
+    // No command of the CLI follows the activation.
+    for region in REGIONS {
+        wait_until("the region has activated version 4", async || {
+            let action = AdminAction::ActivateProtocolVersion { version: 4 };
+            let request = AdminRequest { id: Uuid::new_v4(), action };
+            cluster
+                .get_client("operator")
+                .send_admin_command(region, &request)
+                .await
+                .is_ok_and(|it| it.reason.is_none())
+        })
+        .await;
+    }
     let bank = cluster.get_client("bank-2");
     let messages = [1, 2, 3].map(|version| read_message(&cluster, version, "remote"));
     let send_home = async |message: &str| {
@@ -171,10 +190,17 @@ async fn payment_that_an_earlier_release_debited_in_another_region_is_not_paid_a
             assert_eq!(send_home(message).await, "PDNG DUPL");
             let report = bank.send_iso20022("fra", message.clone()).await.unwrap();
             assert!(String::from_utf8_lossy(&report).contains("<TxSts>ACSC<"));
+            let renewed = add_flag(&replace_uetrs(message, true));
+            assert_eq!(send_home(&renewed).await, "PDNG DUPL");
+            let report = bank.send_iso20022("fra", renewed).await.unwrap();
+            assert!(String::from_utf8_lossy(&report).contains("<Cd>DUPL<"));
         }
     }
-    // Only that bank's payments wait for the other region.
-    assert_eq!(cluster.send_payments(&[&Payment::new("sg:1:1", "sg:2:1", 1)]).await, ["ACSC"]);
+    // Each bank's payments wait for the other region until the treasury ends the check.
+    let local = Payment::new("sg:1:1", "sg:2:1", 1);
+    assert_eq!(cluster.send_payments(&[&local]).await, ["PDNG DUPL"]);
+    cluster.run_text("admin bank set 1 --debit-scope home --region sg").await;
+    assert_eq!(cluster.send_payments(&[&local]).await, ["ACSC"]);
     let later = replace_uetrs(&new, true);
     assert_eq!(send_home(&later).await, "PDNG DUPL");
     cluster.run_text("admin bank set 2 --debit-scope home --region sg").await;

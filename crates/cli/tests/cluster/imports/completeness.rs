@@ -1,6 +1,6 @@
 //! Files that have lost their end, and control totals.
 
-use super::{HEADER, LABEL, run_import, start_funded_cluster};
+use super::{HEADER, LABEL, assert_imported, run_import, start_funded_cluster};
 use crate::support::assert_failure;
 
 #[tokio::test]
@@ -40,8 +40,8 @@ async fn missing_line_end_is_refused_only_if_a_cut_could_change_the_payment() {
         let (names, cells): (Vec<_>, Vec<_>) = others.into_iter().unzip();
         let (names, cells, first_cell) = (names.join(";"), cells.join(";"), last[0].1);
         let csv = format!("{names};{column}\n{cells};{first_cell}\n{cells};{cell}");
-        let mut options =
-            vec![LABEL, "--dry-run", "--ignore-column=note", "--allow-identical-rows"];
+        let mut options = vec![LABEL, "--ignore-column=note", "--allow-identical-rows"];
+        options.extend((!is_refused).then_some("--dry-run"));
         options.extend(option);
         let output = run_import(&cluster, "transfer", csv, &options);
         let message = String::from_utf8_lossy(&output.stderr);
@@ -49,6 +49,9 @@ async fn missing_line_end_is_refused_only_if_a_cut_could_change_the_payment() {
         assert_eq!(message.contains("line 3: the file may be truncated"), is_refused, "{message}");
         assert_eq!(message.contains("warning"), column == "reference", "{message}");
     }
+    // Any import that is sent records its label.
+    assert_imported(&cluster, "sg:1:1,sg:2:1,1,JPY,,\n", &[LABEL]);
+    assert_eq!(cluster.get_balances("sg:2:1").await, (1, 0));
     let output = run_import(&cluster, "account", "currency,id\nEUR,sg:2:200", &[]);
     assert_failure(&output, "line 2: the file may be truncated");
 }
@@ -59,6 +62,22 @@ async fn file_that_is_cut_inside_an_unquoted_amount_is_refused() {
     for row in ["JPY;125", "EUR;125", "EUR;1,25"] {
         let csv = format!("debit_account;credit_account;currency;amount\nsg:1:1;sg:2:1;{row}");
         assert_failure(&run_import(&cluster, "transfer", csv, &[LABEL]), "may be truncated");
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (0, 0));
+}
+
+#[tokio::test]
+async fn quoted_file_that_is_cut_around_its_last_delimiter_is_refused() {
+    let cluster = start_funded_cluster().await;
+    for delimiter in [",", ";", "\t", "|"] {
+        for end in ["", ",", ", ", ",\"", ",\"2020-01-01"] {
+            let csv = format!(
+                "debit_account,credit_account,amount,currency,deadline\n\
+                 \"sg:1:1\",\"sg:2:1\",\"1\",\"JPY\"{end}"
+            );
+            let output = run_import(&cluster, "transfer", csv.replace(',', delimiter), &[LABEL]);
+            assert_failure(&output, "line 2");
+        }
     }
     assert_eq!(cluster.get_balances("sg:2:1").await, (0, 0));
 }

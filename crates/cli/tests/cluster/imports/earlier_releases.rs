@@ -26,6 +26,7 @@ const ROW_WITH_ID: &str =
 const PAID_AMOUNT: u64 = 11_333;
 
 const ROW: &str = "sg:1:71,sg:2:71,1,JPY,,\n";
+const EDITED_ROW: &str = "sg:1:71,sg:2:71,1,JPY,edited,\n";
 
 /// Pays [`ROW`] with the id that every release derives from `label`, and sends no marker.
 async fn pay_row_without_marker(cluster: &TestCluster, label: &str) {
@@ -137,6 +138,18 @@ async fn interrupted_imports_of_release_0_3_0_are_finished() {
 }
 
 #[tokio::test]
+async fn import_of_release_0_3_0_is_finished_although_no_untrimmed_row_was_sent() {
+    let cluster = start_after_imports("0.3.0", |it| !["10", "20"].contains(&&*it.amount)).await;
+    let (label, rows) = LABELED_FILES[1];
+    for _ in 0..2 {
+        let output =
+            run_import(&cluster, "transfer", format!("{HEADER}{rows}"), &["--label", label]);
+        assert!(output.status.success(), "{output:?}");
+        assert_eq!(cluster.get_balances("sg:2:71").await, (PAID_AMOUNT, 0));
+    }
+}
+
+#[tokio::test]
 async fn search_reads_each_page_of_each_payer_or_refuses() {
     let cluster = start_set("0.3.0", |_| ()).await;
     let payers: Vec<_> = (5000..5300).map(|number| AccountId::new("sg", 1_u16, number)).collect();
@@ -209,6 +222,40 @@ async fn label_without_a_marker_is_found_in_any_spelling() {
     pay_row_without_marker(&cluster, "p a y r o l l").await;
     assert_failure(&import_rows(&cluster, ROW, &["--label=payroll"]), "another spelling");
     assert_eq!(cluster.get_balances("sg:2:71").await, (1, 0));
+}
+
+#[tokio::test]
+async fn edited_file_is_refused_under_another_spelling_of_a_label_without_a_marker() {
+    let cluster = start_set("0.1.0", |_| ()).await;
+    pay_row_without_marker(&cluster, "Payroll March").await;
+    for row in [EDITED_ROW, &EDITED_ROW.replace(",1,", ",2,")] {
+        for label in ["payroll march", "PAYROLL  MARCH ", "Payroll\u{a0}March"] {
+            assert_failure(&import_rows(&cluster, row, &["--label", label]), "another spelling");
+        }
+    }
+    assert_eq!(cluster.get_balances("sg:2:71").await, (1, 0));
+    assert_imported(&cluster, EDITED_ROW, &["--label=Payroll April"]);
+}
+
+/// A known issue: release 0.1.0 recorded only hashes of a label, and no list has all its spellings.
+#[tokio::test]
+#[should_panic(expected = "the edited row is paid again")]
+async fn edited_file_is_refused_under_any_spelling_of_a_label_without_a_marker() {
+    let cluster = start_set("0.1.0", |_| ()).await;
+    pay_row_without_marker(&cluster, "p a y r o l l").await;
+    import_rows(&cluster, EDITED_ROW, &["--label=payroll"]);
+    assert_eq!(cluster.get_balances("sg:2:71").await, (1, 0), "the edited row is paid again");
+}
+
+/// A known issue: release 0.2.0 hashed most invisible characters into a marker's id.
+#[tokio::test]
+#[should_panic(expected = "the edited row is paid again")]
+async fn edited_file_is_refused_under_an_unfolded_label_with_any_invisible_character() {
+    let cluster = start_set("0.2.0", |_| ()).await;
+    pay_row_without_marker(&cluster, "wa\u{e0101}ges").await;
+    send_marker_without_spelling(&cluster, "wa\u{e0101}ges", Uuid::nil()).await;
+    import_rows(&cluster, EDITED_ROW, &["--label=wages"]);
+    assert_eq!(cluster.get_balances("sg:2:71").await, (1, 0), "the edited row is paid again");
 }
 
 #[tokio::test]

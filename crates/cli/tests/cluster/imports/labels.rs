@@ -1,6 +1,8 @@
 //! A file without ids needs a label, and the label and the rows are bound to each other.
 
-use super::{HEADER, LABEL, assert_imported, import_rows, run_import, start_funded_cluster};
+use super::{
+    HEADER, LABEL, assert_imported, create_file, import_rows, run_import, start_funded_cluster,
+};
 use crate::support::{TestCluster, assert_failure};
 
 /// A reference, and what a spreadsheet, another encoding or an editor makes of it.
@@ -143,4 +145,40 @@ async fn label_that_exceeds_a_reference_is_recorded() {
     let output = import_rows(&cluster, &format_row(1, ""), &[&format!("{label}1")]);
     assert_failure(&output, "imported before");
     assert_eq!(cluster.get_balances("sg:2:1").await, (1, 0));
+}
+
+#[tokio::test]
+async fn import_that_cannot_write_its_results_continues_after_many_others() {
+    let cluster = start_funded_cluster().await;
+    cluster.open_account("sg:2:2", 0).await;
+    let rows = (0..3000).map(|number| format!("sg:1:1,sg:2:1,1,JPY,Invoice {number}\n"));
+    let csv = format!("{HEADER}{}", String::from_iter(rows));
+    let file = create_file(&csv);
+    let mut command =
+        cluster.build_command(&["transfer", "import", file.path().to_str().unwrap(), LABEL]);
+    let full_device = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    assert_failure(&command.stdout(full_device).output().unwrap(), "cannot write the results");
+    assert_eq!(cluster.get_balances("sg:2:1").await, (3000, 0));
+    for number in 0..35 {
+        let row = format!("sg:1:1,sg:2:2,1,JPY,{number},\n");
+        assert_imported(&cluster, &row, &[&format!("--label={number}")]);
+    }
+    let output = run_import(&cluster, "transfer", &csv, &[LABEL]);
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(cluster.get_balances("sg:2:1").await, (3000, 0));
+}
+
+#[tokio::test]
+async fn row_that_lost_its_id_is_refused_without_a_label_and_is_new_under_one() {
+    let cluster = start_funded_cluster().await;
+    let row = "sg:1:1,sg:2:1,1,JPY,fee\n";
+    let csv = format!("id,{HEADER}0c9f6d1e-5a53-4b0a-9d55-1f2e3d4c5b6a,{row}");
+    assert!(run_import(&cluster, "transfer", csv, &[]).status.success());
+    let csv = format!("{HEADER}{row}");
+    assert_failure(&run_import(&cluster, "transfer", &csv, &[]), "needs a --label");
+    assert_eq!(cluster.get_balances("sg:2:1").await, (1, 0));
+    for _ in 0..2 {
+        assert!(run_import(&cluster, "transfer", &csv, &[LABEL]).status.success());
+        assert_eq!(cluster.get_balances("sg:2:1").await, (2, 0));
+    }
 }

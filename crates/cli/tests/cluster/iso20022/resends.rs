@@ -5,7 +5,7 @@ use zledger_client::{
     Error,
     api::{LinkMode, Uuid},
 };
-use zledger_iso20022::ReportSummary;
+use zledger_iso20022::{ReportSummary, TransactionSummary};
 use zledger_testbed::{ReplicaName, relay::LinkConditions};
 
 use super::payment::send_message;
@@ -285,11 +285,13 @@ async fn prepare_remote_resend(cluster: &TestCluster) -> String {
     resend.replace("<Cdtr>", &(format_account("DbtrAcct", "fra:1:1") + "<Cdtr>"))
 }
 
-async fn submit_to_other_region(cluster: &TestCluster, message: &str) -> Result<String, Error> {
+async fn submit_to_other_region(
+    cluster: &TestCluster,
+    message: &str,
+) -> Result<TransactionSummary, Error> {
     let client = cluster.get_client("bank-1").with_retries(false);
     let report = client.send_iso20022("fra", message.to_owned()).await?;
-    let summary = ReportSummary::parse(&report).unwrap().transactions.remove(0);
-    Ok(summary.reason.unwrap_or(summary.status))
+    Ok(ReportSummary::parse(&report).unwrap().transactions.remove(0))
 }
 
 /// Starts a cluster in which bank 1 may debit any region, and whose link stays connected whatever its
@@ -309,8 +311,22 @@ async fn start_connected_cluster() -> TestCluster {
 
 /// Returns the first answer to `message` that is not HTTP 503.
 async fn wait_for_remote_status(cluster: &TestCluster, message: &str) -> String {
-    wait_for_value("fra answers", async || submit_to_other_region(cluster, message).await.ok())
-        .await
+    let summary =
+        wait_for_value("fra answers", async || submit_to_other_region(cluster, message).await.ok())
+            .await;
+    summary.reason.unwrap_or(summary.status)
+}
+
+/// Resends `message` until its `DUPL` names the original, and not a region that has not answered.
+async fn wait_for_remote_original(cluster: &TestCluster, message: &str) {
+    wait_until("fra finds the original in sg", async || {
+        submit_to_other_region(cluster, message).await.is_ok_and(|summary| {
+            assert_eq!(summary.reason.as_deref(), Some("DUPL"));
+            summary.detail.unwrap().contains("query it there")
+        })
+    })
+    .await;
+    assert_eq!(cluster.get_balances("fra:1:1").await, (100_000, 0));
 }
 
 #[tokio::test]
@@ -324,7 +340,7 @@ async fn connected_region_is_asked_for_the_original_of_a_flagged_payment() {
             .await
             .unwrap();
         let resend = prepare_remote_resend(&cluster).await;
-        assert_eq!(wait_for_remote_status(&cluster, &resend).await, "DUPL", "{rtt_ms} ms");
+        wait_for_remote_original(&cluster, &resend).await;
         let ids = format!("EndToEndId={} UETR", Uuid::new_v4().simple());
         let new = add_flag(&format_payment("N", &ids));
         wait_until("a new payment settles", async || submit_text(&cluster, &new).await == "ACSC")
@@ -340,6 +356,7 @@ async fn flagged_payment_is_withheld_while_another_region_is_silent_or_cut_off()
     cluster.controller.pause(&replica).await.unwrap();
     assert_eq!(wait_for_remote_status(&cluster, &resend).await, "DUPL");
     cluster.controller.resume(&replica).await.unwrap();
+    wait_for_remote_original(&cluster, &resend).await;
 
     cluster.run_text("admin set-link --silence-timeout-ms 3000").await;
     cluster.controller.cut(None, false).await.unwrap();

@@ -171,6 +171,29 @@ impl TestCluster {
         entries.into_iter().for_each(|entry| std::fs::remove_file(entry.unwrap().path()).unwrap());
     }
 
+    /// Returns the path of the commit index beside the replica's signing key, once it exists.
+    pub fn find_commit_record(&self, replica: &ReplicaName) -> Option<std::path::PathBuf> {
+        let directory = self.load_config(replica).signing_key.with_file_name(".");
+        let mut entries = std::fs::read_dir(directory).unwrap().map(Result::unwrap);
+        let entry =
+            entries.find(|it| it.file_name().to_string_lossy().starts_with("commit-index-"));
+        entry.map(|entry| entry.path())
+    }
+
+    /// Returns the commit index beside the signing key of `replica`, or 0.
+    pub fn read_recorded_index(&self, replica: &ReplicaName) -> u64 {
+        let path = self.find_commit_record(replica);
+        let bytes = path.map_or(Vec::new(), |path| std::fs::read(path).unwrap());
+        bytes.last_chunk().map_or(0, |&index| u64::from_le_bytes(index))
+    }
+
+    /// Hides a rollback of the stopped replica, as a restore of its whole machine does.
+    pub fn remove_commit_record(&self, replica: &ReplicaName) {
+        self.find_commit_record(replica)
+            .into_iter()
+            .for_each(|it| std::fs::remove_file(it).unwrap());
+    }
+
     /// Looks up `requests`, which bank 1 sent, at `replica`. Each of them must exist.
     pub async fn lookup_transfers(
         &self,

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use zledger_api::ProblemCode;
 use zledger_iso20022::{
     IdentityContext, Instruction, Payment, Route, Router, RoutingContext, apply_remote_lookup,
-    create_lookup, list_previous_release_keys, list_remote_ids, resolve_payments,
+    create_lookup, list_previous_release_keys, needs_remote_lookup, resolve_payments,
 };
 use zledger_types::{
     Acknowledgement, BankId, ClockStatus, CredentialId, PaymentKey, Precondition, Principal,
@@ -68,7 +68,7 @@ async fn find_resends<B: Backend>(
     let context = IdentityContext {
         region: service.region,
         is_home_region: home_region == Some(service.region),
-        debit_scope: administration.get_debit_scope(bank),
+        debit_scope: administration.get_debit_scope(genesis, bank),
         version: administration.protocol_version,
         initial_version: genesis.protocol_version(),
     };
@@ -76,9 +76,20 @@ async fn find_resends<B: Backend>(
     let (lookup, mut payments) =
         service.run_job(item_count, move || Ok((create_lookup(&payments), payments))).await?;
     let mut keys = Vec::from_iter(lookup.keys.keys().copied().chain([PaymentKey::VERSION_MARKER]));
-    let records = service.backend.find_payments(bank, lookup).await?;
+    let records = service.backend.find_payments(bank, lookup.clone()).await?;
     let resolve = move || {
         resolve_payments(&mut payments, &records, context);
+        Ok((payments, records))
+    };
+    let (mut payments, records) = service.run_job(item_count, resolve).await?;
+    let remote_transfers = match needs_remote_lookup(&payments, context) {
+        true => Some(service.backend.find_remote_payments(bank, lookup).await),
+        false => None,
+    };
+    let create_precondition = move || {
+        if let Some(transfers) = remote_transfers {
+            apply_remote_lookup(&mut payments, &records, context, transfers);
+        }
         if !list_instructions(&payments).any(Instruction::needs_new_record) {
             keys.clear();
         } else if context.version < ProtocolVersion::V4 {
@@ -86,13 +97,7 @@ async fn find_resends<B: Backend>(
         }
         Ok((payments, Precondition { height: records.height, keys: keys.into() }))
     };
-    let (mut payments, precondition) = service.run_job(item_count, resolve).await?;
-    let ids = list_remote_ids(&payments, context);
-    if !ids.is_empty() {
-        let used_ids = service.backend.find_remotely_used_ids(bank, ids).await;
-        apply_remote_lookup(&mut payments, context, used_ids);
-    }
-    Ok((payments, precondition))
+    service.run_job(item_count, create_precondition).await
 }
 
 /// Adds one transfer for each of `payments` that is or will be recorded.

@@ -10,7 +10,8 @@ use std::{
 use tokio::sync::watch;
 use zledger_http::Backend;
 use zledger_types::{
-    CredentialId, FeedPage, StatementCursor, StatementPage, StatementQuery, encoding::Format, *,
+    CredentialId, FeedPage, StatementCursor, StatementPage, StatementQuery, Transfer,
+    encoding::Format, *,
 };
 
 /// The state that a region's replicas share. Tests read and set it directly.
@@ -238,11 +239,11 @@ impl Backend for MemoryBackend {
         })
     }
 
-    async fn find_remotely_used_ids(
+    async fn find_remote_payments(
         &self,
         _: BankId,
-        _: Vec<TransferId>,
-    ) -> Result<Vec<TransferId>, ServiceError> {
+        _: PaymentLookup,
+    ) -> Result<Vec<Transfer>, ServiceError> {
         Ok(Vec::new())
     }
 

@@ -1,0 +1,70 @@
+# Where the drain's time goes
+
+The question before the drain's redesign: are the replicas busy, is there a long tail, or do they wait?
+
+## Method
+
+`checks/drain-profile/run` on `reference.toml`, with 10 s after the drain and no rejoin: 3 x 7 replicas, 54 million
+accounts and 19.7 million buffered transfers, which is the full size. The 21 "machines" are processes on one otherwise idle
+32-core AMD EPYC virtual machine with one disk; separate machines were not used. Release 0.3.0 and the unmerged 3cea187
+alternated, with the seeds 3201 to 3203. No run had a violation.
+
+The profiler reads each replica's counters about every 0.2 s, and its threads' CPU and run-queue time from `schedstat`.
+"On disk" is the share of samples, one per 40 ms, in which a thread was in uninterruptible sleep. Its own load was not
+measured, and is part of every figure.
+
+## The limit
+
+**3.6 s.** A drain of 5,000 holds takes 1.4 s for the reconnection and the round trips. A hold has about 24 bytes when
+column-coded, and 21 replicas store one copy of their region's share each: 3.5 GB, or 2.2 s at the device's 1.6 GB/s. The links need 1.3 s, and
+the CPU 1.7 s (53 core-seconds by a prototype, on 32 cores), beside that. For the bytes that 3cea187 moves, the limit is
+1.4 + 11.9 GB / 1.6 GB/s = 8.8 s.
+
+## The table
+
+Times are seconds from the heal. A phase's three figures are when half, 90% and all of the 21 replicas had finished it.
+
+| | 0.3.0, run 1 | Run 2 | Run 3 | 3cea187, run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|---|---|
+| Valid | No: 14% steal | Yes | Yes | Yes | Yes | Yes |
+| **Drain** | 255.4 | **105.1** | **96.0** | **18.9** | **20.6** | **21.2** |
+| Over the limit of 3.6 s | 71x | 29x | 27x | 5.3x | 5.7x | 5.9x |
+| The first 1% is credited | 2.6, 2.6, 2.6 | 2.0, 2.0, 2.2 | 2.1, 2.3, 2.3 | 1.2, 1.4, 1.4 | 1.2, 1.4, 1.4 | 1.2, 1.4, 1.4 |
+| Half is credited | 125.5, 126.7, 126.7 | 42.2, 61.5, 61.5 | 41.5, 61.4, 61.4 | 9.6, 12.8, 12.8 | 9.3, 13.4, 13.4 | 8.8, 17.3, 17.3 |
+| All is credited | 252.2, 253.1, 253.3 | 81.0, 103.0, 103.0 | 84.6, 95.6, 95.6 | 14.6, 18.6, 19.2 | 15.5, 20.1, 20.3 | 17.5, 21.0, 21.3 |
+| All is released | 255.2, 255.4, 255.4 | 103.0, 104.9, 104.9 | 95.8, 96.1, 96.1 | 18.6, 19.0, 19.2 | 20.3, 20.8, 20.8 | 21.0, 21.3, 21.5 |
+| The last region to credit | fra | fra | fra | va | va | sg |
+| Mean rate that the pacers allowed, thousands/s | 52 | 126-140 | 137-143 | 741-874 | 670-849 | 665-774 |
+| Local p50 and p99 before, ms | 3.4, 6.0 | 3.2, 5.3 | 3.0, 5.2 | 2.6, 4.5 | 2.5, 4.5 | 2.4, 4.1 |
+| The same in the drain | 5.4, 16.8 | 3.6, 6.7 | 3.4, 6.4 | 3.6, 8.0 | 3.5, 7.7 | 3.3, 7.2 |
+| p99 ratio in the drain; its worst 5 s | 2.86; 5.88 | 1.27; 1.50 | 1.27; 1.84 | 1.83; 1.95 | 1.73; 1.99 | 1.84; **2.04** |
+| p99 ratio in the next 10 s; its worst 5 s | 1.64; 1.92 | **2.45; 3.19** | **2.83; 3.69** | **2.97; 3.46** | 1.33; 1.37 | 1.51; 1.53 |
+| Busy cores of 32: user, kernel | 5.8, 5.5 | 8.2, 5.7 | 8.1, 5.6 | 13.2, 5.8 | 12.5, 5.8 | 12.0, 5.7 |
+| GB read, written, sent on loopback | 4.7, 21.9, 13.3 | 4.7, 16.8, 8.0 | 4.7, 16.2, 7.5 | 4.6, 7.3, 5.4 | 4.7, 7.3, 5.5 | 4.6, 7.3, 5.5 |
+
+The threads until 90% of the replicas had finished, in percent of the time: on a CPU / waiting for one / on disk / waiting for
+input. The figures are of run 2, and the other valid runs differ by at most 4 points. They include the live load. The
+kernel's sending is CPU time of `node` within a region and of `wan` between regions, and was not measured by itself.
+
+| Thread | 0.3.0 leader | 0.3.0 follower | 3cea187 leader | 3cea187 follower |
+|---|---|---|---|---|
+| `node`: consensus, and sending to peers | 34 / 10 / 0 / 56 | 9 / 7 / 0 / 84 | 33 / 7 / 0 / 60 | 14 / 8 / 0 / 78 |
+| `log` | 10 / 12 / 34 / 44 | 6 / 6 / 24 / 64 | 8 / 10 / 31 / 51 | 5 / 6 / 23 / 66 |
+| `executor` | 18 / 4 / 0 / 78 | 15 / 5 / 0 / 80 | 26 / 4 / 0 / 70 | 27 / 5 / 0 / 68 |
+| `gateway` | 12 / 6 / 0 / 82 | 1 / 1 / 0 / 98 | 15 / 8 / 0 / 77 | 1 / 1 / 0 / 98 |
+| `wan` | 10 / 11 / 0 / 79 | 0 / 0 / 0 / 100 | 13 / 7 / 0 / 80 | 0 / 0 / 0 / 100 |
+| All others summed, mostly HTTP: on a CPU / waiting for one | 81 / 37 | 5 / 5 | 91 / 45 | 11 / 10 |
+
+## What it shows
+
+- **The replicas mostly wait, and for the pacer.** No pipeline thread is on a CPU for more than about a third of the time. A region executes 13.1 million
+  holds and outcomes, and that count over the slowest pacer's mean rate is the drain's time: 104 s and 19.6 s in run 2.
+  The pacer cannot simply allow more, because 3cea187 is already at a ratio of 1.8. So the work that disturbs a commit must shrink:
+  bytes on the shared device first, and then the CPU time that makes `node` and `log` wait in the run queue.
+- **There is no long tail of replicas.** From 90% to the last takes at most 0.6 s, and a region's seven replicas finish together.
+- **There is a tail of regions.** One region credits 3.5 to 22 s later than the median one, and every region's releases wait for
+  its outcomes. It has the same work and machine, and no fault. In 3cea187 it is another region in run 3 than in runs 1 and 2, and in five of six runs
+  the slowest pacer's mean is within 25% of the fastest's. That suggests three control loops that share one machine unevenly, which the profile does not prove.
+- **Every replica reads its outbox:** 4.6 GB in all runs, which is 39% of the bytes that 3cea187 moves on the device.
+- **The 10 s after the drain exceed the brief's limit** in three of the five valid runs, also on 3cea187. The profile ends with the drain, so it
+  does not show the cause.
