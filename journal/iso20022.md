@@ -134,6 +134,19 @@ A test on real processes paid a payment of 0.3 in another region twice, in three
 | The default was `home` from the activation on, and the CLI recorded `home_checked` afterwards, or never if the API activated | Record the scopes first, which version 3 cannot store; let each region record the others' answers in its chain, which needs a new event; make `home_checked` the default of a ledger that began before version 4 | The default. It needs no command to be safe, and the CLI's search and its index key are deleted. Its cost is one treasury command for each bank, without which new payments wait in an outage |
 | Other regions were asked only for transfer ids, and a region outside the scope answered "send it to the home region" before it had read its keys | Send more ids, which misses `MsgId` and `EndToEndId`; return one bit for each key, which needs a second table for dates and truncation; return the matching transfers | The transfers. The one table runs again on the records of all regions, also before a copy or malformed terms are rejected, and the scope is its last row. Asking 0.3 for ids alone would keep the bug during an upgrade, so flagged payments wait for it |
 
+That default stopped every bank's new payments in an outage, although few banks have ever debited another region. The
+home region needed an answer that survives its restart and cannot become false:
+
+| Question | Options | Chosen |
+|---|---|---|
+| Where the answer is kept | In memory, which a restart in the outage loses; in a file of each replica, which a wiped one lacks; in the chain | The chain: `RecordDebitedBanks`, once for each other region. The leader asks twice a second until it is there |
+| What it lists | The banks without a debit, which omits each bank that is added later; the banks with one | Those with one, and those that the region may still debit. A home region never changes, so the list needs no update |
+| How a region knows | Replicated state, which snapshots of 0.3 lack; a scan of the log; one more key in the id index, which this release rebuilds anyway | The key `REMOTE_DEBIT`, only on an upgraded ledger |
+| A payment that was resolved under `any` before the activation, and is ordered after it | Wait for a timeout before answering, which a paused process outlasts; refuse it | The scope is part of the write's precondition, and a command that can change a scope makes the leader refuse older lookups. The payment is resolved again |
+| A later scope `any` | Withdraw the answer, which needs the link; let a recorded scope override it | The override. No command removes a recorded scope |
+
+A region that has `any` while the home region lacks that command is not asked, as on a new ledger.
+
 The same test found that `PDIndication` was a flag only with text, as the first test had invented it. Swift's element is
 empty or has an `EmissionList`.
 

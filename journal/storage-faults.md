@@ -171,7 +171,7 @@ election waits for it.
 
 The maintenance thread scheduled the derived files' next sync 2 s after the start of the last. With three regions that is about 22
 syncs, so from 90 ms a sync they were due at every poll, and the index got one step between them: 1,500 entries/s at 500 ms, half of
-what the region commits. Execution then stopped for a minute at a time. The period is now at least four times the syncs' duration.
+the peak load. Execution stops once 16 memtables wait, though a run at 120 ms and 12,000 transfers/s only lagged for 1,000 s. The period is now at least four times the syncs' duration.
 Those files are derived, and a snapshot syncs what it needs, so a longer period loses nothing.
 
 ## No option for a region of one voter

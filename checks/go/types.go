@@ -297,6 +297,10 @@ type control struct {
 	RecordMemberSet      *endorsedMemberSet
 	RecordFinalHead      *certifiedHead `version:"3"`
 	CountDownDrainLimits *uint32        `version:"4"`
+	RecordDebitedBanks   *struct {
+		Peer  region
+		Banks []uint16
+	} `version:"4"`
 }
 
 type globalEntry struct {

@@ -96,6 +96,8 @@ class History:
     checkpoint_reads: list[Exchange] = field(default_factory=list)
     receipts: list[tuple[Exchange, Receipt]] = field(default_factory=list)
     proofs: list[tuple[Exchange, Key, Proof]] = field(default_factory=list)
+    # By region: the end of the first read after the activation that shows no `checked_regions`.
+    check_end_times: dict[str, float] = field(default_factory=dict)
     malformed: list[str] = field(default_factory=list)
     # Every event in a receipt or proof; then the first seen at each position, and for each key.
     sightings: list[tuple[Exchange, ChainedEvent]] = field(default_factory=list)
@@ -245,6 +247,10 @@ def _add_exchange(history: History, exchange: Exchange) -> None:
         _add_sdk_batch(history, exchange)
     elif path == iso20022.PATH:
         _add_message(history, exchange)
+    elif path == iso20022.DIRECTORY_PATH:
+        is_activated = exchange.start >= history.find_activation()[1]
+        if is_activated and exchange.status == 200 and "checked_regions" not in exchange.reply:
+            history.check_end_times.setdefault(exchange.region, exchange.end)
     elif exchange.method == "POST" and not path.endswith("/lookup"):
         _add_attempts(history, exchange, path)
     elif exchange.status in (200, 404):
@@ -289,8 +295,9 @@ def _add_message(history: History, exchange: Exchange) -> None:
         _add_unanswered_items(history, exchange, items)
         return
     codes = iso20022.decode_statuses(exchange.reply, ids)
-    # From the activation on, an upgraded ledger withholds a payment if a region does not answer.
-    may_withhold = 0 < history.find_activation()[0] <= exchange.end
+    # An upgraded ledger may withhold a payment until the region has recorded the others' answers.
+    is_checked = exchange.start <= history.check_end_times.get(exchange.region, exchange.start)
+    may_withhold = is_checked and 0 < history.find_activation()[0] <= exchange.end
     for index, (item, code) in enumerate(zip(items, codes, strict=False)):
         is_duplicate = code == iso20022.DUPLICATE_CODE
         if may_withhold and code == iso20022.WITHHELD_CODE and item["id"] not in ids[:index]:

@@ -11,6 +11,7 @@ from xml.etree.ElementTree import Element, fromstring
 from .record import Json
 
 PATH = "/v1/iso20022"
+DIRECTORY_PATH = "/v1/directory"
 DUPLICATE_CODE = "RJCT AM05"
 NOT_FOUND_CODE = "PDNG AG09"
 WITHHELD_CODE = "PDNG DUPL"

@@ -6,10 +6,11 @@ from itertools import count
 from uuid import UUID
 
 from .administration import Administration
-from .client import Client
+from .client import Call, Client
 from .cluster import Cluster, ClusterError
 from .faults import Injector, LinkFaults, RegionFaults
 from .formats import LATEST_VERSION
+from .iso20022 import DIRECTORY_PATH
 from .record import Fault
 
 ACTIVATION_TIMEOUT_SECONDS = 300
@@ -57,6 +58,21 @@ async def _activate_version(links: LinkFaults) -> None:
             raise ClusterError(f"no activation in {ACTIVATION_TIMEOUT_SECONDS} s: {result}")
         await asyncio.sleep(0.2)
     fault.end = client.get_time()
+    for region in client.regions:
+        await _wait_for_debit_answers(links, region)
+
+
+async def _wait_for_debit_answers(links: LinkFaults, region: str) -> None:
+    """Read the directory until `region` knows that no other region has debited its banks."""
+    client, call = links.client, Call("operator", region, DIRECTORY_PATH)
+    deadline = client.get_time() + ACTIVATION_TIMEOUT_SECONDS
+    while True:
+        exchange = await client.send_call(call, client.draw_replica(region, links.random))
+        if exchange.status == 200 and "checked_regions" not in exchange.reply:
+            return
+        if client.get_time() > deadline:
+            raise ClusterError(f"payments in {region} still need other regions: {exchange}")
+        await asyncio.sleep(0.2)
 
 
 async def _repeat_episode(injector: Injector, activation: asyncio.Task[None]) -> None:

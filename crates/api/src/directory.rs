@@ -12,6 +12,10 @@ use crate::{AccountId, Currency, DebitScope, RegionName};
 pub struct Directory {
     /// Every member, in the order of their numbers.
     pub banks: Vec<Bank>,
+    /// By bank whose home is this region: the other regions, if any, that must answer before each of its
+    /// new ISO 20022 payments is recorded.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub checked_regions: BTreeMap<u16, Vec<RegionName>>,
 }
 
 /// A member bank.
@@ -25,8 +29,8 @@ pub struct Bank {
     pub identifiers: Vec<String>,
     /// Its default account for each currency. A bank sees only its own.
     pub settlement_accounts: BTreeMap<Currency, AccountId>,
-    /// The recorded scope. Without one it is `any` before protocol version 4, and then `home_checked`,
-    /// or `home` on a ledger that was created with version 4.
+    /// The recorded scope. Without one it is `any` before protocol version 4, and then `home`, apart from
+    /// the directory's `checked_regions`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub debit_scope: Option<DebitScope>,
 }

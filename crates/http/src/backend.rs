@@ -83,7 +83,7 @@ pub trait Backend: Send + Sync + 'static {
     fn find_payments(&self, bank: BankId, lookup: PaymentLookup) -> impl Reply<PaymentRecords>;
 
     /// Reads, linearizably, the transfers of the sender `bank` that match `lookup` in the other
-    /// regions. It fails unless each of those answers.
+    /// regions that may have debited it. It fails unless each of those answers.
     fn find_remote_payments(
         &self,
         bank: BankId,

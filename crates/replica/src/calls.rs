@@ -64,6 +64,9 @@ pub enum Call {
     FindUsedIds(BankId, Vec<TransferId>),
     /// Reads, linearizably, the bank's transfers in the callee's region that match the lookup.
     FindPayments(BankId, PaymentLookup),
+    /// Lists the banks whose ISO 20022 payments the callee's region has debited or may debit, once it
+    /// has activated version 4.
+    ListDebitedBanks,
 }
 
 /// The answer to a [`Call`].
@@ -83,6 +86,8 @@ pub enum CallResult {
     UsedIds(Vec<TransferId>),
     /// See [`Call::FindPayments`].
     Payments(Vec<Transfer>),
+    /// See [`Call::ListDebitedBanks`].
+    DebitedBanks(Vec<BankId>),
 }
 
 impl Call {
@@ -117,6 +122,9 @@ impl Call {
                     records => CallResult::Payments(records.into_transfers()),
                 }
             }
+            Self::ListDebitedBanks => HistoryReader::new(&context.history)
+                .list_debited_banks(context.region())?
+                .map_or(CallResult::Unavailable, CallResult::DebitedBanks),
             Self::ProveSteps { side, source, key, height } => {
                 let mut reader = HistoryReader::new(&context.history);
                 match reader.find_first_event(side, Some(source), key)? {
@@ -163,7 +171,8 @@ impl CallMessage {
             Body::Call(Call::FindUsedIds(..)) | Body::Result(CallResult::UsedIds(_)) => {
                 ProtocolVersion::V3
             }
-            Body::Call(Call::FindPayments(..)) | Body::Result(CallResult::Payments(_)) => {
+            Body::Call(Call::FindPayments(..) | Call::ListDebitedBanks)
+            | Body::Result(CallResult::Payments(_) | CallResult::DebitedBanks(_)) => {
                 ProtocolVersion::V4
             }
         }

@@ -1,5 +1,7 @@
 //! The actor that certifies heads and, on the leader, runs the [`Gateway`] to the other regions.
 
+mod debit_query;
+
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,6 +21,7 @@ use zledger_types::{
     RegionId, RegionView, RequestKey, Stream, Tree,
 };
 
+use self::debit_query::DebitQuery;
 use crate::calls::CallMessage;
 use crate::certifier::{Certifier, SignatureMessage};
 use crate::consensus_actor::clock::{ClockMessage, RegionSampler};
@@ -141,6 +144,7 @@ pub struct GatewayActor {
     /// While set, no other party could verify a new head, so none is published.
     has_pending_members: bool,
     sampler: RegionSampler,
+    debit_query: DebitQuery,
     seed: u64,
     next_tick_us: u64,
 }
@@ -155,6 +159,7 @@ impl GatewayActor {
             gateway: None,
             has_pending_members: false,
             sampler: RegionSampler::default(),
+            debit_query: DebitQuery::default(),
             seed,
             next_tick_us: 0,
         }
@@ -334,6 +339,7 @@ impl Actor for GatewayActor {
         if now.monotonic_us >= self.next_tick_us {
             self.next_tick_us = now.monotonic_us + TICK_US;
             gateway.tick(now);
+            self.debit_query.poll_calls(&self.context, leadership, ports);
         }
         if let Some(request) = self.sampler.poll_request(&self.context, now) {
             let payload = Bytes::from(RoutedMessage::Clock(request).encode());

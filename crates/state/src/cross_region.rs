@@ -101,6 +101,10 @@ impl CrossRegionState {
                 Arc::make_mut(&mut self.administration)
                     .count_down_drain_limits(elapsed_ms, get_count);
             }
+            Control::RecordDebitedBanks(peer, banks) => {
+                self.get_channel(*peer)?;
+                Arc::make_mut(&mut self.administration).record_debited_banks(*peer, banks);
+            }
             Control::RaiseAlarm(alarm) => {
                 let channel = self.channels.get_mut(alarm.region.index())?;
                 channel.view.alarm.get_or_insert_with(|| alarm.clone());

@@ -5,8 +5,9 @@
 //! records its own commands, so a region that is cut off can still be administered.
 
 mod drain;
+mod remote_debits;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -174,6 +175,9 @@ pub struct Administration {
     /// Replaces `drain_limits` from version 4 on.
     #[serde(skip)]
     pub drain_countdowns: BTreeMap<RegionId, DrainCountdown>,
+    /// By other region, from version 4 on an upgraded ledger. Use [`Self::may_have_debits`].
+    #[serde(skip)]
+    pub debited_banks: BTreeMap<RegionId, BTreeSet<BankId>>,
 }
 
 /// The block in which a command is executed.
@@ -287,7 +291,7 @@ impl Administration {
     }
 
     /// Returns the scope of `bank`. Before version 4, a replica of release 0.3 debits any region, so on
-    /// a ledger that began then, another region may have a payment of any bank.
+    /// a ledger that began then, another region is asked while [`Self::may_have_debits`] holds.
     pub fn get_debit_scope(&self, genesis: &Genesis, bank: BankId) -> DebitScope {
         let default = if self.protocol_version < ProtocolVersion::V4 {
             DebitScope::Any

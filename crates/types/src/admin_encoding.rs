@@ -33,7 +33,8 @@ impl<'de> Deserialize<'de> for AllFields<Administration> {
 impl Serialize for Administration {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if self.protocol_version >= ProtocolVersion::V4 {
-            let fields = (AllFields(self), &self.debit_scopes, &self.drain_countdowns);
+            let fields =
+                (AllFields(self), &self.debit_scopes, &self.drain_countdowns, &self.debited_banks);
             return (VERSION_4_MARKER, fields).serialize(serializer);
         }
         if self.protocol_version > ProtocolVersion::V1 {
@@ -63,9 +64,14 @@ impl<'de> Visitor<'de> for LayoutVisitor {
         let create_error = |length| de::Error::invalid_length(length, &self);
         let changed_height = parts.next_element()?.ok_or_else(|| create_error(0))?;
         if changed_height == VERSION_4_MARKER {
-            let (AllFields(administration), debit_scopes, drain_countdowns) =
+            let (AllFields(administration), debit_scopes, drain_countdowns, debited_banks) =
                 parts.next_element()?.ok_or_else(|| create_error(1))?;
-            return Ok(Administration { debit_scopes, drain_countdowns, ..administration });
+            return Ok(Administration {
+                debit_scopes,
+                drain_countdowns,
+                debited_banks,
+                ..administration
+            });
         }
         if changed_height == VERSION_2_MARKER {
             let AllFields(administration) = parts.next_element()?.ok_or_else(|| create_error(1))?;
@@ -88,13 +94,14 @@ impl<'de> Visitor<'de> for LayoutVisitor {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{BankId, DebitScope};
+    use crate::{BankId, DebitScope, RegionId};
 
     #[test]
     fn version_4_stores_debit_scopes() {
         let administration = Administration {
             protocol_version: ProtocolVersion::V4,
             debit_scopes: [(BankId(1), DebitScope::HomeChecked)].into(),
+            debited_banks: [(RegionId(1), [BankId(2)].into())].into(),
             ..Administration::default()
         };
         let mut bytes = Vec::new();

@@ -116,6 +116,9 @@ pub enum Control {
     RecordFinalHead(Arc<CertifiedHead>),
     /// Shortens every drain limit by the milliseconds that the leader's monotonic clock has counted.
     CountDownDrainLimits(u32),
+    /// Records the only banks of which the region has ISO 20022 payments as their source, or can get
+    /// any without a change of their debit scope. Only the first record of a region is kept.
+    RecordDebitedBanks(RegionId, Vec<crate::BankId>),
 }
 
 impl Control {
@@ -132,7 +135,7 @@ impl Control {
             | Self::SetGlobalBase(_)
             | Self::RecordMemberSet(_) => ProtocolVersion::V1,
             Self::RecordFinalHead(_) => ProtocolVersion::V3,
-            Self::CountDownDrainLimits(_) => ProtocolVersion::V4,
+            Self::CountDownDrainLimits(_) | Self::RecordDebitedBanks(..) => ProtocolVersion::V4,
         }
     }
 }

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::{
-    Amount, Currency, MAX_PAYMENT_ID_LENGTH, PaymentDetails, PaymentOrigin, PaymentType, Transfer,
-    TransferId, TransferRecord,
+    Amount, Currency, DebitScope, MAX_PAYMENT_ID_LENGTH, PaymentDetails, PaymentOrigin,
+    PaymentType, Transfer, TransferId, TransferRecord,
 };
 
 /// What senders put into an id that they do not have, in upper case and without punctuation.
@@ -87,6 +87,8 @@ pub struct Precondition {
     pub height: u64,
     /// The keys of that lookup.
     pub keys: Arc<[PaymentKey]>,
+    /// If present, the bank must also still have this scope.
+    pub debit_scope: Option<DebitScope>,
 }
 
 /// Returns whether `id` stands for the absence of an id, as `NOTPROVIDED`, `n/a`, `-` and `000` do.
@@ -98,6 +100,9 @@ pub fn is_placeholder(id: &str) -> bool {
 }
 
 impl PaymentKey {
+    /// On an upgraded ledger, the key of each payment whose source is not its bank's region in the
+    /// trust root.
+    pub const REMOTE_DEBIT: Self = Self([0; 16]);
     /// No record has this key. It tells a [`Precondition`] from one with the keys of release 0.3.
     pub const VERSION_MARKER: Self = Self([1; 16]);
 

@@ -332,6 +332,10 @@ impl Machine {
                 let get_count = |source: RegionId| self.channels[source.index()].decided_count;
                 self.administration.count_down_drain_limits(elapsed_ms, get_count);
             }
+            Control::RecordDebitedBanks(peer, banks) => {
+                self.require_peer(*peer)?;
+                self.administration.record_debited_banks(*peer, banks);
+            }
             Control::SetGlobalBase(_) | Control::SetReadableCheckpoint(_) => {}
         }
         Ok(())

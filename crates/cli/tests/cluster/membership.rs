@@ -320,10 +320,17 @@ async fn region_of_two_voters_shrinks_to_one_but_starts_no_replacement() {
     let cluster = start_cluster(&["sg"], 2, |options| options.topology.spare_count = 1).await;
     let replacement = format!("admin replace-replica sg 0 {}", get_url(&cluster, "sg", 2).await);
     assert!(cluster.run_failing(&replacement).await.contains("would leave 2 voters"));
-    assert_eq!(list_field(&cluster.run_json("admin remove-replica sg 0").await, "replica"), [1]);
+    run_under_load(&cluster, async || {
+        let report = cluster.run_json("admin remove-replica sg 0").await;
+        assert_eq!(list_field(&report, "replica"), [1]);
+        // The check of the receipts needs a key that the trust root lacks.
+        cluster.run_text("admin rotate-key sg 1").await;
+    })
+    .await;
     cluster.settle_transfer("sg:1:1", "sg:1:2", 1).await;
     let error = cluster.run_failing("admin remove-replica sg 1").await;
     assert!(error.contains("replica 1 is the only voter of sg"), "{error}");
+    cluster.check_invariants().await;
 }
 
 #[tokio::test]

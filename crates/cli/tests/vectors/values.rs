@@ -59,6 +59,13 @@ pub fn list_values(history: &History) -> Vec<Value> {
             "countdown of drain limits",
             &Event::Control(Cow::Owned(Control::CountDownDrainLimits(250))),
         ),
+        describe_value(
+            "banks that fra has debited",
+            &Event::Control(Cow::Owned(Control::RecordDebitedBanks(
+                FRA,
+                vec![BankId(2), BankId(300)],
+            ))),
+        ),
     ]);
     vectors
 }

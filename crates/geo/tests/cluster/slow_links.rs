@@ -97,17 +97,29 @@ fn region_catches_up_with_large_checkpoints_while_heads_are_delayed() {
 /// Delays that are no queue, such as retransmissions, must not lower the rate.
 #[test]
 fn random_delays_do_not_limit_the_catch_up() {
+    check_catch_up_with_delays(0.05);
+}
+
+/// A known issue: each delay also holds back the later messages, so these look like a queue.
+#[test]
+#[should_panic(expected = "the catch-up is limited on a fast link")]
+fn delays_of_half_of_all_messages_do_not_limit_the_catch_up() {
+    check_catch_up_with_delays(0.5);
+}
+
+fn check_catch_up_with_delays(delay_probability: f64) {
     for seed in 0..3 {
         let mut cluster = start_cluster_with_large_heads();
         cluster.random = rand::SeedableRng::seed_from_u64(seed);
         cluster.network.isolate_region(2);
         cluster.run_for(30_000);
         cluster.network.heal_links();
-        cluster.network.faults.delay_probability = 0.05;
+        cluster.network.faults.delay_probability = delay_probability;
         cluster.network.ordered_arrivals_ms = Some(Default::default());
         cluster.run_with_load(10_000);
         let [latest, lagging] = [0, 2].map(|region| cluster.get_checkpoint_number(region));
-        assert!(latest <= lagging + 3, "the catch-up is limited on a fast link, seed {seed}");
+        let lag = latest.saturating_sub(lagging);
+        assert!(lag <= 3, "the catch-up is limited on a fast link: lag {lag}, seed {seed}");
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::{Extension, extract::State, response::Response};
 use zledger_api as api;
-use zledger_types::{Administration, DebitScope, Principal};
+use zledger_types::{Administration, DebitScope, Principal, RegionId};
 
 use super::{Caller, Shared};
 use crate::{Backend, access::can_access_account, decode::Query, error::Result, render::Renderer};
@@ -23,18 +23,29 @@ pub(crate) async fn get_directory<B: Backend>(
     let directory = service.read_directory().await?;
     let administration = service.backend.get_administration();
     let item_count = directory.list_banks().count() + directory.list_identifiers().count();
-    let render =
-        move |renderer: &Renderer| Ok(render_directory(renderer, &administration, principal));
+    let region = service.region;
+    let render = move |renderer: &Renderer| {
+        Ok(render_directory(renderer, region, &administration, principal))
+    };
     service.render_reply(item_count, render).await
 }
 
 fn render_directory(
     renderer: &Renderer,
+    own_region: RegionId,
     administration: &Administration,
     principal: Principal,
 ) -> api::Directory {
     let (directory, mut banks) = (administration.get_directory(&renderer.genesis), BTreeMap::new());
+    let mut checked_regions = BTreeMap::<_, Vec<_>>::new();
     for (bank, region) in directory.list_banks() {
+        let scope = administration.get_debit_scope(&renderer.genesis, bank);
+        if region == own_region && scope == DebitScope::HomeChecked {
+            let others = renderer.genesis.region_ids().filter(|&it| it != region);
+            for other in others.filter(|&it| administration.may_have_debits(it, bank)) {
+                checked_regions.entry(bank.0).or_default().push(renderer.get_region_name(other));
+            }
+        }
         let debit_scope = administration.debit_scopes.get(&bank).map(|scope| match scope {
             DebitScope::Home => api::DebitScope::Home,
             DebitScope::HomeChecked => api::DebitScope::HomeChecked,
@@ -59,5 +70,5 @@ fn render_directory(
             entry.settlement_accounts.insert(currency.code().into(), id);
         });
     }
-    api::Directory { banks: banks.into_values().collect() }
+    api::Directory { banks: banks.into_values().collect(), checked_regions }
 }

@@ -13,7 +13,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use zledger_types::{
-    AdminAction, Block, Command, Control, Now, Position, RegionId, RegionView, Request, Transfer,
+    AdminAction, Block, Command, Control, DirectoryChange, Now, Position, RegionId, RegionView,
+    Request, Transfer,
 };
 
 use self::drain_clock::DrainClock;
@@ -467,6 +468,10 @@ impl Batcher {
 fn outdates_checks(action: &AdminAction) -> bool {
     action.is_revocation()
         || matches!(action, AdminAction::SetLimits(_) | AdminAction::SetLinkSettings(_))
+        // These can change a debit scope.
+        || matches!(action, AdminAction::ActivateProtocolVersion(_))
+        || matches!(action, AdminAction::ChangeDirectory(changes)
+            if changes.iter().any(|it| matches!(it, DirectoryChange::SetDebitScope(..))))
 }
 
 #[cfg(test)]

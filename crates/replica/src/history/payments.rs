@@ -1,12 +1,13 @@
 //! The secondary keys in the id index, by which ISO 20022 payments are found.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::collections::btree_map::Entry;
 use std::io;
 
 use zledger_types::{
-    BankId, Event, PaymentKey, PaymentLookup, PaymentRecords, Position, Precondition, RequestKey,
-    TransferRecord, get_unix_ms,
+    BankId, DebitScope, Event, PaymentKey, PaymentLookup, PaymentRecords, Position, Precondition,
+    ProtocolVersion, RegionId, RequestKey, TransferRecord, get_unix_ms,
 };
 
 use super::{History, HistoryReader, Side, unpack_position};
@@ -31,6 +32,13 @@ impl History {
         // Only the founding banks are certain to be in this region's directory.
         if is_received && !self.genesis.has_bank(sender) {
             keys.push((receiver, PaymentKey::from_unlisted_sender(transfer.id)));
+        }
+        let is_upgraded = self.genesis.protocol_version() < ProtocolVersion::V4;
+        if is_upgraded && !is_received && transfer.get_payment().is_some() {
+            let source = self.genesis.regions().get(transfer.debit_account.region().index());
+            if source.is_none_or(|region| !region.banks.contains(&sender)) {
+                keys.push((sender, PaymentKey::REMOTE_DEBIT));
+            }
         }
         keys
     }
@@ -73,6 +81,33 @@ impl HistoryReader<'_> {
         Ok(records)
     }
 
+    /// Returns the banks whose ISO 20022 payments `region`, which is this one, has recorded or may
+    /// record. Any height from the activation of version 4 on gives a complete result, because a
+    /// payment is recorded only under the debit scope of its [`Precondition`].
+    pub fn list_debited_banks(&self, region: RegionId) -> io::Result<Option<Vec<BankId>>> {
+        let (administration, genesis) = (&self.view.administration, &*self.history.genesis);
+        // An index that is not verified yet covers no block.
+        if self.height() == 0 || administration.protocol_version < ProtocolVersion::V4 {
+            return Ok(None);
+        }
+        let (mut banks, mut candidates, mut hashes) = (BTreeSet::new(), Vec::new(), Vec::new());
+        for (bank, home_region) in administration.get_directory(genesis).list_banks() {
+            if home_region == region
+                || administration.get_debit_scope(genesis, bank) == DebitScope::Any
+            {
+                banks.insert(bank);
+            } else {
+                candidates.push(bank);
+                hashes.push(self.history.hash_payment_key(bank, PaymentKey::REMOTE_DEBIT));
+            }
+        }
+        // A hash collision can only add a bank, which is safe.
+        self.history.index.lookup_batch_with_limit(&hashes, 1, |index, _| {
+            banks.insert(candidates[index]);
+        })?;
+        Ok(Some(Vec::from_iter(banks)))
+    }
+
     fn read_block_time(
         &mut self,
         position: Position,
@@ -90,6 +125,10 @@ impl HistoryReader<'_> {
         bank: BankId,
         precondition: &Precondition,
     ) -> io::Result<bool> {
+        let scope = self.view.administration.get_debit_scope(&self.history.genesis, bank);
+        if precondition.debit_scope.is_some_and(|expected| expected != scope) {
+            return Ok(false);
+        }
         if precondition.keys.is_empty() || precondition.height == self.height() {
             return Ok(true);
         }

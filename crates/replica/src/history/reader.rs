@@ -64,7 +64,7 @@ impl LoadedBlock {
 /// A short-lived view of the history up to one height.
 pub(crate) struct HistoryReader<'a> {
     pub(super) history: &'a History,
-    view: Arc<RegionView>,
+    pub(super) view: Arc<RegionView>,
     height: u64,
     recent_blocks: Vec<Arc<ExecutedBlock>>,
     resolution_hints: [u64; MAX_REGION_COUNT],

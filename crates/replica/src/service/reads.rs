@@ -107,14 +107,16 @@ impl<P: Ports> Service<P> {
     }
 
     /// Reads, linearizably, the transfers of the sender `bank` that match `lookup` in the other
-    /// regions. It fails unless each of those answers.
+    /// regions that may have debited it. It fails unless each of those answers.
     pub async fn find_remote_payments(
         &self,
         bank: BankId,
         lookup: PaymentLookup,
     ) -> Result<Vec<Transfer>, ServiceError> {
         let (context, view) = (&self.context, self.context.history.get_view());
-        let regions = || context.genesis.region_ids().filter(|&it| it != context.region());
+        let is_checked =
+            |it| it != context.region() && view.administration.may_have_debits(it, bank);
+        let regions = || context.genesis.region_ids().filter(|&it| is_checked(it));
         let create_error = |region| {
             let name = context.genesis.get_region_name(region);
             ServiceError::Unavailable(format!("{name} has not answered"))

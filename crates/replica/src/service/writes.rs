@@ -228,7 +228,8 @@ impl<P: Ports> Service<P> {
             || self.read_history(precondition.keys.len(), |reader| {
                 reader.meets_precondition(bank, precondition)
             })?;
-        let cause = "payments with the same ids may have been recorded meanwhile";
+        let cause =
+            "payments with the same ids, or a debit scope, may have been recorded meanwhile";
         is_met.then_some(()).ok_or_else(|| ServiceError::PreconditionFailed(cause.to_owned()))
     }
 

@@ -288,7 +288,7 @@ fn zero_last_page(disk: &MemoryDisk) {
 
 #[test]
 fn zeroed_end_of_the_log_makes_the_replica_behind() {
-    for replica_count in [1, 3] {
+    for (replica_count, has_host_record) in [(1, true), (1, false), (3, true), (3, false)] {
         let mut region = Region::create(replica_count, 0);
         let get_written_length = |disk: &MemoryDisk| {
             find_stream_end(&read_file(disk, list_segments(disk).last().unwrap()))
@@ -299,6 +299,9 @@ fn zeroed_end_of_the_log_makes_the_replica_behind() {
         region.run_for(300);
         region.kill(0);
         region.machines[0].ports.watermark.take();
+        if !has_host_record {
+            region.machines[0].key_disk = MemoryDisk::new();
+        }
         zero_last_page(&region.machines[0].disk);
         region.start(0);
         assert!(region.get_status(0).storage.damage_count > 0);

@@ -174,14 +174,13 @@ fn endorsed_sets_are_readable_while_a_removal_stays_pending() {
     assert!(region.run_to_completion(service.read_membership()).unwrap().pending.is_some());
 }
 
-/// The pending set is signed, so that any other successor would be a fork.
+/// A known issue: the pending set is signed, so that any other successor would be a fork.
 #[test]
-fn pending_set_that_has_lost_its_majority_admits_no_other_change() {
+#[should_panic(expected = "member set 1 is not endorsed yet")]
+fn lost_voter_can_be_removed_while_the_pending_set_needs_it() {
     let (mut region, leader) = create_pending_removal();
     let change = MemberChange::Remove((leader as u8 + 2) % 5);
-    let error =
-        region.submit(leader, build_command(3, AdminAction::ChangeMembers(change))).unwrap_err();
-    assert!(error.to_string().contains("member set 1 is not endorsed yet"), "{error}");
+    region.submit(leader, build_command(3, AdminAction::ChangeMembers(change))).unwrap();
 }
 
 #[test]

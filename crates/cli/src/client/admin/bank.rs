@@ -221,10 +221,18 @@ async fn list_banks(administrator: &Administrator) -> Result<()> {
     }
     entries.sort_by_key(|(bank, _)| bank.bank);
     let rows = entries.iter().map(|(bank, regions)| format_row(bank, regions));
-    let text = format_table(
+    let mut text = format_table(
         ["BANK", "HOME", "RECORDED IN", "BICS", "SETTLEMENT ACCOUNTS", "DEBIT SCOPE"],
         rows,
     );
+    for result in results.values() {
+        let RegionResult::Answered(directory) = result else { continue };
+        for (bank, regions) in &directory.checked_regions {
+            let names = Vec::from_iter(regions.iter().map(ToString::to_string)).join(" and ");
+            text +=
+                &format!("New ISO 20022 payments of bank {bank} need an answer from {names}.\n");
+        }
+    }
     print_document(administrator.json, &results, &text)?;
     require_responses(&results)
 }

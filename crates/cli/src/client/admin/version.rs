@@ -3,8 +3,6 @@
 use anyhow::Result;
 use clap::{Args, value_parser};
 use zledger_client::api::AdminAction;
-use zledger_config::load_trust_root;
-use zledger_types::ProtocolVersion;
 
 use super::Administrator;
 
@@ -17,16 +15,6 @@ pub struct Arguments {
 
 pub async fn run(administrator: &Administrator, Arguments { version }: Arguments) -> Result<()> {
     administrator.apply_action(AdminAction::ActivateProtocolVersion { version }).await?;
-    let genesis = load_trust_root(&administrator.session.cluster.trust_root);
-    if version >= ProtocolVersion::V4.0
-        && genesis.is_ok_and(|it| it.protocol_version() < ProtocolVersion::V4)
-    {
-        eprintln!(
-            "warning: a bank without a recorded debit scope now has home_checked, so its new ISO 20022 \
-             payments wait while another region is unreachable. For each bank that has no unknown \
-             outcome outside its home region, run `zledger admin bank set BANK --debit-scope home`"
-        );
-    }
     warn_of_unrecorded_certificates(administrator).await;
     Ok(())
 }

@@ -4,6 +4,7 @@
 //! releases 0.2.0 and 0.3.0, each at its own protocol version. `saved/VERSION-NAME.xml` has the messages.
 
 use zledger_client::api::{AdminAction, AdminRequest, LinkMode, Reason, TransferRequest, Uuid};
+use zledger_testbed::ReplicaName;
 
 use super::{LOCAL_PAYEE, PAYER, REGIONS, start_set};
 use crate::iso20022::payment::{Payment, format_message, send_message};
@@ -26,6 +27,20 @@ async fn wait_for_other_region(cluster: &TestCluster) {
     let message = format_message(&[&Payment::new(PAYER, LOCAL_PAYEE, 999)]);
     let copy = message.replace("</GrpHdr>", "<CpyDplct>COPY</CpyDplct></GrpHdr>");
     wait_until("fra answers", async || submit_text(cluster, &copy).await == "RJCT AG03").await;
+}
+
+async fn cut_link(cluster: &TestCluster) {
+    cluster.controller.cut(None, false).await.unwrap();
+    wait_until("the link is autonomous", async || {
+        cluster.get_link("sg", "fra").await.mode == LinkMode::Autonomous
+    })
+    .await;
+}
+
+/// Returns the banks of `sg` whose new payments need an answer from `fra`.
+async fn list_checked_banks(cluster: &TestCluster) -> Vec<u16> {
+    let directory = cluster.get_client("operator").get_directory("sg").await.unwrap();
+    directory.checked_regions.into_keys().collect()
 }
 
 fn read_message(cluster: &TestCluster, version: u8, name: &str) -> String {
@@ -178,14 +193,22 @@ async fn payment_that_an_earlier_release_debited_in_another_region_is_not_paid_a
     };
     let new = replace_uetrs(&messages[0], true).replace("fra:1:1", "sg:1:1");
     wait_until("a new payment settles", async || send_home(&new).await == "ACSC").await;
-    for is_cut in [false, true] {
-        if is_cut {
-            cluster.controller.cut(None, false).await.unwrap();
-            wait_until("the link is autonomous", async || {
-                cluster.get_link("sg", "fra").await.mode == LinkMode::Autonomous
-            })
-            .await;
+    wait_until("sg has recorded that fra has debited only its bank 2", async || {
+        list_checked_banks(&cluster).await == [2]
+    })
+    .await;
+    let text = cluster.run_text("admin bank list").await;
+    assert!(text.contains("payments of bank 2 need an answer from fra."), "{text}");
+    for (is_cut, is_restarted) in [(false, false), (true, false), (true, true)] {
+        if is_restarted {
+            let replicas = [ReplicaName { region: "sg".to_owned(), index: 0 }];
+            cluster.kill_replicas(&replicas).await;
+            cluster.restart_replicas(&replicas).await;
+        } else if is_cut {
+            cut_link(&cluster).await;
         }
+        let local = Payment::new("sg:1:1", "sg:2:1", 1);
+        assert_eq!(cluster.send_payments(&[&local]).await, ["ACSC"]);
         for message in &messages {
             assert_eq!(send_home(message).await, "PDNG DUPL");
             let report = bank.send_iso20022("fra", message.clone()).await.unwrap();
@@ -196,7 +219,12 @@ async fn payment_that_an_earlier_release_debited_in_another_region_is_not_paid_a
             assert!(String::from_utf8_lossy(&report).contains("<Cd>DUPL<"));
         }
     }
-    // Each bank's payments wait for the other region until the treasury ends the check.
+    cluster.run_text("admin bank add 43 --home sg").await;
+    assert_eq!(list_checked_banks(&cluster).await, [2]);
+    // The answer of fra does not cover the debits under a later scope.
+    for scope in ["any", "home_checked"] {
+        cluster.run_text(&format!("admin bank set 1 --debit-scope {scope}")).await;
+    }
     let local = Payment::new("sg:1:1", "sg:2:1", 1);
     assert_eq!(cluster.send_payments(&[&local]).await, ["PDNG DUPL"]);
     cluster.run_text("admin bank set 1 --debit-scope home --region sg").await;
@@ -205,8 +233,30 @@ async fn payment_that_an_earlier_release_debited_in_another_region_is_not_paid_a
     assert_eq!(send_home(&later).await, "PDNG DUPL");
     cluster.run_text("admin bank set 2 --debit-scope home --region sg").await;
     assert_eq!(send_home(&later).await, "ACSC");
-    assert_eq!(cluster.get_balances("sg:2:1").await, (1021, 0));
+    assert_eq!(cluster.get_balances("sg:2:1").await, (1024, 0));
     assert_eq!(cluster.get_balances("fra:2:1").await, (985, 0));
+}
+
+#[tokio::test]
+async fn new_payment_waits_for_a_region_that_has_not_activated_version_4() {
+    let cluster = start_set("0.3.0-payments", |_| ()).await;
+    cluster.controller.set_link(REGIONS, Default::default()).await.unwrap();
+    wait_until("sg has activated version 4", async || {
+        let command = "admin activate-version 4 --region sg";
+        run_command(cluster.get_directory(), command).await.status.success()
+    })
+    .await;
+    wait_for_other_region(&cluster).await;
+    cut_link(&cluster).await;
+    let local = Payment::new("sg:1:1", "sg:2:1", 1);
+    assert_eq!(cluster.send_payments(&[&local]).await, ["PDNG DUPL"]);
+    assert_eq!(list_checked_banks(&cluster).await, [1, 2]);
+
+    cluster.controller.heal(None, false).await.unwrap();
+    activate_version(&cluster, 4).await;
+    wait_until("fra has answered", async || list_checked_banks(&cluster).await == [2]).await;
+    cut_link(&cluster).await;
+    assert_eq!(cluster.send_payments(&[&local]).await, ["ACSC"]);
 }
 
 #[tokio::test]

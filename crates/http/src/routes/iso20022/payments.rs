@@ -95,7 +95,8 @@ async fn find_resends<B: Backend>(
         } else if context.version < ProtocolVersion::V4 {
             keys.extend(list_instructions(&payments).flat_map(list_previous_release_keys));
         }
-        Ok((payments, Precondition { height: records.height, keys: keys.into() }))
+        let debit_scope = Some(context.debit_scope);
+        Ok((payments, Precondition { height: records.height, keys: keys.into(), debit_scope }))
     };
     service.run_job(item_count, create_precondition).await
 }

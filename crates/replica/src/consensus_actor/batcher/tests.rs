@@ -68,6 +68,14 @@ fn revocation_refuses_the_large_submission_that_it_overtakes() {
 }
 
 #[test]
+fn activation_refuses_a_submission_that_was_checked_before_it() {
+    let activation = create_request(255, AdminAction::ActivateProtocolVersion(ProtocolVersion::V4));
+    let (_, responses) = build_round([create_requests(0..LARGE_COUNT), vec![activation]]);
+    assert_eq!(responses[0], Err(SubmitError::StaleLookup));
+    assert!(responses[1].is_ok());
+}
+
+#[test]
 fn member_command_refuses_another_that_was_checked_before_it() {
     let create_removal =
         |id| vec![create_request(id, AdminAction::ChangeMembers(MemberChange::Remove(id)))];
