@@ -362,9 +362,13 @@ type control struct {
 		Peer        region
 		IsConfirmed bool
 	} `version:"4"`
-	Rebuild          *rebuildStep `version:"4"`
-	AdoptReadmission *adoption    `version:"4"`
-	StopLocalWrites  *struct{}    `version:"4"`
+	Rebuild            *rebuildStep `version:"4"`
+	AdoptReadmission   *adoption    `version:"4"`
+	StopLocalWrites    *struct{}    `version:"4"`
+	RecordDebitedBanks *struct {
+		Peer  region
+		Banks []uint16
+	} `version:"4"`
 }
 
 type certifiedStateRoot struct {

@@ -11,7 +11,8 @@ use zledger_types::service::{
 use zledger_types::{
     Account, AccountId, AdminAction, Administration, AuditTree, BankId, CertifiedHead,
     CredentialId, Cut, Enrollment, Hash, HeaderProof, Membership, PaymentLookup, PaymentRecords,
-    Position, Precondition, PrefixProof, Receipt, RegionId, Request, SignedTreeHead, TransferId,
+    Position, Precondition, PrefixProof, Receipt, RegionId, Request, SignedTreeHead, Transfer,
+    TransferId,
 };
 
 /// The future of a [`Backend`] operation. It ends within a few seconds, and may be dropped.
@@ -85,13 +86,13 @@ pub trait Backend: Send + Sync + 'static {
     /// whatever an earlier linearizable read has seen.
     fn find_payments(&self, bank: BankId, lookup: PaymentLookup) -> impl Reply<PaymentRecords>;
 
-    /// Returns those of `ids` under which another region confirms that `bank` has sent a transfer.
-    /// It fails if a region does not answer, unless its link is autonomous or stopped.
-    fn find_remotely_used_ids(
+    /// Reads, linearizably, the transfers of the sender `bank` that match `lookup` in the other
+    /// regions that may have debited it. It fails unless each of those answers.
+    fn find_remote_payments(
         &self,
         bank: BankId,
-        ids: Vec<TransferId>,
-    ) -> impl Reply<Vec<TransferId>>;
+        lookup: PaymentLookup,
+    ) -> impl Reply<Vec<Transfer>>;
 
     /// Refunds each of the transfers `ids` of `bank` that is held here and never left the region.
     /// A result is `Recorded` if the hold was cancelled or has expired, now or before.

@@ -16,6 +16,7 @@ mod envelope;
 mod identification;
 mod identity;
 mod instruction;
+mod known_transfers;
 mod message;
 mod party;
 mod payment;
@@ -39,7 +40,7 @@ pub use business_day::{get_day_bounds, parse_time_zone};
 pub use cancellation::{Cancellation, Case};
 pub use identification::{PaymentIds, convert_payment, convert_return};
 pub use identity::{
-    IdentityContext, apply_remote_lookup, create_lookup, list_remote_ids, resolve_payments,
+    IdentityContext, apply_remote_lookup, create_lookup, needs_remote_lookup, resolve_payments,
 };
 pub use instruction::{Instruction, Payment};
 pub use message::{Body, Message, MessageError, MessageHeader, parse_message};

@@ -14,8 +14,8 @@ use zledger_storage::{LogRepair, run_without_waiting};
 use zledger_types::encoding::Format;
 use zledger_types::service::RemoteAccount;
 use zledger_types::{
-    AccountId, BankId, CertifiedHead, EventProof, PriorityClass, ProtocolVersion, RegionId,
-    RequestKey, TransferId,
+    AccountId, BankId, CertifiedHead, EventProof, PaymentLookup, PriorityClass, ProtocolVersion,
+    RegionId, RequestKey, Transfer, TransferId,
 };
 
 use crate::consensus_actor::EXPIRY_INTERVAL_US;
@@ -62,8 +62,13 @@ pub enum Call {
     /// Reads the protocol versions that the members of the callee's region support.
     ReadMemberVersions,
     /// Selects, linearizably, the ids under which the bank has sent a transfer from the callee's
-    /// region.
+    /// region. Only release 0.3 sends it.
     FindUsedIds(BankId, Vec<TransferId>),
+    /// Reads, linearizably, the bank's transfers in the callee's region that match the lookup.
+    FindPayments(BankId, PaymentLookup),
+    /// Lists the banks whose ISO 20022 payments the callee's region has debited or may debit, once it
+    /// has activated version 4.
+    ListDebitedBanks,
     /// Makes the callee publish every head for a while, even if the ledger is idle. Its result is
     /// always [`CallResult::Unavailable`].
     RequestHeads,
@@ -86,6 +91,10 @@ pub enum CallResult {
     MemberVersions(MemberVersions),
     /// See [`Call::FindUsedIds`].
     UsedIds(Vec<TransferId>),
+    /// See [`Call::FindPayments`].
+    Payments(Vec<Transfer>),
+    /// See [`Call::ListDebitedBanks`].
+    DebitedBanks(Vec<BankId>),
     /// See [`Call::ReadCertifiedCut`].
     CertifiedCut(zledger_types::Cut),
 }
@@ -118,6 +127,16 @@ impl Call {
                 })?;
                 CallResult::UsedIds(used_ids)
             }
+            Self::FindPayments(bank, ref lookup) => {
+                match HistoryReader::new(&context.history).find_payments(bank, lookup)? {
+                    // An index that is not verified yet covers no block.
+                    records if records.height == 0 => CallResult::Unavailable,
+                    records => CallResult::Payments(records.into_transfers()),
+                }
+            }
+            Self::ListDebitedBanks => HistoryReader::new(&context.history)
+                .list_debited_banks(context.region())?
+                .map_or(CallResult::Unavailable, CallResult::DebitedBanks),
             Self::RequestHeads => {
                 context.activity_count.fetch_add(1, Ordering::Relaxed);
                 CallResult::Unavailable
@@ -153,7 +172,7 @@ pub struct CallMessage {
 impl CallMessage {
     /// Returns whether the message shows a payment to whoever reads it.
     pub(crate) fn contains_transfer(&self) -> bool {
-        matches!(self.body, Body::Result(CallResult::Steps(_)))
+        matches!(self.body, Body::Result(CallResult::Steps(_) | CallResult::Payments(_)))
     }
 
     pub(crate) fn get_version(&self) -> ProtocolVersion {
@@ -176,6 +195,10 @@ impl CallMessage {
             }
             Body::Call(Call::FindUsedIds(..)) | Body::Result(CallResult::UsedIds(_)) => {
                 ProtocolVersion::V3
+            }
+            Body::Call(Call::FindPayments(..) | Call::ListDebitedBanks)
+            | Body::Result(CallResult::Payments(_) | CallResult::DebitedBanks(_)) => {
+                ProtocolVersion::V4
             }
         }
     }
@@ -316,12 +339,12 @@ impl CallActor {
         ports: &impl Ports,
     ) {
         match body {
-            Body::Call(Call::FindUsedIds(..))
+            Body::Call(Call::FindUsedIds(..) | Call::FindPayments(..))
                 if self.waiting_calls.len() >= MAX_WAITING_CALL_COUNT =>
             {
                 self.send_result(from, id, CallResult::Unavailable, ports);
             }
-            Body::Call(call @ Call::FindUsedIds(..)) => {
+            Body::Call(call @ (Call::FindUsedIds(..) | Call::FindPayments(..))) => {
                 let (sender, barrier) = oneshot::channel();
                 let timeout_us = self.context.settings.get_request_timeout_us();
                 ports.send(ConsensusInput::Read {

@@ -16,11 +16,12 @@ pub enum ActorKind {
     Mirror,
     Calls,
     Maintenance,
+    HostRecord,
 }
 
 impl ActorKind {
     /// All actors, indexed by `ActorKind as usize`.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::ConsensusActor,
         Self::Log,
         Self::Preallocation,
@@ -29,6 +30,7 @@ impl ActorKind {
         Self::Mirror,
         Self::Calls,
         Self::Maintenance,
+        Self::HostRecord,
     ];
 }
 
@@ -79,6 +81,7 @@ impl<P: Ports> Replica<P> {
             ActorKind::Mirror => self.mirror.poll(ports),
             ActorKind::Calls => self.calls.poll(ports),
             ActorKind::Maintenance => self.maintenance.poll(ports),
+            ActorKind::HostRecord => self.host_record.poll(ports),
         }
     }
 }

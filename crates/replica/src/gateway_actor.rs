@@ -1,5 +1,6 @@
 //! The actor that certifies heads and, on the leader, runs the [`Gateway`] to the other regions.
 
+mod debit_query;
 mod head_schedule;
 mod store;
 
@@ -19,6 +20,7 @@ use zledger_types::service::DetourStatus;
 use zledger_types::view::RegionView;
 use zledger_types::{Cut, Head, Now, PriorityClass, ProtocolVersion, RegionId};
 
+use self::debit_query::DebitQuery;
 use self::head_schedule::HeadSchedule;
 use self::store::HistoryStore;
 use crate::archive::is_archive_error;
@@ -111,6 +113,7 @@ pub struct GatewayActor {
     announced_detours: BTreeMap<RegionId, DetourStatus>,
     sampler: RegionSampler,
     head_schedule: HeadSchedule,
+    debit_query: DebitQuery,
     seed: u64,
     next_tick_us: u64,
 }
@@ -128,6 +131,7 @@ impl GatewayActor {
             announced_detours: BTreeMap::new(),
             sampler: RegionSampler::default(),
             head_schedule: HeadSchedule::default(),
+            debit_query: DebitQuery::default(),
             seed,
             next_tick_us: 0,
         }
@@ -351,6 +355,7 @@ impl Actor for GatewayActor {
         if now.monotonic_us >= self.next_tick_us {
             self.next_tick_us = now.monotonic_us + TICK_US;
             gateway.tick(now);
+            self.debit_query.poll_calls(&self.context, leadership, ports);
         }
         if let Some(request) = self.sampler.poll_request(&self.context, now) {
             let payload = Bytes::from(RoutedMessage::Clock(request).encode());

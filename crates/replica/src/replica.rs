@@ -24,8 +24,8 @@ use crate::read_queue::ReadQueues;
 use crate::recovery::{StoredState, Suspension, recover_state};
 use crate::sync_monitor::SyncMonitor;
 use crate::{
-    CallActor, ConsensusActor, Executor, GatewayActor, Health, KeyDirectory, LogActor, Maintenance,
-    MirrorActor, Ports, Preallocation, Service, Settings,
+    CallActor, ConsensusActor, Executor, GatewayActor, Health, HostRecordWriter, KeyDirectory,
+    LogActor, Maintenance, MirrorActor, Ports, Preallocation, Service, Settings,
 };
 
 /// What a replica starts from.
@@ -59,6 +59,7 @@ pub struct Replica<P> {
     pub mirror: MirrorActor,
     pub calls: CallActor,
     pub maintenance: Maintenance,
+    pub host_record: HostRecordWriter,
     pub service: Service<P>,
     pub health: Arc<Health>,
 }
@@ -179,6 +180,7 @@ impl<P: Ports> Replica<P> {
             mirror: MirrorActor::new(context.clone(), mirror),
             calls: CallActor::new(context.clone(), incarnation, repair),
             maintenance: Maintenance::new(context.clone(), disk, base_height, peer_copy),
+            host_record: HostRecordWriter::new(context.clone()),
             service: Service::new(context, ports),
             health,
         })

@@ -14,7 +14,8 @@ use zledger_types::service::{
 use zledger_types::{
     Account, AccountId, AdminAction, Administration, AuditTree, BankId, CertifiedHead,
     CredentialId, Cut, Enrollment, Hash, HeaderProof, Membership, PaymentLookup, PaymentRecords,
-    Position, Precondition, PrefixProof, Receipt, RegionId, Request, SignedTreeHead, TransferId,
+    Position, Precondition, PrefixProof, Receipt, RegionId, Request, SignedTreeHead, Transfer,
+    TransferId,
 };
 
 use crate::HostMonitor;
@@ -90,12 +91,12 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         self.service.find_payments(bank, lookup)
     }
 
-    fn find_remotely_used_ids(
+    fn find_remote_payments(
         &self,
         bank: BankId,
-        ids: Vec<TransferId>,
-    ) -> impl Reply<Vec<TransferId>> {
-        self.service.find_remotely_used_ids(bank, ids)
+        lookup: PaymentLookup,
+    ) -> impl Reply<Vec<Transfer>> {
+        self.service.find_remote_payments(bank, lookup)
     }
 
     fn cancel_transfers(

@@ -13,15 +13,19 @@ use crate::client::Clients;
 /// What is a thread in the server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Thread {
+    /// That of [`ActorKind::Maintenance`] also runs [`ActorKind::HostRecord`], which has no other.
     Actor(ActorKind),
     /// Polls the futures of client requests.
     Service,
 }
 
 impl Thread {
-    pub const ALL: [Self; ActorKind::ALL.len() + 1] = {
+    /// [`ActorKind::HostRecord`] is the last actor.
+    const ACTOR_COUNT: usize = ActorKind::ALL.len() - 1;
+
+    pub const ALL: [Self; Self::ACTOR_COUNT + 1] = {
         let (mut threads, mut index) = ([Self::Service; _], 0);
-        while index < ActorKind::ALL.len() {
+        while index < Self::ACTOR_COUNT {
             threads[index] = Self::Actor(ActorKind::ALL[index]);
             index += 1;
         }
@@ -32,7 +36,7 @@ impl Thread {
     pub fn index(self) -> usize {
         match self {
             Self::Actor(actor) => actor as usize,
-            Self::Service => ActorKind::ALL.len(),
+            Self::Service => Self::ACTOR_COUNT,
         }
     }
 }
@@ -128,6 +132,10 @@ impl Process {
             replica.handle_input(input, ports)?;
         }
         match thread {
+            Thread::Actor(ActorKind::Maintenance) => {
+                replica.poll_actor(ActorKind::HostRecord, ports)?;
+                replica.poll_actor(ActorKind::Maintenance, ports)
+            }
             Thread::Actor(actor) => replica.poll_actor(actor, ports),
             Thread::Service => {
                 self.clients.poll_requests();

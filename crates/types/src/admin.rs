@@ -5,6 +5,7 @@
 //! records its own commands, so a region that is cut off can still be administered.
 
 mod drain;
+mod remote_debits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -206,6 +207,9 @@ pub struct Administration {
     /// Replaces `drain_limits` from version 4 on.
     #[serde(skip)]
     pub drain_countdowns: BTreeMap<RegionId, DrainCountdown>,
+    /// By other region, from version 4 on an upgraded ledger. Use [`Self::may_have_debits`].
+    #[serde(skip)]
+    pub debited_banks: BTreeMap<RegionId, BTreeSet<BankId>>,
     /// Whether the link to a region may take a detour. An entry overrides the configuration files.
     #[serde(skip)]
     pub detours: BTreeMap<RegionId, bool>,
@@ -238,10 +242,16 @@ impl Administration {
         self.directory.clone().unwrap_or_else(|| Arc::new(Directory::new(genesis)))
     }
 
-    /// Returns the scope of `bank`. Before version 4, a replica of release 0.3 debits any region.
-    pub fn get_debit_scope(&self, bank: BankId) -> DebitScope {
-        let is_restricted = self.protocol_version >= ProtocolVersion::V4;
-        let default = if is_restricted { DebitScope::Home } else { DebitScope::Any };
+    /// Returns the scope of `bank`. Before version 4, a replica of release 0.3 debits any region, so on
+    /// a ledger that began then, another region is asked while [`Self::may_have_debits`] holds.
+    pub fn get_debit_scope(&self, genesis: &Genesis, bank: BankId) -> DebitScope {
+        let default = if self.protocol_version < ProtocolVersion::V4 {
+            DebitScope::Any
+        } else if genesis.protocol_version() < ProtocolVersion::V4 {
+            DebitScope::HomeChecked
+        } else {
+            DebitScope::Home
+        };
         self.debit_scopes.get(&bank).copied().unwrap_or(default)
     }
 }

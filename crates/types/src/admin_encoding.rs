@@ -34,12 +34,19 @@ impl Serialize for Administration {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if self.protocol_version >= ProtocolVersion::V4 {
             let Self {
-                debit_scopes, drain_countdowns, detours, suspended_banks, readmissions, ..
+                debit_scopes,
+                drain_countdowns,
+                debited_banks,
+                detours,
+                suspended_banks,
+                readmissions,
+                ..
             } = self;
             let fields = (
                 AllFields(self),
                 debit_scopes,
                 drain_countdowns,
+                debited_banks,
                 detours,
                 suspended_banks,
                 readmissions,
@@ -77,6 +84,7 @@ impl<'de> Visitor<'de> for LayoutVisitor {
                 AllFields(administration),
                 debit_scopes,
                 drain_countdowns,
+                debited_banks,
                 detours,
                 suspended_banks,
                 readmissions,
@@ -84,6 +92,7 @@ impl<'de> Visitor<'de> for LayoutVisitor {
             return Ok(Administration {
                 debit_scopes,
                 drain_countdowns,
+                debited_banks,
                 detours,
                 suspended_banks,
                 readmissions,
@@ -118,6 +127,7 @@ mod tests {
         let administration = Administration {
             protocol_version: ProtocolVersion::V4,
             debit_scopes: [(BankId(1), DebitScope::HomeChecked)].into(),
+            debited_banks: [(RegionId(1), [BankId(2)].into())].into(),
             detours: [(RegionId(1), false)].into(),
             suspended_banks: [BankId(2)].into(),
             ..Administration::default()

@@ -167,6 +167,9 @@ pub enum Control {
     /// Clears [`Administration::has_resumed_local_writes`](crate::Administration). A leader records
     /// it ahead of any other block after a restore, or an election without a recovered quorum.
     StopLocalWrites,
+    /// Records the only banks of which the region has ISO 20022 payments as their source, or can get
+    /// any without a change of their debit scope. Only the first record of a region is kept.
+    RecordDebitedBanks(RegionId, Vec<crate::BankId>),
 }
 
 impl Control {
@@ -190,7 +193,9 @@ impl Control {
             | Self::SetGlobalBase(_)
             | Self::RecordMemberSet(_) => ProtocolVersion::V1,
             Self::RecordFinalHead(certified) => ProtocolVersion::V3.max(certified.get_version()),
-            Self::CountDownDrainLimits(_) | Self::StopLocalWrites => ProtocolVersion::V4,
+            Self::CountDownDrainLimits(_)
+            | Self::RecordDebitedBanks(..)
+            | Self::StopLocalWrites => ProtocolVersion::V4,
             Self::CaptureState { .. } | Self::RecordStateRoot(_) => ProtocolVersion::V4,
         }
     }

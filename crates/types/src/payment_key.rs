@@ -10,8 +10,8 @@ use sha2::{Digest, Sha256};
 
 use crate::service::TransferRecord;
 use crate::{
-    Amount, Currency, MAX_PAYMENT_ID_LENGTH, PaymentDetails, PaymentOrigin, PaymentType, Transfer,
-    TransferId,
+    Amount, Currency, DebitScope, MAX_PAYMENT_ID_LENGTH, PaymentDetails, PaymentOrigin,
+    PaymentType, Transfer, TransferId,
 };
 
 /// What senders put into an id that they do not have, in upper case and without punctuation.
@@ -60,7 +60,7 @@ pub enum PaymentAttribute<'a> {
 }
 
 /// The records to read of one bank.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PaymentLookup {
     /// Transfer ids, without repeats.
     pub ids: Vec<TransferId>,
@@ -88,6 +88,8 @@ pub struct Precondition {
     pub height: u64,
     /// The keys of that lookup.
     pub keys: Arc<[PaymentKey]>,
+    /// If present, the bank must also still have this scope.
+    pub debit_scope: Option<DebitScope>,
 }
 
 /// Returns whether `id` stands for the absence of an id, as `NOTPROVIDED`, `n/a`, `-` and `000` do.
@@ -99,7 +101,8 @@ pub fn is_placeholder(id: &str) -> bool {
 }
 
 impl PaymentKey {
-    /// The key of each payment that debits a region which is not its bank's in the trust root.
+    /// On an upgraded ledger, the key of each payment whose source is not its bank's region in the
+    /// trust root.
     pub const REMOTE_DEBIT: Self = Self([0; 16]);
     /// No record has this key. It tells a [`Precondition`] from one with the keys of release 0.3.
     pub const VERSION_MARKER: Self = Self([1; 16]);
@@ -221,5 +224,11 @@ impl PaymentRecords {
     /// Returns the records with `key`.
     pub fn get_by_key(&self, key: PaymentKey) -> &[TransferRecord] {
         self.by_key.get(&key).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the transfer of each record once.
+    pub fn into_transfers(self) -> Vec<Transfer> {
+        let records = self.by_id.into_values().chain(self.by_key.into_values()).flatten();
+        BTreeMap::from_iter(records.map(|it| (it.position, it.transfer))).into_values().collect()
     }
 }

@@ -520,6 +520,10 @@ impl Machine {
                 let get_count = |source: RegionId| self.channels[source.index()].decided_count;
                 rules::count_down_drain_limits(&mut self.administration, elapsed_ms, get_count);
             }
+            Control::RecordDebitedBanks(peer, banks) => {
+                self.require_peer(*peer)?;
+                rules::record_debited_banks(&mut self.administration, *peer, banks);
+            }
             Control::RecordStateRoot(certified) => {
                 let set = rules::find_signing_set(&self.membership, certified.root.height);
                 certified

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use zledger_types::{
-    AdminAction, AdminRequest, Administration, DirectoryChange, DrainLimit, Limit, LimitChange,
-    LinkSettings, Membership, ProtocolVersion, Reason, RegionId,
+    AdminAction, AdminRequest, Administration, BankId, DirectoryChange, DrainLimit, Limit,
+    LimitChange, LinkSettings, Membership, ProtocolVersion, Reason, RegionId,
 };
 
 use super::{
@@ -174,6 +174,15 @@ fn set_limits(settings: &mut Administration, change: &LimitChange) -> Result<(),
         values.extend(value.map(|value| (key, value)));
     }
     Ok(())
+}
+
+/// Executes a `RecordDebitedBanks` control. Only the first one about `peer` has an effect.
+pub fn record_debited_banks(settings: &mut Administration, peer: RegionId, banks: &[BankId]) {
+    if settings.protocol_version >= ProtocolVersion::V4
+        && !settings.debited_banks.contains_key(&peer)
+    {
+        settings.debited_banks.insert(peer, banks.iter().copied().collect());
+    }
 }
 
 /// Executes a `StopLocalWrites` control, and returns whether it is valid.

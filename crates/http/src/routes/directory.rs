@@ -1,12 +1,10 @@
 //! The bank directory, and the validation of the operator's changes to it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use axum::{Extension, extract::State, response::Response};
 use zledger_api as api;
-use zledger_types::{
-    Administration, BankId, PaymentKey, PaymentLookup, Principal, ProtocolVersion,
-};
+use zledger_types::{Administration, DebitScope, Principal, RegionId};
 
 use super::{Caller, Shared};
 use crate::{
@@ -30,35 +28,30 @@ pub(crate) async fn get_directory<B: Backend>(
     // This read makes the next one linearizable.
     let directory = service.read_directory().await?;
     let administration = service.backend.get_administration();
-    let mut remote_senders = BTreeSet::new();
-    if service.renderer.genesis.protocol_version() < ProtocolVersion::V4
-        && !matches!(principal, Principal::Bank(_))
-    {
-        let banks = Vec::from_iter(directory.list_banks().filter(|&(bank, home_region)| {
-            home_region != service.region && !administration.debit_scopes.contains_key(&bank)
-        }));
-        for (bank, _) in banks {
-            let keys = [(PaymentKey::REMOTE_DEBIT, 1)].into();
-            let records =
-                service.backend.find_payments(bank, PaymentLookup { ids: Vec::new(), keys });
-            remote_senders.extend((!records.await?.by_key.is_empty()).then_some(bank));
-        }
-    }
     let item_count = directory.list_banks().count() + directory.list_identifiers().count();
+    let region = service.region;
     let render = move |renderer: &Renderer| {
-        Ok(render_directory(renderer, &administration, &remote_senders, principal))
+        Ok(render_directory(renderer, region, &administration, principal))
     };
     service.render_reply(item_count, render).await
 }
 
 fn render_directory(
     renderer: &Renderer,
+    own_region: RegionId,
     administration: &Administration,
-    remote_senders: &BTreeSet<BankId>,
     principal: Principal,
 ) -> api::Directory {
     let (directory, mut banks) = (administration.get_directory(&renderer.genesis), BTreeMap::new());
+    let mut checked_regions = BTreeMap::<_, Vec<_>>::new();
     for (bank, region) in directory.list_banks() {
+        let scope = administration.get_debit_scope(&renderer.genesis, bank);
+        if region == own_region && scope == DebitScope::HomeChecked {
+            let others = renderer.genesis.region_ids().filter(|&it| it != region);
+            for other in others.filter(|&it| administration.may_have_debits(it, bank)) {
+                checked_regions.entry(bank.0).or_default().push(renderer.get_region_name(other));
+            }
+        }
         let debit_scope = administration.debit_scopes.get(&bank).copied().map(convert_debit_scope);
         let entry = api::Bank {
             bank: bank.0,
@@ -67,7 +60,6 @@ fn render_directory(
             settlement_accounts: BTreeMap::new(),
             is_suspended: administration.suspended_banks.contains(&bank),
             debit_scope,
-            has_remote_debits: remote_senders.contains(&bank),
         };
         banks.insert(bank, entry);
     }
@@ -83,5 +75,5 @@ fn render_directory(
             entry.settlement_accounts.insert(currency.code().into(), id);
         });
     }
-    api::Directory { banks: banks.into_values().collect() }
+    api::Directory { banks: banks.into_values().collect(), checked_regions }
 }

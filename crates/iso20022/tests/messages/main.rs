@@ -8,6 +8,7 @@ mod identity;
 mod payments;
 mod preconditions;
 mod queries;
+mod regions;
 mod resends;
 mod returns;
 mod routing;

@@ -40,7 +40,14 @@ fn open_host(ports: &RecordingPorts, disk: &MemoryDisk) -> GatewayActor {
     let [key, ..] = keys;
     let signer = Arc::new(Signer { ledger: genesis.id(), region: RegionId(0), replica: 0, key });
     let disk: Arc<dyn Disk> = Arc::new(disk.clone());
-    format_directory(&disk, &signer, DiskOrigin::Existing, [0; 16]).unwrap();
+    format_directory(
+        &disk,
+        &KeyDirectory::new(MemoryDisk::new()),
+        &signer,
+        DiskOrigin::Existing,
+        [0; 16],
+    )
+    .unwrap();
     let settings = Settings::default();
     let config = ReplicaConfig {
         genesis,

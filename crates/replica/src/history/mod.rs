@@ -9,6 +9,7 @@ mod event_path;
 mod files;
 mod index_recovery;
 mod key_hasher;
+mod key_probe;
 mod outcomes;
 mod payments;
 mod preparer;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use zledger_replica::{DiskOrigin, Recovery, format_directory};
+use zledger_replica::{DiskOrigin, KeyDirectory, Recovery, format_directory};
 use zledger_storage::{Disk, MemoryDisk, find_stream_end};
 use zledger_types::service::{ReceiptMode, Status};
 use zledger_types::{Amount, BankId, ProtocolVersion, Reason, Request, SupplyChange, TransferId};
@@ -44,7 +44,9 @@ fn identity_of_an_earlier_format_hides_no_transfer() {
         region.kill(0);
         let (machine, earlier) = (&region.machines[0], MemoryDisk::new());
         let shared: Arc<dyn Disk> = Arc::new(earlier.clone());
-        format_directory(&shared, &machine.signer, DiskOrigin::Replaced, [9; 16]).unwrap();
+        let key_directory = KeyDirectory::new(machine.key_disk.clone());
+        format_directory(&shared, &key_directory, &machine.signer, DiskOrigin::Replaced, [9; 16])
+            .unwrap();
         names.iter().for_each(|name| write_file(&machine.disk, name, &read_file(&earlier, name)));
         assert_rebuilt(&mut region, "the identity");
     }
@@ -314,7 +316,7 @@ fn zero_last_page(disk: &MemoryDisk) {
 
 #[test]
 fn zeroed_end_of_the_log_makes_the_replica_behind() {
-    for replica_count in [1, 3] {
+    for (replica_count, has_host_record) in [(1, true), (1, false), (3, true), (3, false)] {
         let mut region = Region::create(replica_count, 0);
         let get_written_length = |disk: &MemoryDisk| {
             find_stream_end(&read_file(disk, list_segments(disk).last().unwrap()))
@@ -325,6 +327,9 @@ fn zeroed_end_of_the_log_makes_the_replica_behind() {
         region.run_for(300);
         region.kill(0);
         region.machines[0].ports.watermark.take();
+        if !has_host_record {
+            region.machines[0].key_disk = MemoryDisk::new();
+        }
         zero_last_page(&region.machines[0].disk);
         region.start(0);
         assert!(region.get_status(0).storage.damage_count > 0);

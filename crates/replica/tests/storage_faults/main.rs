@@ -22,6 +22,7 @@ mod rejoin;
 mod repair;
 mod resumption;
 mod revocation;
+mod slow_syncs;
 mod snapshots;
 mod state_roots;
 mod used_ids;

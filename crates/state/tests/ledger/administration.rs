@@ -113,8 +113,24 @@ fn a_debit_scope_needs_version_4() {
     let mut latest = TestRegion::new(A, &[]);
     assert_eq!(latest.submit(create_request(9)), Rejected(Reason::BankNotFound));
     assert_eq!(latest.submit(create_request(1)), Settled);
-    let scopes = [1, 2].map(|bank| latest.ledger.administration().get_debit_scope(BankId(bank)));
+    let (administration, genesis) = (latest.ledger.administration(), create_genesis());
+    let scopes = [1, 2].map(|bank| administration.get_debit_scope(&genesis, BankId(bank)));
     assert_eq!(scopes, [DebitScope::Any, DebitScope::Home]);
+}
+
+#[test]
+fn the_activation_of_version_4_alone_makes_every_bank_check_the_other_regions() {
+    let regions = create_genesis().regions().to_vec();
+    let genesis = Genesis::with_protocol_version(regions, ProtocolVersion::V1).unwrap();
+    let mut region =
+        TestRegion { ledger: Ledger::new(genesis.clone().into(), A), ..TestRegion::new(A, &[]) };
+    let get_scope =
+        |region: &TestRegion| region.ledger.administration().get_debit_scope(&genesis, BankId(1));
+    let earlier_scope = get_scope(&region);
+    let action = AdminAction::ActivateProtocolVersion(ProtocolVersion::V4);
+    assert_eq!(region.submit(create_command(FIRST, action)), Settled);
+    let scopes = [earlier_scope, get_scope(&region)];
+    assert_eq!(scopes, [DebitScope::Any, DebitScope::HomeChecked]);
 }
 
 #[test]

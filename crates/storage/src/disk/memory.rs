@@ -111,6 +111,11 @@ impl MemoryDisk {
         self.state.lock().read_bytes
     }
 
+    /// Returns the number of calls of [`File::sync`] since the last crash.
+    pub fn get_sync_count(&self) -> u64 {
+        self.state.lock().sync_count
+    }
+
     /// Returns the number of reads since the last crash that were allowed to wait for the device.
     pub fn get_blocking_read_count(&self) -> u64 {
         self.state.lock().blocking_read_count
@@ -190,6 +195,7 @@ type Directory = BTreeMap<String, SharedInode>;
 #[derive(Default)]
 struct DiskState {
     read_bytes: u64,
+    sync_count: u64,
     blocking_read_count: u64,
     is_cold: bool,
     names: Directory,
@@ -395,6 +401,7 @@ impl File for MemoryFile {
     fn sync(&self) -> io::Result<()> {
         let mut state = self.lock_disk()?;
         state.begin_mutation()?;
+        state.sync_count += 1;
         let mut inode = self.inode.lock();
         if state.fault == Some(Fault::FailSync) {
             inode.revert_unsynced(&mut |_| Some(0));

@@ -256,19 +256,26 @@ async fn list_banks(administrator: &Administrator) -> Result<()> {
     for (&region, result) in &results {
         let RegionResult::Answered(directory) = result else { continue };
         for bank in &directory.banks {
-            let bank = Bank { has_remote_debits: false, ..bank.clone() };
-            match entries.iter_mut().find(|(other, _)| *other == bank) {
+            match entries.iter_mut().find(|(other, _)| other == bank) {
                 Some((_, regions)) => regions.push(region),
-                None => entries.push((bank, vec![region])),
+                None => entries.push((bank.clone(), vec![region])),
             }
         }
     }
     entries.sort_by_key(|(bank, _)| bank.bank);
     let rows = entries.iter().map(|(bank, regions)| format_row(bank, regions));
-    let text = format_table(
+    let mut text = format_table(
         ["BANK", "HOME", "RECORDED IN", "BICS", "SETTLEMENT ACCOUNTS", "DEBIT SCOPE", "STATUS"],
         rows,
     );
+    for result in results.values() {
+        let RegionResult::Answered(directory) = result else { continue };
+        for (bank, regions) in &directory.checked_regions {
+            let names = Vec::from_iter(regions.iter().map(ToString::to_string)).join(" and ");
+            text +=
+                &format!("New ISO 20022 payments of bank {bank} need an answer from {names}.\n");
+        }
+    }
     print_document(administrator.json, &results, &text)?;
     require_responses(&results)
 }
