@@ -59,7 +59,8 @@ async fn cancelled_and_expired_holds_are_refunded_once_and_never_credited() {
     assert_eq!(list_open_holds(&cluster, None).await, [kept.id]);
     let link = cluster.get_link("sg", "fra").await;
     assert_eq!((link.buffered_count, link.cancelled_count, link.refunded_count), (1, 2, 2));
-    let report = cluster.run_json("reconcile --region sg --credential bank-1").await;
+    let report =
+        cluster.run_json("reconcile --region sg --credential bank-1 --allow-provisional").await;
     assert!(report.to_string().contains(&kept.id.to_string()), "the oldest hold: {report}");
     assert_eq!(replay_export(&cluster, "outage").await, json!([4, 1, 2, 1]));
 
@@ -217,7 +218,7 @@ async fn restored_region_cancels_nothing_until_the_destination_accepts_its_head(
     cluster.kill_replicas(&replicas).await;
     let config = "replicas/sg-0/server.toml";
     cluster.run_json(&format!("backup create backup --from-disk {config}")).await;
-    cluster.run_json("backup check backup --skip-region fra").await;
+    cluster.run_json("backup check backup --skip-region fra --stopped-replica 0").await;
     let restore = format!("backup restore backup --config {config} --move-aside --whole-region");
     cluster.run_json(&restore).await;
     cluster.restart_replicas(&replicas).await;

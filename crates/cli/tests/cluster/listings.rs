@@ -202,7 +202,7 @@ async fn audit_trail_names_each_sender_and_an_issuance_has_a_proof() {
     }
     assert!(cluster.run_text(&format!("issuance show {id} --region sg")).await.contains("RTGS-7"));
     let statement =
-        cluster.run_text("account statement sg:1:1 --credential treasury --format csv").await;
+        cluster.run_text("account statement sg:1:1 --credential auditor --format csv").await;
     assert!(statement.contains("RTGS-7"), "{statement}");
 
     let path = cluster.get_directory().join("proof.json");

@@ -7,8 +7,9 @@ use crate::support::{TestCluster, build_transfer, run_command, wait_until};
 const REGIONS: [&str; 2] = ["sg", "fra"];
 
 fn run_reconcile(cluster: &TestCluster, arguments: &[&str]) -> Value {
-    let output =
-        cluster.run_command(&[&["reconcile", "--json", "--allow-provisional"], arguments].concat());
+    let provisional = (!arguments.contains(&"--require-final")).then_some("--allow-provisional");
+    let output = cluster
+        .run_command(&[&["reconcile", "--json"], provisional.as_slice(), arguments].concat());
     assert!(output.status.success(), "{output:?}");
     serde_json::from_slice(&output.stdout).unwrap()
 }
@@ -129,7 +130,9 @@ async fn both_banks_prove_an_outage_final_under_traffic() {
         cluster.run_json(&format!("reconcile --require-final --timeout 60 {period}")).await
     };
     let run_commands = async {
-        let now = cluster.run_json("reconcile --require-final --timeout 60");
+        // Without a period, any open hold fails the command.
+        let now =
+            cluster.run_json("reconcile --require-final --timeout 60 --from 1970-01-01T00:00:00Z");
         tokio::join!(now, check_period("auditor"), check_period("bank-1"), check_period("bank-2"))
     };
     let send_transfers = async {
