@@ -1,4 +1,4 @@
-"""The events that docs/banks/api.md promises in feeds and statements, derived from the chain."""
+"""The events that the manual promises in feeds and statements, derived from the chain."""
 
 from collections import defaultdict
 from collections.abc import Iterator

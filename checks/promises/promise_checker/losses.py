@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+from datetime import UTC, datetime
 
 from .audits import watch_regions
 from .client import Client
@@ -74,7 +75,8 @@ class LossFaults(Injector):
         if self.random.random() < 0.5:
             await self.run_command("heal")
         (base_height, indeterminate_ids), _ = await asyncio.gather(
-            self._readmit_backup(backup, verdict), self._restart_leader(self.random.choice(peers))
+            self._readmit_backup(backup, verdict, replicas),
+            self._restart_leader(self.random.choice(peers)),
         )
         await asyncio.gather(
             *(self.cluster.restore_backup(backup, region, r, "--whole-region") for r in replicas)
@@ -84,15 +86,19 @@ class LossFaults(Injector):
         await faults.apply_fault("restart", replicas)
         await self.run_command("heal")
         await faults.wait_until_ready()
-        await self._run_client("reconcile", "--require-final")
+        end = datetime.now(UTC).isoformat(timespec="seconds")
+        await self._run_client("reconcile", "--require-final", f"--to={end}")
 
-    async def _readmit_backup(self, backup: str, verdict: str) -> tuple[int, list[str]]:
+    async def _readmit_backup(
+        self, backup: str, verdict: str, replicas: list[int]
+    ) -> tuple[int, list[str]]:
         """Return the last height of `backup`, and the ids of the indeterminate holds."""
+        stopped = f"--stopped-replica={','.join(map(str, replicas))}"
         request = await self._run_client(
             "backup", "request-readmission", backup, "--attestation=destroyed"
         )
         await self._run_client("admin", "approve-readmission", f"{backup}/readmission-request.json")
-        options = f"--indeterminate={verdict}", "--justification=drill"
+        options = f"--indeterminate={verdict}", "--justification=drill", stopped
         report = await self._run_client("backup", "readmit", backup, *options)
         listing = self.cluster.get_scratch_path(report["indeterminate_file"])
         holds = json.loads(listing.read_text())

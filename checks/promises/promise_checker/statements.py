@@ -1,4 +1,4 @@
-"""Reads the statements of a record, in each format of docs/banks/api.md, into one form."""
+"""Reads the statements of a record, in each format of docs/banks/statements.md."""
 
 import csv
 import io

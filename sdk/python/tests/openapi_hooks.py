@@ -57,6 +57,9 @@ def _breaks_field_rule(case: schemathesis.Case[Any], refusal: str) -> bool:
     if refusal.startswith("return_id: expected 1 to 64 bytes") and isinstance(case.body, dict):
         # A schema's length counts characters.
         return len(str(case.body["return_id"]).encode()) > MAX_RETURN_ID_BYTES
+    if refusal.startswith("id: expected a UUID"):
+        # An inferred link can take the id of an account from the reply to a status change.
+        return bool(ACCOUNT_PATTERN.fullmatch(str((case.path_parameters or {}).get("id"))))
     return False
 
 

@@ -37,7 +37,7 @@ def readmit_region(cluster: LocalCluster, backup: Path, receipt_file: Path) -> s
     shutil.rmtree(replica / "data")
     run_client_command(cluster, "backup", "request-readmission", backup, "--attestation=erased")
     run_client_command(cluster, "admin", "approve-readmission", backup / "readmission-request.json")
-    verdict = ["--indeterminate=refund", "--justification=test"]
+    verdict = ["--indeterminate=refund", "--justification=test", "--stopped-replica=0"]
     report = run_client_command(
         cluster, "backup", "readmit", backup, *verdict, "--receipts", receipt_file
     )
