@@ -47,4 +47,3 @@ mod suspension;
 mod sync;
 mod tampering;
 mod upgrade;
-mod walk_through;

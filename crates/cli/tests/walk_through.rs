@@ -1,12 +1,19 @@
-//! Runs the walk-through of the README as typed.
+//! Runs the walk-through of the README as typed. It is the only test of a plain `cargo test` that
+//! starts replica processes.
+
+mod cluster {
+    #[allow(dead_code, unused_imports, reason = "the target `cluster` uses the rest")]
+    pub mod support;
+}
 
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::process::Command;
 
+use crate::cluster::support;
 use crate::support::{BINARY, DevUp, TIMEOUT, reserve_processes};
 
-const README: &str = include_str!("../../../../README.md");
+const README: &str = include_str!("../../../README.md");
 /// Starts a comment that shows the output of the commands before it. `...` matches any text.
 const EXPECTATION_PREFIX: &str = "#> ";
 const SEPARATOR: &str = "END OF STEP";
