@@ -65,15 +65,13 @@ and its rows are exact then. The verdict says "Provisional" instead. A rollback 
 contact, for as long as the region is below a head in another region's checkpoint. An edit of the same
 height is not.
 
-<<<<<<< HEAD
 ## The exit status of a provisional result
 
 `reconcile` exited with 0 while a region's history was unchecked, so a script could close an outage on a
 rolled-back region. It now fails. Always failing would leave a bank no way to read its figures in an outage
 from a script, and `--require-final` cannot be the default, because some holds are always open under
 traffic. So `--allow-provisional` is the caller's statement.
-||||||| 8c602e51
-=======
+
 ## Both sides, for any period
 
 The receiving bank had no figures, the sender's were cumulative, and `--require-final` asked for a
@@ -103,4 +101,3 @@ an outage reads that outage's tables.
 
 **Who sees what.** A receiver gets only what it was credited. With periods of one second, anything more
 would show it single payments that were refused or cancelled, which its feed does not.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947

@@ -93,7 +93,6 @@ For a flagged duplicate without an id, an index of content digests could find th
 another `MsgId`. But it cannot tell the original from an equal, earlier payment, and 0.1's history
 has no such index. The payment is rejected.
 
-<<<<<<< HEAD
 ## Identity by exact keys
 
 Release 0.3 compared a payment with its candidates by resemblance, and searched up to 67 million derived
@@ -159,16 +158,11 @@ empty or has an `EmissionList`.
 The fixtures `0.1.0-payments` and `0.3.0-payments` exist because this release can no longer write old records,
 and the set of 0.1.0 has no ISO 20022 payment. The released binaries wrote them with
 `dev up --regions sg,fra --replicas 1 --banks 2`, from the messages in `saved/`.
-||||||| 8c602e51
-=======
-A flagged duplicate with only a `TxId` at first settled, since it has an id. That was wrong: its
-original may have had a UETR too, and is then recorded under that. A second key for each payment would
-double the index writes, and 0.1's history has none. So only a UETR lets a flagged duplicate settle.
 
 ## Business dates
 
 Times in `BookgDt/DtTm` are valid, but AqBanking reads only `Dt`, and ofxstatement fails on a fraction
-or a `Z`. An offset in `DtTm` would therefore not have helped. The dates are now `Dt`, and the time
+or a `Z`. An offset in `DtTm` would therefore not have helped. With a `date` or `time_zone`, the dates are now `Dt`, and the time
 moved to `TxDtTm`. The zone database is in the binary, so that replicas with different system packages
 write the same statement.
 
@@ -177,7 +171,6 @@ The number of days since 1970 has no gaps and needs no state, but exists only fo
 
 `TxsSummry` precedes the entries, and only a pass over them gives the totals. For millions of entries
 that pass would outlast a client's timeout before the first byte, so it stops after 100,000.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947
 
 ## Dates, times and settlement accounts
 

@@ -71,16 +71,8 @@ The two exemptions above are gone: a write over a dead link is excused only if t
 
 That failure, seed 9101906, is the simulator's client and not the ledger. Its region ends with one member
 and eight removed machines that still run. A required read goes to a random one of the nine, a removed one
-<<<<<<< HEAD
 takes about 3 s to refuse it, and one read drew no member in 60 s. No request to the member failed. The
 client was [corrected later](bug-096-weakened-checks.md).
-||||||| 8c602e51
-takes about 3 s to refuse it, and one read drew no member in 60 s. No request to the member failed. The
-client is unchanged, so the seed still fails.
-=======
-takes about 3 s to refuse it, and one read drew no member in 60 s. No request to the member failed. After
-the faults, a retry now goes to a member. First attempts, and all attempts during the faults, still go to
-any machine.
 
 ## Four failures in 32000000..32010000
 
@@ -124,4 +116,3 @@ readmission. Its mirror replicas lacked that origin at the readable checkpoint, 
 ran and knew nothing of the readmission. Each copy replaced the new epoch's scan, just before a checkpoint reached the scan's height,
 and was then discarded as part of the lost epoch. The first guess, too few mirror replicas after three removals, was wrong: two
 sufficed. A copy from before the origin's epoch is now dropped.
->>>>>>> 9560d6db3522bf8b841ca3c8262aa3bd14969947

@@ -122,8 +122,9 @@ impl fmt::Display for RejoinWait {
             Self::Voters { reachable, unreachable, attestation_count } => write!(
                 formatter,
                 "no proven quorum; waiting for voters {:?}, which may have newer logs, to start, or \
-                 for {attestation_count} more current disk(s) to be attested (docs/storage.md, \
-                 Resuming after a power cut); reachable: {reachable}",
+                 for {attestation_count} more current disk(s) to be attested \
+                 (docs/operators/disk-faults.md, Resuming after a power loss); \
+                 reachable: {reachable}",
                 Vec::from_iter(unreachable.iter())
             ),
             Self::Learners { learners, voters, attestation_count } => {
@@ -135,13 +136,14 @@ impl fmt::Display for RejoinWait {
                     formatter,
                     ", which may have blocks that the restored log lacks, to start; to give up those \
                      blocks instead, attest {attestation_count} more restored voter(s) \
-                     (docs/backup.md, Restoring a region)"
+                     (docs/operators/recovery.md, Restoring a region)"
                 )
             }
             Self::RecordedSet(index) => write!(
                 formatter,
                 "waiting for a candidate with the member set of height {index}, which this host has \
-                 recorded; if every disk is older, see docs/backup.md, Restoring a region"
+                 recorded; if every disk is older, see docs/operators/recovery.md, Restoring a \
+                 region"
             ),
             Self::RecordedCommit(index) => write!(
                 formatter,
@@ -159,14 +161,14 @@ impl fmt::Display for RejoinWait {
                 "waiting for the running replicas {:?} to report the end of their logs, which the \
                  restored one may lack; if one is under repair, quarantined or refused, stop them \
                  all, and repeat the restore with every disk; if one is down, stop any proxy at \
-                 its peer_address (docs/backup.md, Restoring a region)",
+                 its peer_address (docs/operators/recovery.md, Restoring a region)",
                 Vec::from_iter(members.iter())
             ),
             Self::Fork(members) => write!(
                 formatter,
                 "replicas {:?} have committed other blocks than this one, so a restore or an \
                  attestation gave up one side; stop the replicas of that side, and attest a majority \
-                 of the others (docs/backup.md, Restoring a region)",
+                 of the others (docs/operators/recovery.md, Restoring a region)",
                 Vec::from_iter(members.iter())
             ),
             Self::CatchUp { durable_index, leader_commit_index } => write!(

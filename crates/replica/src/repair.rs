@@ -250,7 +250,10 @@ impl RepairActor {
             ),
             _ => return format!("the repair of its log: entries {:?} from a peer", gap.indexes),
         };
-        format!("{subject}, or a leader that commits without it (docs/storage.md, Read errors)")
+        format!(
+            "{subject}, or a leader that commits without it (docs/operators/disk-faults.md, Read \
+             errors)"
+        )
     }
 
     /// Fails with `Interrupted` if a read that has failed now succeeds.

@@ -47,7 +47,7 @@ pub(crate) enum SessionError {
     Connection(quinn::ConnectionError),
     #[error(
         "the peer has no protocol version in common with this release; upgrade a region of a \
-         release before 0.3 (docs/upgrading.md)"
+         release before 0.3 (docs/operators/upgrading.md)"
     )]
     NoCommonVersion,
     #[error("cannot write a stream: {0}")]

@@ -31,7 +31,7 @@ fn edit_config(host: &Machine, edit: impl FnOnce(&mut ServerConfig)) {
 }
 
 /// Kills replica 2 or 1 of the region with `region_index`, and prepares `replica` 3 or 4 in its place
-/// as `docs/membership.md` says. Returns its URL. `sg-4` and `fra-3` have the same ports.
+/// as `docs/operators/membership.md` says. Returns its URL. `sg-4` and `fra-3` have the same ports.
 async fn prepare_replacement(
     deployment: &mut Deployment,
     region_index: usize,
