@@ -183,3 +183,17 @@ kept running.
 
 Logs of versions 1 to 3 imply the stop as before. Their blocks do not determine the flag, so the activation of version 4 clears it, and
 the operator of such a region resumes once more.
+
+## The checks of a following backup
+
+`follow` was written beside two fixes of `create`, and had neither: it copied from [a URL of another region](bug-261-backup-of-another-region.md),
+and never read [its earlier files](bug-109-incremental-backup-over-damage.md) again. Both commands now share one source, which asks a replica for
+its region before each step. A wrong URL is skipped with a warning, because exiting would stop the backup over one entry of a file.
+
+The follower verifies 256 MiB when it starts, and then one file and its tail every 5 s, which is at most about 7 MB/s. A damaged file ends it,
+so `backup status` and the metric show a growing lag. A damaged tail is written again as a file of blocks, since its entries are still in memory.
+
+The first step of a new backup claimed a completeness time without a linearizable read, because it had no last block to compare. It no longer does.
+
+`backup readmit` goes through the same comparison as `check`: it needs `--stopped-replica`, repeats while another region's records change, and
+each host still compares its logs and its member sets before a restore.
