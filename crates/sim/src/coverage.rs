@@ -30,7 +30,6 @@ define_counters! {
     LogBitFlip: "A bit of the log or the identity was flipped.",
     DerivedBitFlip: "A bit of a snapshot, index, mirror or other derived file was flipped.",
     RestartAfterCorruption: "A replica restarted to repair corruption.",
-    RangeRepaired: "A corrupted range of a derived file was copied from peers.",
     LogRepairMessage: "A replica asked for, or supplied, entries of a corrupted log.",
     CompactAppend: "An append referred to channel batches that were sent ahead of it.",
     DiskRestore: "A replica restarted with an old copy of its disk.",

@@ -57,7 +57,6 @@ pub(crate) fn classify_restart(error: &io::Error, recovery: Option<Recovery>) ->
         ("the replica installs a snapshot", Counter::InstallationStarted),
         ("the snapshot is installed", Counter::SnapshotInstalled),
         ("because its peers cannot supply", Counter::InstallationAbandoned),
-        ("bytes were replaced", Counter::RangeRepaired),
     ];
     let counter = counters.into_iter().find(|(text, _)| message.contains(text))?.1;
     (recovery == Some(Recovery::Reopen)).then_some(counter)
