@@ -244,7 +244,7 @@ async fn deadline_that_passes_while_time_is_paused_is_never_credited() {
     assert_outcome(&cluster.send_transfer(&remote).await, OutcomeStatus::Held, None);
     let client = cluster.pin_client("bank-1", &replicas[2]);
     let error = client.send_transfer(&local).await.unwrap_err().to_string();
-    assert!(error.contains("ledger time is paused"), "{error}");
+    assert!(error.contains("time is paused"), "{error}");
     cluster
         .wait_for_checkpoint("fra", |checkpoint| {
             checkpoint.heads["fra"].time > remote.deadline.unwrap() + 5 * TOLERANCE

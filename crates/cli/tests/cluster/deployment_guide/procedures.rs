@@ -54,7 +54,7 @@ async fn prepare_replacement(
 
     let port = port_claim.local_addr().unwrap().port() + 13 + 2 * (region_index + offset) as u16;
     let [api, peer] = [port, port + 1].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
-    let url = format!("https://{api}");
+    let url = format!("https://{}:{port}", ["127.0.0.1", "localhost"][region_index]);
     edit_config(&host, |config| {
         config.replica = replica;
         config.data_directory.set_file_name(&name);
