@@ -428,8 +428,9 @@ async fn operator_that_the_trust_root_does_not_list_adds_a_replica() {
     let key_file = cluster.load_config(&ReplicaName::new("sg", 1)).signing_key;
     let key = std::fs::read(&key_file).unwrap();
     unrecorded_operator.clone().with_retries(true).enroll_key("sg").await.unwrap();
+    // Any other role must be recorded, which this replica cannot know yet.
     let error = unrecorded_bank.pin_url(&url).unwrap().enroll_key("sg").await.unwrap_err();
-    assert!(error.has_code(ProblemCode::Forbidden), "{error}");
+    assert!(error.to_string().contains("waiting for its addition"), "{error}");
 
     let report = cluster.run_json(&format!("admin add-replica sg {url} --credential issued")).await;
     assert_eq!(list_field(&report, "is_voter"), [true, true]);
