@@ -39,7 +39,7 @@ impl Unsent {
     }
 
     pub fn add_signing_point(&mut self, version: ProtocolVersion) {
-        let limit = self.send_limit.filter(|_| version >= ProtocolVersion::V4).unwrap_or(u64::MAX);
+        let limit = self.send_limit.filter(|_| version >= ProtocolVersion::V2).unwrap_or(u64::MAX);
         if self.open.is_some_and(|first_sequence| first_sequence < limit) {
             self.close_channel_batch(version);
         }
