@@ -1,5 +1,6 @@
 """Submits third-party ISO 20022 samples to a cluster, and validates what the cluster sends."""
 
+import itertools
 import re
 import sys
 import uuid
@@ -128,7 +129,7 @@ def check_returns(cluster: Cluster) -> None:
         check_equal("a return", cluster.send_message(4, message), ["ACSC", "ACSC"])
         check_equal("an excess", cluster.send_message(4, excessive), ["RJCT", "RJCT AM09"])
     check_equal("another bank's return", cluster.send_message(2, message), ["RJCT", "RJCT AG09"])
-    details = cluster.read_statement(1, "sg:1:1").findall(".//{*}TxDtls")[-1]
+    details = cluster.read_statement(1, "sg:1:1", "&time_zone=UTC").findall(".//{*}TxDtls")[-1]
     values = [details.findtext(f".//{{*}}{name}") for name in ("UETR", "BICFI", "Cd")]
     check_equal("the return's entry", values, [SAMPLE_UETR.decode(), "BSCHESMMXXX", "AM09"])
 
@@ -143,9 +144,9 @@ def check_statements(cluster: Cluster) -> None:
     day = cluster.read_statement(1, "sg:1:1", "&date=1970-01-03&time_zone=Asia/Singapore")
     check_equal("the number of a day's statement", day.findtext("{*}ElctrncSeqNb"), "2")
     for bank in BICS:
-        for currency in CURRENCIES:
+        for currency, query in itertools.product(CURRENCIES, ("", "&time_zone=Europe/Berlin")):
             account = get_account(bank, currency)
-            statement = cluster.read_statement(bank, account)
+            statement = cluster.read_statement(bank, account, query)
             opening, closing = map(read_signed_amount, statement.findall("{*}Bal"))
             total = sum(map(read_signed_amount, statement.findall("{*}Ntry")))
             expected = OPENING_BALANCE + Decimal(BALANCE_CHANGES.get((bank, currency), 0))
