@@ -42,11 +42,11 @@ transfer has failed, so a transfer that settles, is held or is delivered runs no
 
 A return of an unknown original cannot be recorded, since its id follows from the original's sender.
 A fallback id would not help: one copy could record the rejection while another, which just saw the
-original arrive, settles. The first version therefore answered `PDNG AG09`, which a gateway takes for a
-return on its way, and waits for forever. It is now an unrecorded `RJCT`, and `PDNG` only while a link is
-not connected, when the original may be held at its source. A resend after the original's arrival still
-settles; the original's amount bounds that. A recorded rejection that counts only if it precedes the
-original in the chain would be final, but needs a new rule in every verifier, and was not built.
+original arrive, settles. It is therefore `PDNG AG09`, as in a status query.
+For a time it was an unrecorded `RJCT` while all links were connected, because a gateway can take `PDNG` for a
+return on its way. But a hedged or delayed copy could then settle after that rejection, so it was a wrong answer.
+A recorded rejection that counts only if it precedes the original in the chain would be final, but needs a
+new rule in every verifier, and was not built.
 
 ## Identity of a return
 

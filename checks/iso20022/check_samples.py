@@ -128,7 +128,7 @@ def check_returns(cluster: Cluster) -> None:
     for _ in range(2):
         check_equal("a return", cluster.send_message(4, message), ["ACSC", "ACSC"])
         check_equal("an excess", cluster.send_message(4, excessive), ["RJCT", "RJCT AM09"])
-    check_equal("another bank's return", cluster.send_message(2, message), ["RJCT", "RJCT AG09"])
+    check_equal("another bank's return", cluster.send_message(2, message), ["PDNG", "PDNG AG09"])
     details = cluster.read_statement(1, "sg:1:1", "&time_zone=UTC").findall(".//{*}TxDtls")[-1]
     values = [details.findtext(f".//{{*}}{name}") for name in ("UETR", "BICFI", "Cd")]
     check_equal("the return's entry", values, [SAMPLE_UETR.decode(), "BSCHESMMXXX", "AM09"])

@@ -8,8 +8,7 @@
 //! | The return | Result |
 //! |---|---|
 //! | Has no `RtrId` | `RJCT FF01` |
-//! | Names no original | `RJCT`, or `PDNG AG09` while a link is delayed |
-//! | Names an original, but not it alone | `PDNG NARR` |
+//! | Names no original, or several | `PDNG AG09` or `NARR` |
 //! | Has the `RtrId` of a record | That record's status; `RJCT AM05` for other content |
 //! | Is a copy, or has malformed terms | `RJCT` |
 //! | Has the amount of a record that is not in its message, and either is flagged | `PDNG DUPL` |
@@ -125,16 +124,14 @@ impl PaymentReturn {
     }
 
     /// Finds the original among the `records` of the query's ids and keys that `bank` may
-    /// read. A failure is the return's status, and is not recorded. `has_delayed_link` says that
-    /// another region may be holding payments for this one.
+    /// read. A failure is the return's status, and is not recorded. It is no rejection, because an
+    /// earlier or a delayed copy of the return can see other records, and be paid.
     pub fn select_original<'a>(
         &self,
         mut records: Vec<&'a TransferRecord>,
         bank: BankId,
         context: RoutingContext<'_>,
-        has_delayed_link: bool,
     ) -> Result<&'a TransferRecord, PaymentStatus> {
-        let describe_failure = |reason| describe_unknown_original(reason, has_delayed_link);
         self.get_request()?;
         records.retain(|record| record.transfer.credit_account.bank() == bank);
         // Senders choose their ids independently, so `InstdAgt` can be all that tells them apart.
@@ -145,16 +142,19 @@ impl PaymentReturn {
             records.retain(is_from_payer);
             if records.is_empty() {
                 let detail = "the payment with this id was not sent by InstdAgt";
-                return Err(describe_failure(ReasonCode::Narrative.with_detail(detail)));
+                return Err(withhold_return(ReasonCode::Narrative, detail));
             }
         }
         let context = QueryContext { genesis: context.genesis, directory: context.directory, bank };
-        self.query.select_record(&records, context).map_err(|reason| {
-            // A match that is ambiguous now can have been the only one for an earlier copy.
-            match records.iter().any(|record| self.query.is_match(&record.transfer, context)) {
-                true => withhold_return(reason.code, &reason.detail),
-                false => describe_failure(reason),
-            }
+        self.query.select_record(&records, context).map_err(|StatusReason { code, detail }| {
+            let cause = match code {
+                ReasonCode::PaymentNotReceived => {
+                    "the bank has received no such payment in this region; send the return again \
+                     once it has"
+                }
+                _ => &detail,
+            };
+            withhold_return(code, cause)
         })
     }
 
@@ -271,21 +271,6 @@ pub fn report_returns(
 /// Neither `ACSC` nor `RJCT` is known to be true of the return.
 fn withhold_return(code: ReasonCode, cause: &str) -> PaymentStatus {
     PaymentStatus::Unknown(code.with_detail(format!("nothing was returned now: {cause}")))
-}
-
-/// The return is rejected, unless its original may be waiting for a delayed link.
-fn describe_unknown_original(reason: StatusReason, has_delayed_link: bool) -> PaymentStatus {
-    if reason.code == ReasonCode::PaymentNotReceived && has_delayed_link {
-        return PaymentStatus::Unknown(reason.code.with_detail(
-            "nothing is returned unless it is sent again: the bank has received no such payment, \
-             but a link to another region is delayed",
-        ));
-    }
-    let cause = match reason.code {
-        ReasonCode::PaymentNotReceived => "the bank has received no such payment in this region",
-        _ => &reason.detail,
-    };
-    PaymentStatus::Rejected(reason.code.with_detail(format!("nothing is recorded: {cause}")))
 }
 
 pub(crate) fn read_returns(

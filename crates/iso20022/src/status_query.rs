@@ -53,13 +53,6 @@ impl StatusQuery {
         self.candidate_ids.contains(&id)
     }
 
-    /// Returns whether the query identifies `transfer`, though perhaps not it alone.
-    pub(crate) fn is_match(&self, transfer: &Transfer, context: QueryContext<'_>) -> bool {
-        self.is_complete
-            && self.can_name(transfer.id)
-            && self.quotation.find_mismatch(transfer, context).is_none()
-    }
-
     /// Iterates over the keys to look up.
     pub fn list_keys(&self) -> impl Iterator<Item = PaymentKey> {
         self.keys.iter().copied()

@@ -13,8 +13,6 @@ use crate::{Body, MessageError, ReasonCode, StatusReason, parse_message};
 
 /// The rejections that can follow from a message alone, and so have no record.
 const UNRECORDED_CODES: [&str; 7] = ["AG03", "AM01", "AM02", "AM05", "AM11", "AM12", "FF01"];
-/// The further such rejections of a return, whose original is unknown or can take no return.
-const UNRECORDED_RETURN_CODES: [&str; 3] = ["AG09", "AM09", "NARR"];
 
 /// The elements that differ between a pacs.002 and a camt.029.
 struct ElementNames {
@@ -213,13 +211,8 @@ impl TransactionSummary {
                 OutcomeStatus::Held => "PDNG",
                 _ => "RJCT",
             },
-            (None, Some(code))
-                if report.answers_returns
-                    && self.status == "RJCT"
-                    && UNRECORDED_RETURN_CODES.contains(&code) =>
-            {
-                "RJCT"
-            }
+            // The original was refused, or has all the returns that it can have.
+            (None, Some("AM09")) if report.answers_returns => "RJCT",
             (None, Some("AG09" | "DUPL" | "NARR")) => "PDNG",
             (None, Some(code)) if UNRECORDED_CODES.contains(&code) => "RJCT",
             (None, _) => {

@@ -67,17 +67,19 @@ def test_payment_is_returned_by_its_uetr(cluster: LocalCluster) -> None:
             check_proven_statuses(report, other, events)
 
 
-def test_only_a_return_of_an_unknown_payment_is_rejected_without_a_receipt(
+def test_return_of_an_unknown_payment_is_pending_and_cannot_be_rejected_without_a_receipt(
     cluster: LocalCluster,
 ) -> None:
-    bank = cluster.create_client("bank-2")
     message = RETURN_EXAMPLE.replace(EXAMPLE_UETR, str(uuid4())).encode()
-    wait_until("it is rejected", lambda: bank.submit_iso20022("sg", message).group_status == "RJCT")
-    report = bank.submit_iso20022("sg", message)
-    assert report.transactions[0].reason == "AG09"
+    report = cluster.create_client("bank-2").submit_iso20022("sg", message)
+    [item] = report.transactions
+    assert (item.status, item.reason) == ("PDNG", "AG09")
     events = ProvenEvents([], TrustRoot.load(cluster.directory / "trust-root.json"))
-    with pytest.raises(InvalidReceiptError, match="no receipt"):
-        check_proven_statuses(report, build_message(cluster), events)
+    for reason, sent in [("AG09", message), ("AM09", build_message(cluster))]:
+        transactions = [replace(item, status="RJCT", reason=reason)]
+        rejection = replace(report, group_status="RJCT", transactions=transactions)
+        with pytest.raises(InvalidReceiptError, match="no receipt"):
+            check_proven_statuses(rejection, sent, events)
 
 
 def test_camt053_covers_the_business_day(cluster: LocalCluster) -> None:

@@ -87,11 +87,7 @@ async fn submit_message(options: &Options, arguments: SubmitArguments) -> Result
         (_, true) => ("RJCT", "not returned"),
         _ => ("RJCT", "rejected"),
     };
-    // A return whose original was not found is `PDNG`, but nothing is on its way.
-    let has_failed = |summary: &&TransactionSummary| {
-        summary.status == code || has_returns && summary.outcome.is_none()
-    };
-    let rejected_count = transactions.iter().filter(has_failed).count();
+    let rejected_count = transactions.iter().filter(|summary| summary.status == code).count();
     ensure!(rejected_count == 0, "{rejected_count} of {count} payments are {state}");
     let is_undecided =
         |it: &&TransactionSummary| (has_payments || has_returns) && it.reason.is_some();

@@ -12,6 +12,7 @@ use zledger_types::{BankId, RegionId};
 use crate::chain::Chain;
 use crate::support::{Ledger, UETR, edit_message, format_status};
 
+const RECEIVER: BankId = BankId(3);
 const FLAG: &str = "<PssblDplct>true</PssblDplct>";
 
 /// Formats a pacs.004 with one `TxInf` for each `RtrId` and amount.
@@ -51,10 +52,8 @@ impl ReturnHistory {
         };
         let Ledger { genesis, directory, .. } = &self.ledger;
         let context = RoutingContext { genesis, directory, time_ms: 0 };
-        let bank = self.originals[0].transfer.credit_account.bank();
         let record_return = |item: PaymentReturn| {
-            let original =
-                item.select_original(self.originals.iter().collect(), bank, context, false);
+            let original = item.select_original(self.originals.iter().collect(), RECEIVER, context);
             let submission =
                 original.and_then(|original| item.create_submission(original, context));
             let result = submission.map(|mut submission| {
@@ -151,9 +150,17 @@ fn a_paid_return_is_not_rejected_once_a_second_payment_has_the_ids_of_its_origin
     assert_eq!(history.submit_returns("", &[("A", 2)]), "ACSC");
     let mut other = history.originals[0].clone();
     other.transfer.debit_account = history.ledger.genesis.parse_account_id("sg:2:20").unwrap();
-    assert_ne!(other.transfer.credit_account.bank(), BankId(1));
     history.originals.push(other);
     assert_eq!(history.submit_returns("", &[("A", 2)]), "PDNG NARR");
+}
+
+#[test]
+fn a_return_that_precedes_its_original_is_not_rejected_because_a_copy_can_be_paid() {
+    let mut history = ReturnHistory::new();
+    let originals = std::mem::take(&mut history.originals);
+    assert_eq!(history.submit_returns("", &[("A", 2)]), "PDNG AG09");
+    history.originals = originals;
+    assert_eq!(history.submit_returns("", &[("A", 2)]), "ACSC");
 }
 
 /// Encodes the report of `message`, in which each record has settled at the epoch.
@@ -195,16 +202,13 @@ fn a_saved_report_is_compared_with_the_ids_and_the_time_of_its_return() {
 }
 
 #[test]
-fn only_a_return_is_rejected_as_not_found_without_a_receipt() {
-    let message = format_returns("", &[("A", 2)]).replace(">E-1<", ">E-2<");
-    let report = encode_report(&mut ReturnHistory::new(), &message, RegionId(0));
-    for code in ["NARR", "AG09", "AM09"] {
-        let report = report.replace(">NARR<", &format!(">{code}<"));
-        let is_proven =
-            |text: &str| ReportSummary::parse(text.as_bytes()).unwrap().to_batch_reply().is_ok();
-        assert!(
-            is_proven(&report) && !is_proven(&report.replace(">pacs.004", ">pacs.008")),
-            "{report}"
-        );
-    }
+fn only_a_return_is_rejected_for_its_amount_without_a_receipt() {
+    let report =
+        encode_report(&mut ReturnHistory::new(), &format_returns("", &[("", 2)]), RegionId(0));
+    let is_proven = |code: &str, name: &str| {
+        let text = report.replace("FF01", code).replace("pacs.004", name);
+        ReportSummary::parse(text.as_bytes()).unwrap().to_batch_reply().is_ok()
+    };
+    assert!(is_proven("AM09", "pacs.004") && !is_proven("AM09", "pacs.008"));
+    assert!(!is_proven("AG09", "pacs.004") && !is_proven("NARR", "pacs.004"));
 }

@@ -18,13 +18,12 @@ from .models import BatchReply, Outcome, Status
 from .receipts import ProvenEvents
 
 STATUS_CODES = {Status.SETTLED: "ACSC", Status.HELD: "PDNG"}
-NOT_FOUND_CODES = {"AG09", "NARR"}
 # The statuses that have no record, and so no receipt.
 UNRECORDED_CODES = {
     "PDNG": {"AG09", "DUPL", "NARR"},
-    "RJCT": {"AG03", "AM01", "AM02", "AM05", "AM09", "AM11", "AM12", "FF01"},
+    "RJCT": {"AG03", "AM01", "AM02", "AM05", "AM11", "AM12", "FF01"},
 }
-UNRECORDED_RETURN_CODES = UNRECORDED_CODES | {"RJCT": UNRECORDED_CODES["RJCT"] | NOT_FOUND_CODES}
+UNRECORDED_RETURN_CODES = UNRECORDED_CODES | {"RJCT": UNRECORDED_CODES["RJCT"] | {"AM09"}}
 
 
 @dataclass(frozen=True)

@@ -213,7 +213,6 @@ async fn pacs_004_shares_the_bound_with_json() {
     let client = cluster.get_client("bank-2");
     let [paid, other, unknown] = [100; 3].map(|amount| Payment::new(BICS[0], BICS[1], amount));
     cluster.send_payments(&[&paid, &other]).await;
-    wait_for_mode(&cluster, LinkMode::Connected).await;
     send_return(client, ("sg", paid.uetr), "JSON", 10).await.unwrap();
     let add_element = |id, element: &str| {
         format_return(id, &paid, 1).replace("</TxInf>", &format!("{element}</TxInf>"))
@@ -227,10 +226,10 @@ async fn pacs_004_shares_the_bound_with_json() {
         (format_return("B", &paid, 31), "RJCT AM09"),
         (format_return("C", &paid, 0), "RJCT AM01"),
         (format_return("D", &paid, 1).replace(CURRENCY, "EUR"), "RJCT AM03"),
-        (format_return("E", &unknown, 1), "RJCT AG09"),
+        (format_return("E", &unknown, 1), "PDNG AG09"),
         (add_element("F", "<IntrBkSttlmDt>2999-01-01</IntrBkSttlmDt>"), "RJCT DT04"),
-        (add_element("G", "<OrgnlIntrBkSttlmAmt Ccy='JPY'>99</OrgnlIntrBkSttlmAmt>"), "RJCT NARR"),
-        (add_element("H", &format_agent("InstdAgt", BICS[2])), "RJCT NARR"),
+        (add_element("G", "<OrgnlIntrBkSttlmAmt Ccy='JPY'>99</OrgnlIntrBkSttlmAmt>"), "PDNG NARR"),
+        (add_element("H", &format_agent("InstdAgt", BICS[2])), "PDNG NARR"),
         (add_element("I", &format_agent("InstgAgt", BICS[2])), "RJCT AG01"),
         (add_element("J", &format_agent("InstdAgt", BICS[0])), "ACSC"),
         (format_return("", &paid, 1), "RJCT FF01"),
@@ -249,7 +248,7 @@ async fn pacs_004_shares_the_bound_with_json() {
     let message = format_returns(&[format_return("Z", &paid, 1)]);
     std::fs::write(cluster.get_directory().join("return.xml"), message).unwrap();
     let text = cluster.run_failing("iso20022 submit return.xml --bank 1").await;
-    assert!(text.contains("1 of 1 payments are not returned"), "{text}");
+    assert!(text.contains("1 of 1 payments may be unpaid"), "{text}");
     cluster.run_text("iso20022 submit return.xml --bank 2 --output reply.xml").await;
     cluster.run_text("audit verify-receipt reply.xml --trust-root trust-root.json").await;
 

@@ -1,7 +1,7 @@
 //! Pays back the payments that a pacs.004 names.
 
 use zledger_iso20022::{PaymentReturn, RoutingContext, report_returns};
-use zledger_types::{BankId, CredentialId, LinkMode, Principal, TimeBounds};
+use zledger_types::{BankId, CredentialId, Principal, TimeBounds};
 
 use super::{
     Answer,
@@ -16,8 +16,7 @@ pub(super) async fn return_payments<B: Backend>(
     bank: BankId,
     returns: Vec<PaymentReturn>,
 ) -> Result<Answer> {
-    let (item_count, links) = (returns.len(), service.backend.get_status().links);
-    let has_delayed_link = links.iter().any(|link| link.state.mode != LinkMode::Connected);
+    let item_count = returns.len();
     // This read makes the lookups linearizable.
     let settings = service.backend.read_settings().await?;
     let directory = settings.administration.get_directory(&service.renderer.genesis);
@@ -44,7 +43,7 @@ pub(super) async fn return_payments<B: Backend>(
         for item in &mut returns {
             let mut records = list_records(&received, &mut item.query);
             records.extend(list_records(&sent, &mut item.query));
-            let original = item.select_original(records, bank, context, has_delayed_link);
+            let original = item.select_original(records, bank, context);
             if let Ok(record) = original {
                 let (region, id) = (record.transfer.credit_account.region(), record.transfer.id);
                 validator.check_region(region, "OrgnlClrSysRef", &id.to_string())?;
