@@ -1,5 +1,6 @@
 """Returns and business-day statements."""
 
+from dataclasses import replace
 from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
