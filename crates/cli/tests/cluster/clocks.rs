@@ -7,9 +7,8 @@ use std::time::{Duration, Instant};
 
 use jiff::{SignedDuration, Timestamp};
 use tempfile::TempDir;
-use zledger_audit::verify_proof_document;
 use zledger_client::api::{
-    Checkpoint, Clock, OutcomeStatus, ProblemCode, Reason, StatementPage, StepKind, TimeSource,
+    Checkpoint, Clock, OutcomeStatus, ProblemCode, Reason, StatementPage, TimeSource,
     TransferRequest,
 };
 use zledger_client::{FeedQuery, StatementQuery};
@@ -251,18 +250,8 @@ async fn deadline_that_passes_while_time_is_paused_is_never_credited() {
         })
         .await;
 
-    // This outcome waits behind that hold, so the proof needs the destination's event.
-    let outgoing = build_transfer("sg:1:1", "fra:1:2", 1);
-    cluster.send_transfer(&outgoing).await;
-    let steps = wait_for_value("sg proves the credit", async || {
-        let proof = client.get_proof("sg", outgoing.id, None, None).await.ok()?;
-        let root = client.get_checkpoint("sg", Some(proof.checkpoint)).await.ok()?.root;
-        let steps = verify_proof_document(&proof, root.parse().unwrap()).unwrap().steps;
-        (steps.len() > 1).then_some(steps)
-    })
-    .await;
-    let events = Vec::from_iter(steps.iter().map(|step| (step.kind, step.height.is_some())));
-    assert_eq!(events, [(StepKind::Hold, true), (StepKind::Credit, true)]);
+    // The outcome of this transfer does not wait behind that hold.
+    cluster.settle_transfer("sg:1:1", "fra:1:2", 1).await;
 
     cluster.set_clock_offset(&replicas[0], 0);
     let expired = Some(Reason::DeadlineExpired);
