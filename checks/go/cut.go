@@ -18,6 +18,9 @@ func (c cut) getChannel(owner, peer region) channel { return c.getHead(owner).ge
 
 // verifyBalance implements the section "Verifying a checkpoint".
 func (c cut) verifyBalance() error {
+	if c.hasConcealedHead() {
+		c = c.removeSums()
+	}
 	if c.verifyBalanceWithout(nil) == nil {
 		return nil
 	}

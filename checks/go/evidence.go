@@ -142,11 +142,20 @@ func (h head) getChannel(peer region) channel {
 	return channel{}
 }
 
+// removeSalt returns the channel at index, with an empty tree where it stores the head's salt.
+func (h head) removeSalt(index int) channel {
+	side := h.getChannel(region(index))
+	if index == int(h.Region) && h.hasSalt() {
+		side.Holds = emptyTree
+	}
+	return side
+}
+
 func (h head) getTree(tree headTree) treeHead {
 	if tree.Stream == nil {
 		return h.Blocks
 	}
-	side := h.getChannel(tree.Stream.Peer)
+	side := h.removeSalt(int(tree.Stream.Peer))
 	return []treeHead{side.Holds, side.Outcomes}[tree.Stream.Stream]
 }
 
@@ -162,7 +171,7 @@ func (h head) isValid(regionCount int) bool {
 			surplus.subtract(code, own.Credited.Amount.Int)
 		}
 	}
-	own := h.getChannel(h.Region)
+	own := h.removeSalt(int(h.Region))
 	isOwnEmpty := own.Holds == emptyTree && own.Outcomes == emptyTree && len(own.Flows) == 0 &&
 		own.SentCount|own.ResolvedCount|own.DecidedCount == 0
 	return len(h.Channels) == regionCount && isOwnEmpty && h.hasCorrectHeld() && surplus.isZero()
@@ -172,7 +181,7 @@ func (h head) canPrecede(later head) bool {
 	canExtend := func(old, current treeHead) bool { return old.Size < current.Size || old == current }
 	result := h.TimeMs <= later.TimeMs && canExtend(h.Checkpoints, later.Checkpoints)
 	for index := 0; index < len(h.Channels) && index < len(later.Channels); index++ {
-		old, current := h.Channels[index], later.Channels[index]
+		old, current := h.removeSalt(index), later.removeSalt(index)
 		result = result && canExtend(old.Holds, current.Holds) && canExtend(old.Outcomes, current.Outcomes) &&
 			old.SentCount <= current.SentCount && old.ResolvedCount <= current.ResolvedCount &&
 			old.DecidedCount <= current.DecidedCount

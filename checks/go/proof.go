@@ -96,6 +96,12 @@ func (proof *transferProof) isBehindSkippedHold() bool {
 	for _, cancelled := range side.getCancelled() {
 		endingCount -= cancelled.Count
 	}
+	source := proof.Checkpoint.Cut.getHead(sent.DebitAccount.getRegion())
+	if source.isConcealed() {
+		if endingCount = 0; side.isStopped() || source.getChannel(source.Region).isStopped() {
+			endingCount = side.SentCount
+		}
+	}
 	return side.ResolvedCount < result.Held.Sequence && side.ResolvedCount < endingCount
 }
 

@@ -369,6 +369,7 @@ type control struct {
 		Peer  region
 		Banks []uint16
 	} `version:"4"`
+	SetHeadSecret *tlog.Hash `version:"4"`
 }
 
 type certifiedStateRoot struct {

@@ -75,7 +75,7 @@ func loadTrustRoot(t *testing.T, directory string) *trustRoot {
 func checkVerdicts(t *testing.T, fileName string, verify func(*testing.T, *trustRoot, vector) error) {
 	var vectors []vector
 	readJSONFile(t, filepath.Join(vectorDirectory, fileName), &vectors)
-	for _, extraName := range []string{"cancellations.json", "readmissions.json"} {
+	for _, extraName := range []string{"cancellations.json", "readmissions.json", "concealment.json"} {
 		var extraVectors []vector
 		readJSONFile(t, filepath.Join(vectorDirectory, extraName), &extraVectors)
 		for _, v := range extraVectors {

@@ -6,8 +6,8 @@ use zledger_api::{self as api, OutcomeStatus, StepKind};
 use zledger_merkle::verify_inclusion;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Checkpoint, Cut, EarlierCheckpoint, EventProof, Hash, OutcomeProof, TransferProof, TreeHead,
-    get_unix_ms,
+    ChannelSummary, Checkpoint, Cut, EarlierCheckpoint, EventProof, Hash, OutcomeProof,
+    TransferProof, TreeHead, get_unix_ms,
 };
 
 use crate::AuditError;
@@ -46,6 +46,10 @@ pub struct ProvenTransfer {
     /// Whether `status` is `held` although the hold may have been cancelled or have expired.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub may_be_cancelled: bool,
+    /// Whether the checkpoint's sums are concealed, so that the proof does not show that money is
+    /// conserved.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub are_sums_concealed: bool,
 }
 
 /// Verifies that `document` proves its readable fields against `root`, which the caller must have
@@ -79,8 +83,14 @@ pub(crate) fn verify_checkpoint(proof: &TransferProof, root: Hash) -> Result<(),
     let (leaf, tree) = (checkpoint.compute_hash(), TreeHead { size: number, root });
     verify_inclusion(&leaf, get_leaf_index(number), &proof.checkpoint_path, &tree)
         .map_err(|cause| AuditError::CheckpointPath { number, root, cause })?;
-    checkpoint.cut.reconcile().map_err(|cause| AuditError::InvalidCheckpoint { number, cause })?;
-    Ok(())
+    let cut = &checkpoint.cut;
+    let result =
+        if has_concealed_sums(cut) { cut.check_counters() } else { cut.reconcile().map(drop) };
+    result.map_err(|cause| AuditError::InvalidCheckpoint { number, cause })
+}
+
+fn has_concealed_sums(cut: &Cut) -> bool {
+    cut.iter().any(|certified| certified.head.is_concealed())
 }
 
 pub(crate) fn verify_step(step: usize, proof: &EventProof, cut: &Cut) -> Result<(), AuditError> {
@@ -148,18 +158,25 @@ fn describe_proof(
             claimed_unavailable,
         )?,
         may_omit_ending: may_omit_ending(lifecycle, &checkpoint.cut),
+        are_sums_concealed: has_concealed_sums(&checkpoint.cut),
         may_be_cancelled: can_omit_cancellation(lifecycle, &checkpoint.cut),
     })
 }
 
 fn may_omit_ending(lifecycle: &Lifecycle, cut: &Cut) -> bool {
-    let side = cut.get_channel(lifecycle.get_source(), lifecycle.get_destination());
+    let (source, destination) = (lifecycle.get_source(), lifecycle.get_destination());
+    let count_endings = |side: &ChannelSummary| match cut.get_head(source) {
+        // It has no count of endings, and only a stopped channel ends holds out of order.
+        Some(head) if head.is_concealed() => {
+            head.find_final_count(destination).map_or(side.resolved_count, |_| side.sent_count)
+        }
+        _ => side.count_endings(),
+    };
     !matches!(
         lifecycle.get_last_kind(),
         StepKind::Release | StepKind::Refund | StepKind::Cancellation
-    ) && side
-        .zip(lifecycle.sequence)
-        .is_some_and(|(side, sequence)| side.resolved_count < sequence.min(side.count_endings()))
+    ) && (cut.get_channel(source, destination).zip(lifecycle.sequence))
+        .is_some_and(|(side, sequence)| side.resolved_count < sequence.min(count_endings(side)))
 }
 
 /// A head has only a tally of its unresolved cancellations, so [`check_completeness`] cannot

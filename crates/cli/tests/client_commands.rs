@@ -159,6 +159,7 @@ fn reconcile_fails_if_one_region_has_a_checkpoint_that_creates_money() {
         time_ms: 0,
         accounts_height: 1,
         readmissions: None,
+        concealment: None,
         totals: [("EUR".parse().unwrap(), Totals { available: 1, ..Totals::default() })].into(),
         channels: vec![Default::default(); 2],
         checkpoints: TreeHead::default(),

@@ -144,6 +144,11 @@ impl CrossRegionState {
                 self.get_channel(*peer)?;
                 Arc::make_mut(&mut self.administration).record_debited_banks(*peer, banks);
             }
+            &Control::SetHeadSecret(secret) => {
+                let is_active = control.get_version() <= self.administration.protocol_version;
+                (is_active && self.administration.head_secret.is_none()).then_some(())?;
+                Arc::make_mut(&mut self.administration).head_secret = Some(secret);
+            }
             Control::RaiseAlarm(alarm) => {
                 let channel = self.channels.get_mut(alarm.region.index())?;
                 let epoch = self.administration.readmissions.get_epoch(alarm.region);

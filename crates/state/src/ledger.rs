@@ -10,8 +10,8 @@ use zledger_types::encoding::Format;
 use zledger_types::view::RegionView;
 use zledger_types::{
     Account, AccountChanges, AccountId, AdminRequest, Administration, Block, BlockHeader,
-    Checkpoint, Command, Genesis, Hash, Head, NumberedHold, Outcome, ProtocolVersion, Reason,
-    RegionId, Request, Transfer,
+    Checkpoint, Command, Concealment, Genesis, Hash, Head, NumberedHold, Outcome, ProtocolVersion,
+    Reason, RegionId, Request, Transfer,
 };
 
 use crate::accounts::Accounts;
@@ -390,6 +390,8 @@ impl Ledger {
             channels: self.cross_region.channels.iter().map(Channel::summarize).collect(),
             checkpoints: self.cross_region.checkpoint_tree.head(),
             readmissions: self.cross_region.administration.readmissions.summarize(),
+            concealment: (self.cross_region.administration.head_secret)
+                .map(|secret| Concealment::derive_salt(secret, self.height())),
         }
     }
 

@@ -219,6 +219,9 @@ pub struct Administration {
     /// The readmissions of this and of other regions.
     #[serde(skip)]
     pub readmissions: crate::Readmissions,
+    /// Determines the [salt](crate::Concealment) of each head. No bank may learn it.
+    #[serde(skip)]
+    pub head_secret: Option<crate::Hash>,
 }
 
 impl Administration {

@@ -40,6 +40,7 @@ impl Serialize for Administration {
                 detours,
                 suspended_banks,
                 readmissions,
+                head_secret,
                 ..
             } = self;
             let fields = (
@@ -50,6 +51,7 @@ impl Serialize for Administration {
                 detours,
                 suspended_banks,
                 readmissions,
+                head_secret,
             );
             return (VERSION_4_MARKER, fields).serialize(serializer);
         }
@@ -88,6 +90,7 @@ impl<'de> Visitor<'de> for LayoutVisitor {
                 detours,
                 suspended_banks,
                 readmissions,
+                head_secret,
             ) = parts.next_element()?.ok_or_else(|| create_error(1))?;
             return Ok(Administration {
                 debit_scopes,
@@ -96,6 +99,7 @@ impl<'de> Visitor<'de> for LayoutVisitor {
                 detours,
                 suspended_banks,
                 readmissions,
+                head_secret,
                 ..administration
             });
         }

@@ -170,6 +170,8 @@ pub enum Control {
     /// Records the only banks of which the region has ISO 20022 payments as their source, or can get
     /// any without a change of their debit scope. Only the first record of a region is kept.
     RecordDebitedBanks(RegionId, Vec<crate::BankId>),
+    /// Sets [`Administration::head_secret`](crate::Administration::head_secret), unless it is set.
+    SetHeadSecret(Hash),
 }
 
 impl Control {
@@ -195,7 +197,8 @@ impl Control {
             Self::RecordFinalHead(certified) => ProtocolVersion::V3.max(certified.get_version()),
             Self::CountDownDrainLimits(_)
             | Self::RecordDebitedBanks(..)
-            | Self::StopLocalWrites => ProtocolVersion::V4,
+            | Self::StopLocalWrites
+            | Self::SetHeadSecret(_) => ProtocolVersion::V4,
             Self::CaptureState { .. } | Self::RecordStateRoot(_) => ProtocolVersion::V4,
         }
     }

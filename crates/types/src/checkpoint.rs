@@ -74,6 +74,8 @@ pub enum CutError {
     Held { region: RegionId, currency: Currency },
     #[error("{currency} violates available + in_flight = issued - redeemed")]
     NotConserved { currency: Currency },
+    #[error("the head of region {region} is concealed; expected the form with its sums")]
+    Concealed { region: RegionId },
 }
 
 impl Cut {
@@ -117,8 +119,23 @@ impl Cut {
     /// If two regions consumed different forks of a third, no head of the third is consistent with
     /// both. So a cut that fails is checked again without the regions that a majority has stopped.
     pub fn reconcile(&self) -> Result<Reconciliation, CutError> {
+        if let Some(concealed) = self.iter().find(|certified| certified.head.is_concealed()) {
+            return Err(CutError::Concealed { region: concealed.head.region });
+        }
         self.reconcile_without(&[])
             .or_else(|_| self.reconcile_without(&self.list_stopped_regions()))
+    }
+
+    /// Like [`Self::reconcile`], but checks only the counters of the channels, and no sum.
+    pub fn check_counters(&self) -> Result<(), CutError> {
+        let remove_sums = |certified: &Arc<CertifiedHead>| {
+            let mut head = Head { concealment: None, ..certified.head.to_counts() };
+            head.channels.iter_mut().for_each(|channel| channel.cancelled.clear());
+            Arc::new(CertifiedHead { head, signatures: Vec::new() })
+        };
+        Self(self.0.iter().map(|head| head.as_ref().map(remove_sums)).collect())
+            .reconcile()
+            .map(drop)
     }
 
     /// Returns the regions about which a majority of all regions has recorded an alarm.
@@ -282,6 +299,12 @@ pub struct Checkpoint {
 
 impl Format for Checkpoint {
     const TAG: Tag = Tag::Checkpoint;
+
+    fn compute_hash(&self) -> Hash {
+        let mut concealed = self.clone();
+        concealed.cut.conceal_sums();
+        zledger_merkle::hash_leaf(&concealed.encode())
+    }
 
     fn get_version(&self) -> ProtocolVersion {
         CertifiedHead::find_version(self.cut.iter())

@@ -123,7 +123,8 @@ pub trait Format: Serialize {
         buffer
     }
 
-    /// Returns the RFC 6962 leaf hash of the encoding.
+    /// Returns the RFC 6962 leaf hash of the encoding. A head or a checkpoint is
+    /// [concealed](crate::Concealment) first.
     fn compute_hash(&self) -> Hash {
         hash_leaf(&self.encode())
     }

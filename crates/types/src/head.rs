@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use zledger_merkle::hash_leaf;
 
 use crate::encoding::{Format, Tag};
 use crate::{
-    ChannelSummary, Currency, Flows, Genesis, ProtocolVersion, RegionId, ReplicaSignature,
+    ChannelSummary, Currency, Flows, Genesis, Hash, ProtocolVersion, RegionId, ReplicaSignature,
     SignatureError, Stream, TreeHead,
 };
 
@@ -44,6 +45,8 @@ pub struct Head {
     pub checkpoints: TreeHead,
     /// Present once the region has approved a readmission, or was readmitted.
     pub readmissions: Option<Box<crate::ReadmissionSummary>>,
+    /// Present once the region has recorded a [secret](crate::Control::SetHeadSecret).
+    pub concealment: Option<crate::Concealment>,
 }
 
 impl Format for Head {
@@ -51,10 +54,14 @@ impl Format for Head {
 
     fn get_version(&self) -> ProtocolVersion {
         let has_no_cancellation = self.channels.iter().all(|channel| channel.cancelled.is_empty());
-        match has_no_cancellation && self.readmissions.is_none() {
+        match has_no_cancellation && self.readmissions.is_none() && self.concealment.is_none() {
             true => ProtocolVersion::V1,
             false => ProtocolVersion::V4,
         }
+    }
+
+    fn compute_hash(&self) -> Hash {
+        hash_leaf(&self.to_concealed().as_ref().unwrap_or(self).encode())
     }
 }
 
@@ -187,8 +194,10 @@ impl CertifiedHead {
         ProtocolVersion::find_highest(heads.into_iter().map(|head| head.get_version()))
     }
 
-    /// Checks that a majority of the voters at the head's height signed it.
+    /// Checks that a majority of the voters at the head's height signed it. It refuses a concealed
+    /// head, which any bank has with valid signatures, and whose absent sums would read as zeros.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), SignatureError> {
+        self.require_sums()?;
         let (region, history) = (self.head.region, genesis.get_member_history());
         let set = history.find_set(region, self.head.height());
         let set = set.ok_or(SignatureError::NoMajority { region })?;
@@ -199,6 +208,7 @@ impl CertifiedHead {
     /// signs after a rollback to before a change of members. Such a head is only evidence against
     /// its region. That set gains no power, since it can already sign a false head of its own blocks.
     pub fn verify_as_evidence(&self, genesis: &Genesis) -> Result<(), SignatureError> {
+        self.require_sums()?;
         self.verify(genesis).or_else(|error| {
             let (history, digest) = (genesis.get_member_history(), self.head.compute_hash());
             let sets = history.get_chain(self.head.region).iter().map(|endorsed| &endorsed.set);
@@ -206,5 +216,10 @@ impl CertifiedHead {
                 .any(|set| set.verify_majority(genesis.id(), digest, &self.signatures).is_ok());
             is_signed.then_some(()).ok_or(error)
         })
+    }
+
+    fn require_sums(&self) -> Result<(), SignatureError> {
+        let region = self.head.region;
+        (!self.head.is_concealed()).then_some(()).ok_or(SignatureError::Concealed { region })
     }
 }

@@ -20,6 +20,7 @@ mod cancellation;
 mod channel;
 mod channel_encoding;
 mod checkpoint;
+mod concealment;
 mod credential;
 mod directory;
 mod disk;
@@ -72,6 +73,7 @@ pub use checkpoint::{
     Checkpoint, CheckpointProposal, Corridor, Cut, CutError, GlobalBase, GlobalEntry, GlobalTotals,
     Reconciliation,
 };
+pub use concealment::Concealment;
 pub use credential::{
     ClientIdentity, CredentialId, CredentialStatus, Credentials, INITIAL_HOLDER, InitialCredential,
     IssuedCredential, MAX_CREDENTIAL_COUNT, MAX_HOLDER_BYTES,

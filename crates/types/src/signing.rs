@@ -99,4 +99,6 @@ pub enum SignatureError {
     Invalid { region: RegionId, replica: u8 },
     #[error("the head of region {region} lacks signatures of a majority of distinct replicas")]
     NoMajority { region: RegionId },
+    #[error("the head of region {region} is concealed; expected the form with its sums")]
+    Concealed { region: RegionId },
 }

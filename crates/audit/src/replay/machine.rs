@@ -10,9 +10,9 @@ use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::view::ClosureState;
 use zledger_types::{
-    AdminAction, AdminRequest, Administration, Alarm, BlockHeader, CertifiedHead, Control, Event,
-    ExportedBlock, Genesis, Hash, Head, LedgerTime, LinkMode, Membership, Outcome, ProtocolVersion,
-    Reason, RegionId, Request, Stream, Transfer, get_unix_ms,
+    AdminAction, AdminRequest, Administration, Alarm, BlockHeader, CertifiedHead, Concealment,
+    Control, Event, ExportedBlock, Genesis, Hash, Head, LedgerTime, LinkMode, Membership, Outcome,
+    ProtocolVersion, Reason, RegionId, Request, Stream, Transfer, get_unix_ms,
 };
 
 use self::state_roots::StateRoots;
@@ -226,6 +226,8 @@ impl Machine {
             time_ms: self.time_ms,
             accounts_height: self.accounts_height,
             readmissions: rules::summarize_readmissions(&self.administration.readmissions),
+            concealment: (self.administration.head_secret)
+                .map(|secret| Concealment::derive_salt(secret, self.headers.size())),
             totals: self.accounts.totals.clone(),
             channels: self.channels.iter().map(Channel::summarize).collect(),
             checkpoints: self.global_log.tree.head(),
@@ -534,6 +536,13 @@ impl Machine {
             Control::StopLocalWrites => {
                 require_rule(rules::stop_local_writes(&mut self.administration), || {
                     "`StopLocalWrites` requires protocol version 4".into()
+                })?;
+            }
+            &Control::SetHeadSecret(secret) => {
+                let settings = &mut self.administration;
+                let is_first = settings.head_secret.replace(secret).is_none();
+                require_rule(is_first && settings.protocol_version >= ProtocolVersion::V4, || {
+                    "the secret of the heads is set twice, or before protocol version 4".into()
                 })?;
             }
             Control::CaptureState { .. } => {}

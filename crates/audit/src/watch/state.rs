@@ -176,10 +176,12 @@ impl WatchState {
             format!("`last_checkpoint` is not leaf {} of `checkpoint_tree`", tree.size)
         })?;
         chain.push_checkpoint(decode_evidence(&last)?);
-        let has_all_regions = |last: &Checkpoint| last.cut.0.len() == self.commitments.len();
+        let has_all_heads = |last: &Checkpoint| {
+            last.cut.0.len() == self.commitments.len()
+                && last.cut.iter().all(|certified| !certified.head.is_concealed())
+        };
         ensure!(
-            chain.tree == document.checkpoint_tree
-                && chain.last.as_ref().is_none_or(has_all_regions),
+            chain.tree == document.checkpoint_tree && chain.last.as_ref().is_none_or(has_all_heads),
             "`last_checkpoint` is not the last leaf of `checkpoint_tree`"
         );
         Ok(statement.map(|statement| (chain, statement)))

@@ -155,6 +155,7 @@ impl Ledger {
             time_ms: 3,
             accounts_height: 1,
             readmissions: None,
+            concealment: None,
             totals: BTreeMap::new(),
             channels,
             checkpoints: TreeHead::default(),

@@ -36,8 +36,8 @@ pub struct Arguments {
 struct Report<'a> {
     #[serde(flatten)]
     proven: &'a ProvenTransfer,
-    /// What the command takes on trust, because it has no keys.
-    unchecked: [&'static str; 1],
+    /// What the command takes on trust, because it has no keys, or the proof no sums.
+    unchecked: &'static [&'static str],
 }
 
 fn parse_root(text: &str) -> Result<Hash, &'static str> {
@@ -60,7 +60,9 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<()> {
         .with_context(|| format!("the proof in {name} is invalid"))?;
     let (actual, expected) = (proven.transfer.id, arguments.transfer.unwrap_or(proven.transfer.id));
     ensure!(actual == expected, "the proof in {name} is of transfer {actual}; expected {expected}");
-    let report = Report { proven: &proven, unchecked: ["signatures"] };
+    let unchecked: &[_] =
+        if proven.are_sums_concealed { &["signatures", "conservation"] } else { &["signatures"] };
+    let report = Report { proven: &proven, unchecked };
     match arguments.json {
         true => writeln!(output, "{}", serde_json::to_string_pretty(&report)?)?,
         false => write_proven_transfer(output, &proven)?,
@@ -129,5 +131,8 @@ fn write_proven_transfer(output: &mut impl Write, proven: &ProvenTransfer) -> io
     write_row("checkpoint", format!("{} at {}", proven.checkpoint, proven.checkpoint_time))?;
     write_row("root", proven.root.to_string())?;
     write_row("unchecked", "signatures: all of this holds only if you trust that root".into())?;
+    if proven.are_sums_concealed {
+        write_row("unchecked", "conservation: only operators and auditors get the sums".into())?;
+    }
     write_row("ledger", proven.ledger.to_string())
 }

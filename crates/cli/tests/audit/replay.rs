@@ -863,12 +863,7 @@ fn cancelled_holds_of_a_stopped_channel_end_once() {
             block.commands.push(Command::Control(Control::RaiseAlarm(alarm.clone())));
         } else if round == 9 {
             let outcomes = OutcomeBatch::refuse_undecided(FIRST_SEQUENCE + 1, 3);
-            let (decided, cursor) = (FIRST_SEQUENCE - 4, FIRST_SEQUENCE + 1);
-            block.commands.push(Command::DeliverFinalOutcomes(
-                final_head.clone(),
-                outcomes,
-                cursor - decided,
-            ));
+            block.commands.push(Command::DeliverFinalOutcomes(final_head.clone(), outcomes, 1));
         }
     });
     let events = Vec::from_iter(chains[2].blocks.iter().flat_map(|block| &block.events));

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use serde_json::{Value, json};
-use zledger_audit::decode_evidence;
+use zledger_audit::{decode_evidence, verify_proof_document};
 use zledger_client::api::{
     OpenAccountRequest, OutcomeStatus, SupplyRequest, TransferRequest, TreeName, Uuid,
 };
@@ -130,9 +130,8 @@ async fn page_of_blocks_is_bounded_in_bytes() {
     .await;
 }
 
-/// A known issue: a proof has every region's head, with the sums of each channel.
+/// A proof has every region's head, whose sums a bank gets only as a commitment.
 #[tokio::test]
-#[should_panic(expected = "the proofs reveal the amount")]
 async fn proof_hides_the_amount_of_a_transfer_of_another_bank() {
     const AMOUNT: u64 = 4711;
     let cluster = TestCluster::start(&REGIONS[..2], 1).await;
@@ -141,15 +140,22 @@ async fn proof_hides_the_amount_of_a_transfer_of_another_bank() {
     }
     let own_transfer = build_transfer("sg:1:1", "sg:1:2", 1);
     cluster.send_transfer(&own_transfer).await;
-    let read_sent_sum = async || {
+    let read_sent_sum = async |credential: &str| {
         let document = wait_for_value("the transfer has a proof", async || {
-            cluster.get_client("bank-1").get_proof("sg", own_transfer.id, None, None).await.ok()
+            cluster
+                .get_client(credential)
+                .get_proof("sg", own_transfer.id, Some(1), None)
+                .await
+                .ok()
         });
-        let proof: TransferProof = decode_evidence(&document.await.proof).unwrap();
+        let document = document.await;
+        let proven = verify_proof_document(&document, document.root.parse().unwrap()).unwrap();
+        assert_eq!(proven.are_sums_concealed, credential == "bank-1");
+        let proof: TransferProof = decode_evidence(&document.proof).unwrap();
         let channel = proof.checkpoint.cut.get_channel(RegionId(1), RegionId(0));
         channel.iter().flat_map(|it| it.flows.values()).map(|it| it.sent.amount).sum::<u128>()
     };
-    let earlier_sum = read_sent_sum().await;
+    let earlier_sum = read_sent_sum("bank-1").await;
     let outcome = cluster.send_transfer(&build_transfer("fra:2:1", "sg:2:1", AMOUNT)).await;
     let height = outcome.position.height;
     cluster
@@ -158,8 +164,9 @@ async fn proof_hides_the_amount_of_a_transfer_of_another_bank() {
         })
         .await;
     assert_ne!(
-        read_sent_sum().await - earlier_sum,
+        read_sent_sum("bank-1").await - earlier_sum,
         u128::from(AMOUNT),
         "the proofs reveal the amount"
     );
+    assert_eq!(read_sent_sum("auditor").await, u128::from(AMOUNT));
 }

@@ -114,7 +114,7 @@ fn list_values(history: &History) -> Vec<Value> {
     // The channel ends with variant 2, `is_stopped`, and two holds of 5.00 EUR in all.
     let bytes = head["bytes"].as_str().unwrap();
     let malformed = [
-        ("head with cancellations and version 1", bytes.replacen("0602", "0601", 1)),
+        ("head with cancellations and version 1", bytes.replacen("0604", "0601", 1)),
         ("head with an empty map of cancellations", bytes.replace("020001d20702f403", "020000")),
     ];
     vectors.extend([

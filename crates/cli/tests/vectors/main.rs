@@ -5,6 +5,7 @@
 //! `ZLEDGER_UPDATE_VECTORS=1 cargo test -p zledger --test vectors`.
 
 mod cancellations;
+mod concealment;
 mod evidence;
 mod faults;
 mod ledger;
@@ -131,4 +132,13 @@ fn cancellations_are_pinned() {
 #[test]
 fn readmissions_are_pinned() {
     assert_vectors("readmissions.json", readmissions::list_vectors, cancellations::check_vector);
+}
+
+#[test]
+fn concealment_is_pinned() {
+    assert_vectors(
+        "concealment.json",
+        |_| concealment::list_vectors(),
+        cancellations::check_vector,
+    );
 }

@@ -53,6 +53,7 @@ mod tests {
                     channels: Vec::new(),
                     checkpoints: Default::default(),
                     readmissions: None,
+                    concealment: None,
                 };
                 Some(Arc::new(CertifiedHead { head, signatures: Vec::new() }))
             };

@@ -168,11 +168,14 @@ pub(crate) async fn get_proof<B: Backend>(
     };
     let source =
         readable.as_ref().map(|readable| readable.debit_account.region()).or(selector.source);
-    let proof = service.backend.prove_transfer(sender, id, source, query.checkpoint).await?;
+    let mut proof = service.backend.prove_transfer(sender, id, source, query.checkpoint).await?;
     // The receiver gets only the transfer that it was authorized to read.
     let proven = proof.proof.steps.first().and_then(|step| step.event.get_transfer());
     if readable.is_some_and(|readable| proven != Some(&readable)) {
         return Err(create_unknown_transfer_error(sender, id));
+    }
+    if matches!(principal, Principal::Bank(_)) {
+        proof.proof.conceal_sums();
     }
     Ok(encode_json(&service.renderer.render_proof(&proof)?))
 }

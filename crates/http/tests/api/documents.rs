@@ -177,6 +177,7 @@ async fn checkpoint_and_reconciliation_report_money_in_flight() {
         time_ms: 0,
         accounts_height: 4,
         readmissions: None,
+        concealment: None,
         totals: BTreeMap::from([(euro, totals)]),
         channels: vec![ChannelSummary::default(), channel],
         checkpoints: TreeHead::default(),

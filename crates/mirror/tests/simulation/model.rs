@@ -123,6 +123,7 @@ impl Model {
             channels: Vec::new(),
             checkpoints: TreeHead::default(),
             readmissions: Default::default(),
+            concealment: None,
         };
         Arc::new(CertifiedHead { head, signatures: Vec::new() })
     }

@@ -6,6 +6,7 @@
 //! only that block, and the rest executes while the next round commits.
 
 mod drain_clock;
+mod head_secret;
 mod holds;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -19,6 +20,7 @@ use zledger_types::{
 };
 
 use self::drain_clock::DrainClock;
+pub(crate) use self::head_secret::HeadSecretProposal;
 use self::holds::{Holds, group_holds};
 use super::admission::RecentKeys;
 use super::delivery::DeliveryKind;
@@ -132,6 +134,7 @@ pub(super) struct Batcher {
     pub pacer: Pacer,
     signing_point_timer: SigningPointTimer,
     drain_clock: DrainClock,
+    pub head_secret: HeadSecretProposal,
 }
 
 impl Batcher {
@@ -154,6 +157,7 @@ impl Batcher {
             pacer,
             signing_point_timer: SigningPointTimer::new(),
             drain_clock: DrainClock::new(now),
+            head_secret: HeadSecretProposal::default(),
         }
     }
 
@@ -202,6 +206,7 @@ impl Batcher {
         self.holds.record_execution(executed_height, || {
             let outboxes = read_outboxes();
             self.drain_clock.record_settings(&outboxes.0.administration);
+            self.head_secret.record_settings(&outboxes.0.administration);
             outboxes
         });
     }
@@ -371,6 +376,7 @@ impl Batcher {
             }
         }
         commands.extend(self.drain_clock.poll_control(now).map(Command::Control));
+        commands.extend(self.head_secret.poll_control().map(Command::Control));
         blocks[last].commands = commands;
         blocks[last].is_signing_point = self.record_round(&blocks, &deliveries, now);
         Round { blocks, deliveries, responses }

@@ -277,7 +277,9 @@ impl ConsensusActor {
             .map(|region| settings.link_bandwidths_mbit.get(&region.name).copied().unwrap_or(0));
         let intake = Intake::new(limiter.clone(), last_height, bandwidths_mbit.collect());
         let pacer = Pacer::new(now.monotonic_us, self.normal_p99_us);
-        Batcher::new(self.context.region(), last_height, intake, pacer, now)
+        let mut batcher = Batcher::new(self.context.region(), last_height, intake, pacer, now);
+        batcher.head_secret = batcher::HeadSecretProposal::new(&self.context.signer);
+        batcher
     }
 
     fn flush_consensus(&mut self, ports: &impl Ports) -> io::Result<()> {

@@ -76,6 +76,7 @@ fn follower_signs_only_the_signing_points_of_the_current_term() {
             time_ms: 0,
             accounts_height: 0,
             readmissions: None,
+            concealment: None,
             totals: Default::default(),
             channels: Vec::new(),
             checkpoints: TreeHead::default(),

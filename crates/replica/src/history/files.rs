@@ -12,7 +12,8 @@ use zledger_merkle::{
 use zledger_state::{Ledger, Outbox, TreeHeads};
 use zledger_storage::{Disk, RecordFile, TreeFile, is_index_file_name};
 use zledger_types::encoding::Format;
-use zledger_types::{Hash, MaskTable, OutcomeBatch, RegionId, Stream};
+use zledger_types::encoding::Tag;
+use zledger_types::{Checkpoint, Hash, MaskTable, OutcomeBatch, RegionId, Stream};
 
 use super::ExecutedBlock;
 use super::block_files::BlockFiles;
@@ -77,6 +78,14 @@ pub(crate) struct HashedFile {
     pub tree: TreeFile,
     name: Arc<str>,
     record_hashes: Arc<RecordHashes>,
+}
+
+/// A checkpoint is hashed with its heads concealed.
+fn hash_record(record: &[u8]) -> Hash {
+    match record.first() == Some(&(Tag::Checkpoint as u8)) {
+        true => Checkpoint::hash_encoding(record),
+        false => hash_leaf(record),
+    }
 }
 
 fn report_foreign_item(name: &str, index: u64) -> io::Error {
@@ -170,7 +179,7 @@ impl HashedFile {
     fn compare_records(&self, first_index: u64, records: &[Bytes]) -> io::Result<()> {
         let (mut start, mut leaves) = (first_index, Vec::new());
         for (index, record) in (first_index..).zip(records) {
-            let hash = hash_leaf(record);
+            let hash = hash_record(record);
             let Some(expected) = self.record_hashes.get_hash(index) else {
                 leaves.push(self.record_hashes.compute_leaf(record, hash));
                 continue;

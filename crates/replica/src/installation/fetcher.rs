@@ -168,6 +168,7 @@ impl Fetcher {
 fn verify_part(request: PartRequest, head: &TreeHead, part: Part) -> Result<VerifiedPart, String> {
     let get_leaf = |item: &bytes::Bytes| match request.tree {
         PartTree::HoldLeaves(..) => item[..].try_into().map(Hash).ok(),
+        PartTree::Checkpoints => Some(zledger_types::Checkpoint::hash_encoding(item)),
         _ => Some(hash_leaf(item)),
     };
     let leaves: Vec<_> = part.items.iter().map_while(get_leaf).collect();

@@ -32,6 +32,7 @@ pub(super) struct Chain {
     pub active_height: u64,
     /// The highest version that a command has activated.
     pub activated_version: ProtocolVersion,
+    pub has_head_secret: bool,
     pub was_restored: bool,
     /// By region.
     pub approved_epochs: [u32; zledger_types::MAX_REGION_COUNT],
@@ -169,6 +170,12 @@ impl Checker {
                             [head.head.region.index()] => {}
                 Command::Control(control @ Control::AdoptReadmission(adoption)) => {
                     if self.adopt_epoch(region, &adoption.start)? {
+                        events.push(&Event::Control(Cow::Borrowed(control)));
+                    }
+                }
+                // A new leader can propose a secret before it has executed its predecessor's.
+                Command::Control(control @ Control::SetHeadSecret(_)) => {
+                    if !std::mem::replace(&mut self.chains[region.index()].has_head_secret, true) {
                         events.push(&Event::Control(Cow::Borrowed(control)));
                     }
                 }
