@@ -60,6 +60,7 @@ def parse_arguments() -> argparse.Namespace:
         metavar="N",
         help="flaps while holds are cancelled; 2",
     )
+    add("--state-roots", action="store_true", help="have a wiped replica install a snapshot")
     add("--archive", action="store_true", help="move the early blocks to an archive under faults")
     add(
         "--losses",
@@ -72,11 +73,12 @@ def parse_arguments() -> argparse.Namespace:
     add("--save-record", type=Path, metavar="FILE", help="keep the record of a passing run")
     add("--check-record", type=Path, metavar="FILE", help="check a saved record; start no cluster")
     arguments = parser.parse_args()
-    has_stages = arguments.soak or arguments.archive or arguments.previous_binary
+    arguments.state_roots |= arguments.archive
+    has_stages = arguments.soak or arguments.state_roots or arguments.previous_binary
     if arguments.losses and (has_stages or arguments.seconds):
-        parser.error("--losses excludes --seconds, --soak, --archive and --previous-binary")
-    if arguments.archive and arguments.previous_binary:
-        parser.error("--archive excludes --previous-binary, whose release has no archive")
+        parser.error("--losses excludes --seconds, --soak, --state-roots and --previous-binary")
+    if arguments.state_roots and arguments.previous_binary:
+        parser.error("--archive and --state-roots exclude --previous-binary, which has neither")
     is_large = arguments.soak or len(os.sched_getaffinity(0)) >= FULL_CLUSTER_CORE_COUNT
     arguments.replicas = arguments.replicas or (7 if is_large else 3)
     arguments.seconds = arguments.seconds or (1_800 if arguments.soak else 40)
@@ -143,7 +145,10 @@ def main() -> int:
     directory = Path(tempfile.mkdtemp(prefix="zledger-promises-"))
     print(f"running 3 x {arguments.replicas} replicas in {directory}", file=sys.stderr)
     record = Record(arguments.seed)
-    record.options = [name for name in ("archive", "losses") if getattr(arguments, name)]
+    options = ("state_roots", "archive", "losses")
+    record.options = [name for name in options if getattr(arguments, name)]
+    if arguments.state_roots:
+        os.environ["ZLEDGER_STATE_ROOTS"] = "1"  # The replicas inherit it.
     previous_binary = arguments.previous_binary and arguments.previous_binary.resolve()
     cluster = Cluster(
         arguments.binary.resolve(), directory / "cluster", arguments.replicas, previous_binary

@@ -206,7 +206,7 @@ def _verify_refund(proof: Proof) -> None:
             raise EvidenceError(f"{refund} is not of an undecided hold on a stopped channel")
     elif decisions != [refund.reason] and (decisions or not is_counted):
         raise EvidenceError(f"{refund} follows the decisions {decisions}, expected its refusal")
-    if is_counted:
+    if is_counted or (is_stopped and checkpoint.heads[source].is_concealed):
         return
     # Only a stopped channel skips a hold. The counter stays at that hold, while the flows go on.
     ending_count = sum(

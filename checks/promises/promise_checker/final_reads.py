@@ -241,5 +241,8 @@ async def _read_checkpoints(client: Client, first_transfer: Key) -> None:
         numbers = range(1, latest + 1)
         calls = [Call("auditor", region, f"/v1/checkpoints/{number}") for number in numbers]
         if region == first_transfer.region:
-            calls += [_build_proof_call(first_transfer, query=f"&checkpoint={n}") for n in numbers]
+            # A bank would get the heads without their sums.
+            query = f"&bank={first_transfer.sender.removeprefix('bank-')}&checkpoint="
+            reader = first_transfer._replace(sender="auditor")
+            calls += [_build_proof_call(reader, query=f"{query}{number}") for number in numbers]
         await _send_calls(client, calls)

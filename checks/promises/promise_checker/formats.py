@@ -52,6 +52,8 @@ REQUEST_KINDS = (
 EVENT_KINDS = ("request", "decision", "release", "refund", "control", "cancellation")
 ADMIN_ACTIONS = {0: "set_link_settings", 1: "limit_drain", 2: "resume_drain", 14: "set_suspension"}
 LINK_SETTING_COUNT = 10
+# The size of `holds` in a region's own channel, if the head has a salt or a commitment.
+SALT_MARKER, COMMITMENT_MARKER = 2**64 - 1, 2**64 - 2
 FLOW_NAMES = ("sent", "released", "refunded", "credited", "refused")
 TOTAL_NAMES = ("issued", "redeemed", "available", "held")
 
@@ -157,6 +159,7 @@ class Head(NamedTuple):
     checkpoints: TreeHead
     hash: bytes
     signatures: list[Signature]
+    is_concealed: bool  # It has no totals, no flows and no cancelled amount.
 
 
 class Checkpoint(NamedTuple):
@@ -270,6 +273,11 @@ class _Reader:
         self.regions = regions
         # The offset of each variant that a version after the first introduced, with that version.
         self.later_variants: list[tuple[int, int]] = []
+        # The ranges of salted heads that their concealed forms replace, by start offset.
+        self.replacements: dict[int, tuple[int, bytes]] = {}
+        # In the current head: the range of each sum, and each marker with the range of its tree.
+        self.sum_ranges: list[tuple[int, int]] = []
+        self.markers: list[tuple[int, int, int]] = []
         if (prefix := self.read_bytes(2))[0] != tag or prefix[1] > LATEST_VERSION:
             raise EvidenceError(f"the prefix is {prefix.hex()}, expected tag {tag} and its version")
 
@@ -289,7 +297,12 @@ class _Reader:
         return value
 
     def hash_since(self, start: int, tag: int) -> bytes:
-        return hash_value(tag, self.data[start : self.offset], self.get_version_since(start))
+        fields, offset = b"", start
+        for first, (end, replacement) in sorted(self.replacements.items()):
+            if first >= start:
+                fields, offset = fields + self.data[offset:first] + replacement, end
+        fields += self.data[offset : self.offset]
+        return hash_value(tag, fields, self.get_version_since(start))
 
     def read_bytes(self, count: int) -> bytes:
         self.offset += count
@@ -532,15 +545,27 @@ class _Reader:
             fields.update({(currency, name): read_field() for name in names})
         return fields
 
+    def read_sums(self, read_value: Callable[[], T]) -> T:
+        """Read a map or an amount of a head, which its concealed form encodes as one zero byte."""
+        start, value = self.offset, read_value()
+        self.sum_ranges.append((start, self.offset))
+        return value
+
     def read_channel(self) -> Channel:
-        _holds, outcomes = self.read_tree_head(), self.read_tree_head()
+        start, holds = self.offset, self.read_tree_head()
+        if holds.size in (SALT_MARKER, COMMITMENT_MARKER):
+            self.record_version(4)
+            self.markers.append((holds.size, start, self.offset))
+        outcomes = self.read_tree_head()
         sent_count, resolved_count, decided_count = (self.read_integer() for _ in range(3))
-        flows = self.read_by_currency(FLOW_NAMES, self.read_tally)
+        flows = self.read_sums(lambda: self.read_by_currency(FLOW_NAMES, self.read_tally))
         is_stopped, cancelled = self.read_variant((False, True, None)), {}
         if is_stopped is None:
             self.record_version(4)
             is_stopped = self.read_bool()
-            cancelled = dict(self.read_list(lambda: (self.read_currency(), self.read_tally())))
+            for _ in range(self.read_integer()):
+                currency, count = self.read_currency(), self.read_integer()
+                cancelled[currency] = count, self.read_sums(self.read_integer)
         counts = sent_count, resolved_count, decided_count
         return Channel(outcomes, *counts, flows, is_stopped, cancelled)
 
@@ -548,18 +573,22 @@ class _Reader:
         return self.read_integer(), self.read_integer()
 
     def read_head(self) -> Head:
-        start = self.offset
+        start, self.sum_ranges, self.markers = self.offset, [], []
         region, blocks = self.read_region(), self.read_tree_head()
         _time_ms, _accounts_height = self.read_integer(), self.read_integer()
-        return Head(
-            region,
-            blocks,
-            totals=self.read_by_currency(TOTAL_NAMES, self.read_integer),
-            channels=dict(zip(self.regions, self.read_list(self.read_channel), strict=True)),
-            checkpoints=self.read_tree_head(),
-            hash=self.hash_since(start, HEAD_TAG),
-            signatures=self.read_list(self.read_signature),
-        )
+        totals = self.read_sums(lambda: self.read_by_currency(TOTAL_NAMES, self.read_integer))
+        channels = dict(zip(self.regions, self.read_list(self.read_channel), strict=True))
+        checkpoints, is_concealed = self.read_tree_head(), False
+        for marker, first, end in self.markers:
+            is_concealed = marker == COMMITMENT_MARKER
+            if not is_concealed:
+                commitment = self.hash_since(start, HEAD_TAG)
+                self.replacements[first] = end, encode_integer(COMMITMENT_MARKER) + commitment
+                self.replacements |= {first: (end, b"\0") for first, end in self.sum_ranges}
+            elif any(self.data[first:end] != b"\0" for first, end in self.sum_ranges):
+                raise EvidenceError(f"the concealed head {blocks.size} of {region} has a sum")
+        leaf, signatures = self.hash_since(start, HEAD_TAG), self.read_list(self.read_signature)
+        return Head(region, blocks, totals, channels, checkpoints, leaf, signatures, is_concealed)
 
     def read_member(self) -> tuple[int, bytes, bool]:
         replica, key, is_voter = self.read_byte(), self.read_bytes(32), self.read_bool()

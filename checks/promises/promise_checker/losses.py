@@ -70,12 +70,13 @@ class LossFaults(Injector):
         await asyncio.sleep(self.random.uniform(0, 1))
         replicas = self.client.members[region]
         await asyncio.gather(*(faults.apply_fault("kill", [replica]) for replica in replicas))
+        spare = self.client.replica_count
         for replica in replicas:
             self.cluster.destroy_disk(region, replica)
         if self.random.random() < 0.5:
             await self.run_command("heal")
         (base_height, indeterminate_ids), _ = await asyncio.gather(
-            self._readmit_backup(backup, verdict, replicas),
+            self._readmit_backup(backup, verdict, [*replicas, spare]),
             self._restart_leader(self.random.choice(peers)),
         )
         await asyncio.gather(

@@ -66,9 +66,9 @@ class RaceFaults(Injector):
         await asyncio.sleep(1)  # So that the installed state has cancelled holds.
         first, second, third = self.random.sample(self._regions, 3)
         await asyncio.gather(
-            self._kill_mirror_holders(first),
+            self._kill_minority(first),
             self._restart_leader(second),
-            self._install_snapshot(third),
+            self._wipe_leader(third),
             run_reconcile(self.cluster, self.client, 1),
         )
         end = self.client.get_time()
@@ -91,11 +91,10 @@ class RaceFaults(Injector):
             await asyncio.sleep(0.03)
         raise ClusterError(f"{matches.__name__} stays false in {region} at {format_load()}")
 
-    async def _kill_mirror_holders(self, faults: RegionFaults) -> None:
-        """Kill a largest minority of initial mirror holders. Remote reads must continue."""
+    async def _kill_minority(self, faults: RegionFaults) -> None:
+        """Kill a largest minority. Remote reads must continue."""
         minority = (self.client.replica_count - 1) // 2
-        holders = sorted(self.client.members[faults.region])[: max(3, minority + 1)]
-        targets = faults.random.sample(holders, minority)
+        targets = faults.random.sample(self.client.members[faults.region], minority)
         await faults.apply_fault("kill", targets)
         await self.hold_window("outage_minority_down", faults.region)
         await faults.apply_fault("restart", targets)
@@ -104,10 +103,12 @@ class RaceFaults(Injector):
         await faults.apply_fault("restart", (await faults.list_leader_first())[:1])
         await self.hold_window("cancellations", faults.region)
 
-    async def _install_snapshot(self, faults: RegionFaults) -> None:
-        """Wipe the leader, and let it lead again and answer resends from the installed state."""
+    async def _wipe_leader(self, faults: RegionFaults) -> None:
+        """Wipe the leader, and let it lead again and answer resends from its new state."""
         region, start = faults.region, self.client.get_time()
-        await send_until_answered(self.client, Call("auditor", region, STATE_PATH, None, "POST"))
+        if "state_roots" in self.client.record.options:
+            call = Call("auditor", region, STATE_PATH, None, "POST")
+            await send_until_answered(self.client, call)
         target = (await faults.list_leader_first())[0]
         installation_count = self.cluster.count_installations(region, target)
         await faults.apply_fault("wipe", [target])

@@ -148,7 +148,8 @@ impl fmt::Display for RejoinWait {
             Self::RecordedCommit(index) => write!(
                 formatter,
                 "waiting for a candidate with the committed index {index}, which this host has \
-                 recorded and its data directory lacks (docs/storage.md, Rollback detection)"
+                 recorded and its data directory lacks (docs/operators/disk-faults.md, Rollback \
+                 detection)"
             ),
             Self::Election => write!(formatter, "waiting for an election"),
             Self::Restore(index) => write!(

@@ -43,14 +43,18 @@ CHECKS: list[Check] = [
     *administration.CHECKS,
     *availability.CHECKS,
 ]
-ALL_CHECKS = [*CHECKS, availability.ARCHIVE_CHECK, *losses.CHECKS]
+OPTIONAL_CHECKS = {
+    "state_roots": availability.INSTALLATION_CHECK,
+    "archive": availability.ARCHIVE_CHECK,
+}
+ALL_CHECKS = [*CHECKS, *OPTIONAL_CHECKS.values(), *losses.CHECKS]
 
 
 def select_checks(record: Record) -> list[Check]:
     """Return the checks for the options of the run that made `record`."""
     if "losses" in record.options:
         return [*losses.CHECKS, availability.HEALTH_CHECK]
-    return [*CHECKS, availability.ARCHIVE_CHECK] if "archive" in record.options else CHECKS
+    return [*CHECKS, *(OPTIONAL_CHECKS[option] for option in record.options)]
 
 
 def run_checks(record: Record, checks: list[Check] | None = None) -> dict[Check, Findings]:

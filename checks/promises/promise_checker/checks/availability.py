@@ -67,6 +67,7 @@ def check_health(history: History, _: Model, findings: Findings) -> None:
             findings.expect_equal("alarms", exchange.reply["alarms"], [], exchange)
 
 
+INSTALLATION_CHECK = Check("P1", check_installed_snapshots, ("installation", "write"))
 ARCHIVE_CHECK = Check("P1", check_archived_history, ("GET", "POST", "proof"))
 HEALTH_CHECK = Check("liveness", check_health, ("reply", "alarms"))
 CHECKS = [
@@ -75,6 +76,5 @@ CHECKS = [
         check_progress,
         tuple(kind for kind in REQUIRED_PROGRESS if kind != "slow_links"),
     ),
-    Check("P1", check_installed_snapshots, ("installation", "write")),
     HEALTH_CHECK,
 ]

@@ -62,25 +62,36 @@ def check_consistent_cuts(history: History, model: Model, findings: Findings) ->
                 resolved <= decided - refused and refused <= cancelled and decided <= counts["sent"]
             )
             findings.expect_true("channel", is_consistent, exchange, source, destination, counts)
-    heads = {h.hash: h for _, _, proof in history.proofs for h in proof.checkpoint.heads.values()}
+    heads = {
+        (head.hash, head.is_concealed): head
+        for _, _, proof in history.proofs
+        for head in proof.checkpoint.heads.values()
+    }
     for head in heads.values():
         stopped = [peer for peer, channel in head.channels.items() if channel.is_stopped]
         findings.expect_equal("stopped channels", stopped, [], head.region, head.blocks.size)
-        actual: dict[tuple[str, ...], int] = {
-            (head.region, *name): value for name, value in head.totals.items()
-        }
-        actual |= {
-            (head.region, peer, *name, unit): value
-            for peer, channel in head.channels.items()
-            for name, values in channel.flows.items()
-            for unit, value in zip(UNITS, values, strict=True)
-        }
-        for name in {name for name in model.counters if name[0] == head.region} | set(actual):
-            expected = model.get_counter(name, head.blocks.size)
-            findings.expect_equal("head", actual.get(name, 0), expected, name, head.blocks.size)
+        if not head.is_concealed:
+            _compare_sums(model, head, findings)
         for peer, channel in head.channels.items():
             tallies = _sum_unresolved_cancellations(model, head, peer)
+            if head.is_concealed:
+                tallies = {currency: (count, 0) for currency, (count, _) in tallies.items()}
             findings.expect_equal("head", channel.cancelled, tallies, peer, head.blocks.size)
+
+
+def _compare_sums(model: Model, head: Head, findings: Findings) -> None:
+    actual: dict[tuple[str, ...], int] = {
+        (head.region, *name): value for name, value in head.totals.items()
+    }
+    actual |= {
+        (head.region, peer, *name, unit): value
+        for peer, channel in head.channels.items()
+        for name, values in channel.flows.items()
+        for unit, value in zip(UNITS, values, strict=True)
+    }
+    for name in {name for name in model.counters if name[0] == head.region} | set(actual):
+        expected = model.get_counter(name, head.blocks.size)
+        findings.expect_equal("head", actual.get(name, 0), expected, name, head.blocks.size)
 
 
 def _count_cancelled(
