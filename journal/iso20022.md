@@ -152,6 +152,10 @@ home region needed an answer that survives its restart and cannot become false:
 
 A region that has `any` while the home region lacks that command is not asked, as on a new ledger.
 
+A return needs neither that list nor the comparison: only the region of the original's credit account records it, under
+an id that is derived from the original, and it has no payment key. A cancelled payment keeps the keys of its hold. The
+other region's answer has whole transfers, so it is sent like the steps of a proof, which no relay may read.
+
 The same test found that `PDIndication` was a flag only with text, as the first test had invented it. Swift's element is
 empty or has an `EmissionList`.
 

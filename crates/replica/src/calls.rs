@@ -292,7 +292,9 @@ impl CallActor {
 
     fn respond_to_call(&mut self, caller: Address, id: u64, call: Call, ports: &impl Ports) {
         let queue = match call {
-            Call::ProveSteps { key: RequestKey { bank, .. }, .. } | Call::FindUsedIds(bank, _) => {
+            Call::ProveSteps { key: RequestKey { bank, .. }, .. }
+            | Call::FindUsedIds(bank, _)
+            | Call::FindPayments(bank, _) => {
                 (ReadClass::Processor, Requester::Bank(caller.region, bank))
             }
             _ => match run_without_waiting(|| call.response(&self.context)) {
@@ -409,5 +411,24 @@ impl Actor for CallActor {
             (!self.waiting_calls.is_empty()).then_some(now_us + BARRIER_POLL_INTERVAL_US);
         let repair_us = self.repair.poll(&self.context, ports)?;
         Ok([repair_us, expiry_us, barrier_us].into_iter().flatten().min())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_results_with_transfers_are_hidden_from_a_relay() {
+        let address = Address { region: RegionId(0), replica: None };
+        let results = [
+            CallResult::Steps(Vec::new()),
+            CallResult::Payments(Vec::new()),
+            CallResult::DebitedBanks(Vec::new()),
+        ];
+        let create_message =
+            |result| CallMessage { from: address, to: address, id: 0, body: Body::Result(result) };
+        let are_hidden = results.map(|result| create_message(result).contains_transfer());
+        assert_eq!(are_hidden, [true, true, false]);
     }
 }

@@ -67,7 +67,7 @@ async fn release_0_1_0_is_opened_verified_and_continued() {
 async fn history_of_release_0_1_0_is_archived_and_still_served() {
     let cluster = start_set("0.1.0", |_| {}).await;
     continue_ledger(&cluster).await;
-    cluster.run_text("admin activate-version 4 --timeout 60").await;
+    activate_latest_version(&cluster, "0.1.0").await;
     let original = cluster.send_transfer(&LOCAL.build_request()).await;
     let directory = cluster.get_directory().join("archive");
     fs::create_dir(&directory).unwrap();

@@ -95,6 +95,10 @@ impl Comparison {
                 rules::count_down_drain_limits(&mut self.settings, elapsed_ms, |_| 0);
                 (get_variant_name(&control), true)
             }
+            Control::RecordDebitedBanks(peer, banks) => {
+                rules::record_debited_banks(&mut self.settings, *peer, banks);
+                (get_variant_name(&control), true)
+            }
             Control::StopLocalWrites => {
                 (get_variant_name(&control), rules::stop_local_writes(&mut self.settings))
             }
@@ -239,6 +243,17 @@ fn random_commands_have_the_same_results_and_effects() {
             );
         }
     }
+}
+
+#[test]
+fn only_the_first_list_of_debited_banks_from_version_4_on_is_kept() {
+    let mut comparison = Comparison::new(ProtocolVersion::V3);
+    let create_control = |bank| Control::RecordDebitedBanks(RegionId(1), vec![BankId(bank)]);
+    comparison.compare_control(create_control(1));
+    comparison.compare_command(OPERATOR, AdminAction::ActivateProtocolVersion(ProtocolVersion::V4));
+    comparison.compare_control(create_control(2));
+    comparison.compare_control(create_control(3));
+    assert_eq!(comparison.settings.debited_banks, [(RegionId(1), [BankId(2)].into())].into());
 }
 
 #[test]
