@@ -124,18 +124,26 @@ impl Scenario {
         fault_weights.push((FaultKind::Stall, 1));
         fault_weights.extend(crate::slow_replicas::list_fault_weights(seed));
         let (archives, archive) = create_archives(seed);
+        let loses_regions = options.loses_regions.unwrap_or(seed % 7 == 6 && seed % 5 != 4);
+        // The other seeds run as a release does. The modulus is independent of every other choice.
+        let are_state_roots_enabled = !archives.is_empty() || seed % 13 < 6;
 
         Self {
             region_count,
             replica_count,
             changes_members: options.changes_members.unwrap_or(seed % 3 == 2),
             has_cold_disks: seed % 11 < 3,
-            loses_regions: options.loses_regions.unwrap_or(seed % 7 == 6 && seed % 5 != 4),
+            loses_regions,
             min_voter_count: choose_min_voter_count(seed, replica_count),
             omits_small_region_attestation: options.omits_small_region_attestation,
             upgrade_plan: UpgradePlan::choose(seed),
             initial_version: choose_initial_version(seed),
-            settings: Settings { archive, ..generate_settings(random) },
+            settings: Settings {
+                archive,
+                are_state_roots_enabled,
+                is_readmission_enabled: loses_regions,
+                ..generate_settings(random)
+            },
             archives,
             safety_end_us: active_us + outage_length_us,
             outage_us: (!outage_us.is_empty()).then_some(outage_us),
@@ -228,8 +236,6 @@ fn generate_settings(random: &mut Random) -> Settings {
             .collect(),
         overlap_rounds: random.draw_bool(0.5),
         min_prefetch_count: random.choose_item(&[1, 1, 32]),
-        are_state_roots_enabled: true,
-        is_readmission_enabled: true,
         ..Settings::default()
     }
 }
