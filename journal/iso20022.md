@@ -147,7 +147,15 @@ home region needed an answer that survives its restart and cannot become false:
 
 A region that has `any` while the home region lacks that command is not asked, as on a new ledger.
 
-The same test found that `PDIndication` was a flag only with text, as the first test had invented it. Swift's element is
+A later test on real processes found three more bugs:
+
+| Bug | Options | Chosen |
+|---|---|---|
+| A flagged payment was paid although its UETR was the id of a JSON transfer in another region, because the list covers only ISO 20022 payments | List JSON debits too, which adds an index entry to each and misses those after the activation; ask only connected regions, as 0.3 did, which pays twice in an outage; ask every region for a flagged payment | Every region. Flagged payments wait in an outage until the bank has `home` |
+| A region that was stopped before the activation never answered, so all new payments were withheld for good | Read the alarms in each lookup and in the directory; record an empty list | The empty list. Unflagged payments are paid as in 0.3, and flagged ones still wait |
+| Under `any`, two flagged copies in two regions both passed the remote lookup before either was recorded | Reserve the keys in the other regions, which needs a new event and an expiry; pay flagged payments in one region | Only the home region, whose precondition orders them. Another region still does the lookup, so that it names an original before it advises a resend |
+
+The first of these tests also found that `PDIndication` was a flag only with text, as the first test had invented it. Swift's element is
 empty or has an `EmissionList`.
 
 The fixtures `0.1.0-payments` and `0.3.0-payments` exist because this release can no longer write old records,

@@ -83,11 +83,13 @@ pub trait Backend: Send + Sync + 'static {
     fn find_payments(&self, bank: BankId, lookup: PaymentLookup) -> impl Reply<PaymentRecords>;
 
     /// Reads, linearizably, the transfers of the sender `bank` that match `lookup` in the other
-    /// regions that may have debited it. It fails unless each of those answers.
+    /// regions that may have debited it, or in all others if `is_flagged`. It fails unless each of
+    /// those answers.
     fn find_remote_payments(
         &self,
         bank: BankId,
         lookup: PaymentLookup,
+        is_flagged: bool,
     ) -> impl Reply<Vec<Transfer>>;
 
     /// Reads accounts of this region, linearizably and all at one height.

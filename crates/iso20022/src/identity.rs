@@ -10,7 +10,7 @@
 //! | Shares its `TxId` with another, and either lacks a UETR | `RJCT AM05`, recorded; `PDNG DUPL` in a region that its bank may not debit |
 //! | Shares a key with another, and either is flagged | `PDNG DUPL` |
 //! | Can be an old record that lacks its UETR or `TxId` | `PDNG DUPL` |
-//! | Arrives in a region that its bank may not debit | `PDNG NARR` |
+//! | Arrives in a region that its bank may not debit, or is flagged and outside the home region | `PDNG NARR` |
 //! | Any other | It is routed and recorded |
 //!
 //! Where the debit scope requires it, the table is applied again with the records of all regions
@@ -251,6 +251,12 @@ impl Resolver<'_> {
         });
         let Some(id) = shared_id.or_else(|| self.find_fallback_record(instruction)) else {
             return match is_in_scope {
+                true if instruction.needs_home_region(self.context) => withhold_payment(
+                    ReasonCode::Narrative,
+                    "a new payment with a duplicate flag is paid only in the bank's home region, and \
+                     no region has this one yet; send it there, or without the flag if no copy of \
+                     it went to another region",
+                ),
                 true => Resolution::New,
                 false => withhold_payment(
                     ReasonCode::Narrative,
@@ -392,6 +398,27 @@ impl Instruction {
         };
         let is_rejected =
             matches!(self.resolution, Resolution::Unrecorded(PaymentStatus::Rejected(_)));
-        is_checked && self.details.has_own_id() && (is_rejected || self.needs_new_record())
+        let is_redirected = self.needs_home_region(context)
+            && matches!(&self.resolution, Resolution::Unrecorded(PaymentStatus::Unknown(reason))
+                if reason.code == ReasonCode::Narrative);
+        is_checked
+            && self.details.has_own_id()
+            && (is_rejected || is_redirected || self.needs_new_record())
+    }
+
+    /// Returns whether the scope `any` does not let this region pay the payment. A [`Precondition`]
+    /// orders concurrent copies only within a region, so a single region pays all flagged ones.
+    ///
+    /// [`Precondition`]: zledger_types::Precondition
+    fn needs_home_region(&self, context: IdentityContext) -> bool {
+        self.is_flagged()
+            && context.debit_scope == DebitScope::Any
+            && !context.is_home_region
+            && context.version >= ProtocolVersion::V4
+    }
+
+    /// Returns whether the payment's message has a duplicate flag.
+    pub fn is_flagged(&self) -> bool {
+        self.origin.is_flagged
     }
 }

@@ -91,8 +91,9 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         &self,
         bank: BankId,
         lookup: PaymentLookup,
+        is_flagged: bool,
     ) -> impl Reply<Vec<Transfer>> {
-        self.service.find_remote_payments(bank, lookup)
+        self.service.find_remote_payments(bank, lookup, is_flagged)
     }
 
     fn read_accounts(&self, ids: Vec<AccountId>) -> impl Reply<Vec<Option<Account>>> {

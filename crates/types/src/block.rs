@@ -117,7 +117,8 @@ pub enum Control {
     /// Shortens every drain limit by the milliseconds that the leader's monotonic clock has counted.
     CountDownDrainLimits(u32),
     /// Records the only banks of which the region has ISO 20022 payments as their source, or can get
-    /// any without a change of their debit scope. Only the first record of a region is kept.
+    /// any without a change of their debit scope. Only the first record of a region is kept. The list
+    /// is empty if an alarm has stopped the channel before the region answered.
     RecordDebitedBanks(RegionId, Vec<crate::BankId>),
 }
 

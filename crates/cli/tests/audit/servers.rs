@@ -159,6 +159,7 @@ impl Backend for ChainBackend {
         &self,
         _: BankId,
         _: PaymentLookup,
+        _: bool,
     ) -> Result<Vec<Transfer>, ServiceError> {
         refuse_request()
     }

@@ -114,3 +114,15 @@ fn a_record_that_both_regions_have_counts_once() {
     let statuses = chain.submit_message(&Ledger::new(), &format_flagged_message(&payments));
     assert_eq!((statuses.matches("ACSC").count(), chain.count_settled()), (30, 30));
 }
+
+#[test]
+fn concurrent_flagged_copies_in_two_regions_are_paid_once() {
+    let home = format_flagged_message(&[format_payment("EndToEndId=E UETR=1")]);
+    let results = [(0, &home), (1, &debit_remote_account(&home))].map(|(region_index, message)| {
+        // Each remote lookup precedes the other region's record.
+        let (debit_scope, remote_records) = (Some(Any), Some(Vec::new()));
+        let mut chain = Chain { region_index, debit_scope, remote_records, ..Chain::default() };
+        (chain.submit_message(&Ledger::new(), message), chain.records.len())
+    });
+    assert_eq!(results, [("ACSC".to_owned(), 1), ("PDNG NARR".to_owned(), 0)]);
+}

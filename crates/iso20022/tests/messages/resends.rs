@@ -212,7 +212,7 @@ fn the_debit_scope_decides_where_a_new_payment_is_paid() {
         (HomeChecked, 0, false, [paid, withheld, withheld]),
         (HomeChecked, 1, false, [refused; 3]),
         (Any, 1, false, [paid; 3]),
-        (Any, 1, true, [paid, withheld, withheld]),
+        (Any, 1, true, [refused, withheld, withheld]),
         (Any, 0, true, [paid, withheld, withheld]),
     ] {
         let payments = [[&home, &remote][usize::from(region_index)].clone()];

@@ -25,15 +25,15 @@ impl DebitQuery {
             return;
         }
         let view = context.history.get_view();
-        // A region that has lost history may have forgotten a debit.
-        let needs_answer = |region: RegionId| {
-            !view.administration.debited_banks.contains_key(&region)
-                && view.peers[region.index()].alarm.is_none()
+        let needs_answer =
+            |region: RegionId| !view.administration.debited_banks.contains_key(&region);
+        let record_banks = |region, banks| {
+            let control = Control::RecordDebitedBanks(region, banks);
+            ports.send(ConsensusInput::Propose(leadership, Command::Control(control)));
         };
         self.calls.retain_mut(|(region, receiver)| match receiver.try_recv() {
             Ok(Some(CallResult::DebitedBanks(banks))) if needs_answer(*region) => {
-                let control = Control::RecordDebitedBanks(*region, banks);
-                ports.send(ConsensusInput::Propose(leadership, Command::Control(control)));
+                record_banks(*region, banks);
                 false
             }
             result => matches!(result, Ok(None)),
@@ -46,6 +46,11 @@ impl DebitQuery {
         self.next_call_us = now_us + CALL_INTERVAL_US;
         let regions = context.genesis.region_ids().filter(|&it| it != context.region());
         for region in regions.filter(|&it| needs_answer(it)) {
+            // An alarm is permanent, so no answer can arrive. Flagged payments ignore the list.
+            if [region, context.region()].iter().any(|it| view.peers[it.index()].alarm.is_some()) {
+                record_banks(region, Vec::new());
+                continue;
+            }
             let (to, (reply, receiver)) = (Address { region, replica: None }, oneshot::channel());
             let call = Call::ListDebitedBanks;
             ports.send(CallInput::Start { to, call, timeout_us: CALL_TIMEOUT_US, reply });

@@ -107,15 +107,19 @@ impl<P: Ports> Service<P> {
     }
 
     /// Reads, linearizably, the transfers of the sender `bank` that match `lookup` in the other
-    /// regions that may have debited it. It fails unless each of those answers.
+    /// regions that may have debited it, or in all others if `is_flagged`. It fails unless each of
+    /// those answers.
     pub async fn find_remote_payments(
         &self,
         bank: BankId,
         lookup: PaymentLookup,
+        is_flagged: bool,
     ) -> Result<Vec<Transfer>, ServiceError> {
         let (context, view) = (&self.context, self.context.history.get_view());
-        let is_checked =
-            |it| it != context.region() && view.administration.may_have_debits(it, bank);
+        // `may_have_debits` ignores JSON transfers, which can be the original of a flagged payment.
+        let is_checked = |it| {
+            it != context.region() && (is_flagged || view.administration.may_have_debits(it, bank))
+        };
         let regions = || context.genesis.region_ids().filter(|&it| is_checked(it));
         let create_error = |region| {
             let name = context.genesis.get_region_name(region);

@@ -15,6 +15,7 @@ mod quarantine;
 mod read_errors;
 mod region;
 mod rejoin;
+mod remote_debits;
 mod repair;
 mod resumption;
 mod revocation;

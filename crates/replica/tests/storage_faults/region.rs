@@ -13,9 +13,9 @@ use zledger_replica::{
 };
 use zledger_storage::{Disk, LogOptions, MemoryDisk};
 use zledger_types::{
-    AccountId, Amount, AuditTree, BankId, CredentialId, Genesis, Now, Position, ReceiptMode,
-    RegionId, ReplicaStatus, Request, RequestResult, ServiceError, Signer, SigningKey, Status,
-    SupplyChange, Transfer, TransferId,
+    AccountId, Amount, AuditTree, BankId, CredentialId, Genesis, Now, Position, ProtocolVersion,
+    ReceiptMode, RegionId, ReplicaStatus, Request, RequestResult, ServiceError, Signer, SigningKey,
+    Status, SupplyChange, Transfer, TransferId,
 };
 
 const STEP_US: u64 = 5000;
@@ -130,6 +130,15 @@ pub fn build_transfer(number: usize, credit_account: AccountId) -> Request {
 impl Region {
     /// Starts the first of two regions, and acknowledges `transfer_count` transfers.
     pub fn create(replica_count: u8, transfer_count: usize) -> Self {
+        Self::create_with_version(replica_count, transfer_count, ProtocolVersion::LATEST)
+    }
+
+    /// Like [`Self::create`], for a ledger whose initial protocol version is `version`.
+    pub fn create_with_version(
+        replica_count: u8,
+        transfer_count: usize,
+        version: ProtocolVersion,
+    ) -> Self {
         let create_key = |region, replica| SigningKey::from_bytes(&[16 * region + replica; 32]);
         let describe_region = |region: u8| zledger_types::Region {
             name: format!("r{region}"),
@@ -138,7 +147,8 @@ impl Region {
                 .map(|replica| (&create_key(region, replica)).into())
                 .collect(),
         };
-        let genesis = Arc::new(Genesis::new((0..2).map(describe_region).collect()).unwrap());
+        let regions = (0..2).map(describe_region).collect();
+        let genesis = Arc::new(Genesis::with_protocol_version(regions, version).unwrap());
         let now_us = Rc::<Cell<u64>>::default();
         let create_machine = |replica| Machine {
             disk: MemoryDisk::new(),

@@ -10,7 +10,7 @@ impl Administration {
         }
     }
 
-    /// Returns whether a comparison of a payment of `bank` with the other regions includes `region`.
+    /// Returns whether the remote lookup for an unflagged payment of `bank` includes `region`.
     ///
     /// A recorded scope overrides `debited_banks`, because it may be or have been `any`. No command
     /// removes a recorded scope or changes a home region, so an entry never needs an update.

@@ -82,8 +82,9 @@ async fn find_resends<B: Backend>(
         Ok((payments, records))
     };
     let (mut payments, records) = service.run_job(item_count, resolve).await?;
+    let is_flagged = list_instructions(&payments).any(Instruction::is_flagged);
     let remote_transfers = match needs_remote_lookup(&payments, context) {
-        true => Some(service.backend.find_remote_payments(bank, lookup).await),
+        true => Some(service.backend.find_remote_payments(bank, lookup, is_flagged).await),
         false => None,
     };
     let create_precondition = move || {

@@ -243,6 +243,7 @@ impl Backend for MemoryBackend {
         &self,
         _: BankId,
         _: PaymentLookup,
+        _: bool,
     ) -> Result<Vec<Transfer>, ServiceError> {
         Ok(Vec::new())
     }
