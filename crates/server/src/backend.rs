@@ -95,8 +95,9 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         &self,
         bank: BankId,
         lookup: PaymentLookup,
+        is_flagged: bool,
     ) -> impl Reply<Vec<Transfer>> {
-        self.service.find_remote_payments(bank, lookup)
+        self.service.find_remote_payments(bank, lookup, is_flagged)
     }
 
     fn cancel_transfers(

@@ -168,7 +168,8 @@ pub enum Control {
     /// it ahead of any other block after a restore, or an election without a recovered quorum.
     StopLocalWrites,
     /// Records the only banks of which the region has ISO 20022 payments as their source, or can get
-    /// any without a change of their debit scope. Only the first record of a region is kept.
+    /// any without a change of their debit scope. Only the first record of a region is kept. The list
+    /// is empty if an alarm has stopped the channel before the region answered.
     RecordDebitedBanks(RegionId, Vec<crate::BankId>),
     /// Sets [`Administration::head_secret`](crate::Administration::head_secret), unless it is set.
     SetHeadSecret(Hash),

@@ -139,6 +139,7 @@ impl Region {
         Self::create_at_version(replica_count, transfer_count, ProtocolVersion::LATEST)
     }
 
+    /// Like [`Self::create`], for a ledger whose initial protocol version is `version`.
     pub fn create_at_version(
         replica_count: u8,
         transfer_count: usize,
@@ -152,9 +153,8 @@ impl Region {
                 .map(|replica| (&create_key(region, replica)).into())
                 .collect(),
         };
-        let genesis = Arc::new(
-            Genesis::with_protocol_version((0..2).map(describe_region).collect(), version).unwrap(),
-        );
+        let regions = (0..2).map(describe_region).collect();
+        let genesis = Arc::new(Genesis::with_protocol_version(regions, version).unwrap());
         let now_us = Rc::<Cell<u64>>::default();
         let create_machine = |replica| Machine {
             disk: MemoryDisk::new(),
