@@ -210,6 +210,12 @@ class PrivacyTest(RecordTest):
         self.assert_violation("bank_isolation", "incoming transfer")
         self.assert_violation("bank_isolation", "event")
 
+    def test_bank_gets_the_sums_in_a_proof(self) -> None:
+        self.find_exchange(
+            lambda e: "/proof" in e.path and e.credential == "auditor" and e.is_final
+        ).credential = "bank-1"
+        self.assert_violation("concealed_sums", "head")
+
     def test_bank_learns_that_the_account_of_another_does_not_exist(self) -> None:
         for exchange in self.record.exchanges:
             if exchange.status == 403:
