@@ -95,3 +95,8 @@ and was not available here. So the fields are named for what they count, and the
 - The check of local reads took 5 to 13 minutes after the real outages (1.85 million reads), in both
   versions. Two profiles showed `explain_balance`, whose cost for a hot account grows with the number
   of transfers that overlap the read.
+
+## A small backlog was missing from the report
+
+`cluster_without_a_supervisor_is_cut_and_healed_from_outside` once found no `backlog_at_heal`. Its 1,000 transfers were acknowledged
+within one poll interval of 20 ms, and the heal recorded the last poll, which had none. The heal now fetches the status first, as the drain does.

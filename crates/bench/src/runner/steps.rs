@@ -29,7 +29,9 @@ impl Runner {
             if matches!(step.action, Action::Heal(_)) {
                 let needs_eviction = std::mem::take(&mut has_new_backlog);
                 let count = if needs_eviction { self.evict_backlog(&stage).await? } else { 0 };
-                self.record_backlog(&self.monitor.get_sample(), count);
+                // A small backlog can be acknowledged between two polls.
+                let sample = self.monitor.fetch_sample(&self.auditor).await;
+                self.record_backlog(&sample, count);
             }
             let first_reading = step.label.is_some().then(|| self.usage.start_reading().0);
             let first_sample = self.monitor.get_sample();
