@@ -245,7 +245,8 @@ fn describe_lateness(status: Status) -> &'static str {
     match status {
         Status::Held => {
             "the hold may have been sent, so the credit account's region decides it; it stays held \
-             until then"
+             until then. That includes every hold after a restore or a power loss of this region, \
+             until the other region has confirmed that no block was lost"
         }
         Status::Settled => "the transfer is settled",
         Status::Refunded(_) => {

@@ -50,6 +50,7 @@ impl ConsensusActor {
     fn dispatch_entries(&mut self, entries: Vec<Entry>, status: Status, ports: &impl Ports) {
         self.track_resumption(&entries);
         self.losses.record_entries(&entries);
+        self.fence.record_entries(&entries);
         if let Some(last) = entries.last() {
             self.dispatched_height = last.index;
             let byte_count =

@@ -2,7 +2,7 @@
 //!
 //! That operator accepted one loss. No other region compares the heads of a stopped one, so no alarm
 //! would report the next. Only the entries' terms and contexts show a possible loss, and they are no
-//! part of a block. So the leader records [`Control::StopLocalWrites`] before any other block.
+//! part of a block. So the leader records [`Control::StopLocalWrites`] before any request.
 
 use zledger_consensus::Entry;
 use zledger_types::encoding::Format;
@@ -36,19 +36,21 @@ impl LossTracker {
 }
 
 impl ConsensusActor {
-    /// Proposes the stop if it is due. Returns whether this replica leads and may propose other blocks.
+    /// Proposes the cancellation fence and then the stop, if they are due. Returns whether this
+    /// replica leads and may propose other blocks.
     pub(super) fn poll_write_stop(&mut self) -> bool {
-        let Some((leadership, batcher)) = &mut self.leader_state else { return false };
-        if self.dispatched_height < leadership.start_height {
+        let Some((leadership, _)) = &self.leader_state else { return false };
+        if self.dispatched_height < leadership.start_height || !self.poll_cancellation_fence() {
             return false;
         }
+        let Some((_, batcher)) = &mut self.leader_state else { return false };
         let Some(loss_height) = self.losses.loss_height else { return true };
         // It is read first, so that the view includes it.
         let executed_height = self.context.history.get_height();
         if executed_height < loss_height {
             return false;
         }
-        // No command precedes the stop, so a later change shows a later resumption. Before version
+        // No request precedes the stop, so a later change shows a later resumption. Before version
         // 4, the executor has cleared the flag at `loss_height`.
         let administration = &self.context.history.get_view().administration;
         if !administration.has_resumed_local_writes || administration.changed_height > loss_height {

@@ -4,6 +4,7 @@
 mod admission;
 mod batcher;
 mod block_time;
+mod cancellation_fence;
 pub(crate) mod clock;
 mod clock_check;
 mod cluster;
@@ -110,6 +111,7 @@ pub struct ConsensusActor {
     membership: MembershipState,
     resumption: Option<UnconfirmedResumption>,
     losses: LossTracker,
+    fence: cancellation_fence::FenceTracker,
     pause: PauseState,
 }
 
@@ -123,6 +125,7 @@ impl ConsensusActor {
     ) -> Self {
         Self {
             dispatched_height: context.history.get_height(),
+            fence: cancellation_fence::FenceTracker::new(context.history.get_height()),
             fanout: Fanout::new(context.replica_count()),
             context,
             consensus,

@@ -2,6 +2,7 @@
 
 mod age;
 mod archive;
+mod cancellation_fence;
 mod corruption;
 mod devices;
 mod foreign_files;
