@@ -29,7 +29,10 @@ impl World {
         }
         let is_lost =
             |&voter: &Address| self.machines[voter].recovery_state == RecoveryState::DataLost;
-        if voters.iter().any(is_lost) && voters.iter().any(|&it| self.has_missed_creation(it)) {
+        if !self.scenario.omits_small_region_attestation
+            && voters.iter().any(is_lost)
+            && voters.iter().any(|&it| self.has_missed_creation(it))
+        {
             let others = voters.iter().filter(|&&it| !self.has_missed_creation(it));
             others.for_each(|&address| self.attest_intact_disk(address));
         }

@@ -301,6 +301,7 @@ async fn no_bank_reads_the_feed_or_statements_of_another() {
         ("bank-2", format!("/v1/accounts/sg:1:1/statement?cursor={cursor}"), 403),
         ("bank-2", format!("/v1/accounts/sg:2:1/statement?cursor={cursor}"), 400),
         ("treasury", "/v1/events?bank=1".to_owned(), 403),
+        ("treasury", "/v1/accounts/sg:1:1/statement".to_owned(), 403),
         ("auditor", "/v1/events".to_owned(), 400),
         ("bank-1", "/v1/accounts/sg:1:999/statement".to_owned(), 404),
         ("bank-1", format!("/v1/accounts/sg:1:1/statement?cursor=AAAA{cursor}"), 400),

@@ -43,7 +43,7 @@ impl Options {
             max_message_bytes: 4096,
             max_inflight_messages: 16,
             cache_bytes: 16_384,
-            detects_silence: true,
+            detects_silence: crate::DETECTS_SILENCE,
         }
     }
 }

@@ -104,7 +104,7 @@ fn silent_leader_is_replaced_before_the_election_timeout() {
 
 #[test]
 fn late_heartbeats_lengthen_the_silence_timeout_for_a_while() {
-    let mut cluster = Cluster::start(Options::new(7));
+    let mut cluster = Cluster::start(Options { detects_silence: true, ..Options::new(7) });
     let (leader, _) = cluster.get_roles();
     let term = cluster.get_status(leader).term;
     for tick_count in [10, 22, 24, 22] {
@@ -119,7 +119,8 @@ fn late_heartbeats_lengthen_the_silence_timeout_for_a_while() {
 #[test]
 fn slow_network_causes_no_election_and_does_not_prevent_one() {
     for seed in 0..20 {
-        let mut cluster = Cluster::start(Options { seed, ..Options::new(7) });
+        let mut cluster =
+            Cluster::start(Options { seed, detects_silence: true, ..Options::new(7) });
         // With a tick of 10 ms, a commit takes over 20 ms.
         cluster.faults.latency_steps = STEPS_PER_TICK;
         cluster.faults.slow_sync = 0.5;
@@ -140,7 +141,7 @@ fn slow_network_causes_no_election_and_does_not_prevent_one() {
 
 #[test]
 fn minority_knows_that_it_is_isolated_until_the_partition_ends() {
-    let mut cluster = Cluster::start(Options::new(7));
+    let mut cluster = Cluster::start(Options { detects_silence: true, ..Options::new(7) });
     let (leader, followers) = cluster.get_roles();
     let list_isolated = |cluster: &Cluster| -> Vec<u8> {
         cluster

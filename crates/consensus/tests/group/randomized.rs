@@ -50,7 +50,7 @@ impl Simulation {
             max_message_bytes: *[0, 400, 4096].choose(&mut random).unwrap(),
             max_inflight_messages: *[1, 4, 64].choose(&mut random).unwrap(),
             cache_bytes: *[0, 1000, 1 << 20].choose(&mut random).unwrap(),
-            detects_silence: seed.is_multiple_of(2),
+            detects_silence: crate::DETECTS_SILENCE,
         });
         let mut draw = |limit: f64| random.random_range(-limit / 2.0..limit).max(0.0);
         cluster.faults = Faults {

@@ -18,6 +18,8 @@ pub const OPTIONS: IndexOptions = IndexOptions {
     summary_shard_count: 4,
     max_single_layer_factor: 1000,
 };
+/// The cache holds three filter pages, so lookups evict filters.
+const SMALL_CACHE_OPTIONS: IndexOptions = IndexOptions { filter_cache_bytes: 3 * 4096, ..OPTIONS };
 pub const ONE_LAYER_OPTIONS: IndexOptions =
     IndexOptions { filter_cache_bytes: 4 * 4096, step_entries: 200, ..OPTIONS };
 pub const TWO_LAYER_OPTIONS: IndexOptions =
@@ -73,8 +75,7 @@ pub fn create_filled_index(height: u64) -> MemoryDisk {
 
 /// Recovers, drains from an earlier height, and inserts until the disk fails.
 fn run_until_failure(disk: &MemoryDisk, durable: &mut u64, rng: &mut SmallRng) -> io::Result<()> {
-    let options = IndexOptions { filter_cache_bytes: 3 * 4096, ..OPTIONS };
-    let index = Index::open(share_disk(disk), "ids", options)?;
+    let index = Index::open(share_disk(disk), "ids", SMALL_CACHE_OPTIONS)?;
     assert!(index.get_durable_height() >= *durable);
     *durable = index.get_durable_height();
     check_contents(&index, *durable)?;
@@ -108,7 +109,12 @@ fn crash_keeps_exactly_the_entries_up_to_the_durable_height() {
 
 #[test]
 fn lookup_with_a_limit_reports_that_many_values_of_each_key() {
-    let index = Index::open(share_disk(&MemoryDisk::new()), "ids", OPTIONS).unwrap();
+    check_lookup_limit(OPTIONS);
+    check_lookup_limit(SMALL_CACHE_OPTIONS);
+}
+
+fn check_lookup_limit(options: IndexOptions) {
+    let index = Index::open(share_disk(&MemoryDisk::new()), "ids", options).unwrap();
     let insert_pairs = |height: u64| index.insert(height, &[(1, height), (1, height << 32)]);
     (1..=1000).for_each(insert_pairs);
     flush_index(&index, 1000);
@@ -133,8 +139,13 @@ fn merges_bound_the_run_count_and_keep_all_entries() {
 
 #[test]
 fn identical_keys_span_many_pages() {
+    check_identical_keys(OPTIONS);
+    check_identical_keys(SMALL_CACHE_OPTIONS);
+}
+
+fn check_identical_keys(options: IndexOptions) {
     let disk = MemoryDisk::new();
-    let index = Index::open(share_disk(&disk), "ids", OPTIONS).unwrap();
+    let index = Index::open(share_disk(&disk), "ids", options).unwrap();
     index.insert(1, &(0..10_000).map(|value| (1 << 63, value)).collect::<Vec<_>>());
     flush_index(&index, 1);
     let mut values = index.lookup(1 << 63).unwrap();
@@ -145,9 +156,14 @@ fn identical_keys_span_many_pages() {
 
 #[test]
 fn corrupted_page_gives_an_error_and_no_false_negative() {
+    check_corrupted_pages(OPTIONS);
+    check_corrupted_pages(SMALL_CACHE_OPTIONS);
+}
+
+fn check_corrupted_pages(options: IndexOptions) {
     let original = create_filled_index(120);
     let reopen_and_check = |disk: &MemoryDisk| {
-        Index::open(share_disk(disk), "ids", OPTIONS).and_then(|index| check_contents(&index, 120))
+        Index::open(share_disk(disk), "ids", options).and_then(|index| check_contents(&index, 120))
     };
     for name in original.list().unwrap() {
         let length = read_file(&original, &name).len();
@@ -180,8 +196,13 @@ fn backlog_is_reported_until_maintenance() {
 
 #[test]
 fn runs_stay_bounded_if_only_flushes_and_a_backlog_get_steps() {
+    check_run_count_bound(OPTIONS);
+    check_run_count_bound(SMALL_CACHE_OPTIONS);
+}
+
+fn check_run_count_bound(options: IndexOptions) {
     let disk = MemoryDisk::new();
-    let index = Index::open(share_disk(&disk), "ids", OPTIONS).unwrap();
+    let index = Index::open(share_disk(&disk), "ids", options).unwrap();
     let maintainer = index.get_maintainer();
     for height in 1..=200 {
         index.insert(height, &generate_pairs(height));
@@ -191,7 +212,7 @@ fn runs_stay_bounded_if_only_flushes_and_a_backlog_get_steps() {
         }
     }
     let file_count = disk.list().unwrap().len();
-    assert!(file_count < 20 * OPTIONS.merge_fanout, "{file_count}");
+    assert!(file_count < 20 * options.merge_fanout, "{file_count}");
     check_contents(&index, 200).unwrap();
 }
 
@@ -205,6 +226,7 @@ fn invalid_options_are_rejected() {
 #[test]
 fn lookup_sees_each_insert_once_during_flushes_and_merges() {
     check_concurrent_lookups(OPTIONS);
+    check_concurrent_lookups(SMALL_CACHE_OPTIONS);
     check_concurrent_lookups(TWO_LAYER_OPTIONS);
 }
 
@@ -240,8 +262,13 @@ fn check_concurrent_lookups(options: IndexOptions) {
 
 #[test]
 fn scan_reports_each_pair_once_while_runs_are_merged() {
+    check_scan_during_merges(OPTIONS);
+    check_scan_during_merges(SMALL_CACHE_OPTIONS);
+}
+
+fn check_scan_during_merges(options: IndexOptions) {
     const HEIGHT: u64 = 2000;
-    let index = Index::open(share_disk(&create_filled_index(HEIGHT)), "ids", OPTIONS).unwrap();
+    let index = Index::open(share_disk(&create_filled_index(HEIGHT)), "ids", options).unwrap();
     let (mut next_key, mut height, mut actual) = (Some(0), HEIGHT, Vec::new());
     let mut expected = Vec::from_iter((1..=HEIGHT).flat_map(generate_pairs));
     while let Some(first_key) = next_key {
