@@ -11,7 +11,10 @@ use crate::support::{TestCluster, build_transfer, wait_for_value, wait_until};
 const REGIONS: [&str; 3] = ["sg", "fra", "va"];
 
 async fn start_cluster() -> TestCluster {
-    let cluster = TestCluster::start_without_detours(&REGIONS, 1).await;
+    open_accounts(TestCluster::start(&REGIONS, 1).await).await
+}
+
+async fn open_accounts(cluster: TestCluster) -> TestCluster {
     cluster.open_account("sg:1:1", 1000).await;
     cluster.open_account("fra:2:1", 0).await;
     cluster
@@ -115,7 +118,7 @@ async fn cut_link_after_credit(cluster: &TestCluster) -> TransferRequest {
 
 #[tokio::test]
 async fn only_an_outcome_that_has_not_arrived_needs_the_destination() {
-    let cluster = start_cluster().await;
+    let cluster = open_accounts(TestCluster::start_without_detours(&REGIONS, 1).await).await;
     let controller = &cluster.controller;
     let conditions = controller.get_link(["sg", "fra"]).await.unwrap();
     let conditions = LinkConditions { rtt_ms: 300.0, ..conditions };
@@ -145,6 +148,26 @@ async fn only_an_outcome_that_has_not_arrived_needs_the_destination() {
     cluster.wait_until_final(&pending).await;
     let proven = fetch_proof(&cluster, "sg", &pending, number).await.unwrap();
     assert_eq!((proven.steps.len(), list_events(&proven)), (2, vec![StepKind::Hold]));
+    cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn both_regions_prove_every_step_while_their_link_is_cut_if_detours_are_allowed() {
+    let cluster = start_cluster().await;
+    let conditions = cluster.controller.get_link(["sg", "fra"]).await.unwrap();
+    let conditions = LinkConditions { rtt_ms: 300.0, ..conditions };
+    cluster.controller.set_link(["sg", "fra"], conditions).await.unwrap();
+
+    // The checkpoints and the outcome go through va.
+    let pending = cut_link_after_credit(&cluster).await;
+    for (region, events) in
+        [("sg", vec![StepKind::Hold, StepKind::Release]), ("fra", vec![StepKind::Credit])]
+    {
+        let proven = wait_for_steps(&cluster, region, &pending, 3).await;
+        assert_eq!((proven.status, list_events(&proven)), (Settled, events));
+        assert!(proven.unavailable_regions.is_empty(), "{:?}", proven.unavailable_regions);
+    }
+    cluster.controller.heal(None, false).await.unwrap();
     cluster.check_invariants().await;
 }
 
