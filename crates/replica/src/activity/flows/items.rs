@@ -1,5 +1,7 @@
 //! What each event contributes to the flows between banks.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use zledger_types::service::BankPair;
 use zledger_types::{
@@ -34,13 +36,31 @@ pub(super) struct Item {
     pub tally: Option<(TallyKey, Amount)>,
 }
 
-/// Follows the channel batches of versions 1 and 2, which record only the time of their first hold.
+/// Follows the resolutions, and the channel batches of versions 1 and 2, which record only the time
+/// of their first hold.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct ItemReader {
     /// The active version.
     version: ProtocolVersion,
     /// For each region, at those versions.
     channels: [OpenChannelBatch; MAX_REGION_COUNT],
+    /// For each region, at every version.
+    resolutions: [ResolvedHolds; MAX_REGION_COUNT],
+}
+
+/// The holds of one channel that have a resolution: those below `end_sequence`, except `gaps`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct ResolvedHolds {
+    end_sequence: u64,
+    /// The holds that a stopped channel has [skipped](zledger_types::view::ClosureState::skipped).
+    gaps: Vec<Range<u64>>,
+}
+
+impl ResolvedHolds {
+    fn add_range(&mut self, first_sequence: u64, count: u64) {
+        self.gaps.extend(Some(self.end_sequence..first_sequence).filter(|gap| !gap.is_empty()));
+        self.end_sequence = first_sequence + count;
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -66,6 +86,12 @@ impl Item {
 }
 
 impl ItemReader {
+    /// Returns the ranges of sequence numbers without a resolution in the channel to `peer`.
+    pub fn list_unresolved_ranges(&self, peer: RegionId) -> impl Iterator<Item = Range<u64>> {
+        let ResolvedHolds { end_sequence, gaps } = &self.resolutions[peer.index()];
+        gaps.iter().cloned().chain(std::iter::once(*end_sequence..u64::MAX))
+    }
+
     /// Calls `visit` with each item of `block`, which must be the next one.
     pub fn visit_items(
         &mut self,
@@ -103,10 +129,13 @@ impl ItemReader {
             }
             Event::Release { destination, first_sequence, count }
             | Event::Skip { destination, first_sequence, count } => {
+                self.resolutions[destination.index()].add_range(first_sequence, count.into());
                 visit(Item::for_resolution(destination, first_sequence + u64::from(count) - 1));
             }
             Event::Refund { sequence, transfer, reason } => {
-                visit(Item::new(ItemKind::Resolution, sequence, &transfer, Some(reason)));
+                let item = Item::new(ItemKind::Resolution, sequence, &transfer, Some(reason));
+                self.resolutions[item.peer.index()].add_range(sequence, 1);
+                visit(item);
             }
             Event::Control(control) => {
                 if let Control::SetLinkState(peer, state) = &*control {

@@ -90,8 +90,6 @@ impl<'a> FlowReader<'a> {
 
     fn read_outgoing(&self, period: HoldPeriod, peer: RegionId) -> io::Result<ChannelFlows> {
         let [start, end] = self.sum_period(period, peer, ItemKind::Hold)?;
-        let resolved_count = self.current.get_series(peer, ItemKind::Resolution).end_sequence;
-        let cursor = resolved_count.clamp(start.end_sequence, end.end_sequence);
         let sum_before = |kind, sequence| match kind {
             ItemKind::Cancellation => self.sum_cancellations(peer, sequence),
             ItemKind::Hold if sequence == start.end_sequence => Ok(start.tallies.clone()),
@@ -104,16 +102,19 @@ impl<'a> FlowReader<'a> {
             }
             false => Ok(Tallies::new()),
         };
-        let (all, unresolved) = (start.end_sequence..end.end_sequence, cursor..end.end_sequence);
+        let all = start.end_sequence..end.end_sequence;
         let mut rows = BTreeMap::<BankPair, PairFlows>::new();
         for ((pair, _), tally) in sum_range(ItemKind::Hold, all.clone())? {
             rows.insert(pair, PairFlows { total: tally, credited: tally, ..PairFlows::default() });
         }
-        for ((pair, _), tally) in sum_range(ItemKind::Hold, unresolved.clone())? {
-            rows.entry(pair).or_default().open = tally;
-        }
-        for ((pair, _), tally) in sum_range(ItemKind::Cancellation, unresolved)? {
-            subtract_tally(&mut rows.entry(pair).or_default().open, tally);
+        for range in self.current.reader.list_unresolved_ranges(peer) {
+            let unresolved = range.start.max(all.start)..range.end.min(all.end);
+            for ((pair, _), tally) in sum_range(ItemKind::Hold, unresolved.clone())? {
+                rows.entry(pair).or_default().open += tally;
+            }
+            for ((pair, _), tally) in sum_range(ItemKind::Cancellation, unresolved)? {
+                subtract_tally(&mut rows.entry(pair).or_default().open, tally);
+            }
         }
         let refunds = sum_range(ItemKind::Resolution, all.clone())?;
         for ((pair, reason), tally) in

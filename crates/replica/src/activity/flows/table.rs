@@ -17,7 +17,7 @@ pub(super) struct Table {
     pub time_ms: u64,
     /// In a stored table, the hash of the header at `height`.
     pub header_hash: Hash,
-    reader: ItemReader,
+    pub reader: ItemReader,
     /// By region, and then by [`ItemKind`].
     series: [[Series; 4]; MAX_REGION_COUNT],
     /// The cancellations since the previous table, which a sum cannot select by sequence number.

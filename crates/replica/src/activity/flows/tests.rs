@@ -325,6 +325,50 @@ fn both_sides_report_any_period_exactly() {
 }
 
 #[test]
+fn hold_that_a_stopped_channel_skips_stays_open() {
+    let mut model = Model::new(ProtocolVersion::V4);
+    model.set_link(LinkMode::Autonomous);
+    (0..100).for_each(|_| model.send_block(Vec::new()));
+    model.cancel_holds();
+    let alarm =
+        Alarm { region: REGIONS[1], kind: AlarmKind::Rollback, evidence: Vec::new(), proof: None };
+    for region in [&mut model.source, &mut model.destination] {
+        let commands = vec![Command::Control(Control::RaiseAlarm(alarm.clone().into()))];
+        region.execute(Block { commands, ..Block::default() });
+    }
+    model.source.add_signing_point();
+    let head = model.destination.add_signing_point();
+    let final_head = Arc::new(CertifiedHead { head, signatures: Vec::new() });
+    let (skipped, hold_count) = ([0..30, 50..90], model.holds.len() as u64);
+    assert!(model.holds[50..90].iter().any(|hold| hold.is_cancelled));
+    for (range, end) in skipped.iter().zip([50, hold_count]) {
+        for sequence in range.end..end {
+            let skipped_count = if sequence == range.end { range.end - range.start } else { 0 };
+            let refund = OutcomeBatch::refuse_undecided(sequence, 1);
+            let command = Command::DeliverFinalOutcomes(final_head.clone(), refund, skipped_count);
+            model.source.execute(Block { commands: vec![command], ..Block::default() });
+        }
+    }
+    assert_eq!(model.source.ledger.get_view().channels[1].closure.skipped, skipped);
+
+    let end_s = model.time.unix_ms / 1000;
+    for (from_s, to_s) in (0..end_s).flat_map(|second| [(0, second), (second, end_s)]) {
+        let mut expected = Tally::default();
+        for hold in skipped.iter().flat_map(|it| &model.holds[it.start as usize..it.end as usize]) {
+            if !hold.is_cancelled && (from_s..to_s).contains(&hold.second) {
+                expected.record(hold.transfer.amount);
+            }
+        }
+        let period = HoldPeriod { from_s: Some(from_s), to_s: Some(to_s) };
+        let outgoing = &model.source.read_report(period).outgoing[0];
+        let mut open = Tally::default();
+        outgoing.rows.values().for_each(|row| open += row.open);
+        assert_eq!((open, outgoing.is_final), (expected, expected.count == 0), "{period:?}");
+        assert!(outgoing.rows.values().all(|row| row.credited.count == 0), "{period:?}");
+    }
+}
+
+#[test]
 fn restart_keeps_the_synced_tables_up_to_the_snapshot() {
     let mut model = Model::new(ProtocolVersion::V4);
     let disk = model.source.disk.clone();
