@@ -145,6 +145,10 @@ The state digest has only the size and the two ends of the list of unsent batche
 Every signing point computes it, and 5 million holds have 20,000 hashes. A wrong hash or mask in between changes the head
 once its leaf enters the tree.
 
+A hold from before the activation of version 4 could be cancelled but never expired, because only a new hold set
+`last_deadline_sequence`. The activation now sets it from the open channel batch. Setting it at earlier versions
+would change their snapshots.
+
 ## Limits
 
 - Holds from the 3 s before a link becomes autonomous are in the tree, although none arrived.

@@ -270,6 +270,11 @@ impl Ledger {
         let membership = Arc::make_mut(&mut self.cross_region.membership);
         execute_member_action(membership, &request.action, context.height)?;
         self.balances.suspended_banks.clone_from(&administration.suspended_banks);
+        if self.cross_region.administration.protocol_version < ProtocolVersion::V4
+            && administration.protocol_version >= ProtocolVersion::V4
+        {
+            self.cross_region.channels.iter_mut().for_each(|channel| channel.enable_expiry());
+        }
         self.cross_region.administration = Arc::new(administration);
         Ok(())
     }

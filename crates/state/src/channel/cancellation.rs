@@ -19,6 +19,14 @@ impl Channel {
         self.unsent.needs_confirmation = !is_confirmed;
     }
 
+    /// Records the last deadline in the open channel batch, at the activation of version 4. Earlier
+    /// versions record none, and have all other holds in the tree.
+    pub fn enable_expiry(&mut self) {
+        let open = &self.open_holds;
+        let index = open.transfers.iter().rposition(|transfer| transfer.deadline_ms.is_some());
+        self.unsent.last_deadline_sequence = index.map(|index| open.first_sequence + index as u64);
+    }
+
     /// Returns the money of `hold` to the payer, or `None` if the hold has ended or may have been sent.
     ///
     /// The leader vouches for `hold.transfer`, as it does for a key's being new, because comparing it

@@ -280,6 +280,29 @@ fn released_versions_add_a_full_channel_batch_to_the_tree_and_cancel_nothing() {
 }
 
 #[test]
+fn activation_of_version_4_enables_the_expiry_of_the_open_channel_batch() {
+    let mut a = create_region(ProtocolVersion::V3);
+    set_link(&mut a, LinkMode::Autonomous, 0);
+    let holds = [Some(1500), None].map(|deadline_ms| hold(&mut a, deadline_ms));
+    let get_view = |a: &TestRegion| a.ledger.get_view().channels[B.index()].cancellations.clone();
+    assert!(!get_view(&a).has_deadlines);
+
+    a.time_ms = 2000;
+    let action = AdminAction::ActivateProtocolVersion(ProtocolVersion::V4);
+    let request = AdminRequest { id: TransferId([1; 16]), operator: Default::default(), action };
+    assert_eq!(a.submit(Request::Administer(request.into())), Outcome::Settled);
+    a.add_signing_point();
+    assert_eq!(get_view(&a).overdue_holds, holds[..1]);
+
+    // The expirer must still read the channel batch after it has become full.
+    (0..MAX_CHANNEL_BATCH_SIZE).for_each(|_| _ = hold(&mut a, None));
+    a.add_signing_point();
+    assert!(get_view(&a).has_deadlines);
+    a.apply(Command::ExpireHolds(holds[..1].to_vec()));
+    assert_eq!(a.get_balance(0), (743, 257));
+}
+
+#[test]
 fn state_digest_covers_the_unsent_holds_only_from_version_4() {
     for (version, is_covered) in [(ProtocolVersion::V3, false), (ProtocolVersion::V4, true)] {
         let [first, second] = [false, true].map(|is_confirmed| {
