@@ -149,6 +149,25 @@ A hold from before the activation of version 4 could be cancelled but never expi
 `last_deadline_sequence`. The activation now sets it from the open channel batch. Setting it at earlier versions
 would change their snapshots.
 
+## Unproven elections
+
+Only `backup restore` wrote the fence, `SetHeadConfirmed(peer, false)`. A region that restarted from old disks still had its link as
+`autonomous`, and expired a hold that the destination had credited before any peer's head could raise the alarm, with every link up.
+The payer and the payee both had the money. Such a start is always an election without a proven quorum, so the leader now records the
+same fence as the first block after `Resumption::Unconfirmed`. A later leader knows that it is recorded because any block follows the mark.
+The elections of a region's creation are exempt, since no block precedes them.
+
+The cost is that a power loss of the whole region during an outage ends cancellation and expiry until the link returns: the region cannot
+tell it from a rollback. The other options were rejected by reasoning.
+
+| Option | Why not |
+|---|---|
+| Wait only for a silence timeout, or the 10 s of the resumption | A cut-off region still pays twice |
+| Gate the gateway's expirer in memory | A bank's cancellation takes another path, and a later leader must derive the gate again |
+| Fence only the holds from before the election | A bank can resend a transfer that the lost blocks sent, and then cancel it |
+
+A log below version 4 cannot hold the fence, and the activation does not add one for an earlier loss.
+
 ## Limits
 
 - Holds from the 3 s before a link becomes autonomous are in the tree, although none arrived.
