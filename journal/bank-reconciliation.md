@@ -101,3 +101,11 @@ an outage reads that outage's tables.
 
 **Who sees what.** A receiver gets only what it was credited. With periods of one second, anything more
 would show it single payments that were refused or cancelled, which its feed does not.
+
+**Holds that a stopped channel skips.** The report took every hold below the last resolution as ended, so a
+skipped hold counted as credited and its channel as final. The index now records the gaps between resolutions.
+The view has the same ranges, but can be older than the index. Each gap in a period costs two more bounds.
+
+**`--require-final` without a period** checked only the banks' open counts, so with a cancelled hold on a cut link
+it printed "Not final" and exited with 0. It now also needs the proof. Replicas of 0.3 report no flows and cancel
+nothing, so there the open counts are the proof.

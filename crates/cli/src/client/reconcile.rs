@@ -113,14 +113,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let report = &ledger.with_context(|| {
             format!("no region returned a reconciliation report:\n  {failures}")
         })?;
-        let proof = prove_finality(flows, &verdict.unwitnessed_regions);
-        let finality = match arguments.has_period() {
-            true => match &proof {
-                Ok(_) => verdict.check_not_provisional(),
-                Err(cause) => Err(anyhow!("the report is not final: {cause}")),
-            },
-            false => check_finality(report, &verdict),
+        let proof = match flows {
+            None if arguments.require_final && !arguments.has_period() => {
+                prove_finality_without_flows(report, &verdict)
+            }
+            _ => prove_finality(flows, &verdict.unwitnessed_regions),
         };
+        let finality = check_proof(&proof, report, &verdict, arguments.has_period());
         verdict.is_final =
             failures.is_empty() && proof.is_ok() && verdict.check_not_provisional().is_ok();
         let mut text = format_report(report) + &flows.map(format_flows).unwrap_or_default();
@@ -351,6 +350,31 @@ fn merge_reports(mut reports: Vec<Reconciliation>) -> Option<Reconciliation> {
     Some(merged)
 }
 
+/// Returns the result of `--require-final`, which always needs the `proof`: a cancelled hold is not
+/// open at its source, but its destination has yet to refuse it.
+fn check_proof(
+    proof: &Result<String, String>,
+    report: &Reconciliation,
+    verdict: &Verdict,
+    has_period: bool,
+) -> Result<()> {
+    if !has_period {
+        check_finality(report, verdict)?;
+    }
+    proof.as_ref().map_err(|cause| anyhow!("the report is not final: {cause}"))?;
+    verdict.check_not_provisional()
+}
+
+/// For replicas of release 0.3, which report no flows and cancel no hold.
+fn prove_finality_without_flows(
+    report: &Reconciliation,
+    verdict: &Verdict,
+) -> Result<String, String> {
+    check_finality(report, verdict).map_err(|error| error.to_string())?;
+    let Reconciliation { checkpoint, root, .. } = report;
+    Ok(format!("Every transfer is final. Proof: checkpoint {checkpoint}, root {root}."))
+}
+
 fn check_finality(report: &Reconciliation, verdict: &Verdict) -> Result<()> {
     let open_count: u64 = report.banks.iter().map(|row| row.open.count).sum();
     let open_count = open_count + verdict.incoming_open_count;
@@ -379,5 +403,18 @@ mod tests {
         assert!(check(&[], vec![]).unwrap_err().contains("open holds is 2"));
         assert!(check(&edits, vec![]).unwrap_err().contains("does not cover sg"));
         assert!(check(&edits[..1], vec!["sg".into()]).unwrap_err().contains("state of sg"));
+    }
+
+    #[test]
+    fn a_report_without_open_holds_is_final_only_with_a_proof() {
+        let (report, verdict) =
+            (build_report(&[("/banks/0/open/count", json!(0))]), Verdict::default());
+        for has_period in [false, true] {
+            let check = |proof| check_proof(&proof, &report, &verdict, has_period);
+            assert!(check(prove_finality_without_flows(&report, &verdict)).is_ok());
+            let error = check(Err("a transfer may be open in sg to fra".into())).unwrap_err();
+            assert!(error.to_string().contains("open in sg to fra"), "{error}");
+        }
+        assert!(prove_finality_without_flows(&build_report(&[]), &verdict).is_err());
     }
 }
