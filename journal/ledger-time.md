@@ -174,3 +174,10 @@ again only a ledger time.
 | **A command of its own, four times a second** | Chosen. A limit of one day adds 345,600 small blocks |
 
 A limit never ends early. It is lengthened by the time without a leader, and by up to 250 ms for each change of leader or new limit.
+
+## One voter without a reference blocked every deadline
+
+`time_pauses_without_agreement_while_writes_and_elections_continue` timed out in 3 of 120 runs, each time after the leader's replacement. While no
+clocks agree, the wall clock of a voter without a reference was an upper bound of the time, for the case that all others were paused. Such a voter also adopts
+no reference until the clocks agree, so a clock 20 h ahead made deadlines wait for good. That bound is needed only while fewer than a majority have a reference,
+since a majority includes a machine that was not paused. With that condition, 160 of 160 runs passed. Why the voter had no reference was not traced.

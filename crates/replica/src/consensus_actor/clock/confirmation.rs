@@ -131,8 +131,12 @@ impl RegionClock {
             None => median.and(readings.iter().copied().reduce(Reading::extend_to)),
         };
         // A rebooted voter has only its wall clock, and may be the only one that was not paused.
+        // The references of a majority include one that was not.
+        let has_majority = self.list_references(now).count() >= self.get_majority();
         let latest_ms = (replies.iter())
-            .filter(|&&(voter, _)| self.read_replica_reference(voter, now).is_none())
+            .filter(|&&(voter, _)| {
+                !has_majority && self.read_replica_reference(voter, now).is_none()
+            })
             .map(|(_, reading)| reading.latest_ms)
             .chain(median.is_none().then_some(now.unix_ms))
             .fold(self.find_latest_reference_ms(now), u64::max);

@@ -743,3 +743,20 @@ fn voter_that_missed_a_correction_confirms_no_clocks_that_are_ahead() {
     relay_reference(&mut clock, 2, &other, now);
     assert_eq!(measure_error(&clock, 200_000, HOUR_MS).1, 0);
 }
+
+#[test]
+fn clock_of_a_voter_without_a_reference_counts_only_while_most_voters_have_none() {
+    for (has_second_reference, expected_ms) in [(false, HOUR_MS), (true, 0)] {
+        let mut clock = create_confirmed_clock(3);
+        sample_voters(&mut clock, 1000, &[0, HOUR_MS]);
+        let now = create_now(1000, -HOUR_MS);
+        let reply = create_clock(3).create_replica_reply(1000, now);
+        let message = match has_second_reference {
+            true => create_confirmed_clock(3).add_reference(reply, now),
+            false => ClockMessage::Reply(reply),
+        };
+        clock.handle_replica_reply(2, message, create_now(1000, 0));
+        let [_, latest_ms] = measure_bounds(&clock, 1000).unwrap();
+        assert!(latest_ms.abs_diff(expected_ms) <= 2 * CLOCK_TOLERANCE_MS, "{latest_ms}");
+    }
+}
