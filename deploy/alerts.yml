@@ -1,4 +1,4 @@
-# Prometheus rules for zledger. docs/runbook.md has an entry for each alert.
+# Prometheus rules for zledger. docs/operators/runbook.md has an entry for each alert.
 # A `page` needs a person now; a `ticket` can wait.
 groups:
   - name: zledger
@@ -28,21 +28,39 @@ groups:
       - record: link:zledger_link_mode:max
         expr: |
           max by (region, peer, mode) (zledger_link_mode and on (region, replica) replica:zledger_reporting:bool)
+      # Cancelled holds are final, but stay in the outbox. Release 0.1.0 has no metric of them.
       - record: link:zledger_link_buffered_transfers:max
         expr: |
           max by (region, peer) (
-            zledger_link_buffered_transfers and on (region, replica) replica:zledger_reporting:bool
+            (zledger_link_buffered_transfers + zledger_link_cancelled_transfers or zledger_link_buffered_transfers)
+            and on (region, replica) replica:zledger_reporting:bool
           )
-      # It is infinite while a reconciling backlog does not shrink.
+      # It is infinite while a backlog that reconciles or takes a detour does not shrink.
       - record: link:zledger_drain_remaining_seconds:deriv2m
         expr: |
           link:zledger_link_buffered_transfers:max
           / clamp_min(-deriv(link:zledger_link_buffered_transfers:max[2m]), 0)
-          and on (region, peer) link:zledger_link_mode:max{mode="reconciling"} == 1
+          and on (region, peer) (
+            link:zledger_link_mode:max{mode="reconciling"} == 1
+            or zledger_link_oldest_held_age_seconds > 5
+            and on (region, replica, peer) zledger_link_route{route="detour"} == 1
+          )
       - record: replica:zledger_disk_remaining_seconds:deriv30m
         expr: zledger_disk_headroom_bytes / (-deriv(zledger_disk_headroom_bytes[30m]) > 0)
 
-      # The alerts are generated from crates/console/src/conditions.
+      # `zledger backup follow --metrics-file` writes this series. A region that never had it does
+      # not alert, and one that loses it alerts for a day.
+      - alert: ZledgerBackupLag
+        expr: >-
+          time() - max by (region) (last_over_time(zledger_backup_complete_until_seconds[1d])) > 60
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            The backup of {{ $labels.region }} lacks the last {{ $value | humanizeDuration }}
+          runbook: docs/operators/runbook.md#zledgerbackuplag
+
+      # The other alerts are generated from crates/console/src/conditions.
 
       - alert: ZledgerQuorumLost
         expr: >-
@@ -52,7 +70,7 @@ groups:
         annotations:
           summary: >-
             {{ $labels.region }} has no quorum of ready replicas, and refuses writes
-          runbook: docs/runbook.md#zledgerquorumlost
+          runbook: docs/operators/runbook.md#zledgerquorumlost
 
       - alert: ZledgerQuorumMarginZero
         expr: >-
@@ -62,7 +80,7 @@ groups:
         annotations:
           summary: >-
             One more failure stops the writes of {{ $labels.region }}
-          runbook: docs/runbook.md#zledgerquorummarginzero
+          runbook: docs/operators/runbook.md#zledgerquorummarginzero
 
       - alert: ZledgerReplicaDown
         expr: >-
@@ -72,7 +90,7 @@ groups:
         annotations:
           summary: >-
             {{ $labels.instance }} is unreachable or not ready
-          runbook: docs/runbook.md#zledgerreplicadown
+          runbook: docs/operators/runbook.md#zledgerreplicadown
 
       - alert: ZledgerReplicaLag
         expr: >-
@@ -82,7 +100,7 @@ groups:
         annotations:
           summary: >-
             Replica {{ $labels.replica }} of {{ $labels.region }} lags by {{ $value | humanizeDuration }}
-          runbook: docs/runbook.md#zledgerreplicalag
+          runbook: docs/operators/runbook.md#zledgerreplicalag
 
       - alert: ZledgerUpgradeIncomplete
         expr: >-
@@ -92,7 +110,7 @@ groups:
         annotations:
           summary: >-
             {{ $labels.region }} is still at protocol version {{ $value }}
-          runbook: docs/runbook.md#zledgerupgradeincomplete
+          runbook: docs/operators/runbook.md#zledgerupgradeincomplete
 
       - alert: ZledgerWritesFailing
         expr: >-
@@ -102,7 +120,7 @@ groups:
         annotations:
           summary: >-
             {{ $value | humanizePercentage }} of the writes in {{ $labels.region }} fail
-          runbook: docs/runbook.md#zledgerwritesfailing
+          runbook: docs/operators/runbook.md#zledgerwritesfailing
 
       - alert: ZledgerWritesSlow
         expr: >-
@@ -112,7 +130,7 @@ groups:
         annotations:
           summary: >-
             {{ $value | humanizePercentage }} of the writes in {{ $labels.region }} take over 250 ms
-          runbook: docs/runbook.md#zledgerwritesslow
+          runbook: docs/operators/runbook.md#zledgerwritesslow
 
       - alert: ZledgerSyncSlow
         expr: >-
@@ -122,7 +140,7 @@ groups:
         annotations:
           summary: >-
             Replica {{ $labels.replica }} of {{ $labels.region }} needs {{ $value | humanizeDuration }} to sync its log
-          runbook: docs/runbook.md#zledgersyncslow
+          runbook: docs/operators/runbook.md#zledgersyncslow
 
       - alert: ZledgerLinkAutonomous
         expr: >-
@@ -132,7 +150,7 @@ groups:
         annotations:
           summary: >-
             The link from {{ $labels.region }} to {{ $labels.peer }} failed{{ range printf "zledger_link_receiving{region=%q,peer=%q} == 0" $labels.peer $labels.region | query }}; nothing from {{ .Labels.peer }} reaches {{ .Labels.region }}{{ end }}{{ range printf "zledger_link_receiving{region=%q,peer=%q} == 0" $labels.region $labels.peer | query }}; nothing from {{ .Labels.peer }} reaches {{ .Labels.region }}{{ end }}. Local settlement continues, and the ledger needs no action
-          runbook: docs/runbook.md#zledgerlinkautonomous
+          runbook: docs/operators/runbook.md#zledgerlinkautonomous
 
       - alert: ZledgerBacklogCount
         expr: >-
@@ -142,7 +160,7 @@ groups:
         annotations:
           summary: >-
             {{ $labels.region }} holds {{ $value | humanize }} transfers for {{ $labels.peer }}, over a quarter of its limit
-          runbook: docs/runbook.md#zledgerbacklogcount
+          runbook: docs/operators/runbook.md#zledgerbacklogcount
 
       - alert: ZledgerBacklogValue
         expr: >-
@@ -152,7 +170,7 @@ groups:
         annotations:
           summary: >-
             {{ $labels.region }} holds {{ printf "%.0f" $value }} {{ $labels.currency }} for {{ $labels.peer }}
-          runbook: docs/runbook.md#zledgerbacklogvalue
+          runbook: docs/operators/runbook.md#zledgerbacklogvalue
 
       - alert: ZledgerBacklogAge
         expr: >-
@@ -162,7 +180,7 @@ groups:
         annotations:
           summary: >-
             A transfer from {{ $labels.region }} to {{ $labels.peer }} has been held for {{ $value | humanizeDuration }}
-          runbook: docs/runbook.md#zledgerbacklogage
+          runbook: docs/operators/runbook.md#zledgerbacklogage
 
       - alert: ZledgerDrainSlow
         expr: >-
@@ -172,7 +190,7 @@ groups:
         annotations:
           summary: >-
             The backlog from {{ $labels.region }} to {{ $labels.peer }} needs over 30 minutes to drain
-          runbook: docs/runbook.md#zledgerdrainslow
+          runbook: docs/operators/runbook.md#zledgerdrainslow
 
       - alert: ZledgerDrainLimited
         expr: >-
@@ -182,7 +200,7 @@ groups:
         annotations:
           summary: >-
             An operator has limited the transfers from {{ $labels.peer }} to {{ $labels.region }} to {{ $value }} a second
-          runbook: docs/runbook.md#zledgerdrainlimited
+          runbook: docs/operators/runbook.md#zledgerdrainlimited
 
       - alert: ZledgerCheckpointStale
         expr: >-
@@ -192,7 +210,7 @@ groups:
         annotations:
           summary: >-
             {{ if $value }}The latest checkpoint in {{ $labels.region }} is {{ $value | humanizeDuration }} old{{ else }}{{ $labels.region }} has no checkpoint{{ end }}
-          runbook: docs/runbook.md#zledgercheckpointstale
+          runbook: docs/operators/runbook.md#zledgercheckpointstale
 
       - alert: ZledgerRemoteReadsStale
         expr: >-
@@ -202,7 +220,7 @@ groups:
         annotations:
           summary: >-
             Remote reads in {{ $labels.region }} are {{ $value }} checkpoints behind
-          runbook: docs/runbook.md#zledgerremotereadsstale
+          runbook: docs/operators/runbook.md#zledgerremotereadsstale
 
       - alert: ZledgerDiskLow
         expr: >-
@@ -212,7 +230,7 @@ groups:
         annotations:
           summary: >-
             Replica {{ $labels.replica }} of {{ $labels.region }} is low on disk space, and refuses new cross-region transfers
-          runbook: docs/runbook.md#zledgerdisklow
+          runbook: docs/operators/runbook.md#zledgerdisklow
 
       - alert: ZledgerDiskHeadroom
         expr: >-
@@ -222,7 +240,7 @@ groups:
         annotations:
           summary: >-
             Replica {{ $labels.replica }} of {{ $labels.region }} has {{ $value | humanize1024 }}B of disk headroom
-          runbook: docs/runbook.md#zledgerdiskheadroom
+          runbook: docs/operators/runbook.md#zledgerdiskheadroom
 
       - alert: ZledgerDiskFilling
         expr: >-
@@ -232,7 +250,7 @@ groups:
         annotations:
           summary: >-
             The disk of replica {{ $labels.replica }} of {{ $labels.region }} reaches its limit in {{ $value | humanizeDuration }}
-          runbook: docs/runbook.md#zledgerdiskfilling
+          runbook: docs/operators/runbook.md#zledgerdiskfilling
 
       - alert: ZledgerStorageDamage
         expr: >-
@@ -242,7 +260,7 @@ groups:
         annotations:
           summary: >-
             Replica {{ $labels.replica }} of {{ $labels.region }} found damaged files
-          runbook: docs/runbook.md#zledgerstoragedamage
+          runbook: docs/operators/runbook.md#zledgerstoragedamage
 
       - alert: ZledgerCommitRecordFailing
         expr: >-
@@ -252,7 +270,17 @@ groups:
         annotations:
           summary: >-
             Replica {{ $labels.replica }} of {{ $labels.region }} cannot write the commit index beside its signing key
-          runbook: docs/runbook.md#zledgercommitrecordfailing
+          runbook: docs/operators/runbook.md#zledgercommitrecordfailing
+
+      - alert: ZledgerArchiveProblem
+        expr: >-
+          zledger_archive_problems > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            Replica {{ $labels.replica }} of {{ $labels.region }} cannot use its archive
+          runbook: docs/operators/runbook.md#zledgerarchiveproblem
 
       - alert: ZledgerCertificateExpiring
         expr: >-
@@ -262,7 +290,7 @@ groups:
         annotations:
           summary: >-
             The {{ $labels.certificate }} certificate of replica {{ $labels.replica }} of {{ $labels.region }} expires in {{ $value | humanizeDuration }}
-          runbook: docs/runbook.md#zledgercertificateexpiring
+          runbook: docs/operators/runbook.md#zledgercertificateexpiring
 
       - alert: ZledgerCredentialExpiring
         expr: >-
@@ -272,7 +300,7 @@ groups:
         annotations:
           summary: >-
             A credential of the role {{ $labels.certificate }} expires in {{ $value | humanizeDuration }}
-          runbook: docs/runbook.md#zledgercredentialexpiring
+          runbook: docs/operators/runbook.md#zledgercredentialexpiring
 
       - alert: ZledgerListingNotEnforced
         expr: >-
@@ -282,7 +310,7 @@ groups:
         annotations:
           summary: >-
             {{ $labels.region }} accepts credentials and replicas that its chain does not list
-          runbook: docs/runbook.md#zledgerlistingnotenforced
+          runbook: docs/operators/runbook.md#zledgerlistingnotenforced
 
       - alert: ZledgerMemoryLow
         expr: >-
@@ -292,7 +320,7 @@ groups:
         annotations:
           summary: >-
             Replica {{ $labels.replica }} of {{ $labels.region }} is low on memory, and refuses the heaviest writers
-          runbook: docs/runbook.md#zledgermemorylow
+          runbook: docs/operators/runbook.md#zledgermemorylow
 
       - alert: ZledgerBankNearLimit
         expr: >-
@@ -302,7 +330,7 @@ groups:
         annotations:
           summary: >-
             In {{ $labels.region }}, {{ $value }} bank(s) have used at least 80% of {{ $labels.limit }}
-          runbook: docs/runbook.md#zledgerbanknearlimit
+          runbook: docs/operators/runbook.md#zledgerbanknearlimit
 
       - alert: ZledgerClockSkewed
         expr: >-
@@ -312,7 +340,7 @@ groups:
         annotations:
           summary: >-
             The clock of replica {{ $labels.replica }} of {{ $labels.region }} is {{ $value | humanizeDuration }} from its region's
-          runbook: docs/runbook.md#zledgerclockskewed
+          runbook: docs/operators/runbook.md#zledgerclockskewed
 
       - alert: ZledgerLedgerTimePaused
         expr: >-
@@ -322,7 +350,7 @@ groups:
         annotations:
           summary: >-
             No majority of the clocks of {{ $labels.region }} agrees, so its time is paused
-          runbook: docs/runbook.md#zledgerledgertimepaused
+          runbook: docs/operators/runbook.md#zledgerledgertimepaused
 
       - alert: ZledgerTimeUnconfirmed
         expr: >-
@@ -332,7 +360,7 @@ groups:
         annotations:
           summary: >-
             The clocks of {{ $labels.region }} agree on a time that is not confirmed
-          runbook: docs/runbook.md#zledgertimeunconfirmed
+          runbook: docs/operators/runbook.md#zledgertimeunconfirmed
 
       - alert: ZledgerRegionClocksSkewed
         expr: >-
@@ -342,7 +370,7 @@ groups:
         annotations:
           summary: >-
             Most clocks of {{ $labels.region }} are {{ $value | humanizeDuration }} from those of the other regions
-          runbook: docs/runbook.md#zledgerregionclocksskewed
+          runbook: docs/operators/runbook.md#zledgerregionclocksskewed
 
       - alert: ZledgerTimeDiffersFromObserver
         expr: >-
@@ -352,7 +380,7 @@ groups:
         annotations:
           summary: >-
             The time of {{ $labels.region }} is {{ $value | humanizeDuration }} from that of Prometheus
-          runbook: docs/runbook.md#zledgertimediffersfromobserver
+          runbook: docs/operators/runbook.md#zledgertimediffersfromobserver
 
       - alert: ZledgerLedgerTimeAhead
         expr: >-
@@ -362,7 +390,7 @@ groups:
         annotations:
           summary: >-
             The recorded time in {{ $labels.region }} is {{ $value | humanizeDuration }} ahead of its clocks
-          runbook: docs/runbook.md#zledgerledgertimeahead
+          runbook: docs/operators/runbook.md#zledgerledgertimeahead
 
       - alert: ZledgerTamperAlarm
         expr: >-
@@ -372,4 +400,14 @@ groups:
         annotations:
           summary: >-
             {{ $labels.region }} reports the alarm {{ $labels.kind }} about {{ $labels.subject }}
-          runbook: docs/runbook.md#zledgertamperalarm
+          runbook: docs/operators/runbook.md#zledgertamperalarm
+
+      - alert: ZledgerShortfall
+        expr: >-
+          max by (region) (zledger_shortfalls and on (region, replica) zledger_leader == 1) > 0
+        for: 0s
+        labels: { severity: ticket }
+        annotations:
+          summary: >-
+            {{ $labels.region }} has {{ $value }} shortfall(s) from a readmission
+          runbook: docs/operators/runbook.md#zledgershortfall

@@ -1,6 +1,6 @@
 # Back-pressure, fairness and status changes
 
-`docs/back-pressure.md` has the resulting table. The gaps below were found by reading every queue's
+`docs/contributors/back-pressure.md` has the resulting table. The gaps below were found by reading every queue's
 producers, not by an observed failure. No change here was timed by itself: the machine's load
 average was 15 to 180 on 32 cores.
 

@@ -83,6 +83,55 @@ average 50 on 32 cores), with the log in the page cache, so it shows only that n
 | Without a backup | 106.5 | 17.5 | 13.1 |
 | With backups | 22.3 | 11.3 | 12.9 |
 
+## Following the log
+
+`create` in a loop lost up to its period plus the age of the last certified head. Each run also added a
+file, and read the last one again, up to 32 MiB. Only the chosen options were built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Transport | Polling `/v1/admin/log` every 200 ms. It needs no change of the server | A Raft learner or a stream: a lower lag, but a member with keys, and state in the leader. Waiting for the backup in a commit puts it on the write path |
+| End of a step | The last committed block | The last certified head: every block is signed, but it is up to a second older. The unsigned suffix is what `--from-disk` already stores |
+| Small increments | One append-only tail, which becomes a file of blocks at 32 MiB | A file for each step: 158 million a year. Rewriting the last file: 16 MiB for each step on average |
+| Torn appends | The manifest has the tail's length, at three syncs a step | Scanning to the first invalid frame: one sync, but a shortened or damaged tail would verify |
+| Readers | No lock. They load the tail at their start, and the other files never change | The shared lock of 0.1.0: a verification of hours would stop the backup |
+| Lag | The start time of the last step that caught up | A difference of heights, which needs the region and reads 0 when the follower is dead |
+
+A step first reads the backup's last block. That read is linearizable, so the height that the replica
+reports afterwards covers everything acknowledged before the step. In the other order, a lagging replica
+would give a false `complete_until`. A step costs three requests, a fourth for a head once a second, and
+the new bytes. Only the start lists the directory.
+
+Kills of `create` had a sibling fault: one during the first manifest's write left a temporary file, and the
+directory was then "neither empty nor a backup". Later ones leaked up to 32 MiB each. Both are handled at
+the start now.
+
+One region of seven replicas, 3,000 transfers/s for 20 s, 50,000 accounts, dev profile, new clusters in
+alternation. The lag was sampled every 13 ms. The 32-core machine's load rose throughout, and `bench`
+called every run but the fourth invalid. So the p99 shows nothing either way, and needs an idle machine.
+
+| Run | `follow` | Load average | Local p99 in ms | Lag in ms: p50, p99, maximum | CPU of `follow` |
+|---|---|---|---|---|---|
+| 1 | No | 44 | 18 | | |
+| 2 | Yes | 54 | 45 | 125, 230, 257 | 0.013 cores |
+| 3 | No | 83 | 121 | | |
+| 4 | Yes | 93 | 31 | 127, 229, 257 | 0.014 cores |
+| 5 | No | 104 | 463 | | |
+| 6 | Yes | 142 | 365 | 151, 313, 407 | 0.015 cores |
+
+It used 36 MB of memory. In eight runs of `region_that_loses_every_disk_under_load_keeps_all_that_the_backup_claims`,
+with three replicas and 900 to 1,900 transfers/s, the lag at the loss was 57 to 227 ms, and 33 to 365
+acknowledged transfers were lost. The test's first version killed the region just after a step, and so
+measured only 35 ms.
+
+One run by hand had a replica with 1.4 million transfers, whose blocks below 653 were only in a directory
+archive. `create` and `follow` copied them from it, and `check` and a region's restore worked. `--from-disk`
+extended the current backup, and refused an old one. It needs the archive's certified hashes to read more,
+which are in the replica's derived files; that was not built.
+
+A short lag does not let a busy, connected region pass `backup check`: a head crosses a link with each
+cross-region transfer. [readmission.md](readmission.md) has the remedy.
+
 ## Two races in the test of an abstention
 
 `restored_region_is_no_part_of_a_global_majority_until_the_others_meet` failed once in CI. It waited for
@@ -113,3 +162,38 @@ transfer or a freeze after that head and then lost every disk looks to them, and
 like one that did not. No check can tell the two apart, so no alarm can follow. The same holds for
 `resume-local-writes`: the chain that it continues has no trace of a lost local debit. Both are the
 contract, and the commands print it, also with `--json`, which had omitted it.
+
+## The end of resumed local writes
+
+[A possible loss ends resumed local writes](bug-005-second-rollback.md). The executor found it in the entries' terms and contexts,
+and cleared the flag outside `Ledger::execute`. A state root covers the flag, so nobody who had only the blocks could recompute one.
+
+| Option | Verdict |
+|---|---|
+| Leave the flag out of the root | Rejected: an installed snapshot could then resume writes unnoticed |
+| A command in the entry that marks the election, and in the restore's block | Rejected: the winner appends the mark before it has executed its log, so it does not know whether version 4 is active there |
+| Record it with the end of the wait for the other regions | Rejected: a follower forgets that wait after a timeout or a snapshot, and a restore has none |
+| **The leader proposes `StopLocalWrites` before any other block** | Chosen |
+
+Every replica remembers the last possible loss among the entries after its snapshot. A leader owes the stop if the flag is set and no
+command has followed that loss, so a successor records what its predecessor did not. It waits for its executor only while that loss is
+unexecuted or the stop is owed, so an ordinary failover takes no longer. Lookups from before the stop are repeated. The first test of that
+rule passed without it: after a power cut of all replicas, none looks a write up before a new head is certified. It needs a replica that
+kept running.
+
+Logs of versions 1 to 3 imply the stop as before. Their blocks do not determine the flag, so the activation of version 4 clears it, and
+the operator of such a region resumes once more.
+
+## The checks of a following backup
+
+`follow` was written beside two fixes of `create`, and had neither: it copied from [a URL of another region](bug-261-backup-of-another-region.md),
+and never read [its earlier files](bug-109-incremental-backup-over-damage.md) again. Both commands now share one source, which asks a replica for
+its region before each step. A wrong URL is skipped with a warning, because exiting would stop the backup over one entry of a file.
+
+The follower verifies 256 MiB when it starts, and then one file and its tail every 5 s, which is at most about 7 MB/s. A damaged file ends it,
+so `backup status` and the metric show a growing lag. A damaged tail is written again as a file of blocks, since its entries are still in memory.
+
+The first step of a new backup claimed a completeness time without a linearizable read, because it had no last block to compare. It no longer does.
+
+`backup readmit` goes through the same comparison as `check`: it needs `--stopped-replica`, repeats while another region's records change, and
+each host still compares its logs and its member sets before a restore.

@@ -139,7 +139,7 @@ On the shared machine, three runs of each abuse had no error and medians of at m
 
 ## The check on a machine of its own
 
-[back-pressure.md](../docs/back-pressure.md#measured-isolation) has the three runs. Their virtual CPUs waited
+[interface-figures.md](interface-figures.md#isolation) has the three runs. Their virtual CPUs waited
 for the host for 0.6, 253 and 172 s in total, so the first is the most reliable. One earlier run, before the
 last fixes elsewhere, had no error and ratios of at most 1.59, with a peak RSS of 455 MiB.
 

@@ -71,3 +71,41 @@ height is not.
 rolled-back region. It now fails. Always failing would leave a bank no way to read its figures in an outage
 from a script, and `--require-final` cannot be the default, because some holds are always open under
 traffic. So `--allow-provisional` is the caller's statement.
+
+## Both sides, for any period
+
+The receiving bank had no figures, the sender's were cumulative, and `--require-final` asked for a
+moment without open holds, which live traffic never has.
+
+**What a period selects.** Booking times differ between the sides: a credit is booked hours after its
+hold. So both select by the hold's time. The destination knows only each parcel's time, and a parcel
+that stays open in an outage could span all of it on a quiet channel. The first design therefore
+closed a parcel at each second's end, which made about 225 holds at the reference load instead of 256. It
+did so at version 2, which changed released hashes, and was dropped: from version 3 a parcel has the time of
+each hold (`bug-037`). Closing by the minute would cost nothing, but a period that ends within a minute would
+then not match the sender's statement. Passing sequence numbers from the source's report to the destination's was
+rejected: they reveal the channel's volume, and the destination could not answer alone. For the history
+of versions 1 and 2, the source repeats the old parcel boundaries from its blocks, so that the sides still agree.
+
+**Where the figures come from.** Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Counters by pair of banks in the state machine | A map update for each credit in the drain, no periods, and no figures for old history |
+| A scan of the period's blocks | A day at peak rate takes most of a minute |
+| The sum of every activity segment's figures | About 600 rows for each 1,000 events |
+| A cumulative table every 65,000 events, built by the activity indexer | Chosen. Channels are ordered, so each bound costs a binary search and the blocks of one table |
+
+Cancellations are not ordered by hold. Each table lists those since the previous one, and a bound within
+an outage reads that outage's tables.
+
+**Who sees what.** A receiver gets only what it was credited. With periods of one second, anything more
+would show it single payments that were refused or cancelled, which its feed does not.
+
+**Holds that a stopped channel skips.** The report took every hold below the last resolution as ended, so a
+skipped hold counted as credited and its channel as final. The index now records the gaps between resolutions.
+The view has the same ranges, but can be older than the index. Each gap in a period costs two more bounds.
+
+**`--require-final` without a period** checked only the banks' open counts, so with a cancelled hold on a cut link
+it printed "Not final" and exited with 0. It now also needs the proof. Replicas of 0.3 report no flows and cancel
+nothing, so there the open counts are the proof.

@@ -12,7 +12,7 @@ harm no other 512-byte sector.
 
 **Fix.** Each batch is also written to one of two slots at the end of the active segment's file, with the earlier
 bytes of its first physical sector. One sync covers both writes. A start restores the stream from the latest
-complete copy. [docs/storage.md](../docs/storage.md#the-copy-of-the-logs-end) has the format.
+complete copy. [docs/contributors/storage.md](../docs/contributors/storage.md#the-copy-of-the-logs-end) has the format.
 
 | Design | Verdict |
 |---|---|

@@ -22,3 +22,13 @@ The answers stay right, and an upgrade of a large ledger would execute its whole
 Two regions of one replica take 130 kB compressed. A sealed log segment needs 4 MiB of entries; bulk
 issuances with repeated items fill one, and the set then has about 270 kB. It has no head with several
 signatures and no added replica; the test vectors have member sets and such heads.
+
+## Release 0.2.0
+
+The unchanged writer produced a set with almost nothing of protocol version 2. It now also records a
+return, an ISO 20022 payment, limits, a suspension, a detour setting, a cancellation whose hold is not
+resolved, and an export that starts at a state root. The set has 294 kB.
+
+Its trust root lists the clients' keys, so new keys would not work. The set keeps those keys, and each
+run signs new certificates for them. It has no readmission, later attempt or archive; the test vectors
+have readmissions. It was written before this release's renames, and read after them.

@@ -51,3 +51,7 @@ was 8 MiB on the test machine. The gain was measured by itself only in the probe
 ## Cost
 
 A block that has left the replica's own cache is read from the disk once.
+
+Merged index runs and old snapshots are still deleted whole. After a drain, 21 replicas made one device
+discard 60 to 120 MB/s, while local p99 was 6 to 9 ms; whether that is the cause was not tested.
+Truncating a deleted file in steps was not built, because it must first wait for the file's last reader.

@@ -37,6 +37,11 @@ was enough to take its payments, and removing a BIC passes them to the head offi
 | The operator proposes, and the bank accepts | An operator and any one bank could still do that, and each region would need pending state |
 | The treasury | Chosen. It gains no power, since it redeems from and issues to any account, and no format changes |
 
+The check that a default account is usable was in the CLI only. Execution cannot make it, since the account
+may be in another region, so the API does before it submits: linearizably at home, and from the mirror
+elsewhere. A mirror lags a new account by seconds, so the CLI still asks the home region and then skips the
+regions' checks. Release 0.1 refuses that field, and gets the command again without it.
+
 ## Recognizing a resend
 
 The ledger compares a resend with the recorded transfer. After a change of the directory the same
@@ -65,9 +70,9 @@ gateway could have written for that transfer id; the sender could then have sent
 A new JSON text of that form becomes `Literal`. Deciding by the height of the activation would fail
 for a hold that leaves a region at version 1 and is credited at version 2.
 
-A transfer now has up to 528 bytes, and had about 200. From the constants: a range of parcels is at
-most 128 KiB and one parcel of 132 KiB, against a limit of 1 MiB; a round of the batcher is at most
-about 24,000 transfers or 12.7 MB, against a frame of 16 MiB.
+A transfer now has up to 560 bytes, and had about 200. From the constants: a range of parcels is at
+most 128 KiB and one parcel of 140 KiB, against a limit of 1 MiB; a round of the batcher is at most
+about 24,000 transfers or 13.4 MB, against a frame of 16 MiB.
 
 ## Placeholders and duplicates
 
@@ -147,6 +152,10 @@ home region needed an answer that survives its restart and cannot become false:
 
 A region that has `any` while the home region lacks that command is not asked, as on a new ledger.
 
+A return needs neither that list nor the comparison: only the region of the original's credit account records it, under
+an id that is derived from the original, and it has no payment key. A cancelled payment keeps the keys of its hold. The
+other region's answer has whole transfers, so it is sent like the steps of a proof, which no relay may read.
+
 A later test on real processes found three more bugs:
 
 | Bug | Options | Chosen |
@@ -162,6 +171,19 @@ The fixtures `0.1.0-payments` and `0.3.0-payments` exist because this release ca
 and the set of 0.1.0 has no ISO 20022 payment. The released binaries wrote them with
 `dev up --regions sg,fra --replicas 1 --banks 2`, from the messages in `saved/`.
 
+## Business dates
+
+Times in `BookgDt/DtTm` are valid, but AqBanking reads only `Dt`, and ofxstatement fails on a fraction
+or a `Z`. An offset in `DtTm` would therefore not have helped. With a `date` or `time_zone`, the dates are now `Dt`, and the time
+moved to `TxDtTm`. The zone database is in the binary, so that replicas with different system packages
+write the same statement.
+
+A statement number needs a counter, and the ledger does not know which statements a bank has pulled.
+The number of days since 1970 has no gaps and needs no state, but exists only for a whole day.
+
+`TxsSummry` precedes the entries, and only a pass over them gives the totals. For millions of entries
+that pass would outlast a client's timeout before the first byte, so it stops after 100,000.
+
 ## Dates, times and settlement accounts
 
 Queuing a future payment needs replicated timers and a cancellation, so it is rejected. Every new
@@ -170,7 +192,10 @@ a resend of what 0.1 settled, or one that arrives after its `RjctTm`, gets its f
 `RjctTm` to the `deadline` alone would hold an expired payment for a whole outage.
 
 Regions have no time zone. UTC alone rejects Singapore's payments until 08:00, and accepting any date
-that has begun somewhere settles up to a day early. The message's own offset decides.
+that has begun somewhere settles up to a day early. The message's own offset decides. A message
+without any was judged in UTC at first. Its `CreDtTm` is the sender's local time, so a date that it has
+reached has begun for the sender. Judging at UTC+14 instead would settle tomorrow's payment from Virginia
+at 05:00 today.
 
 `SttlmAcct` cannot select another region: 0.1 ignored it and settled at home, so a resend would
 settle again there. A `SttlmAcct` that is no ledger account is rejected, although two third-party

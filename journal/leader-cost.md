@@ -15,7 +15,7 @@ wrong.** Batching is self-clocked, and a thread that waits for a core finds more
 binary made between 7,300 and 53,900 calls/s, with 44 to 584 rounds/s. So only calls that vanish, ratios inside one
 run, and runs with similar round rates say what a change gains.
 
-## Result
+## First round: result
 
 Three regions, the old and the new binary alternately, mean of the three leaders. The load of the machine fell from
 run to run, which favors the new binary's latency and the old one's counts.
@@ -35,7 +35,7 @@ At similar round rates, a leader makes 23 to 31% fewer calls. **Its CPU time did
 machine it misses both 8 calls and 1 core.** The calls that went were cheap ones. The cost is in the 14,000 to 15,000
 wake-ups/s, and it grows with the idle cores: a leader that has less CPU batches more and needs less.
 
-## What each change gains
+## First round: what each change gains
 
 | Change | Counter | Before | After |
 |---|---|---|---|
@@ -59,7 +59,7 @@ wake-ups/s, and it grows with the idle cores: a leader that has less CPU batches
   100 rounds/s. In the last two runs above, where only this change affects them, the node's `writev` + `recvfrom` fell
   from 9,100 to 6,200 per second. The latency of reads was not measured.
 
-## Tried and not kept
+## First round: tried and not kept
 
 | Attempt | Result |
 |---|---|
@@ -67,23 +67,96 @@ wake-ups/s, and it grows with the idle cores: a leader that has less CPU batches
 | An HTTP/2 connection lets its runnable streams finish before it writes ("Let a connection's runnable streams finish before it writes", reverted by the next commit) | 3,155 to 2,987-3,134 `writev`/s. h2 0.4 flushes after every DATA frame of 256 bytes or more (`CHAIN_THRESHOLD`), so each receipt is a write whatever the order. It would also need a stream that defers h2's flushes |
 | One HTTP worker thread | Inconclusive: one run, with a p50 of 300 ms, on a machine whose load varied |
 
+## Second round: wake-ups
+
+A wake-up of an idle virtual core costs far more than the call that causes it, so this round counted them too
+(voluntary context switches). The load was the reference load in one region of 7 replicas, with 60,000 accounts and 8
+HTTP workers, and only its incoming transfers in the other two. One incremental release build had a switch for each
+change. CPU time is from `schedstat` over 5 s, and calls from `perf` over the next 2 s.
+
+The machine again had a load average of 22 to 180, and about half of the runs were useless. The table has those with
+at least 500 rounds/s, in which the HTTP connections stayed where the variant puts them. **Their local p99, 5 to 98 ms,
+is the machine's, and compares nothing.**
+
+| Variant, cumulative | Rounds/s | Cores | Wake-ups/s | Calls per transfer | Local p50, ms |
+|---|---|---|---|---|---|
+| Before | 927; 941; 540 | 1.52; 1.39; 1.48 | 15,800; 15,200; 11,500 | 16.4; 17.0; 12.6 | 2.6; 2.6; 4.5 |
+| Deferred inputs | 946; 628; 547 | 1.61; 1.64; 1.39 | 16,200; 14,500; 11,800 | 15.5; 12.1; 11.2 | 2.3; 3.1; 4.0 |
+| One HTTP worker, as a fixed count | 902; 704 | 1.24; 0.93 | 11,500; 9,300 | 12.7; 10.8 | 2.4; 3.6 |
+| One WAN thread | 673; 658; 550 | 1.02; 1.10; 1.10 | 9,200; 7,700; 7,300 | 9.8; 9.4; 9.6 | 3.9; 5.0; 4.4 |
+| A seal every 25 ms | 967; 781; 562 | 1.15; 1.01; 1.07 | 8,700; 9,200; 6,900 | 11.7; 10.5; 9.4 | 2.8; 3.0; 4.3 |
+
+At about 950 rounds/s, that is a quarter less CPU time, 44% fewer wake-ups and 30% fewer calls. **It still misses 1 core
+narrowly, and 8 calls clearly.** Each change by itself, in the threads that it affects:
+
+| Change | Counter | Before | After |
+|---|---|---|---|
+| Deferred inputs | The node's wake-ups/s; its `epoll_wait`/s; other threads' `write`/s that wake it | 3,640; 5,410; 2,280 | 2,170; 3,180; 230 |
+| One HTTP worker | The HTTP threads' cores; wake-ups/s; calls/s | 0.78; 6,570; 18,300 | 0.37; 1,950; 10,300 |
+| One WAN thread | Its cores; wake-ups/s; calls/s | 0.20; 2,060; 7,100 | 0.15; 950; 4,500 |
+| A seal every 25 ms | Cores of `gateway` and `wan`; their calls/s | 0.27; 5,600 | 0.15 to 0.19; 3,900 to 4,400 |
+
+On an idle 32-core machine, with the first three changes and the 15 ms seal, a leader had 1.17 to 1.19 cores in
+three regions, against 1.52 in the earlier reference runs. In one region it had 1.23 cores, at a local p50 of 1.7 ms and
+a p99 of 2.9 ms. Each is one run, and their calls were not counted.
+
+- **Deferred inputs.** While a round waits for its followers, requests, reads, the leader's own sync and `Executed` stay
+  queued until the next acknowledgement. The guess that this would save CPU time was wrong: the node used 0.34 cores
+  with and without, and the HTTP workers, which no longer paused to wake it, woke each other more. It is kept for its
+  2 calls per transfer. `Submit` and `Executed` carry timestamps, so the pacer sees the same latency. The simulator's
+  driver does not defer. It also does not encode messages, so a follower's timestamp reached the leader there, and
+  overflowed a subtraction: the first commit had not been simulated.
+- **One HTTP worker.** A runtime for each thread, with fixed connections, had raised p99 at 60,000 requests/s from 5.7
+  to 21 ms ([single-region-targets.md](single-region-targets.md)), and would wake a thread for each request and each
+  reply. So a *light* runtime with one worker takes all connections with small messages, and they move to the unchanged
+  pool, with their sockets, when it is overloaded. At 30,000 requests/s the leader used 3.45 cores without it and 3.51
+  with it, in one pair of simultaneous runs. Parking the pool's surplus workers in blocking tasks was rejected unbuilt:
+  tasks that such a worker has deferred would wait for it.
+- **The rule for moving** took three attempts. Tokio's busy time includes waiting for a core, so on a busy host the pool
+  never looked quiet, and the light runtime was never used again. It is also reported late, 49 ms in a 14 ms sample, so
+  every stall looked like an overload. And a limit of one core for the pool is what the reference load itself needs
+  there. The rule now uses the threads' CPU time, with busy time only for a worker that is saturated for a second. On a
+  saturated host, connections still move back and forth, at four calls each.
+- **The light thread's class.** In reference runs on one 32-core machine, the client's baseline p99 exceeded the
+  service's by 1.0 to 1.5 ms in four runs before the light runtime, and by 0.9 to 9.6 ms in five after it, which also
+  had six times the accounts. No other worker takes over while that thread waits behind a bulk thread, so it is now in
+  the foreground class. Neither the cause nor the fix was measured. `on_light_thread_start: None` turns the runtime off.
+- **One WAN thread** for two links. A drain of 1.5 million transfers per region took 8.7 s with one and 8.8 s with two,
+  one run each, and the thread used under 0.9 s of CPU time.
+- **The seal.** In a pair of simultaneous runs, finality p50 rose from 280 to 287 ms and p99 from 315 to 344. Two seals
+  add at most 20 ms. Its goal of 320 ms is therefore met narrowly at best; the required CPU figure had priority.
+
+## Second round: tried and not kept
+
+Each experiment is a commit that the next one reverts. Each ran once.
+
+| Attempt | Result |
+|---|---|
+| "Start rounds at least 1.5 ms apart" | 502 rounds/s, because tokio's timer rounds up. 1.11 cores and 9.8 calls, with a p50 of 3.2 ms instead of 2.5 to 2.8. It slows the baseline, and still misses 8 calls |
+| "Spread clients over all replicas" | At 527 rounds/s the leader had 0.80 cores and 7.1 calls, but each follower 0.41 instead of 0.21: 3.3 cores for the region instead of 2.3, and one more hop. It meets the leader's figures only by moving the work |
+
+Not built, with the share that each could save:
+
+| Idea | Measured cost |
+|---|---|
+| One TCP connection for each pair | The node's pure acknowledgements (`tcp_cleanup_rbuf`) are 2% of the leader's samples, and no call |
+| Stale `Commit` messages; merging `Fanout` into `Outbox` | No call: a held message shares the write of the one that supersedes it |
+| The marker write | 0.2% of the samples, and 0.3 calls per transfer. A shared mapping would remove it, but needs `unsafe` and an atomic update |
+| The `RegionView` of each block | It clones a few rows and pointers. The whole executor takes 0.07 cores |
+| Idle polls | `mirror` takes 0.01 cores in all, and its paced steps rely on the 10 ms |
+| A request's user-space time | Of the light thread: kernel 30%, `h2` 13%, allocator 8%, `tokio` 6%, `axum` 5%, the signature (one for each block) 3%, JSON 2%. No function of ours reaches 2% |
+| All system calls in the report of `bench` | Linux counts them only through tracepoints, which need privileges, or `ptrace`, which slows the replica |
+
 ## What is left
 
-The calls per second of the last run, 41,600 in all:
+The 35,000 calls/s of the run with 967 rounds/s:
 
 | Source | Calls/s | What would remove them |
 |---|---|---|
-| Reading requests and writing replies | 6,600 | Nothing at this rate. It is 2.2 per transfer |
-| The HTTP workers' `futex`, `epoll_wait` and wake-ups of the node | 8,900 | A runtime for each thread that owns its connections, without work stealing. These threads take 0.8 of the 1.8 cores |
-| The node, the log and the executor: about 28 for each round | about 19,000 | Fewer rounds. A minimum interval between them costs local latency |
-| `wan` | 6,700 | Fewer seals, or a runtime with one thread |
+| A read, a write and an `epoll_wait` for each request | 10,400 | Only `io_uring`. Without it, 3.5 calls per transfer are the floor |
+| About 17 for each round: 3 writes, 3 reads and 3 `epoll_wait` for the quorum, the marker, and the hand-overs to the log and the executor with their own calls | about 16,500 | Fewer rounds, which costs latency; `io_uring`; or executing small blocks on the node's thread (2 of the 17), where a slow file write would delay heartbeats |
+| Reads, spare followers and seals between replicas | about 3,500 | |
+| `wan` and `gateway` | 4,400 | Fewer seals |
 
-Not built:
-
-- **No `NodeInput::Executed` for small blocks.** It is at most one wake-up for each round, but the pacer measures local
-  latency at that wake-up, so the executor would have to report its own timestamps.
-- **The marker write** is one `pwrite64` for each round, 1.6% of the calls. It must precede the acknowledgement.
-- **`RegionView`** for each block with a hold. The whole executor takes 5% of the leader, and `get_view` was not among
-  the symbols above 0.2% of a profile.
-- **Idle polls** (`mirror`: at most 100 calls/s), stale `Commit` messages and encoding an `Append` once (no call).
-- **One TCP connection for each pair.**
+So 8 calls need fewer than about 350 rounds/s, and 4 need batched submission of system calls. A faster disk or network
+makes more rounds, and so a worse figure for a better latency.

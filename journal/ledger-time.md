@@ -50,8 +50,29 @@ that restarts has none, so a leader that would advance time by over a minute fir
 for them. A region that is *behind* is only reported, since following the others would pass its own
 majority's clocks.
 
+At first the other regions had to agree with each other. The independent checker then saw a region move
+6.6 hours into the future: its clocks had just been corrected, its samples of them had not, and a second
+region's clocks were behind. Now any majority of earlier regions suffices.
+
 What remains: a region that is cut off, or one of two, does move into the future, and then refuses
 incoming deadlines until its reset.
+
+## Deadlines while time is paused
+
+A paused time once decided deadlines as if no time had passed, so a transfer could be credited hours
+late. Three replicas down and one wrong clock suffice for a pause. Without a time, one promise must yield:
+
+| Option | Verdict |
+|---|---|
+| Credit it, as before | A wrong answer |
+| Refuse it as expired | A wrong answer too: one clock that is days ahead rejects valid transfers for good. It also needs a new execution rule |
+| **Wait** | Chosen. It costs only time, while a page is firing. A channel is first-in-first-out, so the later deliveries from that region wait too, and no others |
+
+Only deadlines between the ledger time and the latest plausible time wait. That bound is the other
+regions' time if any is sampled, and otherwise the latest voter's clock, since a quorum includes a
+correct one. The simulator had required every hold to end with wrong clocks, and failed. Its operator now
+corrects the clocks if a wait times out while a deadline is undecided and some region lacks a majority of
+running voters with correct clocks. Every other wait must still end with the clocks wrong.
 
 ## Recovery
 
@@ -63,7 +84,7 @@ incoming deadlines until its reset.
 | A new `epoch` field | New layouts of headers, heads and checkpoints, in every verifier |
 | **An epoch in the bits from 48 on** | Chosen. The recorded number still never decreases, so no ordering rule, layout or index changed. Readers mask it, and the auditor requires a recorded command for each epoch |
 
-The price is a field that is easy to misuse in arithmetic. A checkpoint's epoch is the sum of its
+The price is a field that is easy to misuse in arithmetic. A checkpoint's epoch rises with each of its
 heads', which needs no second command. A statement books an entry at the earlier of its own time and
 any later reset, which keeps every period one range of heights.
 

@@ -49,6 +49,13 @@ Two cases shaped the rest. Both were found by reasoning, not by a failure:
 - A connection that was proven with a rotated key is closed and opened again. The node is not told,
   because followers would take that for the leader's failure.
 
+A replica that awaits its addition has no chain, so it knows only the trust root's credentials. It
+answered 503 to every other operator's request for its enrollment, and after `init --requests` no
+replica could be added. The tests used the initial operator of `dev up`; following the manual found it.
+Such a replica now enrolls for any operator certificate of the authority. That reveals a public key and
+addresses, and `AddLearner` still needs a recorded operator. `recovery-operator.pem` on the new host was
+the alternative, but it is one more step, and would stay there as a standing consent.
+
 ## Limits
 
 - A replica that is catching up accepts a key that a set which it lacks has retired. Using that takes

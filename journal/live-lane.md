@@ -98,7 +98,7 @@ a lagging link carries only 8 heads a second, and both the hold and its outcome 
 every proof, has one head per region. Heads grow in every mode, and the lane is used only in drains.
 
 - **Order.** A payment overtakes an earlier one between the same accounts, such as the one that it
-  corrects. `docs/api.md` promises that order.
+  corrects. `docs/banks/api.md` promises that order.
 - **Files.** Each channel's derived files exist twice.
 - **Bulk submissions.** One that arrives during a drain takes the live lane, and would share the
   connection of heads and probes. This was not measured.

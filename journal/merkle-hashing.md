@@ -30,8 +30,19 @@ needs no scratch buffer.
 
 A leaf of 55 bytes or more needs a second compression, so frequent leaves should encode in 54.
 
-## Not tried
+## Sixteen messages at once
 
-Multi-buffer hashing (interleaved SHA-NI streams or AVX-512 lanes) could exceed the single-stream
-bound above. It needs `unsafe` intrinsics or another dependency, and is the next step if a profile
-shows `compress256` limiting throughput.
+SHA-256 was 16% of the executor during a replay. `LeafHasher` and `from_leaves` now collect 16 padded
+messages and hash them in the lanes of AVX-512 registers, where the CPU has those. One round on a busy
+Zen 5 machine:
+
+| Operation | SHA-NI, one message | AVX-512, 16 messages |
+|---|---|---|
+| 50-byte leaf | 64 ns | 30 ns |
+| Interior node | 106 ns | 48 ns |
+
+The estimate from instruction counts had been a factor of 4. Rust has no safe call into a function whose
+CPU feature is detected at run time, so the module has three `unsafe` expressions.
+
+The machines that ran the reference scenario lack AVX-512, so those figures do not include this gain.
+Interleaving two SHA-NI streams would serve them, and was not tried.

@@ -3,7 +3,7 @@
 ## Problem
 
 A remote read must work during an outage, and return the account's exact state at its region's head
-in one checkpoint. Each region mirrors 36 million accounts on three replicas. Mirrors are the
+in one checkpoint. Each region mirrors 36 million accounts on four replicas. Mirrors are the
 lowest-priority user of a disk whose `fdatasync` tail sets the ledger's p99, and of links whose
 bandwidth sets the drain time.
 
@@ -82,6 +82,30 @@ accounts get 503 where they used to get an older exact answer. One number covers
 the older answer and progress for the others exclude each other.
 
 The simulator now requires remote reads with any minority down.
+
+## A minority crash in an outage
+
+Replacement needs the origin. So with a region cut off and its three holders killed, remote reads were
+refused until the heal, although four of seven replicas ran.
+
+| Option | Verdict |
+|---|---|
+| Every replica holds a mirror | 2.3 times the writes, also in the scan after a drain. Not built |
+| Erasure coding, 4 of 7 | 1.75 copies instead of 4, but every read asks four replicas. Not built |
+| A fourth holder alone | The checkpoint could advance on three, and the fourth would then lack it. A second crash, after the first three returned empty, would still end the reads |
+| **Four holders, a wait for all of them, and copies between holders** | Chosen |
+
+- The checkpoint waits up to 1 s for every holder that has the present one, so an advance does not reduce
+  the number of copies. Two holders still suffice for progress.
+- A holder that lacks an origin at the readable checkpoint, and has got nothing from its leader for 3 s,
+  asks another for "the accounts after this id". The answer is the same from any holder at that height, so
+  the sender keeps no session. Copies use the holder's write budget, and wait during a replay.
+- The cost is a third more mirror writes in a region: by the table above, 229 MB of disk and 2.7 syncs per
+  second on one more replica. The WAN carries no more, because one scan feeds all holders.
+- A read tries connected holders first. Each crashed one would otherwise cost its timeout of 500 ms.
+
+On 21 real processes, with holders 0 to 2 killed for 45 s of an outage, 753 reads were answered with a
+longest gap of 0.1 s. The checkpoint number never decreased, also after old and wiped disks returned.
 
 ## Limits
 

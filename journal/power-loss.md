@@ -108,3 +108,15 @@ that some sync is awaited, not that it covers the entry.
 | The leader counts its own unsynced entries | Fails | Fails |
 
 It does not check the syncs of votes or of directories; the simulator does.
+
+## Release 0.2
+
+A release build on 3 x 7 virtual machines, with the reference round trips and 0.5% loss. `bench --cluster` sent 1,500 transfers/s per
+region for 150 s. Power was cut for about 3 s each time: on one replica, on `sg`, and on all 21. The sites were then partitioned and
+buffered 1.8 million transfers, and `va` lost power. After the heal, `sg` lost power, and then all 21 again. These runs had neither the
+separate script nor a control without `fdatasync`.
+
+| Commit | Machines | Open at `sg`'s power loss; at the last | Checked by `bench` | Violations, alarms and logged warnings |
+|---|---|---|---|---|
+| ceebdb7 | 2 cores, MTU 1,500 | About 1.2 million; under 10,000 | 2,482,311 transfers, 399,984 balances, 253,654 reads, 108 checkpoints | 0 |
+| b2cb8cb | 8 cores | About 0.7 million; 0.2 million | 2,458,252 transfers, 398,576 balances, 244,667 reads, 99 checkpoints | 0 |

@@ -53,7 +53,7 @@ destination returned `held` with the receipt of a refusal. That failed `lineariz
 `receipts`. The status is deliberate: `refunded` means that the money is available again, which the
 destination learns later. But no document said so, and `audit verify-receipt` had the same
 expectation as the checker, so it reported an honest region's reply as invalid. The verifier now
-accepts it, and `docs/api.md` describes a transfer at its destination. The checker allows both
+accepts it, and `docs/banks/api.md` describes a transfer at its destination. The checker allows both
 statuses there, and the new `final_statuses` check requires that the two regions never contradict
 each other.
 
@@ -217,6 +217,175 @@ Read as the diff from 4ccdb6d to 304cc10.
 | `bank_cannot_debit_or_learn_about_another_bank` asks as a third bank; `audit watch` fails on an unreachable region | Follow documented changes |
 | The simulator attests disks in small regions, and uses a 2 s voter wait in two of three runs | It admits more disk faults than before, but those small regions no longer prove recovery without an operator. New draws change every seed's schedule |
 | The global model counts an abstaining region as a holder, and two `sometimes` properties are conditional | Only the new group with a restore is affected |
+
+## Cancellations, detours, installations and the archive
+
+Dev profile at f4c7512, three runs at once. Each round heals and cuts the links while a leader restarts.
+Every check passed. "Too late" counts replies, also those about settled and rejected transfers.
+
+| Seed | Cluster; rounds | Requests | Holds | Cancelled | Expired | Too late | Writes that the installed replica answered |
+|---|---|---|---|---|---|---|---|
+| 101 | 3 x 7; 15 | 72,023 | 6,306 | 1,449 | 608 | 1,345 | 632 |
+| 102 | 3 x 7; 15 | 70,817 | 5,964 | 1,414 | 505 | 1,074 | 743 |
+| 103 | 3 x 3; 20 | 87,001 | 8,003 | 1,896 | 683 | 1,639 | 1,915 |
+
+The archive's tests on real processes restarted replicas only before the first upload.
+`kills_and_corruption_during_archiving_lose_nothing` kills the region when an upload starts, damages the
+segment and then the object, and kills it again when the object is restored. In one instrumented run, the
+first kill came at 3.3 of 18 MB, and the second after the upload. The test does not assert those moments.
+
+### The changes to fault checks
+
+Reviewed by an author of none of them.
+
+| Change | Verdict |
+|---|---|
+| 6db0f61: `outage_holds` allows a refund | As strict for holds that may have been sent. A refund needs the hold's own cancellation event. "May have been sent" rests on sampled statuses, but `exactly_once` fails any cancelled hold that is credited |
+| f6f4895: the benchmark's checker knows cancellations | As strict. Only an acknowledged cancellation allows that ending, and then requires it. It accepts any "too late", which only `cancellable_holds` judges |
+| 9d306f2: the test of a wrong, isolated clock keeps its link connected | The same assertions and faults. The old test did not wait for the autonomous mode either. A cut-off region whose majority is ahead does expire holds early |
+| 12b7d19: a destination may not know a cancelled hold | As strict. `linearizability` requires the 404 to precede the refusal, and both cases have a planted violation |
+| b0eabdf: `dev tamper --rehash` removes state roots | As strict: the forger is stronger, and the assertions are the same |
+| b0eabdf: the tampering tests wait for a state root | Weaker: no test edited a block that no root covers yet. A new test does, and passed 17 of 17 runs |
+| 72b450c: the simulator lets a region record version 2 heads before its activation | Weaker than needed: it allowed any head, and any proposal with an old own head. A version 2 head must now follow its own region's activation. 200 new upgrade seeds pass |
+| 5f047a5: after the faults, the simulator's retries go to members | As strict for safety, with the same timeout. First attempts still reach removed replicas |
+| 008dfc9: the simulator excuses warnings about archived blocks | Broader than needed: from the first outage of the archive to the end of the seed. Left as it is |
+
+## Suspensions
+
+A bank with open holds in both directions is suspended before the last heal of the races, and resumed once
+`reconcile --require-final` succeeds. That shows that its holds end, without a further wait. Each region's
+operator also suspends a bank briefly during the episodes. The model takes the commands' positions, so
+`outcomes` is exact on both sides of each. With seed 201, 127 transfers from a suspended bank and 48 to
+one were rejected, 77 incoming holds were refused, and 17 of its holds were released.
+
+## A loss and readmission, from clients' records
+
+The checker's model has one chain per region, so it cannot follow a loss. A throwaway script used its
+client instead: 3 x 7, 80 transfers/s in each region on 30 small accounts, with deadlines, cancellations
+and refusals. The continuous backup was killed at least 3 s before `sg` lost its disks, to lose more than usual.
+
+It required that no transfer stays held; that both regions agree on each credit; that each balance is the
+sum of its settled transfers and listed shortfalls; and that a reply changes only if `sg` gave it above the
+base, and for an incoming hold only if that is listed as indeterminate. It checked again after resending
+every id of `sg`. No run had a violation, all settled in every direction, and each replay reported one
+incident and no finding. `backup readmit` and `restore --whole-region` failed with no approval and with one.
+
+| Links at the loss | Verdict | Transfers | Acknowledged by `sg`, then lost or changed | Incoming outcomes reversed, all listed | Shortfalls | Loss to final reconciliation |
+|---|---|---|---|---|---|---|
+| Working | Refund | 2,384 | 64 | 0 | 0 | 16.0 s |
+| Draining | Deliver | 3,447 | 143 | 0 | 0 | 13.7 s |
+| Cut | Refund | 2,985 | 130 | 0 | 0 | 15.0 s |
+| Cut from `sg` only | Refund | 2,507 | 104 | 10 | 4 | 14.0 s |
+| Draining | Deliver | 5,231 | 279 | 0 | 0 | 21.1 s |
+| Cut | Refund | 3,130 | 134 | 0 | 0 | 14.7 s |
+
+The times are from a dev profile on a busy machine, and include the refused commands and a pause of 3 s.
+The last three runs had larger amounts. A resend is judged anew: 22 to 151 ended otherwise than at first.
+
+Reading the rebuild found no way to pay an ordinary transfer twice. It does not restore rejections, so a
+rule that relies on a recorded rejection breaks. That affects any design in which the n-th return or attempt
+has an id that follows from n: if the first was rejected and the second credited, the first id is free after a
+readmission, and a resend pays again. Also, a peer reopens its channel on its own approval. Only the
+lost region's `backup readmit` requires the others.
+
+## Returns, listings, the CLI, the archive and losses
+
+A third list of the promises, made from the documents, had these gaps.
+
+| Gap | Rejected | Chosen |
+|---|---|---|
+| Returns and attempts have derived ids, which a client without a reply does not know | A second model for them | Read them at the end, and treat each as an ordinary transfer. Three checks add the links |
+| The CLI's writes, and the SDK's cancellations, returns and messages | Checks of their own | Record each run as the exchange that its result claims, so every existing check applies |
+| An archived object has 16 MiB, and a run writes a few | Enough recorded transfers, which Python cannot check in time | A bank without accounts pads the log with rejections, which change no balance |
+| The model has one chain in each region | Teaching it every exception of a rebuild | A run of its own, `--losses`, whose checks read the banks' final feeds. It replaces the throwaway script above |
+| Graceful stops; a replica restored from a backup; deadlines while ledger time is paused | | Two episodes, and the check `deadlines` |
+
+Still outside the checker: tampering, time resets, `max_accounts`, account imports, labelled files, pacs.009,
+business dates, the SDK's listings, full disks, and a readmission without one region's approval.
+
+### Findings
+
+| Finding | Found by | Result |
+|---|---|---|
+| After a readmission, `audit replay` accused an honest region of excessive returns. The rebuild repeats all lost holds before the refund that had made room for them | `--losses`, in 3 of 5 runs that reached the replay | Fixed in the product |
+| `reconcile --require-final --timeout 90` gave up after about 7 s, when checkpoints paused for 4 s | `--losses` | Fixed in the product |
+| The runbook had banks resend everything above the base, also rejected and cancelled transfers that they had since paid under a new id | Reading | The runbook now names only settled and held ones |
+| A payment with today's local date and no offset got a final `DT04` in Singapore's morning | Reading a warning | Fixed in the product |
+| A pacs.004 without an original was `PDNG`, although nothing was on its way | Reading a warning | Fixed in the product |
+| A transfer could settle after its deadline while ledger time was paused | Reading a caveat | Fixed in the product |
+| That fix judged by the receiving replica's clock samples. Half a second after the clocks were corrected, a follower accepted a transfer 3.9 s past its deadline, and the leader still gave its block the paused time | `deadlines`, seed 306 | Fixed in the product: the leader decides. In 8 pauses of a focused script, 64 of 5,135 overdue transfers settled before, and 0 of 2,886 after |
+| With a detour turned off, a proof's event crossed the third region in plain form | Reading a caveat | Fixed in the product |
+| `checks/iso20022/run` passed without its samples, `checks/upgrade/run` ran one of its two tests, and a test filter without a match or a failed `cargo tree` passed | Reading the scripts | Each now fails, and both tests run |
+
+Three caveats stay as documented limits: clocks under a minute ahead win after a region restarts; a power cut's
+wait for current disks ends after 10 s; and a proof of `held` does not exclude a cancellation.
+
+The checker was wrong four times. A bank's listing also has what it sent from another region; suspensions are in
+the trail's `directory` kind; a backup vouches only for replies before its own loss; and a resent return can get
+another number. One check was relaxed: 0.2 changes the layout of a camt.053 on purpose, so across an upgrade a closed
+one is compared by its balances and entries.
+
+### Runs
+
+Dev profile, up to four at once, at load averages of 20 to 210 on 32 cores, each on the head of that moment.
+
+| Seed | Mode | Requests | Kills; restarts | Result |
+|---|---|---|---|---|
+| 301 | `--seconds 100` | 50,523 | 87; 132 | Pass |
+| 2 | 3 x 3, `--archive` | 29,572 | 16; 56 | Pass |
+| 1 | 3 x 3, `--losses 10` | 84,216 | 30; 36 | The first two findings |
+| 302 | `--archive --seconds 300` | 46,537 | 81; 230 | Only the checker's two errors about listings |
+| 303 | `--soak --seconds 600 --archive` | 67,898 | 191; 362 | Pass |
+| 11 | 3 x 3, `--losses 20`, after the fixes | 202,047 | 63; 80 | Pass, with 62 listed shortfalls |
+| 304 | Upgrade, 3 x 3 | 28,805 | 38; 92 | Pass, once the camt.053's layout was excepted |
+| 305 | Default | 34,334 | 37; 58 | Pass |
+| 1 | Default on two shared cores, 3 x 3 | 23,025 | 17; 35 | Pass, in 415 s |
+| 12 | `--losses 10` | 137,217 | 73; 80 | Pass, with 27 listed shortfalls |
+| 306 | `--archive --seconds 240 --race-rounds 8` | 61,635 | 129; 222 | One violation of `deadlines` |
+| 307 | Default, after that fix | 36,319 | 39; 58 | Pass |
+| 13 | 3 x 3, `--losses 10`, on b2cb8cb | 88,092 | 33; 40 | Pass |
+| 308 | Upgrade, 3 x 3, on b2cb8cb | 36,308 | 26; 81 | Pass |
+
+## The release check
+
+A model that wrote none of the product repeated the check after baba8c7, the last change to the channels. Every run but a
+`--losses` includes cancellation races, returns, listings and clock steps. Up to three ran at once, at load averages of
+8 to 167 on 32 cores, with 3 x 7 replicas unless noted.
+
+| Seed | Build | Mode | Requests | Kills; restarts | Result |
+|---|---|---|---|---|---|
+| 9101 | f5db3bc, release | `--soak --seconds 1800` | 306,454 | 1,701; 2,592 | Pass |
+| 9102 | The same | `--race-rounds 15` | 40,311 | 39; 74 | Pass |
+| 9103 | The same | `--archive --seconds 240 --race-rounds 8` | 0 | 0; 0 | The cluster did not start within 120 s |
+| 9103 | The same | The same | 134,938 | 195; 405 | Pass |
+| 9104 | The same | Upgrade | 78,434 | 72; 166 | Pass |
+| 9105 | The same | `--losses 10` | 153,225 | 73; 80 | Pass |
+| 9106 | f5db3bc, dev | `--seconds 240` | 110,448 | 224; 420 | Pass |
+| 9107 | 25c6ecc, dev | `--race-rounds 6` | 67,071 | 39; 68 | Pass |
+| 9108 | The same | 3 x 3, `--losses 10` | 188,263 | 33; 40 | One [error of the checker](check-reviews.md#a-lost-return-in-the-promise-check). The same record passes after its fix |
+| 9109 | fe79982, dev | Default | 52,727 | 39; 63 | Pass |
+| 9110 | The same | `--losses 6` | 110,106 | 45; 48 | Pass |
+
+The soak also had 201 wiped, 433 restored and 129 corrupted disks, and 2,519 clock steps. Over its outage, the median replica
+of the region without faults went from 105 to 137 MiB, and from 105 to 108 file descriptors.
+
+The failed start was at a load average of 167. All three regions kept electing leaders for 100 s, and served only as the
+timeout ended. One follower learned of its leader after 195 ms. The probable cause, which was not reproduced, is in `dev up`: one
+thread runs every peer proxy and, until the cluster serves, a TLS handshake with each replica every 50 ms.
+
+### Caveats
+
+Every page for banks, operators and auditors was read again, with all of `--help`.
+
+| Caveat | Result |
+|---|---|
+| A proof of `held` does not exclude a cancellation | A wrong result: `verify-proof` printed `held` for a refunded transfer, also for the destination's honest proof. The verifier now reports `may_be_cancelled`. An exact answer needs a new format of heads |
+| A bank can decode sums from the heads in its proofs | A leak under default settings. **Not fixed**, because it also needs a [new format](monitoring.md) |
+| Deadlines are judged wrongly if a majority's clocks agree on a wrong time, or two minorities' do within 5 s | The fault model listed any jump of a clock as harmless. It now states this assumption, and the product is unchanged |
+| The runbook said that an undecidable deadline stops all cross-region settlement | Outdated by baba8c7, and corrected. A new test on real processes fails without that commit |
+
+No step of `.ci/run` or `checks/*/run` passes by skipping. The Rust tests that no step runs are the larger models, longer
+simulations, measurements and the writer of fixtures.
 
 ## The checker can fail
 

@@ -102,3 +102,19 @@ The first rule was that every unlisted path is new. But `channel_stopped` occurs
 other events do not take its version. Freezing those impossible values would have forbidden the natural
 way to version a later reason, so they are left out. The test cannot see two fields of one type that
 change places. The fixtures do.
+
+## Two lines of formats in version 4
+
+Commit 3cea187 had put its formats and rules into version 2, and main had used the same variant indexes for version 3.
+Main's stayed, and the others follow them at version 4. The samples of the released formats found three things that
+reading had not:
+
+- `Administration` had gained three fields under the marker of version 2, with no conflict in git. They are now in the
+  layout of version 4 alone.
+- `DeliverFinalOutcomes` and `RecordFinalHead` had the constant version 3, although a reason or a head in them can now
+  have version 4.
+- A channel's `is_stopped` had become an enum with the same bytes. The samples choose `true` for a flag and the first
+  variant for an enum, so 300 of them changed. The field is now read as a byte, and the released files are untouched.
+
+The auditor's saved state keeps the layout of release 0.3 in its first record, and has the new fields in later ones. A
+state of release 0.3 lacks those and some spill files, so its replay starts again.

@@ -69,7 +69,9 @@ not enough: see [slow-replicas.md](slow-replicas.md).
 
 ## Bounds
 
-- Catch-up reads at most 1 MiB plus one message per tick from the log, for all followers together.
+- Lagging followers together gain at most 1 MiB plus one message per tick on the log. At first that
+  limited only reads from disk, and all that they were sent. Three that returned got up to 32 MiB each
+  from the cache at once, and under a load above a third of the limit they never caught up.
 - Entries that are not durable stay in memory, up to the larger of `cache_bytes` and one replication
   window. Beyond that a follower drops appends, and a leader stops advancing its commit index. The
   caller bounds uncommitted proposals, and decides when a slow leader transfers its leadership.

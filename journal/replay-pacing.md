@@ -246,3 +246,17 @@ row, one run, refutes that as the whole cause, so the loop stays. In that run ev
 bytes per delivery from the device. **The probable cause, not traced, is the outbox: a release reads its
 parcel on the executor, which a cold read blocks.** The next step is to read parcels ahead on another
 thread, and to measure that alone. No run has the new loop with a cached backlog on this layout.
+
+## One pacer from two
+
+Two pacers were developed from the loop above. One starts at 250,000/s, grows by a factor and settles where 1.5% of the requests
+are slow, which cannot hold a p99. The other starts at the floor and has a budget of 0.5% (`bug-067`). The budget stays, with all
+its tests. The first pacer's loop and the tests of its set point are in 3cea187. Three of its parts are kept. None was measured
+again, and nothing was tuned.
+
+- **The rate also limits what a leader sends,** and a period in which that limit binds counts against the budget. The limit was
+  in bytes, at 32 a hold. At the floor, holds with a reference of 140 characters would then leave at a fifth of the rate,
+  which can be below their arrival. A channel batch now costs at most its 256 holds.
+- **It limits the catch-up of followers.** At 64 bytes for each unit of the rate, the lower start would have given 3.2 MB/s
+  instead of 16. The factor is now 320. Without any limit it was 100 MB/s.
+- **A leader tells the voters its normal p99,** so one that is elected during a drain need not stay at the floor.

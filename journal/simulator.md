@@ -73,3 +73,46 @@ That failure, seed 9101906, is the simulator's client and not the ledger. Its re
 and eight removed machines that still run. A required read goes to a random one of the nine, a removed one
 takes about 3 s to refuse it, and one read drew no member in 60 s. No request to the member failed. The
 client was [corrected later](bug-096-weakened-checks.md).
+
+## Four failures in 32000000..32010000
+
+Each was reproduced at 58ff1d9's code, and passes there with its fix. The log changes only from the fault on.
+
+| Seed | Symptom | Cause | Fixed in |
+|---|---|---|---|
+| 32000564 | No checkpoint on one replica, which restarted for ever | A range repair of the outbox copied the zeros of parcels that the peers had discarded, over intact parcels that the replica still needed. Different pairs of peers had discarded different amounts, so two offsets failed in turn, and "the same damage again" never matched | The product. A peer's leading zeros are neither compared nor copied |
+| 32004465, 32005337 | The checkpoints' time stayed 16 to 32 s old | The head schedule measured idle time in ledger time. A time that resumed after a pause of hours made an active region look idle | The product. A jump counts as activity, as a new epoch did |
+| 32004965 | A replica stored an entry that its release cannot decode | A readmission wrote a version 2 log to a machine that still had the older release, and the simulator started it. The real one refuses that directory's identity | The simulator. A restore of such a log now installs the release. The check is unchanged |
+
+The first guess for the three liveness failures was readmission, but none of them has one. For the repair loop, a
+guard on the file's name instead of the offset would also have ended it. It was not built, because it turns a
+repairable flip into a rebuild of all derived data.
+
+Seed 42000003, with `--lose-regions true`, failed on a warning. A deposed leader whose node was stalled met the
+readmitted region before it had executed the approval, and rightly dropped its head. That warning is now
+excused, but only on a replica that lacks an approval which its region has committed.
+
+## Two failures in the next 8,700 seeds
+
+| Seed | Symptom | Cause | Fix |
+|---|---|---|---|
+| 43002586 | One region's checkpoints stopped for good | Without a page cache, the global leader's load of checkpoints met a flipped bit in a later record than the one that it needed. `prepare_checkpoint` dropped the error and loaded again, thousands of times a second | The error is recorded as damage |
+| 45000466, with `--lose-regions true` | The global leader skipped a checkpoint with an inconsistent cut | A record of one region's head omitted a dependency because that was already proposed. The approval of a readmission overtook the earlier record, which then had no effect | A record repeats each dependency that is not yet committed |
+
+The first guess for 45000466 was that an approval discards the lost region's heads, so that checkpoints would stop until
+its return. It discards only the anchor. The first regression test passed without the fix, because two heads rarely share a block.
+
+## A paused time stopped every channel
+
+Seeds 50000261 and 50000830 failed at b2cb8cb, within the first 2,000 of a run. A region's ledger time was paused, and a hold
+with an undecidable deadline from a region that was then cut off headed the leader's one queue of deliveries. The third region's
+channel waited behind it. The check had excused that until it was [tightened](check-reviews.md#other-changes-to-the-simulator). While
+time is paused, the leader now moves the deliveries of such a source behind the others, and both seeds pass.
+
+## A stale copy undid every scan
+
+One of seeds 71000000 to 71009999 failed at f5db3bc. In 71005052, a region's remote reads never advanced after another region's
+readmission. Its mirror replicas lacked that origin at the readable checkpoint, so they copied it from a removed replica that still
+ran and knew nothing of the readmission. Each copy replaced the new epoch's scan, just before a checkpoint reached the scan's height,
+and was then discarded as part of the lost epoch. The first guess, too few mirror replicas after three removals, was wrong: two
+sufficed. A copy from before the origin's epoch is now dropped.

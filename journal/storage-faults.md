@@ -216,3 +216,9 @@ closed connection in that window ended the process, in 1 of 192 restarts under l
 exit. The earlier guess, the mirror's readiness rule, was wrong. The replica now calls `execv`, which leaves the signal
 ignored. Ignoring it again in `pre_exec` would only shorten the window. `scrub_repairs_flipped_bits_on_every_running_replica` raises the
 signal inside the call.
+
+## Hold batches whose hash is no leaf
+
+Every read of an outbox was verified against the tree's root. From protocol version 4 on, an unsent hold batch has no leaf, and the leaf of one with a cancelled hold also covers its mask, so both would have been reported as damage.
+
+A second tree over the records would have needed a file, a start index, and a proof that it agrees with the state. Instead the replica keeps the hash of each such record in memory until the record is discarded. A start takes the hashes of the unsent batches and the masks from the state. For that, the state keeps a mask until its whole batch is resolved: it used to drop all masks with the last cancelled hold, which can be in the middle of a batch. Reader threads verify what they load for the gateway and the executor.

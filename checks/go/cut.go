@@ -2,6 +2,7 @@ package verifier
 
 import (
 	"fmt"
+	"math"
 	"math/big"
 )
 
@@ -17,6 +18,9 @@ func (c cut) getChannel(owner, peer region) channel { return c.getHead(owner).ge
 
 // verifyBalance implements the section "Verifying a checkpoint".
 func (c cut) verifyBalance() error {
+	if c.hasConcealedHead() {
+		c = c.removeSums()
+	}
 	if c.verifyBalanceWithout(nil) == nil {
 		return nil
 	}
@@ -24,7 +28,7 @@ func (c cut) verifyBalance() error {
 	for peer := range c {
 		stoppedCount := 0
 		for owner := range c {
-			if c.getChannel(region(owner), region(peer)).IsStopped {
+			if c.getChannel(region(owner), region(peer)).isStopped() {
 				stoppedCount++
 			}
 		}
@@ -77,6 +81,11 @@ func (h head) hasCorrectHeld() bool {
 		difference.subtract(code, new(big.Int).SetUint64(regional.Held))
 	}
 	for _, out := range h.Channels {
+		for code, cancelled := range out.getCancelled() {
+			if !out.Flows[code].Refunded.isAtLeast(cancelled) {
+				return false
+			}
+		}
 		for code, own := range out.Flows {
 			if !own.Sent.isAtLeast(own.Released, own.Refunded) {
 				return false
@@ -93,7 +102,7 @@ func isConsistent(out, in channel) bool {
 		for code := range side.Flows {
 			outgoing, incoming := out.Flows[code], in.Flows[code]
 			if !incoming.Credited.isAtLeast(outgoing.Released) ||
-				!incoming.Refused.isAtLeast(outgoing.Refunded) ||
+				!incoming.Refused.add(out.getCancelled()[code]).isAtLeast(outgoing.Refunded) ||
 				!outgoing.Sent.isAtLeast(incoming.Credited, outgoing.Refunded) {
 				return false
 			}
@@ -113,6 +122,14 @@ func (t tally) isAtLeast(parts ...tally) bool {
 		rest.Sub(rest, part.getAmount())
 	}
 	return rest.Sign() >= 0
+}
+
+func (t tally) add(other tally) tally {
+	count := t.Count + other.Count
+	if count < t.Count {
+		count = math.MaxUint64
+	}
+	return tally{count, uint128{new(big.Int).Add(t.getAmount(), other.getAmount())}}
 }
 
 // getAmount returns 0 for the tally of an absent map entry.

@@ -78,6 +78,13 @@ func (d *decoder) raiseVersion(version byte) {
 	}
 }
 
+func (d *decoder) raiseVersionOf(value reflect.Value) {
+	if versioned, ok := value.Addr().Interface().(interface{ getVersion() byte }); ok {
+		d.require(versioned.getVersion() <= latestVersion, "a version is unknown")
+		d.raiseVersion(versioned.getVersion())
+	}
+}
+
 func (d *decoder) require(condition bool, message string) {
 	if !condition && d.err == nil {
 		d.rest, d.err = nil, errors.New(message)
@@ -129,6 +136,7 @@ func (d *decoder) readValue(value reflect.Value) {
 		value.SetUint(uint64(d.readBytes(1)[0]))
 	case reflect.Uint16, reflect.Uint32, reflect.Uint64:
 		value.SetUint(d.readInteger(value.Type().Bits()).Uint64())
+		d.raiseVersionOf(value)
 	case reflect.String:
 		value.SetString(string(d.readBytes(d.readCount())))
 		d.require(utf8.ValidString(value.String()), "a string is not UTF-8")
@@ -184,6 +192,14 @@ func (d *decoder) readStruct(value reflect.Value) {
 		integer.Int = d.readInteger(128)
 		return
 	}
+	if extended, ok := value.Addr().Interface().(*extendedHeight); ok {
+		if extended.height = d.readInteger(64).Uint64(); extended.height == extensionMarker {
+			extended.readmissions = &readmissionSummary{}
+			d.readValue(reflect.ValueOf(extended.readmissions).Elem())
+			extended.height = d.readInteger(64).Uint64()
+		}
+		return
+	}
 	start, isEnum, outerVersion := d.rest, false, d.version
 	d.version = formatVersion
 	var fields []reflect.Value
@@ -209,10 +225,7 @@ func (d *decoder) readStruct(value reflect.Value) {
 	} else {
 		d.readValues(fields)
 	}
-	if versioned, ok := value.Addr().Interface().(interface{ getVersion() byte }); ok {
-		d.require(versioned.getVersion() <= latestVersion, "a version is unknown")
-		d.raiseVersion(versioned.getVersion())
-	}
+	d.raiseVersionOf(value)
 	if target, ok := value.Addr().Interface().(interface{ setFields([]byte) }); ok {
 		target.setFields(append([]byte{d.version}, start[:len(start)-len(d.rest)]...))
 	}

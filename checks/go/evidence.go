@@ -121,6 +121,7 @@ func (a *alarm) deriveKind(regionCount int) string {
 	}
 	first, second := a.Heads[0].Head, a.Heads[1].Head
 	switch {
+	case first.getEpoch() != second.getEpoch():
 	case a.Proof != nil:
 		if p := a.Proof.Prefix; p != nil && p.Proof.provesFork(first.getTree(p.Tree), second.getTree(p.Tree)) {
 			return "fork"
@@ -141,11 +142,20 @@ func (h head) getChannel(peer region) channel {
 	return channel{}
 }
 
+// removeSalt returns the channel at index, with an empty tree where it stores the head's salt.
+func (h head) removeSalt(index int) channel {
+	side := h.getChannel(region(index))
+	if index == int(h.Region) && h.hasSalt() {
+		side.Holds = emptyTree
+	}
+	return side
+}
+
 func (h head) getTree(tree headTree) treeHead {
 	if tree.Stream == nil {
 		return h.Blocks
 	}
-	side := h.getChannel(tree.Stream.Peer)
+	side := h.removeSalt(int(tree.Stream.Peer))
 	return []treeHead{side.Holds, side.Outcomes}[tree.Stream.Stream]
 }
 
@@ -161,7 +171,7 @@ func (h head) isValid(regionCount int) bool {
 			surplus.subtract(code, own.Credited.Amount.Int)
 		}
 	}
-	own := h.getChannel(h.Region)
+	own := h.removeSalt(int(h.Region))
 	isOwnEmpty := own.Holds == emptyTree && own.Outcomes == emptyTree && len(own.Flows) == 0 &&
 		own.SentCount|own.ResolvedCount|own.DecidedCount == 0
 	return len(h.Channels) == regionCount && isOwnEmpty && h.hasCorrectHeld() && surplus.isZero()
@@ -171,7 +181,7 @@ func (h head) canPrecede(later head) bool {
 	canExtend := func(old, current treeHead) bool { return old.Size < current.Size || old == current }
 	result := h.TimeMs <= later.TimeMs && canExtend(h.Checkpoints, later.Checkpoints)
 	for index := 0; index < len(h.Channels) && index < len(later.Channels); index++ {
-		old, current := h.Channels[index], later.Channels[index]
+		old, current := h.removeSalt(index), later.removeSalt(index)
 		result = result && canExtend(old.Holds, current.Holds) && canExtend(old.Outcomes, current.Outcomes) &&
 			old.SentCount <= current.SentCount && old.ResolvedCount <= current.ResolvedCount &&
 			old.DecidedCount <= current.DecidedCount
@@ -188,7 +198,7 @@ func (h head) canPrecede(later head) bool {
 func (proof *parcelProof) provesInvalidParcel(h head) bool {
 	var leaves []tlog.Hash
 	for _, parcel := range proof.Parcels {
-		leaves = append(leaves, tlog.RecordHash(parcel))
+		leaves = append(leaves, hashItem(parcel))
 	}
 	if verifyRange(leaves, proof.FirstIndex, proof.Hashes, h.getTree(headTree{Stream: &proof.Name})) != nil {
 		return false
@@ -207,10 +217,40 @@ func (proof *parcelProof) provesInvalidParcel(h head) bool {
 	return false
 }
 
+// splitItem returns the encodings of a stream item's cancellation mask, if any, and of its parcel.
+func splitItem(item []byte) (mask, parcel []byte) {
+	const maskSize = 2 + 2*maxParcelSize/8
+	if len(item) >= maskSize && item[0] == (cancellationMask{}).getTag() {
+		return item[:maskSize:maskSize], item[maskSize:]
+	}
+	return nil, item
+}
+
+func hashItem(item []byte) tlog.Hash {
+	mask, parcel := splitItem(item)
+	leaf := tlog.RecordHash(parcel)
+	if mask == nil {
+		return leaf
+	}
+	return tlog.RecordHash(append(mask, leaf[:]...))
+}
+
+func isValidMask(data []byte, holdCount int) bool {
+	var mask cancellationMask
+	isValid, markedCount := decodeValue(data, &mask) == nil, 0
+	for offset := 0; offset < maxParcelSize; offset++ {
+		count := int(mask.Cancelled[offset/8]>>(offset%8)&1 + mask.Expired[offset/8]>>(offset%8)&1)
+		isValid = isValid && (count == 0 || count == 1 && offset < holdCount)
+		markedCount += count
+	}
+	return isValid && markedCount > 0
+}
+
 func decodeParcel(data []byte, sender region, name streamName) (first, count uint64, isValid bool) {
 	if name.Stream == 0 {
 		var holds holdParcel
-		isValid = decodeValue(data, &holds) == nil
+		mask, parcel := splitItem(data)
+		isValid = decodeValue(parcel, &holds) == nil && (mask == nil || isValidMask(mask, len(holds.Transfers)))
 		for _, held := range holds.Transfers {
 			isValid = isValid && held.DebitAccount.getRegion() == sender && held.CreditAccount.getRegion() == name.Peer
 		}

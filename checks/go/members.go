@@ -122,6 +122,9 @@ func (root *trustRoot) verifyCertifiedHead(certified *certifiedHead) error {
 
 // verifyAlarmHead also accepts a majority of a set before the one at the head's height.
 func (root *trustRoot) verifyAlarmHead(certified *certifiedHead) error {
+	if certified.Head.isConcealed() {
+		return errors.New("a concealed head is no evidence")
+	}
 	for _, set := range root.sets[certified.Head.Region] {
 		if set.Height < certified.Head.Blocks.Size && root.verifyMajority(set, certified.Head, certified.Signatures) == nil {
 			return nil

@@ -42,7 +42,7 @@ var statuses = map[string]string{
 	"settlement": "settled", "rejection": "rejected",
 	"hold": "held", "hold credit": "held", "hold refusal": "held",
 	"hold release": "settled", "hold credit release": "settled",
-	"hold refund": "refunded", "hold refusal refund": "refunded",
+	"hold refund": "refunded", "hold refusal refund": "refunded", "hold cancellation": "refunded",
 }
 
 // provenStatus is what a valid proof establishes.
@@ -92,6 +92,15 @@ func (proof *transferProof) isBehindSkippedHold() bool {
 	var endingCount uint64
 	for _, own := range side.Flows {
 		endingCount += own.Released.Count + own.Refunded.Count
+	}
+	for _, cancelled := range side.getCancelled() {
+		endingCount -= cancelled.Count
+	}
+	source := proof.Checkpoint.Cut.getHead(sent.DebitAccount.getRegion())
+	if source.isConcealed() {
+		if endingCount = 0; side.isStopped() || source.getChannel(source.Region).isStopped() {
+			endingCount = side.SentCount
+		}
 	}
 	return side.ResolvedCount < result.Held.Sequence && side.ResolvedCount < endingCount
 }
@@ -218,6 +227,9 @@ func (proof *transferProof) classifyEvents(refusal *reason) (kinds []string) {
 		case e.Refund != nil && isHeld(e.Refund.Sequence, e.Refund.Transfer) &&
 			(refusal == nil || *refusal == e.Refund.Reason):
 			kind = "refund"
+		case e.Cancellation != nil && isHeld(e.Cancellation.Sequence, e.Cancellation.Transfer) &&
+			(e.Cancellation.Reason == reasonCancelled || e.Cancellation.Reason == reasonDeadlineExpired):
+			kind = "cancellation"
 		}
 		if step.Header.Region != expectedRegion {
 			kind = "invalid"
@@ -229,7 +241,7 @@ func (proof *transferProof) classifyEvents(refusal *reason) (kinds []string) {
 
 func (proof *transferProof) verifyCompleteness(kinds, unavailableRegions []string) error {
 	sent, result := proof.getRequest()
-	if result.Held == nil {
+	if result.Held == nil || containsAny(kinds, "cancellation") {
 		return nil
 	}
 	source, destination := sent.DebitAccount.getRegion(), sent.CreditAccount.getRegion()

@@ -58,28 +58,23 @@ type event struct {
 		Transfer transfer
 		Refusal  *reason
 	}
-	Release *struct {
-		Destination   region
-		FirstSequence uint64
-		Count         uint32
-	}
-	Refund  *refund
-	Control *control
+	Release      *holdRange
+	Refund       *refund
+	Control      *control
+	Cancellation *refund    `version:"4"`
+	Skip         *holdRange `version:"4"`
 }
 
-const channelStopped reason = 15
+type holdRange struct {
+	Destination   region
+	FirstSequence uint64
+	Count         uint32
+}
 
 type refund struct {
 	Sequence uint64
 	Transfer transfer
 	Reason   reason
-}
-
-func (value refund) getVersion() byte {
-	if value.Reason == channelStopped {
-		return 3
-	}
-	return formatVersion
 }
 
 type request struct {
@@ -89,30 +84,58 @@ type request struct {
 		Account  account
 		Currency currency
 	}
-	ChangeAccount *struct {
-		ID           [16]byte
-		Account      account
-		Action       action
-		IsByOperator bool
-	}
-	Issue, Redeem *struct {
-		ID       [16]byte
-		Account  account
-		Amount   amount
-		Currency currency
-	}
-	IssueBulk *struct {
-		ID       [16]byte
-		Currency currency
-		Items    []struct {
-			Account account
-			Amount  amount
-		}
-	}
-	Administer *struct {
+	ChangeAccount *statusChange
+	Issue, Redeem *supplyChange
+	IssueBulk     *bulkIssuance
+	Administer    *struct {
 		ID       [16]byte
 		Operator [32]byte
 		Action   adminAction
+	}
+	Cancel *struct {
+		Sequence uint64
+		Transfer transfer
+	} `version:"4"`
+	Attributed *attributedRequest `version:"4"`
+}
+
+type attributedRequest struct {
+	Credential [32]byte
+	Reference  *string
+	Operation  struct {
+		enum
+		Transfer, OpenAccount *excluded
+		ChangeAccount         *statusChange
+		Issue, Redeem         *supplyChange
+		IssueBulk             *bulkIssuance
+	}
+}
+
+// excluded is a variant that must not occur.
+type excluded struct{}
+
+func (excluded) isInRange() bool { return false }
+
+type statusChange struct {
+	ID           [16]byte
+	Account      account
+	Action       action
+	IsByOperator bool
+}
+
+type supplyChange struct {
+	ID       [16]byte
+	Account  account
+	Amount   amount
+	Currency currency
+}
+
+type bulkIssuance struct {
+	ID       [16]byte
+	Currency currency
+	Items    []struct {
+		Account account
+		Amount  amount
 	}
 }
 
@@ -150,6 +173,21 @@ type adminAction struct {
 	RecordInitialCredentials *[]initialCredential `version:"2"`
 	SetLimits                *limitChange         `version:"2"`
 	ResumeLocalWrites        *struct{}            `version:"2"`
+	SetDetour                *detourChange        `version:"4"`
+	SetSuspension            *suspensionChange    `version:"4"`
+
+	ApproveReadmission *readmissionRequest `version:"4"`
+	ClearShortfalls    *shortfallClearance `version:"4"`
+}
+
+type suspensionChange struct {
+	Bank        uint16
+	IsSuspended bool
+}
+
+type detourChange struct {
+	Peer      *region
+	IsAllowed bool
 }
 
 type initialCredential struct {
@@ -222,6 +260,7 @@ type reference struct {
 	Literal *string  `version:"2"`
 
 	PaymentWithOrigin *paymentWithOrigin `version:"3"`
+	Return            *returnDetails     `version:"4"`
 }
 
 type paymentWithOrigin struct {
@@ -233,10 +272,28 @@ type paymentWithOrigin struct {
 	SiblingCount  uint16
 }
 
+// link names an earlier transfer and its event, and numbers the transfers that name it.
+type link struct {
+	ID     [16]byte
+	Height uint64
+	Index  uint32
+	Number uint8
+}
+
+type returnDetails struct {
+	Original         link
+	ReturnableAmount uint64
+	ReturnID         string
+	ReasonCode, Text *string
+	Payment          *payment
+	IsFlagged        bool
+}
+
 type payment struct {
 	Type struct {
 		enum
 		Customer, Institution *struct{}
+		Return                *struct{} `version:"4"`
 	}
 	EndToEndID                   string
 	InstructionID, TransactionID *string
@@ -252,6 +309,8 @@ func (r reference) getText() *string {
 		return &r.Payment.EndToEndID
 	case r.PaymentWithOrigin != nil:
 		return &r.PaymentWithOrigin.Payment.EndToEndID
+	case r.Return != nil:
+		return r.Return.Text
 	case r.Literal != nil:
 		return r.Literal
 	default:
@@ -295,12 +354,32 @@ type control struct {
 	}
 	SetGlobalBase        *struct{ Number, Term uint64 }
 	RecordMemberSet      *endorsedMemberSet
-	RecordFinalHead      *certifiedHead `version:"3"`
-	CountDownDrainLimits *uint32        `version:"4"`
-	RecordDebitedBanks   *struct {
+	RecordFinalHead      *certifiedHead             `version:"3"`
+	CountDownDrainLimits *uint32                    `version:"4"`
+	CaptureState         *struct{ IsRetained bool } `version:"4"`
+	RecordStateRoot      *certifiedStateRoot        `version:"4"`
+	SetHeadConfirmed     *struct {
+		Peer        region
+		IsConfirmed bool
+	} `version:"4"`
+	Rebuild            *rebuildStep `version:"4"`
+	AdoptReadmission   *adoption    `version:"4"`
+	StopLocalWrites    *struct{}    `version:"4"`
+	RecordDebitedBanks *struct {
 		Peer  region
 		Banks []uint16
 	} `version:"4"`
+	SetHeadSecret *tlog.Hash `version:"4"`
+}
+
+type certifiedStateRoot struct {
+	Region            region
+	Height            uint64
+	State             tlog.Hash
+	Accounts          treeHead
+	IDs               tlog.Hash
+	Summary, Sections treeHead
+	Signatures        []signature
 }
 
 type globalEntry struct {
@@ -323,12 +402,13 @@ type blockHeader struct {
 
 type head struct {
 	encoding
-	Region                 region
-	Blocks                 treeHead
-	TimeMs, AccountsHeight uint64
-	Totals                 map[currency]totals
-	Channels               []channel
-	Checkpoints            treeHead
+	Region         region
+	Blocks         treeHead
+	TimeMs         uint64
+	AccountsHeight extendedHeight
+	Totals         map[currency]totals
+	Channels       []channel
+	Checkpoints    treeHead
 }
 
 type totals struct {
@@ -340,8 +420,34 @@ type channel struct {
 	Holds, Outcomes                        treeHead
 	SentCount, ResolvedCount, DecidedCount uint64
 	Flows                                  map[currency]flows
-	IsStopped                              bool
+	Condition                              condition
 }
+
+type condition struct {
+	enum
+	Running, Stopped  *struct{}
+	WithCancellations *cancellations `version:"4"`
+}
+
+type cancellations struct {
+	IsStopped bool
+	Cancelled map[currency]tally
+}
+
+func (side channel) isStopped() bool {
+	extended := side.Condition.WithCancellations
+	return side.Condition.Stopped != nil || extended != nil && extended.IsStopped
+}
+
+// getCancelled returns the refunds that the destination has yet to refuse.
+func (side channel) getCancelled() map[currency]tally {
+	if extended := side.Condition.WithCancellations; extended != nil {
+		return extended.Cancelled
+	}
+	return nil
+}
+
+type cancellationMask struct{ Cancelled, Expired [maxParcelSize / 8]byte }
 
 type flows struct{ Sent, Released, Refunded, Credited, Refused tally }
 
@@ -534,11 +640,33 @@ func (evidence) getTag() byte      { return 37 }
 func (a account) isInRange() bool   { return a.getBank() < 16384 && a.Number < 1e14 }
 func (a amount) isInRange() bool    { return 1 <= a && a <= 1e18 }
 func (a action) isInRange() bool    { return a <= 2 }
-func (r reason) isInRange() bool    { return r <= channelStopped }
+func (r reason) isInRange() bool    { return r <= reasonExceedsOriginal }
 func (m linkMode) isInRange() bool  { return m <= 2 }
 func (s stream) isInRange() bool    { return s <= 1 }
 func (t auditTree) isInRange() bool { return t <= 1 }
 func (k alarmKind) isInRange() bool { return k <= 2 }
+
+func (c cancellations) isInRange() bool { return len(c.Cancelled) > 0 }
+
+const (
+	reasonDeadlineExpired reason = 5
+	reasonChannelStopped  reason = 15
+	reasonCancelled       reason = 16
+	reasonExceedsOriginal reason = 19
+)
+
+func (r reason) getVersion() byte {
+	if r >= reasonCancelled {
+		return 4
+	}
+	if r == reasonChannelStopped {
+		return 3
+	}
+	return formatVersion
+}
+
+func (cancellationMask) getTag() byte     { return 25 }
+func (cancellationMask) getVersion() byte { return 4 }
 
 func (a account) getRegion() region { return region(a.Prefix % 8) }
 func (a account) getBank() uint32   { return a.Prefix / 8 }

@@ -14,19 +14,19 @@ const vectorDirectory = "../../test-vectors"
 
 // vector has the fields of every file.
 type vector struct {
-	MayOmitEnding                                 bool `json:"may_omit_ending"`
-	Name, Type, Bytes, Note, Status, Region, Kind string
-	Valid                                         bool
-	Hash, Root                                    hexHash
-	Tree                                          readableTree
-	OldTree                                       readableTree `json:"old_tree"`
-	NewTree                                       readableTree `json:"new_tree"`
-	FirstIndex                                    uint64       `json:"first_index"`
-	Leaves, Proof                                 []hexHash
-	Receipt, Checkpoint, Evidence                 []byte
-	Head                                          []byte
-	Sets                                          [][]byte
-	Document                                      proofDocument
+	MayOmitEnding                                       bool `json:"may_omit_ending"`
+	File, Name, Type, Bytes, Note, Status, Region, Kind string
+	Valid                                               bool
+	Hash, Root                                          hexHash
+	Tree                                                readableTree
+	OldTree                                             readableTree `json:"old_tree"`
+	NewTree                                             readableTree `json:"new_tree"`
+	FirstIndex                                          uint64       `json:"first_index"`
+	Leaves, Proof                                       []hexHash
+	Receipt, Checkpoint, Evidence                       []byte
+	Head                                                []byte
+	Sets                                                [][]byte
+	Document                                            proofDocument
 }
 
 type readableTree struct {
@@ -75,6 +75,15 @@ func loadTrustRoot(t *testing.T, directory string) *trustRoot {
 func checkVerdicts(t *testing.T, fileName string, verify func(*testing.T, *trustRoot, vector) error) {
 	var vectors []vector
 	readJSONFile(t, filepath.Join(vectorDirectory, fileName), &vectors)
+	for _, extraName := range []string{"cancellations.json", "readmissions.json", "concealment.json"} {
+		var extraVectors []vector
+		readJSONFile(t, filepath.Join(vectorDirectory, extraName), &extraVectors)
+		for _, v := range extraVectors {
+			if v.File == fileName {
+				vectors = append(vectors, v)
+			}
+		}
+	}
 	root, verdicts := loadTrustRoot(t, vectorDirectory), map[bool]bool{}
 	for _, v := range vectors {
 		verdicts[v.Valid] = true

@@ -1,22 +1,17 @@
 """Submits third-party ISO 20022 samples to a cluster, and validates what the cluster sends."""
 
-import http.client
-import json
-import ssl
-import subprocess
+import itertools
+import re
 import sys
-import tempfile
-import time
 import uuid
-from collections.abc import Callable, Iterator
-from contextlib import contextmanager
 from decimal import Decimal
 from pathlib import Path
-from urllib.parse import urlsplit
 from xml.etree import ElementTree as ET
 
-TIMEOUT_SECONDS = 60
+from cluster import Cluster, check_equal, get_region, start_cluster, wait_until
+
 OPENING_BALANCE = Decimal(1_000_000)
+SAMPLE_UETR = b"86d7da8e-6e41-4466-b9bb-9b41d5814d5a"
 CURRENCIES = ("EUR", "USD", "CHF")
 # Banks 1 to 4 are based in sg, and banks 5 to 8 in fra.
 BICS = {
@@ -49,117 +44,19 @@ SUBMISSIONS = [
 ]
 # What the samples add to each default account.
 BALANCE_CHANGES = {
-    (1, "EUR"): "-6734.56",
+    (1, "EUR"): "-6709.06",
     (2, "EUR"): "-250.50",
     (2, "USD"): "-50000",
     (3, "USD"): "-9999.99",
-    (4, "EUR"): "2250.50",
+    (4, "EUR"): "2225.00",
     (5, "EUR"): "4734.56",
     (5, "USD"): "59999.99",
 }
 
 
-class CheckError(Exception):
-    """The cluster gave a wrong answer."""
-
-
-def check_equal(subject: str, actual: object, expected: object) -> None:
-    """Fail unless `actual` equals `expected`."""
-    if actual != expected:
-        raise CheckError(f"{subject}: {actual!r}; expected {expected!r}")
-
-
-def wait_until(description: str, condition: Callable[[], bool]) -> None:
-    """Poll until `condition` holds."""
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not condition():
-        if time.monotonic() > deadline:
-            raise CheckError(f"timed out waiting until {description}")
-        time.sleep(0.1)
-
-
-def get_region(bank: int) -> str:
-    """Return the home region of `bank`."""
-    return "sg" if bank <= 4 else "fra"
-
-
 def get_account(bank: int, currency: str) -> str:
     """Return the default account of `bank` for `currency`."""
     return f"{get_region(bank)}:{bank}:{CURRENCIES.index(currency) + 1}"
-
-
-class Cluster:
-    """A running local cluster. Every XML reply is validated against its schema."""
-
-    def __init__(self, binary: Path, directory: Path, schema_directory: Path) -> None:
-        """Load the cluster file in `directory`."""
-        self.validated_count = 0
-        self._binary, self._directory, self._schema_directory = binary, directory, schema_directory
-        self._cluster_file = json.loads((directory / "cluster.json").read_text())
-
-    def run_command(self, *arguments: str) -> None:
-        """Run `zledger ARGUMENTS`, which must succeed."""
-        command = [str(self._binary), *arguments]
-        subprocess.run(command, cwd=self._directory, check=True, stdout=subprocess.DEVNULL)
-
-    def send_request(self, bank: int, path: str, body: bytes | None = None) -> bytes:
-        """Call the home region of `bank`, and return the body of a 200 reply."""
-        context = ssl.create_default_context(
-            cafile=self._directory / self._cluster_file["ca_certificate"]
-        )
-        credential = self._cluster_file["credentials"][f"bank-{bank}"]
-        context.load_cert_chain(
-            *(self._directory / credential[it] for it in ("certificate", "key"))
-        )
-        url = urlsplit(self._cluster_file["regions"][get_region(bank)]["replicas"][0]["url"])
-        connection = http.client.HTTPSConnection(
-            url.netloc, context=context, timeout=TIMEOUT_SECONDS
-        )
-        connection.request("GET" if body is None else "POST", path, body)
-        response = connection.getresponse()
-        reply = response.read()
-        connection.close()
-        check_equal(f"the status of {path} with {reply[:300]!r}", response.status, 200)
-        return reply
-
-    def send_message(self, bank: int, message: bytes) -> list[str]:
-        """Return the codes of the message and of each payment, such as `RJCT AM04`."""
-        report = self._validate(self.send_request(bank, "/v1/iso20022", message), "pacs.002.001.10")
-        return [
-            " ".join(
-                it.text or "" for it in item.iter() if it.tag.endswith(("GrpSts", "TxSts", "}Cd"))
-            )
-            for item in report[0][1:]
-            if not item.tag.endswith("SplmtryData")
-        ]
-
-    def read_statement(self, bank: int, account: str) -> ET.Element:
-        """Return the `Stmt` of the whole history of `account`."""
-        reply = self.send_request(bank, f"/v1/accounts/{account}/statement?format=camt053")
-        return self._validate(reply, "camt.053.001.08")[0][1]
-
-    def _validate(self, document: bytes, name: str) -> ET.Element:
-        command = ["xmllint", "--noout", "--schema", f"{self._schema_directory / name}.xsd", "-"]
-        result = subprocess.run(command, input=document, capture_output=True, check=False)
-        if result.returncode:
-            raise CheckError(f"invalid {name}: {result.stderr.decode()}{document.decode()}")
-        self.validated_count += 1
-        return ET.fromstring(document)
-
-
-@contextmanager
-def start_cluster(binary: Path, schema_directory: Path) -> Iterator[Cluster]:
-    """Run two regions in a temporary directory."""
-    with tempfile.TemporaryDirectory() as name:
-        directory = Path(name)
-        command = [str(binary), "dev", "up", "--dir", name, "--regions", "sg,fra"]
-        command += ["--replicas", "1", "--banks", "4"]
-        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
-            try:
-                wait_until("the cluster serves", (directory / "cluster.json").exists)
-                yield Cluster(binary, directory, schema_directory)
-            finally:
-                process.terminate()
 
 
 def set_up_banks(cluster: Cluster) -> None:
@@ -200,12 +97,11 @@ def wait_for_statuses(cluster: Cluster, bank: int, message: bytes, expected: lis
 
 def check_other_reports(cluster: Cluster, sample: bytes) -> None:
     """Status queries, refunds and rejections that repeat awkward input are valid too."""
-    uetr = b"86d7da8e-6e41-4466-b9bb-9b41d5814d5a"
     query = (
         b"<FIToFIPmtStsReq><GrpHdr><MsgId>Q</MsgId></GrpHdr><TxInf><OrgnlGrpInf>"
         b"<OrgnlMsgId>M</OrgnlMsgId><OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf>"
         b"<OrgnlUETR>%s</OrgnlUETR></TxInf></FIToFIPmtStsReq>"
-    ) % uetr
+    ) % SAMPLE_UETR
     check_equal("a status query", cluster.send_message(1, query), ["ACSC", "ACSC"])
     check_equal("another bank's query", cluster.send_message(2, query), ["PDNG", "PDNG AG09"])
     check_equal("the receiver's query", cluster.send_message(4, query), ["ACSC", "ACSC"])
@@ -216,10 +112,26 @@ def check_other_reports(cluster: Cluster, sample: bytes) -> None:
         ({b"COBADEFF": b"ZZZZDEFF"}, ["RJCT", "RJCT RC04"]),
         ({b"COBADEFF": b"BNPAFRPP", b"<Cdtr>": missing_account}, ["RJCT", "RJCT AC03"]),
     ]:
-        message = sample.replace(uetr, str(uuid.uuid4()).encode())
+        message = sample.replace(SAMPLE_UETR, str(uuid.uuid4()).encode())
         for old, new in edits.items():
             message = message.replace(old, new)
         wait_for_statuses(cluster, 1, message, expected)
+
+
+def check_returns(cluster: Cluster) -> None:
+    """The example returns a part of sample 01 once, and a second return cannot exceed the rest."""
+    example = (Path(__file__).parents[2] / "examples" / "pacs.004.xml").read_bytes()
+    cluster.parse_document(example, "pacs.004.001.09")
+    message = re.sub(b"<OrgnlEndToEndId>.*", b"", example)
+    message = re.sub(b"<OrgnlUETR>[^<]*", b"<OrgnlUETR>" + SAMPLE_UETR, message)
+    excessive = message.replace(b"RETURN-1", b"RETURN-2").replace(b"25.50", b"974.51")
+    for _ in range(2):
+        check_equal("a return", cluster.send_message(4, message), ["ACSC", "ACSC"])
+        check_equal("an excess", cluster.send_message(4, excessive), ["RJCT", "RJCT AM09"])
+    check_equal("another bank's return", cluster.send_message(2, message), ["PDNG", "PDNG AG09"])
+    details = cluster.read_statement(1, "sg:1:1", "&time_zone=UTC").findall(".//{*}TxDtls")[-1]
+    values = [details.findtext(f".//{{*}}{name}") for name in ("UETR", "BICFI", "Cd")]
+    check_equal("the return's entry", values, [SAMPLE_UETR.decode(), "BSCHESMMXXX", "AM09"])
 
 
 def check_statements(cluster: Cluster) -> None:
@@ -229,10 +141,12 @@ def check_statements(cluster: Cluster) -> None:
             cluster.run_command(
                 "transfer", "send", payer, payee, "1", "EUR", "--reference", reference
             )
+    day = cluster.read_statement(1, "sg:1:1", "&date=1970-01-03&time_zone=Asia/Singapore")
+    check_equal("the number of a day's statement", day.findtext("{*}ElctrncSeqNb"), "2")
     for bank in BICS:
-        for currency in CURRENCIES:
+        for currency, query in itertools.product(CURRENCIES, ("", "&time_zone=Europe/Berlin")):
             account = get_account(bank, currency)
-            statement = cluster.read_statement(bank, account)
+            statement = cluster.read_statement(bank, account, query)
             opening, closing = map(read_signed_amount, statement.findall("{*}Bal"))
             total = sum(map(read_signed_amount, statement.findall("{*}Ntry")))
             expected = OPENING_BALANCE + Decimal(BALANCE_CHANGES.get((bank, currency), 0))
@@ -253,6 +167,7 @@ def main() -> None:
         set_up_banks(cluster)
         check_samples(cluster, samples)
         check_other_reports(cluster, samples["01"])
+        check_returns(cluster)
         check_statements(cluster)
     print(f"{len(samples)} samples passed; {cluster.validated_count} messages are valid")
 

@@ -34,11 +34,11 @@ tests:
           - exp_labels: { severity: page, region: sg }
             exp_annotations:
               summary: One more failure stops the writes of sg
-              runbook: docs/runbook.md#zledgerquorummarginzero
+              runbook: docs/operators/runbook.md#zledgerquorummarginzero
           - exp_labels: { severity: page, region: va }
             exp_annotations:
               summary: One more failure stops the writes of va
-              runbook: docs/runbook.md#zledgerquorummarginzero
+              runbook: docs/operators/runbook.md#zledgerquorummarginzero
 
   - name: the margin falls to zero, then below, and stays there when the last replica disappears
     interval: 1m
@@ -55,7 +55,7 @@ tests:
           - exp_labels: { severity: page, region: sg }
             exp_annotations:
               summary: One more failure stops the writes of sg
-              runbook: docs/runbook.md#zledgerquorummarginzero
+              runbook: docs/operators/runbook.md#zledgerquorummarginzero
       - { eval_time: 9m, alertname: ZledgerQuorumLost }
       - eval_time: 12m
         alertname: ZledgerQuorumLost
@@ -63,14 +63,14 @@ tests:
           - exp_labels: { severity: page, region: sg }
             exp_annotations:
               summary: sg has no quorum of ready replicas, and refuses writes
-              runbook: docs/runbook.md#zledgerquorumlost
+              runbook: docs/operators/runbook.md#zledgerquorumlost
       - eval_time: 60m
         alertname: ZledgerQuorumLost
         exp_alerts:
           - exp_labels: { severity: page, region: sg }
             exp_annotations:
               summary: sg has no quorum of ready replicas, and refuses writes
-              runbook: docs/runbook.md#zledgerquorumlost
+              runbook: docs/operators/runbook.md#zledgerquorumlost
 
   - name: a restart is no incident, but a lasting failure or lag is
     interval: 1m
@@ -87,14 +87,14 @@ tests:
           - exp_labels: { severity: ticket, job: zledger, instance: "a:1" }
             exp_annotations:
               summary: a:1 is unreachable or not ready
-              runbook: docs/runbook.md#zledgerreplicadown
+              runbook: docs/operators/runbook.md#zledgerreplicadown
       - eval_time: 10m
         alertname: ZledgerReplicaLag
         exp_alerts:
           - exp_labels: { severity: ticket, region: sg, replica: "0" }
             exp_annotations:
               summary: Replica 0 of sg lags by 30s
-              runbook: docs/runbook.md#zledgerreplicalag
+              runbook: docs/operators/runbook.md#zledgerreplicalag
 
   - name: a link that flaps across a leader change is one incident, and names its direction
     interval: 1m
@@ -112,14 +112,14 @@ tests:
           - exp_labels: { severity: page, region: sg, peer: va }
             exp_annotations:
               summary: The link from sg to va failed; nothing from sg reaches va. Local settlement continues, and the ledger needs no action
-              runbook: docs/runbook.md#zledgerlinkautonomous
+              runbook: docs/operators/runbook.md#zledgerlinkautonomous
       - eval_time: 24m
         alertname: ZledgerLinkAutonomous
         exp_alerts:
           - exp_labels: { severity: page, region: sg, peer: va }
             exp_annotations:
               summary: The link from sg to va failed. Local settlement continues, and the ledger needs no action
-              runbook: docs/runbook.md#zledgerlinkautonomous
+              runbook: docs/operators/runbook.md#zledgerlinkautonomous
       - { eval_time: 42m, alertname: ZledgerLinkAutonomous }
     promql_expr_test:
       # It fired at every evaluation from minute 2 to minute 38.
@@ -150,28 +150,28 @@ tests:
           - exp_labels: { severity: ticket, region: sg }
             exp_annotations:
               summary: The latest checkpoint in sg is 10m 0s old
-              runbook: docs/runbook.md#zledgercheckpointstale
+              runbook: docs/operators/runbook.md#zledgercheckpointstale
       - eval_time: 70m
         alertname: ZledgerBacklogCount
         exp_alerts:
           - exp_labels: { severity: page, region: sg, peer: va }
             exp_annotations:
               summary: sg holds 70k transfers for va, over a quarter of its limit
-              runbook: docs/runbook.md#zledgerbacklogcount
+              runbook: docs/operators/runbook.md#zledgerbacklogcount
       - eval_time: 70m
         alertname: ZledgerBacklogValue
         exp_alerts:
           - exp_labels: { severity: ticket, currency: EUR, region: sg, peer: va }
             exp_annotations:
               summary: sg holds 1400000000 EUR for va
-              runbook: docs/runbook.md#zledgerbacklogvalue
+              runbook: docs/operators/runbook.md#zledgerbacklogvalue
       - eval_time: 70m
         alertname: ZledgerBacklogAge
         exp_alerts:
           - exp_labels: { severity: ticket, region: sg, peer: va }
             exp_annotations:
               summary: A transfer from sg to va has been held for 1h 10m 0s
-              runbook: docs/runbook.md#zledgerbacklogage
+              runbook: docs/operators/runbook.md#zledgerbacklogage
 
   - name: a drain is fast, then stalls, then is slow
     interval: 1m
@@ -187,14 +187,14 @@ tests:
           - exp_labels: { severity: ticket, region: sg, peer: va }
             exp_annotations:
               summary: The backlog from sg to va needs over 30 minutes to drain
-              runbook: docs/runbook.md#zledgerdrainslow
+              runbook: docs/operators/runbook.md#zledgerdrainslow
       - eval_time: 35m
         alertname: ZledgerDrainSlow
         exp_alerts:
           - exp_labels: { severity: ticket, region: sg, peer: va }
             exp_annotations:
               summary: The backlog from sg to va needs over 30 minutes to drain
-              runbook: docs/runbook.md#zledgerdrainslow
+              runbook: docs/operators/runbook.md#zledgerdrainslow
 
   - name: a disk fills by 1 GiB a minute
     interval: 1m
@@ -211,14 +211,14 @@ tests:
           - exp_labels: { severity: page, region: sg, replica: "0" }
             exp_annotations:
               summary: The disk of replica 0 of sg reaches its limit in 5m 0s
-              runbook: docs/runbook.md#zledgerdiskfilling
+              runbook: docs/operators/runbook.md#zledgerdiskfilling
       - eval_time: 100m
         alertname: ZledgerDiskHeadroom
         exp_alerts:
           - exp_labels: { severity: ticket, region: sg, replica: "0" }
             exp_annotations:
               summary: Replica 0 of sg has 5GiB of disk headroom
-              runbook: docs/runbook.md#zledgerdiskheadroom
+              runbook: docs/operators/runbook.md#zledgerdiskheadroom
       - { eval_time: 110m, alertname: ZledgerDiskHeadroom }
       - eval_time: 110m
         alertname: ZledgerDiskLow
@@ -226,7 +226,7 @@ tests:
           - exp_labels: { severity: page, region: sg, replica: "0" }
             exp_annotations:
               summary: Replica 0 of sg is low on disk space, and refuses new cross-region transfers
-              runbook: docs/runbook.md#zledgerdisklow
+              runbook: docs/operators/runbook.md#zledgerdisklow
 
   - name: a permanent alarm hides no later alarm or quarantine
     interval: 1m
@@ -242,15 +242,15 @@ tests:
           - exp_labels: { severity: page, region: sg, subject: fra, kind: rollback }
             exp_annotations:
               summary: sg reports the alarm rollback about fra
-              runbook: docs/runbook.md#zledgertamperalarm
+              runbook: docs/operators/runbook.md#zledgertamperalarm
           - exp_labels: { severity: page, region: sg, subject: va, kind: rollback }
             exp_annotations:
               summary: sg reports the alarm rollback about va
-              runbook: docs/runbook.md#zledgertamperalarm
+              runbook: docs/operators/runbook.md#zledgertamperalarm
           - exp_labels: { severity: page, region: sg, replica: "2", subject: sg, kind: divergence }
             exp_annotations:
               summary: sg reports the alarm divergence about sg
-              runbook: docs/runbook.md#zledgertamperalarm
+              runbook: docs/operators/runbook.md#zledgertamperalarm
 
   - name: damage, an alarm and the last 30 days of a certificate
     interval: 1m
@@ -271,28 +271,28 @@ tests:
           - exp_labels: { severity: ticket, region: sg, replica: "0" }
             exp_annotations:
               summary: Replica 0 of sg found damaged files
-              runbook: docs/runbook.md#zledgerstoragedamage
+              runbook: docs/operators/runbook.md#zledgerstoragedamage
       - eval_time: 10m
         alertname: ZledgerTamperAlarm
         exp_alerts:
           - exp_labels: { severity: page, region: sg, subject: fra, kind: fork }
             exp_annotations:
               summary: sg reports the alarm fork about fra
-              runbook: docs/runbook.md#zledgertamperalarm
+              runbook: docs/operators/runbook.md#zledgertamperalarm
       - eval_time: 10m
         alertname: ZledgerCertificateExpiring
         exp_alerts:
           - exp_labels: { severity: ticket, certificate: replica, region: sg, replica: "0" }
             exp_annotations:
               summary: The replica certificate of replica 0 of sg expires in 29d 23h 59m 0s
-              runbook: docs/runbook.md#zledgercertificateexpiring
+              runbook: docs/operators/runbook.md#zledgercertificateexpiring
       - eval_time: 10m
         alertname: ZledgerCredentialExpiring
         exp_alerts:
           - exp_labels: { severity: ticket, certificate: bank }
             exp_annotations:
               summary: A credential of the role bank expires in 29d 23h 59m 0s
-              runbook: docs/runbook.md#zledgercredentialexpiring
+              runbook: docs/operators/runbook.md#zledgercredentialexpiring
 
   - name: a replica that is alternately down and not ready is one incident
     interval: 1m
@@ -307,7 +307,7 @@ tests:
           - exp_labels: { severity: ticket, job: zledger, instance: "a:1" }
             exp_annotations:
               summary: a:1 is unreachable or not ready
-              runbook: docs/runbook.md#zledgerreplicadown
+              runbook: docs/operators/runbook.md#zledgerreplicadown
 
   - name: a lasting loss of the quorum keeps a backlog's page, and adds none about links or clocks
     interval: 1m
@@ -381,4 +381,25 @@ tests:
           - exp_labels: { region: sg, severity: page }
             exp_annotations:
               summary: 100% of the writes in sg fail
-              runbook: docs/runbook.md#zledgerwritesfailing
+              runbook: docs/operators/runbook.md#zledgerwritesfailing
+
+  - name: a backup pages once it stalls or disappears, unless another of its region is current
+    interval: 1m
+    input_series:
+      - { series: 'zledger_backup_complete_until_seconds{region="sg"}', values: 0+60x5 300x5 }
+      - { series: 'zledger_backup_complete_until_seconds{region="fra"}', values: 0+60x6 stale }
+      - { series: 'zledger_backup_complete_until_seconds{region="va",instance="a:1"}', values: 0x10 }
+      - { series: 'zledger_backup_complete_until_seconds{region="va",instance="b:1"}', values: 0+60x10 }
+    alert_rule_test:
+      - { eval_time: 7m, alertname: ZledgerBackupLag }
+      - eval_time: 10m
+        alertname: ZledgerBackupLag
+        exp_alerts:
+          - exp_labels: { severity: page, region: sg }
+            exp_annotations:
+              summary: The backup of sg lacks the last 5m 0s
+              runbook: docs/operators/runbook.md#zledgerbackuplag
+          - exp_labels: { severity: page, region: fra }
+            exp_annotations:
+              summary: The backup of fra lacks the last 4m 0s
+              runbook: docs/operators/runbook.md#zledgerbackuplag

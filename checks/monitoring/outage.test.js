@@ -18,6 +18,8 @@ const BANKS = { sg: 1, fra: 2, va: 3 };
 const MARKUP = '<img src=x onerror="document.title=1"><b>&amp;</b>';
 const BATCH_SIZE = 8000;
 const BATCH_COUNT = 15;
+const DESKTOP_VIEWPORT = { width: 1320, height: 900 };
+const PHONE_VIEWPORT = { width: 390, height: 844 };
 
 const cluster = new Cluster();
 const heldTransfer = { ...buildTransfer("sg", "fra:2:2"), amount: "1250.50", reference: MARKUP };
@@ -101,7 +103,7 @@ function launchBrowser() {
 
 /** @param {URL | string} url */
 async function openPage(url) {
-  const newPage = await browser.newPage({ viewport: { width: 1320, height: 900 } });
+  const newPage = await browser.newPage({ viewport: DESKTOP_VIEWPORT });
   newPage.setDefaultTimeout(TIMEOUT_MS);
   await newPage.goto(String(url));
   return newPage;
@@ -159,6 +161,25 @@ function waitForRegularPolls() {
     const points = (await reply.json()).history.fra;
     assert.ok(points.filter((it) => it.local_p99_ms !== null).length >= 5, JSON.stringify(points));
   });
+}
+
+/**
+ * Checks that nothing overflows in a phone's viewport, and that only the links scroll horizontally.
+ * @param {string} screenshotName
+ */
+async function checkPhoneLayout(screenshotName) {
+  await page.setViewportSize(PHONE_VIEWPORT);
+  const listOverflowingElements = () =>
+    [...document.querySelectorAll("html, section, section :is(div, td, form, label)")]
+      .filter((element) => !element.matches("#links .scroll"))
+      .filter((element) => element.scrollWidth > element.clientWidth + 1)
+      .map((element) => element.outerHTML.slice(0, 100));
+  await retryUntilPassing(async () =>
+    assert.deepEqual(await page.evaluate(listOverflowingElements), []),
+  );
+  assert.ok(await page.locator("#links td .backlog").first().isVisible());
+  await saveScreenshot(screenshotName);
+  await page.setViewportSize(DESKTOP_VIEWPORT);
 }
 
 /**
@@ -253,8 +274,12 @@ test("another origin cannot read, frame or rebind the console, even with the tok
   await otherPage.close();
 });
 
-test("a one-way cut shows its direction, and then its backlog", async () => {
+test("a one-way cut shows its detour, and without one its direction and backlog", async () => {
   await cluster.runCommand("dev cut sg fra --one-way");
+  await waitForText("#links", /sg → fra\s+autonomous\s+down\s+via va\s+\d+ ms/);
+  await waitForText("#notices", /transfers take a detour through va/);
+  await cluster.runCommand("admin detour off sg fra");
+  await waitForText("#links", /fra → sg\s+autonomous\s+up\s+none.*sg → fra[^\n]*\snone/s);
   await waitForText("#notices", /between fra and sg is down from sg to fra/);
   await waitForText("#links", /fra → sg\s+autonomous\s+up.*sg → fra\s+autonomous\s+down/s);
   await cluster.sendRequest("bank-1", "sg", "/v1/transfers", heldTransfer);
@@ -267,7 +292,7 @@ test("a one-way cut shows its direction, and then its backlog", async () => {
   await waitForText("#backlog-chart", /150K/);
   await waitForText("#conservation", /holds.*1,201,250.50/);
   const status = await cluster.runCommand("status");
-  assert.match(status, /sg -> fra +autonomous +DOWN +- +120001 .* 1201250.50 EUR/);
+  assert.match(status, /sg -> fra +autonomous +DOWN +none +- +120001 .* 1201250.50 EUR/);
   assert.match(status, /down from sg to fra/);
 });
 
@@ -332,6 +357,10 @@ test("a held transfer has a verified proof, and its reference stays text", async
   const result = await page.innerText("#lookup-result");
   assert.ok(result.includes(MARKUP), result);
   assert.equal(await page.locator("#lookup-result img, #lookup-result b").count(), 0);
+  const record = await cluster.sendRequest("bank-1", "sg", `/v1/transfers/${heldTransfer.id}`);
+  const time = JSON.parse(record).time.slice(0, 19).replace("T", " ");
+  assert.match(result, new RegExp(`Id\\s+${heldTransfer.id}\\s+Time\\s+${time}\\.\\d{3} UTC`));
+  await checkPhoneLayout("phone-backlog");
 });
 
 test("a lookup says so if its proof does not cover the status beside it", async () => {
@@ -403,7 +432,7 @@ test("the drain shows its rate and remaining time, and ends with a proof of each
   // The slow link makes the drain last long enough to observe.
   await cluster.runCommand("dev set-link sg fra --bandwidth-mbit 4");
   await cluster.runCommand("dev heal");
-  const statusPattern = /sg -> fra +reconciling +up( +\S+){3} +[1-9]\d* +\d\S*s /;
+  const statusPattern = /sg -> fra +reconciling +up +direct( +\S+){3} +[1-9]\d* +\d\S*s /;
   await Promise.all([
     waitForText("#notices", /from sg to fra is reconciling/),
     waitForText("#links", /sg → fra\s+reconciling\s+up.*[1-9][\d,]*\/s\s+[\d.]+ (ms|s|min)/),
@@ -412,14 +441,14 @@ test("the drain shows its rate and remaining time, and ends with a proof of each
   if (process.env.ZLEDGER_SCREENSHOTS) {
     const transfer = { ...buildTransfer("sg", "va:3:2"), reference: "Invoice 2026-0417" };
     await cluster.sendRequest("bank-1", "sg", "/v1/transfers", transfer);
-    await waitForText("#links", /sg → fra\s+reconciling\s+up\s+\d+ ms\s+\d\d,/);
+    await waitForText("#links", /sg → fra\s+reconciling\s+up\s+direct\s+\d+ ms\s+\d\d,/);
     await retryUntilPassing(async () =>
       assert.match(await lookUpTransfer(transfer.id, "1"), /release/),
     );
     await saveScreenshot("drain");
   }
   await cluster.runCommand("dev set-link sg fra --bandwidth-mbit 0");
-  await waitForText("#links", /sg → fra\s+connected\s+up\s+\d+ ms\s+0\s/);
+  await waitForText("#links", /sg → fra\s+connected\s+up\s+direct\s+\d+ ms\s+0\s/);
   await retryUntilPassing(async () => {
     const pattern = /is settled.*read from fra, sg, va.*hold\s+sg.*credit\s+fra.*release\s+sg/s;
     assert.match(await lookUpTransfer(heldTransfer.id, "1"), pattern);
@@ -509,6 +538,14 @@ test("a region without a quorum blocks its links, and is not searched", async ()
   );
   assert.match(await lookUpTransfer(strandedTransfer.id, ""), /in fra, sg\..*va did not answer/s);
   await saveScreenshot("no-quorum");
+  // The message names the timeout that applied.
+  const pattern = /va did not answer[^\n]*after 400ms.*Proof verified.*read from fra, sg/s;
+  await retryUntilPassing(async () => {
+    const start = Date.now();
+    assert.match(await lookUpTransfer(heldTransfer.id, ""), pattern);
+    console.log(`The lookup took ${Date.now() - start} ms.`);
+  });
+  await checkPhoneLayout("phone-no-quorum");
 });
 
 test("a dead region keeps its rows, with their age", async () => {

@@ -11,6 +11,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
 from . import soak
@@ -51,9 +52,33 @@ def parse_arguments() -> argparse.Namespace:
     add("--outage-seconds", type=parse_positive, default=600, help="a soak's long outage; 600")
     add("--replicas", type=int, choices=range(3, 9), help="per region; 7, or 3 with few cores")
     add("--rate", type=parse_positive, help="operations/s per region")
+    add(
+        "--race-rounds",
+        type=int,
+        default=2,
+        choices=range(1_001),
+        metavar="N",
+        help="flaps while holds are cancelled; 2",
+    )
+    add("--state-roots", action="store_true", help="have a wiped replica install a snapshot")
+    add("--archive", action="store_true", help="move the early blocks to an archive under faults")
+    add(
+        "--losses",
+        type=int,
+        default=0,
+        choices=range(101),
+        metavar="N",
+        help="lose and readmit a region N times, in place of all other faults",
+    )
     add("--save-record", type=Path, metavar="FILE", help="keep the record of a passing run")
     add("--check-record", type=Path, metavar="FILE", help="check a saved record; start no cluster")
     arguments = parser.parse_args()
+    arguments.state_roots |= arguments.archive
+    has_stages = arguments.soak or arguments.state_roots or arguments.previous_binary
+    if arguments.losses and (has_stages or arguments.seconds):
+        parser.error("--losses excludes --seconds, --soak, --state-roots and --previous-binary")
+    if arguments.state_roots and arguments.previous_binary:
+        parser.error("--archive and --state-roots exclude --previous-binary, which has neither")
     is_large = arguments.soak or len(os.sched_getaffinity(0)) >= FULL_CLUSTER_CORE_COUNT
     arguments.replicas = arguments.replicas or (7 if is_large else 3)
     arguments.seconds = arguments.seconds or (1_800 if arguments.soak else 40)
@@ -74,10 +99,12 @@ def parse_arguments() -> argparse.Namespace:
 
 def build_plan(arguments: argparse.Namespace) -> Plan:
     """Return the run that the options describe."""
+    plan = Plan(arguments.seconds, arguments.rate, arguments.race_rounds)
+    plan = replace(plan, is_archiving=arguments.archive, loss_count=arguments.losses)
     if not arguments.soak:
-        return Plan(arguments.seconds, arguments.rate)
+        return plan
     period_seconds = soak.compute_period_seconds(arguments.seconds)
-    return Plan(arguments.seconds, arguments.rate, period_seconds, arguments.outage_seconds)
+    return replace(plan, period_seconds=period_seconds, outage_seconds=arguments.outage_seconds)
 
 
 def print_report(record: Record) -> bool:
@@ -118,6 +145,10 @@ def main() -> int:
     directory = Path(tempfile.mkdtemp(prefix="zledger-promises-"))
     print(f"running 3 x {arguments.replicas} replicas in {directory}", file=sys.stderr)
     record = Record(arguments.seed)
+    options = ("state_roots", "archive", "losses")
+    record.options = [name for name in options if getattr(arguments, name)]
+    if arguments.state_roots:
+        os.environ["ZLEDGER_STATE_ROOTS"] = "1"  # The replicas inherit it.
     previous_binary = arguments.previous_binary and arguments.previous_binary.resolve()
     cluster = Cluster(
         arguments.binary.resolve(), directory / "cluster", arguments.replicas, previous_binary

@@ -1,4 +1,4 @@
-"""The events that docs/api.md promises in feeds and statements, derived from the replayed chain."""
+"""The events that the manual promises in feeds and statements, derived from the chain."""
 
 from collections import defaultdict
 from collections.abc import Iterator
@@ -9,6 +9,8 @@ from .history import History, get_region
 from .model import Model
 
 SIGNS = {"debit": -1, "hold": -1, "redemption": -1, "credit": 1, "refund": 1, "issuance": 1}
+# The entries of each event of a transfer that does not have one of its own kind.
+ENTRY_KINDS = {"applied": ("debit", "credit"), "refusal": (), "cancellation": ("refund",)}
 
 
 class Entry(NamedTuple):
@@ -63,7 +65,7 @@ def _list_entries(chained: ChainedEvent) -> Iterator[Entry]:
     event, request = chained.event, chained.event.request
     entry = Entry(event.kind, chained.position, chained.header.time_ms, request.id, request.account)
     if request.kind == "transfer":
-        for kind in {"applied": ("debit", "credit"), "refusal": ()}.get(event.kind, (event.kind,)):
+        for kind in ENTRY_KINDS.get(event.kind, (event.kind,)):
             yield _add_transfer(entry._replace(kind=kind, reason=event.reason), request)
     elif event.kind == "applied" and request.kind in STATUS_CHANGES:
         yield entry._replace(kind=request.kind)

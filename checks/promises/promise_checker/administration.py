@@ -5,8 +5,10 @@ settings read therefore has exactly one correct answer.
 """
 
 import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from dataclasses import replace
-from itertools import count
+from itertools import count, permutations
 from uuid import UUID
 
 from .client import Call, Client
@@ -41,6 +43,7 @@ class Administration(Injector):
         """Run every episode in random order, and repeat until `end_time`."""
         episodes = [self._fill_outbox, self._limit_drain, self._revoke_credential]
         episodes.append(self._limit_bank)
+        episodes += [self._suspend_briefly] if self.client.is_latest_version_active else []
         await self._change_settings({})
         while True:
             for episode in self.random.sample(episodes, len(episodes)):
@@ -51,6 +54,38 @@ class Administration(Injector):
                 )
             if self.client.get_time() > end_time:
                 return
+
+    @asynccontextmanager
+    async def override_settings(self, changes: Json) -> AsyncIterator[None]:
+        """Apply `changes` to the link thresholds, and restore those after the block."""
+        previous = await self._read_settings()
+        await self._send_command({"set_link_settings": previous | changes})
+        yield
+        await self._send_command({"set_link_settings": previous})
+
+    @asynccontextmanager
+    async def suspend_bank(self, bank: int) -> AsyncIterator[None]:
+        """Suspend `bank` during the block, and let it try to pay, be paid and open an account."""
+        await self._send_command({"suspend_bank": {"bank": bank}})
+        suspension, region = self._commands[-1], self._region
+        opening = {
+            "id": f"{region}:{bank}:{self.random.randrange(10**6, 10**7)}",
+            "currency": "EUR",
+        }
+        calls = [Call(f"bank-{bank}", region, "/v1/accounts", opening, "POST")]
+        for payer, payee in permutations(self.client.banks[region], 2):
+            transfer = {"id": self._draw_id(), "amount": "0.01", "currency": "EUR"}
+            transfer |= {"debit_account": f"{region}:{payer}:1"}
+            transfer |= {"credit_account": f"{region}:{payee}:1"}
+            calls.append(Call(f"bank-{payer}", region, "/v1/transfers", transfer, "POST"))
+        await asyncio.gather(*(send_until_answered(self.client, call) for call in calls))
+        yield
+        await self._send_command({"resume_bank": {"bank": bank}})
+        await send_until_answered(self.client, suspension)  # A resend must not suspend it again.
+
+    async def _suspend_briefly(self) -> None:
+        async with self.suspend_bank(self.random.choice(self.client.banks[self._region])):
+            await asyncio.sleep(self.random.uniform(0.3, 1.5))
 
     def _draw_id(self) -> str:
         return str(UUID(int=self.random.getrandbits(128), version=4))

@@ -21,7 +21,10 @@ async def watch_regions(cluster: Cluster, client: Client) -> None:
 
 
 async def run_audits(cluster: Cluster, client: Client, receipt_file: Path) -> None:
-    """Verify the history, the receipts in `receipt_file`, and a backup of each region."""
+    """Verify the history, the receipts in `receipt_file`, and a backup of each region.
+
+    After a loss, some receipts are of lost blocks, so only their signatures are verified.
+    """
     online = _format_option(cluster)
     trust_root = f"--trust-root={cluster.directory / 'trust-root.json'}"
 
@@ -35,9 +38,10 @@ async def run_audits(cluster: Cluster, client: Client, receipt_file: Path) -> No
         await _run_audit(cluster, client, "backup create", backup, online, f"--region={region}")
         await _run_audit(cluster, client, "backup verify", backup, trust_root)
 
+    receipt_options = [trust_root] if client.record.losses else [trust_root, online]
     await asyncio.gather(
         watch_regions(cluster, client),
-        _run_audit(cluster, client, "audit verify-receipt", str(receipt_file), online, trust_root),
+        _run_audit(cluster, client, "audit verify-receipt", str(receipt_file), *receipt_options),
         _run_audit(cluster, client, "reconcile", online, "--require-final"),
         replay_export(),
         *map(verify_backup, client.regions),

@@ -12,6 +12,7 @@ from typing import TypeAlias
 from urllib.parse import urlsplit
 
 from . import iso20022
+from .formats import LATEST_VERSION
 from .record import NO_REPLY, NOT_SENT, Exchange, Json, Record, get_unix_ms
 
 # Longer than a typical pause, so that a resumed replica answers the requests that it buffered.
@@ -43,11 +44,13 @@ class Client:
         self.record = record
         self.period_seconds = period_seconds  # The length of the statements' periods.
         self.is_final = False
+        self.is_latest_version_active = record.trust_root["version"] == LATEST_VERSION
         self._directory = directory
         self._start_time = time.monotonic()
         self._idle: defaultdict[tuple[str, str], list[Connection]] = defaultdict(list)
         manifest = self.reload_urls()
-        self.banks = {name: region["banks"] for name, region in manifest["regions"].items()}
+        self.banks = {name: region["banks"][:-1] for name, region in manifest["regions"].items()}
+        self.padding_banks = {name: r["banks"][-1] for name, r in manifest["regions"].items()}
         self.regions: list[str] = [region["name"] for region in record.trust_root["regions"]]
         self.replica_count = len(record.trust_root["regions"][0]["replica_keys"])
         # The indexes of each region's voters. `cluster.json` also lists a spare.
@@ -119,7 +122,7 @@ class Client:
         url = self.get_url(exchange.region, exchange.replica)
         certificate = exchange.certificate or exchange.credential
         reader, writer = await self._get_connection(url, certificate)
-        if exchange.path == iso20022.PATH:
+        if exchange.path.startswith(iso20022.PATH):
             content_type, body = "xml", iso20022.encode_message(exchange.body)
         else:
             content_type = "json"
@@ -158,8 +161,10 @@ async def _read_response(reader: asyncio.StreamReader, exchange: Exchange) -> No
     status = int(status_line.split()[1])
     if "content-length" in headers:
         body = await reader.readexactly(int(headers["content-length"]))
-        is_json = headers.get("content-type", "").endswith(("/json", "+json"))
-        exchange.status, exchange.reply = status, json.loads(body) if is_json else body.decode()
+        content_type = headers.get("content-type", "")
+        text = body.hex() if content_type == "application/octet-stream" else body.decode()
+        is_json = content_type.endswith(("/json", "+json"))
+        exchange.status, exchange.reply = status, json.loads(text) if is_json else text
         return
     exchange.status, exchange.is_truncated, chunks = status, True, []
     try:

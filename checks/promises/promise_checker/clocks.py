@@ -10,6 +10,7 @@ from .record import Fault
 # A certificate is valid from a day before its creation, so a clock may also be this far behind.
 MAX_OFFSET_SECONDS = 20 * 3_600
 OFFSET_RANGES = ((10, 50), (100, MAX_OFFSET_SECONDS))
+PAUSE_SECONDS = 6  # Long enough that deadlines pass while ledger time is paused.
 
 
 class ClockFaults(Injector):
@@ -22,7 +23,7 @@ class ClockFaults(Injector):
         self._regions = [RegionFaults(cluster, client, region) for region in client.regions]
 
     async def run_stages(self) -> None:
-        """Run the rows of docs/time.md that hold only while the links and other replicas work."""
+        """Run the rows of docs/operators/time.md that need working links and other replicas."""
         first, second, third = self.random.sample(self._regions, 3)
         majority = self.client.replica_count - self._minority
         await self._step_clocks(first, self._minority, 1)
@@ -38,7 +39,9 @@ class ClockFaults(Injector):
         await self._step_clocks(first, majority, -1)
         for replica in self.client.members[second.region]:
             self._set_offset(second.region, replica, -10 * replica)
-        await self.hold_regions("minority_down", self.client.regions)
+        await asyncio.gather(
+            self.hold_regions("minority_down", self.client.regions), asyncio.sleep(PAUSE_SECONDS)
+        )
         self._correct_clocks()
         await third.wait_until_ready()
 

@@ -6,11 +6,14 @@ import os
 import shutil
 import signal
 import tomllib
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from pathlib import Path
 
 from .record import Json
 
-BANK_COUNT = 2
+# In each region. The last one only pads the log, and is no part of the workload.
+BANK_COUNT = 3
 # Small, so that replicas restart from snapshots and are killed while writing them.
 SNAPSHOT_INTERVAL = 2_000
 START_TIMEOUT_SECONDS = 120
@@ -102,7 +105,7 @@ class Cluster:
 
     def clear_runtime_directory(self, region: str, replica: int) -> None:
         """Remove what a reboot removes from a replica that does not run."""
-        config = (self._get_replica_directory(region, replica) / "server.toml").read_text()
+        config = self._get_config_path(region, replica).read_text()
         for path in Path(tomllib.loads(config)["runtime_directory"]).iterdir():
             path.unlink()
 
@@ -110,6 +113,28 @@ class Cluster:
         """Hide a rollback of a replica that does not run, as a restore of its machine does."""
         for path in self._get_replica_directory(region, replica).glob("commit-index-*"):
             path.unlink()
+
+    def destroy_disk(self, region: str, replica: int) -> None:
+        """Remove the data of a replica that does not run, as the loss of its host would."""
+        shutil.rmtree(self._get_replica_directory(region, replica) / "data")
+        self.clear_runtime_directory(region, replica)
+
+    def configure_archive(self) -> None:
+        """Make each replica, from its next start, keep only what it cannot archive."""
+        destination = self.get_scratch_path("archive")
+        destination.mkdir(exist_ok=True)
+        for path in self.directory.glob("replicas/*/server.toml"):
+            with path.open("a") as config:
+                config.write("[archive]\nlocal_log_bytes = 0\n[[archive.destinations]]\n")
+                config.write(f"directory = {json.dumps(str(destination))}\nreplicated = true\n")
+
+    def _get_config_path(self, region: str, replica: int) -> Path:
+        return self._get_replica_directory(region, replica) / "server.toml"
+
+    def count_installations(self, region: str, replica: int) -> int:
+        """Return how many snapshots a replica has installed. Only its log shows that."""
+        log = self._get_replica_directory(region, replica) / "server.log"
+        return log.read_bytes().count(b"installed a snapshot")
 
     def _get_replica_directory(self, region: str, replica: int) -> Path:
         return self.directory / "replicas" / f"{region}-{replica}"
@@ -120,8 +145,21 @@ class Cluster:
 
     async def administer(self, *arguments: str) -> None:
         """Run `zledger admin ARGUMENTS` with its default credential."""
-        options = f"--cluster={self.directory}", f"--timeout={ADMIN_TIMEOUT_SECONDS}"
-        await self._require_success("admin", *arguments, *options)
+        await self.run_operator("admin", *arguments)
+
+    async def run_operator(
+        self, *arguments: str, timeout_seconds: int = ADMIN_TIMEOUT_SECONDS
+    ) -> bytes:
+        """Run a command that calls the cluster and must succeed, and return its output."""
+        options = f"--cluster={self.directory}", f"--timeout={timeout_seconds}"
+        return await self._require_success(
+            *arguments, *options, timeout_seconds=2 * timeout_seconds
+        )
+
+    async def restore_backup(self, backup: str, region: str, replica: int, *options: str) -> None:
+        """Write the data directory of a replica that has none from `backup`."""
+        config = f"--config={self._get_config_path(region, replica)}"
+        await self._require_success("backup", "restore", backup, config, *options)
 
     async def create_certificate(self, role: str, name: str) -> Path:
         """Return a new certificate for `role`, in a directory `name` that also has its key."""
@@ -139,8 +177,30 @@ class Cluster:
         """Run a client command, and return its exit code, output and error output."""
         return await self.run_binary(*arguments, f"--cluster={self.directory}")
 
-    async def _require_success(self, *arguments: str) -> bytes:
-        exit_code, output, error = await self.run_binary(*arguments)
+    @asynccontextmanager
+    async def keep_client(self, *arguments: str) -> AsyncIterator[None]:
+        """Run a client command during the block, and then kill it."""
+        process = await asyncio.create_subprocess_exec(
+            self.binary,
+            *(*arguments, f"--cluster={self.directory}"),
+            stdout=asyncio.subprocess.DEVNULL,
+            stderr=asyncio.subprocess.PIPE,
+        )
+        try:
+            yield
+        finally:
+            if process.returncode is None:
+                process.kill()
+            _output, error = await process.communicate()
+        if process.returncode != -signal.SIGKILL:
+            raise ClusterError(f"`{' '.join(arguments)}` exited by itself: {error.decode()}")
+
+    async def _require_success(
+        self, *arguments: str, timeout_seconds: float = COMMAND_TIMEOUT_SECONDS
+    ) -> bytes:
+        exit_code, output, error = await self.run_binary(
+            *arguments, timeout_seconds=timeout_seconds
+        )
         if exit_code:
             raise ClusterError(f"`{' '.join(arguments)}` failed: {error}")
         return output

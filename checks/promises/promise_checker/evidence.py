@@ -171,20 +171,10 @@ def verify_proof(proof: Proof, root: bytes, unavailable_regions: list[str]) -> N
             raise EvidenceError(f"checkpoint {number} has no head of {header.region}")
         verify_range([header.hash], header.height - 1, header_path, *head.blocks)
     first, *later = (step.chained.event for step in proof.steps)
-    source, destination = map(get_region, (first.request.account, first.request.credit_account))
+    destination = get_region(first.request.credit_account)
     _verify_outcome(proof, root)
     _verify_refund(proof)
-    expected_regions = [source]
-    if first.kind == "hold" or first.kind in ENDINGS_BY_DECISION:
-        outgoing = _get_channel(checkpoint, source, destination)
-        if first.sequence >= outgoing.sent_count:
-            raise EvidenceError(f"checkpoint {number} does not cover the hold of {first}")
-        is_decided = first.sequence < _get_channel(checkpoint, destination, source).decided_count
-        if is_decided and destination not in unavailable_regions:
-            expected_regions.append(destination)
-        has_refund = any(event.kind == "refund" for event in later)
-        if has_refund or first.sequence < outgoing.resolved_count:
-            expected_regions.append(source)
+    expected_regions = _list_expected_regions(proof, unavailable_regions)
     regions = [step["region"] for step in list_steps(proof)]
     if regions != expected_regions:
         raise EvidenceError(f"the steps are in {regions}, expected {expected_regions}")
@@ -216,7 +206,7 @@ def _verify_refund(proof: Proof) -> None:
             raise EvidenceError(f"{refund} is not of an undecided hold on a stopped channel")
     elif decisions != [refund.reason] and (decisions or not is_counted):
         raise EvidenceError(f"{refund} follows the decisions {decisions}, expected its refusal")
-    if is_counted:
+    if is_counted or (is_stopped and checkpoint.heads[source].is_concealed):
         return
     # Only a stopped channel skips a hold. The counter stays at that hold, while the flows go on.
     ending_count = sum(
@@ -228,6 +218,29 @@ def _verify_refund(proof: Proof) -> None:
     has_skipped_hold = is_stopped and outgoing.resolved_count < min(sequence, ending_count)
     if not has_skipped_hold or count == 0 or amount < transfer.amount:
         raise EvidenceError(f"the head of {source} does not count {refund}")
+
+
+def _list_expected_regions(proof: Proof, unavailable_regions: list[str]) -> list[str]:
+    """Return the region of each step that the checkpoint's counters require."""
+    checkpoint = proof.checkpoint
+    first, *later = (step.chained.event for step in proof.steps)
+    source, destination = map(get_region, (first.request.account, first.request.credit_account))
+    regions = [source]
+    if first.kind == "hold" and [event.kind for event in later] == ["cancellation"]:
+        regions.append(source)
+    elif first.kind == "hold" or first.kind in ENDINGS_BY_DECISION:
+        outgoing = _get_channel(checkpoint, source, destination)
+        if first.sequence >= outgoing.sent_count:
+            raise EvidenceError(
+                f"checkpoint {checkpoint.number} does not cover the hold of {first}"
+            )
+        is_decided = first.sequence < _get_channel(checkpoint, destination, source).decided_count
+        if is_decided and destination not in unavailable_regions:
+            regions.append(destination)
+        has_refund = any(event.kind == "refund" for event in later)
+        if has_refund or first.sequence < outgoing.resolved_count:
+            regions.append(source)
+    return regions
 
 
 def _verify_outcome(proof: Proof, root: bytes) -> None:
@@ -246,4 +259,5 @@ def _verify_outcome(proof: Proof, root: bytes) -> None:
 
 def _get_channel(checkpoint: Checkpoint, region: str, peer: str) -> Channel:
     head = checkpoint.heads.get(region)
-    return head.channels[peer] if head else Channel(TreeHead(0, b""), 0, 0, 0, {}, is_stopped=False)
+    empty = Channel(TreeHead(0, b""), 0, 0, 0, {}, is_stopped=False, cancelled={})
+    return head.channels[peer] if head else empty

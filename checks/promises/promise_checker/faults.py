@@ -58,10 +58,12 @@ class Injector:
         await self.cluster.administer(*arguments)
         self.client.record.faults.append(Fault(start, self.client.get_time(), list(arguments)))
 
-    async def hold_window(self, kind: str, region: str, replica: int | None = None) -> None:
+    async def hold_window(
+        self, kind: str, region: str, replica: int | None = None, peer: str | None = None
+    ) -> None:
         """Leave the faults as they are for a random time, and until the required progress."""
         record = self.client.record
-        window = Window(self.client.get_time(), math.inf, kind, region, replica)
+        window = Window(self.client.get_time(), math.inf, kind, region, replica, peer=peer)
         first_index = len(record.exchanges)
         if kind != "recovery":
             await asyncio.sleep(self.random.uniform(0.5, 3))
@@ -139,6 +141,8 @@ class RegionFaults(Injector):
             self._interrupt_batch,
             self._reboot_old_disks,
             self._reboot_old_machines,
+            self._stop_minority,
+            self._restore_backup,
         ]
 
     async def apply_fault(self, name: str, replicas: Iterable[int]) -> None:
@@ -172,6 +176,25 @@ class RegionFaults(Injector):
         await self.apply_fault("kill", replicas[: self._minority])
         await self._hold_region("minority_down")
         await self.apply_fault("restart", replicas[: self._minority])
+
+    async def _stop_minority(self, replicas: list[int]) -> None:
+        """Shut down gracefully, so that the leader hands over."""
+        targets = self._draw_minority(replicas)
+        await self.apply_fault("stop", targets)
+        await self._hold_region("minority_down")
+        await self.apply_fault("restart", targets)
+
+    async def _restore_backup(self, replicas: list[int]) -> None:
+        """Extend the region's backup, and replace the disks of a minority with it."""
+        backup, targets = f"replica-backup-{self.region}", self._draw_minority(replicas)
+        path = str(self.cluster.get_scratch_path(backup))
+        await self.cluster.run_operator("backup", "create", path, f"--region={self.region}")
+        await self.apply_fault("kill", targets)
+        await self._hold_region("minority_down")
+        for target in targets:
+            self.cluster.destroy_disk(self.region, target)
+            await self.cluster.restore_backup(path, self.region, target)
+        await self.apply_fault("restart", targets)
 
     async def _pause_minority(self, replicas: list[int]) -> None:
         targets = self._draw_minority(replicas)
@@ -374,10 +397,10 @@ class LinkFaults(Injector):
         await faults.apply_fault("restart", self.client.members[killed])
         await faults.wait_until_ready()
 
-    async def run_detour(self) -> None:
+    async def run_slow_links(self) -> None:
         """Keep every link above the mode threshold until each region has flushed its outbox."""
         await self.run_command("set-link", "--rtt-ms=700")
-        await self.hold_regions("detour", self.client.regions)
+        await self.hold_regions("slow_links", self.client.regions)
         await self.run_command("set-link", "--rtt-ms=180")
 
     async def run_episodes(self, end_time: float) -> None:

@@ -2,7 +2,8 @@
 
 import base64
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
+from functools import cache
 from typing import NamedTuple, TypeVar
 from uuid import UUID
 
@@ -17,6 +18,14 @@ LATEST_VERSION = 4
 GENESIS_TAG, EVENT_TAG, HEADER_TAG, HEAD_TAG, CHECKPOINT_TAG = 1, 4, 5, 6, 7
 OUTCOME_PARCEL_TAG, RECEIPT_TAG, PROOF_TAG, SIGNED_MESSAGE_TAG = 9, 10, 11, 12
 MEMBER_SET_TAG, ENDORSED_MEMBER_SET_TAG = 70, 71
+# The reasons that follow those of version 1, in order, with their versions.
+REASON_VERSIONS = {
+    "channel_stopped": 3,
+    "cancelled": 4,
+    "too_late": 4,
+    "bank_suspended": 4,
+    "exceeds_original": 4,
+}
 REASONS = (
     "insufficient_funds",
     "account_not_found",
@@ -26,11 +35,25 @@ REASONS = (
     "deadline_expired",
     "account_not_empty",
     "supply_cap_exceeded",
+    "invalid_command",
+    "credential_revoked",
+    "self_revocation",
+    "role_mismatch",
+    "bank_not_found",
+    "identifier_in_use",
+    "home_region_mismatch",
+    *REASON_VERSIONS,
 )
-CHANNEL_STOPPED_VARIANT = bytes([15])
 STATUS_CHANGES = ("freeze", "unfreeze", "close")
-REQUEST_KINDS = ("transfer", "open", "change", "issue", "redeem", "issue_bulk", "administer")
+REQUEST_KINDS = (
+    *("transfer", "open", "change", "issue", "redeem", "issue_bulk", "administer"),
+    *("cancel", "attributed"),
+)
+EVENT_KINDS = ("request", "decision", "release", "refund", "control", "cancellation")
+ADMIN_ACTIONS = {0: "set_link_settings", 1: "limit_drain", 2: "resume_drain", 14: "set_suspension"}
 LINK_SETTING_COUNT = 10
+# The size of `holds` in a region's own channel, if the head has a salt or a commitment.
+SALT_MARKER, COMMITMENT_MARKER = 2**64 - 1, 2**64 - 2
 FLOW_NAMES = ("sent", "released", "refunded", "credited", "refused")
 TOTAL_NAMES = ("issued", "redeemed", "available", "held")
 
@@ -56,6 +79,14 @@ class Signature(NamedTuple):
     value: bytes
 
 
+class Link(NamedTuple):
+    """What a return records about its original."""
+
+    original_id: str
+    return_id: str
+    route: str
+
+
 @dataclass(frozen=True)
 class Request:
     """The content of a write. `account` is the debit account of a transfer."""
@@ -70,13 +101,14 @@ class Request:
     deadline_ms: int | None = None
     items: tuple[tuple[str, int], ...] = ()
     is_by_operator: bool = False
+    link: Link | None = field(default=None, compare=False)
 
 
 @dataclass(frozen=True)
 class Event:
     """One leaf of a block."""
 
-    kind: str  # applied, rejection, hold, credit, refusal, release or refund
+    kind: str  # applied, rejection, hold, credit, refusal, release, refund or cancellation
     request: Request = Request("none")
     reason: str | None = None
     sequence: int = 0
@@ -93,6 +125,7 @@ class Header(NamedTuple):
     time_ms: int
     events: TreeHead
     hash: bytes
+    is_sealed: bool
 
 
 class ChainedEvent(NamedTuple):
@@ -113,6 +146,7 @@ class Channel(NamedTuple):
     decided_count: int
     flows: dict[tuple[str, str], tuple[int, int]]
     is_stopped: bool
+    cancelled: dict[str, tuple[int, int]]  # By currency, the unresolved part of `refunded`.
 
 
 class Head(NamedTuple):
@@ -125,6 +159,7 @@ class Head(NamedTuple):
     checkpoints: TreeHead
     hash: bytes
     signatures: list[Signature]
+    is_concealed: bool  # It has no totals, no flows and no cancelled amount.
 
 
 class Checkpoint(NamedTuple):
@@ -198,7 +233,9 @@ def hash_value(tag: int, fields: bytes, version: int = VERSION) -> bytes:
     return hash_leaf(bytes([tag, version]) + fields)
 
 
-def decode_receipt(text: str, regions: Sequence[str]) -> Receipt:
+# A run indexes its record several times, and decoding is most of that work.
+@cache
+def decode_receipt(text: str, regions: tuple[str, ...]) -> Receipt:
     """Decode a base64 receipt, without verifying it."""
     reader = _Reader(text, RECEIPT_TAG, regions)
     header, signature = reader.read_header(), reader.read_signature()
@@ -212,7 +249,8 @@ def decode_receipt(text: str, regions: Sequence[str]) -> Receipt:
     )
 
 
-def decode_proof(text: str, regions: Sequence[str]) -> Proof:
+@cache
+def decode_proof(text: str, regions: tuple[str, ...]) -> Proof:
     """Decode a base64 transfer proof, without verifying it."""
     reader = _Reader(text, PROOF_TAG, regions)
     checkpoint, path = reader.read_checkpoint(), reader.read_path()
@@ -235,6 +273,11 @@ class _Reader:
         self.regions = regions
         # The offset of each variant that a version after the first introduced, with that version.
         self.later_variants: list[tuple[int, int]] = []
+        # The ranges of salted heads that their concealed forms replace, by start offset.
+        self.replacements: dict[int, tuple[int, bytes]] = {}
+        # In the current head: the range of each sum, and each marker with the range of its tree.
+        self.sum_ranges: list[tuple[int, int]] = []
+        self.markers: list[tuple[int, int, int]] = []
         if (prefix := self.read_bytes(2))[0] != tag or prefix[1] > LATEST_VERSION:
             raise EvidenceError(f"the prefix is {prefix.hex()}, expected tag {tag} and its version")
 
@@ -254,7 +297,12 @@ class _Reader:
         return value
 
     def hash_since(self, start: int, tag: int) -> bytes:
-        return hash_value(tag, self.data[start : self.offset], self.get_version_since(start))
+        fields, offset = b"", start
+        for first, (end, replacement) in sorted(self.replacements.items()):
+            if first >= start:
+                fields, offset = fields + self.data[offset:first] + replacement, end
+        fields += self.data[offset : self.offset]
+        return hash_value(tag, fields, self.get_version_since(start))
 
     def read_bytes(self, count: int) -> bytes:
         self.offset += count
@@ -302,11 +350,9 @@ class _Reader:
         return self.read_variant(self.regions)
 
     def read_reason(self) -> str:
-        if self.data.startswith(CHANNEL_STOPPED_VARIANT, self.offset):
-            self.read_bytes(1)
-            self.record_version(3)
-            return "channel_stopped"
-        return self.read_variant(REASONS)
+        reason = self.read_variant(REASONS)
+        self.record_version(REASON_VERSIONS.get(reason, VERSION))
+        return reason
 
     def read_currency(self) -> str:
         return CURRENCIES_BY_NUMBER[self.read_integer()]
@@ -325,27 +371,39 @@ class _Reader:
         start = self.offset
         region, height, previous = self.read_region(), self.read_integer(), self.read_hash()
         time_ms = self.read_integer() % 2**48  # The higher bits count the time resets.
-        _is_sealed, events = self.read_bool(), self.read_tree_head()
-        return Header(region, height, previous, time_ms, events, self.hash_since(start, HEADER_TAG))
+        is_sealed, events = self.read_bool(), self.read_tree_head()
+        leaf = self.hash_since(start, HEADER_TAG)
+        return Header(region, height, previous, time_ms, events, leaf, is_sealed)
 
     def read_transfer(self) -> Request:
-        return Request(
+        transfer = Request(
             "transfer",
-            id=(transfer_id := self.read_id()),
+            id=self.read_id(),
             account=self.read_account(),
             credit_account=self.read_account(),
             amount=self.read_integer(),
             currency=self.read_currency(),
-            reference=self.read_reference(transfer_id),
-            deadline_ms=self.read_optional(self.read_integer),
         )
+        kind = self.read_variant(("none", "text", "payment", "literal", "origin", "return"))
+        if kind == "return":
+            reference, link = self.read_link()
+        else:
+            reference, link = self.read_reference(kind, transfer.id), None
+        deadline_ms = self.read_optional(self.read_integer)
+        return replace(transfer, reference=reference, deadline_ms=deadline_ms, link=link)
 
-    def read_reference(self, transfer_id: str) -> str | None:
-        """Return the text of a reference, which for a payment is its `EndToEndId`.
+    def read_link(self) -> tuple[str | None, Link]:
+        self.record_version(4)
+        original_id, _height, _index = self.read_id(), self.read_integer(), self.read_integer()
+        _number, _returnable_amount = self.read_byte(), self.read_integer()
+        return_id = self.read_string()
+        _reason_code, text = (self.read_optional(self.read_string) for _ in range(2))
+        is_json = self.read_optional(lambda: self.read_payment("pacs.004", None)) is None
+        _is_flagged = self.read_bool()
+        return text, Link(original_id, return_id, "json" if is_json else "iso20022")
 
-        Each payment of the workload is a pacs.008 whose only other id is its UETR, `transfer_id`.
-        """
-        kind = self.read_variant(("none", "text", "payment", "literal", "origin"))
+    def read_reference(self, kind: str, transfer_id: str) -> str | None:
+        """Return the text of a reference, which for a payment is its `EndToEndId`."""
         if kind == "none":
             return None
         if kind == "text":
@@ -356,13 +414,7 @@ class _Reader:
         self.record_version(2)
         if kind == "literal":
             return self.read_string()
-        message_type = self.read_variant(("pacs.008", "pacs.009"))
-        end_to_end_id = self.read_string()
-        other_ids = [self.read_optional(self.read_string) for _ in range(2)]
-        uetr, _digest = self.read_optional(self.read_id), self.read_bytes(8)
-        if (actual := (message_type, *other_ids, uetr)) != ("pacs.008", None, None, transfer_id):
-            raise EvidenceError(f"the payment {transfer_id} is recorded with {actual}")
-        _rejection_code = self.read_optional(self.read_string)
+        end_to_end_id = self.read_payment("pacs.008", transfer_id)
         if kind == "origin":
             self.record_version(3)
             _message_and_content_digests = self.read_bytes(16)
@@ -371,8 +423,31 @@ class _Reader:
                 raise EvidenceError(f"the payment {transfer_id} has the date and flags {origin}")
         return end_to_end_id
 
+    def read_payment(self, expected_type: str, expected_uetr: str | None) -> str:
+        """Return the `EndToEndId`. The workload's messages have no other id but the UETR."""
+        message_type = self.read_variant(("pacs.008", "pacs.009", "pacs.004"))
+        end_to_end_id = self.read_string()
+        other_ids = [self.read_optional(self.read_string) for _ in range(2)]
+        uetr, _digest = self.read_optional(self.read_id), self.read_bytes(8)
+        if (actual := (message_type, *other_ids, uetr)) != (
+            expected_type,
+            None,
+            None,
+            expected_uetr,
+        ):
+            raise EvidenceError(f"the {expected_type} {expected_uetr} is recorded with {actual}")
+        _rejection_code = self.read_optional(self.read_string)
+        return end_to_end_id
+
     def read_request(self) -> Request:
-        match self.read_variant(REQUEST_KINDS):
+        if (kind := self.read_variant(REQUEST_KINDS)) != "attributed":
+            return self.read_operation(kind)
+        self.record_version(4)
+        _credential, reference = self.read_hash(), self.read_optional(self.read_string)
+        return replace(self.read_request(), reference=reference)
+
+    def read_operation(self, kind: str) -> Request:
+        match kind:
             case "transfer":
                 return self.read_transfer()
             case "open":
@@ -389,7 +464,9 @@ class _Reader:
                 request_id, _operator = self.read_id(), self.read_hash()
                 self.skip_admin_action()
                 return Request("administer", id=request_id)
-            case kind:
+            case "cancel":
+                raise EvidenceError("no receipt or proof has a cancellation that was too late")
+            case _:
                 return Request(
                     kind,
                     id=self.read_id(),
@@ -400,7 +477,11 @@ class _Reader:
 
     def skip_admin_action(self) -> None:
         """Skip one of the actions whose receipts the checker gets."""
-        action = self.read_variant(("set_link_settings", "limit_drain", "resume_drain"))
+        action = ADMIN_ACTIONS[self.read_integer()]
+        if action == "set_suspension":
+            self.record_version(4)
+            _bank, _is_suspended = self.read_integer(), self.read_bool()
+            return
         if action != "set_link_settings":
             self.read_optional(self.read_region)
         for _ in range({"set_link_settings": LINK_SETTING_COUNT, "limit_drain": 2}.get(action, 0)):
@@ -418,7 +499,7 @@ class _Reader:
 
     def read_event(self) -> tuple[Event, bytes]:
         start = self.offset
-        match self.read_variant(("request", "decision", "release", "refund")):
+        match self.read_variant(EVENT_KINDS):
             case "request":
                 event = self.read_request_event()
             case "decision":
@@ -432,9 +513,13 @@ class _Reader:
                     sequence=self.read_integer(),
                     count=self.read_integer(),
                 )
-            case _:
+            case "control":
+                raise EvidenceError("no receipt or proof has a control event")
+            case kind:
+                if kind == "cancellation":
+                    self.record_version(4)
                 sequence, transfer = self.read_integer(), self.read_transfer()
-                event = Event("refund", transfer, self.read_reason(), sequence)
+                event = Event(kind, transfer, self.read_reason(), sequence)
         return event, self.hash_since(start, EVENT_TAG)
 
     def read_step(self) -> Step:
@@ -460,32 +545,50 @@ class _Reader:
             fields.update({(currency, name): read_field() for name in names})
         return fields
 
+    def read_sums(self, read_value: Callable[[], T]) -> T:
+        """Read a map or an amount of a head, which its concealed form encodes as one zero byte."""
+        start, value = self.offset, read_value()
+        self.sum_ranges.append((start, self.offset))
+        return value
+
     def read_channel(self) -> Channel:
-        _holds = self.read_tree_head()
-        return Channel(
-            outcomes=self.read_tree_head(),
-            sent_count=self.read_integer(),
-            resolved_count=self.read_integer(),
-            decided_count=self.read_integer(),
-            flows=self.read_by_currency(
-                FLOW_NAMES, lambda: (self.read_integer(), self.read_integer())
-            ),
-            is_stopped=self.read_bool(),
-        )
+        start, holds = self.offset, self.read_tree_head()
+        if holds.size in (SALT_MARKER, COMMITMENT_MARKER):
+            self.record_version(4)
+            self.markers.append((holds.size, start, self.offset))
+        outcomes = self.read_tree_head()
+        sent_count, resolved_count, decided_count = (self.read_integer() for _ in range(3))
+        flows = self.read_sums(lambda: self.read_by_currency(FLOW_NAMES, self.read_tally))
+        is_stopped, cancelled = self.read_variant((False, True, None)), {}
+        if is_stopped is None:
+            self.record_version(4)
+            is_stopped = self.read_bool()
+            for _ in range(self.read_integer()):
+                currency, count = self.read_currency(), self.read_integer()
+                cancelled[currency] = count, self.read_sums(self.read_integer)
+        counts = sent_count, resolved_count, decided_count
+        return Channel(outcomes, *counts, flows, is_stopped, cancelled)
+
+    def read_tally(self) -> tuple[int, int]:
+        return self.read_integer(), self.read_integer()
 
     def read_head(self) -> Head:
-        start = self.offset
+        start, self.sum_ranges, self.markers = self.offset, [], []
         region, blocks = self.read_region(), self.read_tree_head()
         _time_ms, _accounts_height = self.read_integer(), self.read_integer()
-        return Head(
-            region,
-            blocks,
-            totals=self.read_by_currency(TOTAL_NAMES, self.read_integer),
-            channels=dict(zip(self.regions, self.read_list(self.read_channel), strict=True)),
-            checkpoints=self.read_tree_head(),
-            hash=self.hash_since(start, HEAD_TAG),
-            signatures=self.read_list(self.read_signature),
-        )
+        totals = self.read_sums(lambda: self.read_by_currency(TOTAL_NAMES, self.read_integer))
+        channels = dict(zip(self.regions, self.read_list(self.read_channel), strict=True))
+        checkpoints, is_concealed = self.read_tree_head(), False
+        for marker, first, end in self.markers:
+            is_concealed = marker == COMMITMENT_MARKER
+            if not is_concealed:
+                commitment = self.hash_since(start, HEAD_TAG)
+                self.replacements[first] = end, encode_integer(COMMITMENT_MARKER) + commitment
+                self.replacements |= {first: (end, b"\0") for first, end in self.sum_ranges}
+            elif any(self.data[first:end] != b"\0" for first, end in self.sum_ranges):
+                raise EvidenceError(f"the concealed head {blocks.size} of {region} has a sum")
+        leaf, signatures = self.hash_since(start, HEAD_TAG), self.read_list(self.read_signature)
+        return Head(region, blocks, totals, channels, checkpoints, leaf, signatures, is_concealed)
 
     def read_member(self) -> tuple[int, bytes, bool]:
         replica, key, is_voter = self.read_byte(), self.read_bytes(32), self.read_bool()

@@ -1,11 +1,13 @@
 """Indexes a record by what each request asked and each reply stated. It judges nothing."""
 
+import math
 import re
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from datetime import datetime
+from functools import partial
 from operator import attrgetter
 from typing import NamedTuple
 from urllib.parse import parse_qsl, urlsplit
@@ -23,12 +25,17 @@ from .formats import (
     decode_proof,
     decode_receipt,
 )
+from .linked_writes import LinkedWrite, parse_linked_write
 from .merkle import EvidenceError
 from .money import parse_amount
 from .record import IMPORT_METHOD, NO_REPLY, SDK_BATCH_METHOD, Exchange, Json, Record, Window
 
 ADMIN_COMMAND_PATH = "/v1/admin/commands"
 SETTINGS_PATH = "/v1/admin/settings"
+CANCELLATION_BATCH_PATH = "/v1/cancellations/batch"
+FLOWS_PATH = "/v1/reconciliation/flows"
+READMISSIONS_PATH = "/v1/admin/readmissions"
+STATE_PATH = "/v1/audit/state"
 FIRST_EVENT_KINDS = ("applied", "rejection", "hold")
 UNRECORDED_RESULTS = ("id_conflict", "not_sent", "unknown")
 
@@ -63,13 +70,36 @@ class TransferRead(NamedTuple):
 class StatusReport(NamedTuple):
     """A status without a receipt: the codes in a pacs.002, or an imported row's status and reason.
 
-    `request` is None in the answer to a pacs.028.
+    `request` is None in the answer to a pacs.028 or a pacs.004.
     """
 
     exchange: Exchange
     key: Key
     request: Request | None
     status: str | tuple[str, str | None]
+
+
+class CancellationAttempt(NamedTuple):
+    """One cancellation in one exchange. `result` is its outcome, if a JSON reply has one.
+
+    `answer` is `accepted`, `not_found`, `too_late`, `unknown` or `not_sent`. Instead of `too_late`,
+    a camt.029 says `held`, `settled` or `failed`.
+    """
+
+    exchange: Exchange
+    key: Key
+    answer: str
+    result: Json = None
+
+    def get_route(self) -> str:
+        """Return `single`, `batch` or `camt.056`."""
+        if self.exchange.path == iso20022.PATH:
+            return "camt.056"
+        return "batch" if self.exchange.body else "single"
+
+    def is_too_late(self) -> bool:
+        """Return whether the answer says that the transfer exists and cannot be cancelled."""
+        return self.answer in ("too_late", "held", "settled", "failed")
 
 
 class AccountRead(NamedTuple):
@@ -90,6 +120,8 @@ class History:
     openings: list[Attempt] = field(default_factory=list)  # The only writes without an id.
     transfer_reads: list[TransferRead] = field(default_factory=list)
     status_reports: list[StatusReport] = field(default_factory=list)
+    cancellation_attempts: list[CancellationAttempt] = field(default_factory=list)
+    linked_writes: list[LinkedWrite] = field(default_factory=list)
     member_sets: list[tuple[Exchange, MemberSet]] = field(default_factory=list)
     local_reads: list[AccountRead] = field(default_factory=list)
     remote_reads: list[AccountRead] = field(default_factory=list)
@@ -115,9 +147,22 @@ class History:
             yield from attempts
 
     def list_accounts(self) -> set[str]:
-        """Return every account that a write with an id names."""
+        """Return every account that a write with an id names, but for the null accounts."""
         requests = [attempt.request for attempts in self.attempts.values() for attempt in attempts]
-        return {account for r in requests for account in (r.account, r.credit_account) if account}
+        accounts = {account for r in requests for account in (r.account, r.credit_account)}
+        return accounts - {"", *(f"{region}:0:0" for region in self.regions)}
+
+    def list_suspensions(self) -> list[tuple[Position, str, str, bool]]:
+        """Return the position, region and bank of each suspension (true) and resumption, sorted."""
+        return sorted(
+            {
+                (get_position(e.reply), e.region, f"bank-{fields['bank']}", name == "suspend_bank")
+                for e in self.exchanges
+                if e.path == ADMIN_COMMAND_PATH and e.status == 200
+                for name, fields in e.body["action"].items()
+                if name in ("suspend_bank", "resume_bank")
+            }
+        )
 
     def list_transfers(self) -> list[Key]:
         """Return the key of every transfer that was sent."""
@@ -162,6 +207,14 @@ class History:
             for key, attempts in self.attempts.items()
             if (starts := [a.exchange.start for a in attempts if a.may_have_effect])
         }
+
+    def compute_cancellation_times(self) -> dict[Key, float]:
+        """Return for each key the earliest time at which its bank can have cancelled it."""
+        times: dict[Key, float] = {}
+        for exchange, key, answer, _result in self.cancellation_attempts:
+            if answer in ("accepted", "unknown"):
+                times[key] = min(exchange.start, times.get(key, math.inf))
+        return times
 
 
 def get_region(account: str) -> str:
@@ -222,7 +275,7 @@ def build_history(record: Record) -> History:
     regions = [region["name"] for region in record.trust_root["regions"]]
     history = History(record, regions, sorted(record.exchanges, key=attrgetter("end")))
     for exchange in history.exchanges:
-        if exchange.path == ADMIN_COMMAND_PATH:  # Moves no money, so the model omits it.
+        if exchange.path in (ADMIN_COMMAND_PATH, STATE_PATH):  # These move no money.
             continue
         try:
             _add_exchange(history, exchange)
@@ -236,12 +289,49 @@ def build_history(record: Record) -> History:
         if chained.event.kind in FIRST_EVENT_KINDS and chained.event.request.id:
             history.first_events.setdefault(get_key(chained.event.request), chained)
     history.chains = {region: dict(sorted(chains[region].items())) for region in history.regions}
+    _add_linked_writes(history)
     return history
+
+
+def is_recorded_as(write: LinkedWrite, transfer: Request) -> bool:
+    """Return whether `transfer` has the link and the content of `write`."""
+    if transfer.link != (write.original_id, write.return_id, write.exchange.get_format()):
+        return False
+    currency = write.body["currency"]
+    return (transfer.amount, transfer.currency) == (
+        parse_amount(write.body["amount"], currency),
+        currency,
+    )
+
+
+def _add_linked_writes(history: History) -> None:
+    """Add each return as an attempt of the transfer that records it, if any."""
+    transfers = defaultdict(list)
+    for chained in history.first_events.values():
+        if link := chained.event.request.link:
+            transfers[link.original_id].append(chained.event.request)
+    for write in history.linked_writes:
+        exchange = write.exchange
+        for transfer in filter(partial(is_recorded_as, write), transfers[write.original_id]):
+            is_answered = write.transfer_id == transfer.id
+            result = exchange.reply if is_answered and not write.code else None
+            may_have_effect = is_answered or is_outcome_unknown(exchange)
+            attempt = Attempt(
+                exchange, write.body, transfer, result, write.is_conflict, may_have_effect
+            )
+            history.attempts.setdefault(get_key(transfer), []).append(attempt)
+        if write.transfer_id and write.code:
+            key = Key(exchange.region, exchange.credential, write.transfer_id)
+            history.status_reports.append(StatusReport(exchange, key, None, write.code))
 
 
 def _add_exchange(history: History, exchange: Exchange) -> None:
     path = urlsplit(exchange.path).path
-    if exchange.method == IMPORT_METHOD:
+    if attempts := list_cancellation_attempts(exchange):
+        history.cancellation_attempts += attempts
+    elif write := parse_linked_write(exchange):
+        history.linked_writes.append(write)
+    elif exchange.method == IMPORT_METHOD:
         _add_import(history, exchange)
     elif exchange.method == SDK_BATCH_METHOD:
         _add_sdk_batch(history, exchange)
@@ -255,6 +345,38 @@ def _add_exchange(history: History, exchange: Exchange) -> None:
         _add_attempts(history, exchange, path)
     elif exchange.status in (200, 404):
         _add_read(history, exchange, path)
+
+
+def list_cancellation_attempts(exchange: Exchange) -> list[CancellationAttempt]:
+    """Return the cancellations in `exchange`, which are none for any other request."""
+    if exchange.method != "POST":
+        return []
+    if exchange.path.endswith("/cancel"):
+        ids = [exchange.path.split("/")[-2]]
+    elif exchange.path.startswith(CANCELLATION_BATCH_PATH):
+        ids = [item["id"] for item in exchange.body["items"]]
+    elif exchange.path == iso20022.PATH and "cancelled_ids" in exchange.body:
+        ids = exchange.body["cancelled_ids"]
+    else:
+        return []
+    return [
+        CancellationAttempt(exchange, Key(exchange.region, exchange.credential, name), *answer)
+        for name, answer in zip(ids, _list_answers(exchange, len(ids)), strict=True)
+    ]
+
+
+def _list_answers(exchange: Exchange, item_count: int) -> list[tuple[str, Json]]:
+    if exchange.status in (404, 409):
+        return [(exchange.reply["code"], None)] * item_count
+    if exchange.status != 200 or exchange.is_truncated:
+        is_unknown = exchange.is_truncated or is_outcome_unknown(exchange)
+        return [("unknown" if is_unknown else "not_sent", None)] * item_count
+    if exchange.path == iso20022.PATH:
+        return [(answer, None) for answer in iso20022.decode_cancellations(exchange.reply)]
+    return [
+        (result["error"]["code"], None) if "error" in result else ("accepted", result)
+        for result in exchange.reply.get("results", [exchange.reply])
+    ]
 
 
 def _add_read(history: History, exchange: Exchange, path: str) -> None:
@@ -278,7 +400,7 @@ def _add_read(history: History, exchange: Exchange, path: str) -> None:
         if not match[2] and (reply or exchange.credential in ("auditor", key.sender)):
             history.transfer_reads.append(TransferRead(exchange, key, reply))
         elif reply:
-            proof = decode_proof(reply["proof"], history.regions)
+            proof = decode_proof(reply["proof"], tuple(history.regions))
             history.proofs.append((exchange, key, proof))
             history.sightings += [(exchange, step.chained) for step in proof.steps]
     elif reply and path.startswith("/v1/checkpoints/"):
@@ -397,6 +519,6 @@ def _add_receipts(history: History, exchange: Exchange) -> None:
     results = exchange.reply.get("results", [exchange.reply])
     texts = [result["receipt"] for result in results if result and "receipt" in result]
     for text in texts + exchange.reply.get("receipts", []):
-        receipt = decode_receipt(text, history.regions)
+        receipt = decode_receipt(text, tuple(history.regions))
         history.receipts.append((exchange, receipt))
         history.sightings += [(exchange, chained) for chained in receipt.events]

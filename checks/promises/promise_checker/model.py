@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 from typing import Generic, NamedTuple, TypeVar
 
 from .formats import ChainedEvent, Event, Position, Request
-from .history import History, Key, get_key, get_region
+from .history import History, Key, get_key, get_owner, get_region
 from .money import parse_amount
 from .record import Json
 
@@ -103,6 +103,16 @@ class Model:
             list
         )
         self.judgements: list[Judgement] = []
+        self.cancellations = {
+            get_hold_name(chained.event): chained
+            for chain in history.chains.values()
+            for chained in chain.values()
+            if chained.event.kind == "cancellation"
+        }
+        self._suspensions: dict[tuple[str, str], Timeline[bool]] = {}
+        for position, region, bank, is_suspended in history.list_suspensions():
+            timeline = self._suspensions.setdefault((region, bank), Timeline(initial=False))
+            timeline.set_value(position, is_suspended)
         self._holds: dict[tuple[str, str, int], Request] = {}
         for self._region, chain in history.chains.items():
             for self._position, chained in chain.items():
@@ -113,6 +123,12 @@ class Model:
     def get_counter(self, name: tuple[str, ...], height: int) -> int:
         """Return a counter at the end of the block at `height`."""
         return self.counters[name].get_value(Position(height, END_INDEX))
+
+    def is_suspended(self, account_id: str, chained: ChainedEvent) -> bool:
+        """Return whether the account is in the region of `chained`, and its bank suspended."""
+        timeline = self._suspensions.get((chained.header.region, get_owner(account_id)))
+        is_local = get_region(account_id) == chained.header.region
+        return bool(is_local and timeline and timeline.get_value(chained.position))
 
     def _get_account(self, account_id: str) -> Account:
         return self.accounts[account_id].values[-1]
@@ -177,6 +193,7 @@ class Model:
             "hold": ("sent", "held", transfer.account, -amount, amount),
             "release": ("released", "settled", transfer.account, 0, -amount),
             "refund": ("refunded", "refunded", transfer.account, amount, -amount),
+            "cancellation": ("refunded", "refunded", transfer.account, amount, -amount),
             "credit": ("credited", "settled", transfer.credit_account, amount, 0),
             "refusal": ("refused", "refused", transfer.credit_account, 0, 0),
         }[event.kind]
@@ -193,14 +210,35 @@ class Model:
 
     def _list_outcomes(self, chained: ChainedEvent) -> set[str | None]:
         """Any failed condition may be the reason: the documents specify no precedence."""
-        request, time_ms = chained.event.request, chained.header.time_ms
+        event, request, time_ms = chained.event, chained.event.request, chained.header.time_ms
+        if event.kind == "cancellation":
+            # `cancellation_causes` checks that the bank asked for one that is `cancelled`.
+            is_overdue = request.deadline_ms is not None and time_ms > request.deadline_ms
+            return {"cancelled", "deadline_expired"} if is_overdue else {"cancelled"}
+        is_decision = event.kind in ("credit", "refusal")
+        if is_decision and (cancellation := self.cancellations.get(get_hold_name(event))):
+            return {cancellation.event.reason}
         reasons = {*self._list_status_obstacles(request), *self._list_balance_obstacles(request)}
+        if self._is_blocked_by_suspension(chained):
+            reasons.add("bank_suspended")
+        if request.link and request.credit_account.endswith(":0:0"):
+            reasons.add("exceeds_original")  # `return_totals` checks that it does.
+            reasons.discard("account_not_found")
         outcomes: set[str | None] = {*reasons} or {None}
         if request.deadline_ms is None or get_region(request.credit_account) != self._region:
             return outcomes
         if time_ms > request.deadline_ms:
             return {*reasons, "deadline_expired"}
         return outcomes | {"deadline_expired"} if time_ms == request.deadline_ms else outcomes
+
+    def _is_blocked_by_suspension(self, chained: ChainedEvent) -> bool:
+        request = chained.event.request
+        if request.kind == "transfer":
+            return any(
+                self.is_suspended(a, chained) for a in (request.account, request.credit_account)
+            )
+        is_new = request.kind == "open" and self._get_account(request.account).status == "missing"
+        return is_new and self.is_suspended(request.account, chained)
 
     def _list_balance_obstacles(self, request: Request) -> Iterator[str]:
         for account_id, change in list_balance_changes(request):
@@ -227,6 +265,12 @@ class Model:
         is_locked = account.is_frozen_by_operator and not request.is_by_operator
         if is_locked and request.kind in ("unfreeze", "close"):
             yield "account_frozen"
+
+
+def get_hold_name(event: Event) -> tuple[str, str, int]:
+    """Return the source, the destination and the sequence number of an event's one hold."""
+    transfer = event.request
+    return get_region(transfer.account), get_region(transfer.credit_account), event.sequence
 
 
 def list_balance_changes(request: Request) -> list[tuple[str, int]]:

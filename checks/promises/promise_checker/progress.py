@@ -5,19 +5,22 @@ expires. No check therefore depends on the speed of the machine.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
-from .history import parse_time
+from .history import get_region, list_cancellation_attempts, parse_time
 from .record import Exchange, Json, Window
 
 # The last segments of the paths that a region must serve while it is cut off.
 REPORT_NAMES = {"events", "statement", "reconciliation"}
 REQUIRED_PROGRESS = {
+    "cancellations": {"single", "batch", "camt.056", "expiry"},
+    "detour": {"settled hold"},
     "minority_down": {"settled transfer", "local read"},
     "outage": {"settled transfer", "held transfer", "local read", "remote read"} | REPORT_NAMES,
+    "outage_minority_down": {"held transfer", "local read", "remote read"},
     "partial_outage": {"new checkpoints"},
     "recovery": {"ready"},
-    "detour": {"flush"},
+    "slow_links": {"flush"},
     "wrong_clocks": {"settled transfer", "local read", "current time"},
 }
 # A few checkpoints may have been committed before the fault and learned after it.
@@ -31,9 +34,8 @@ def list_missing_progress(window: Window, exchanges: Iterable[Exchange]) -> list
     observed = set()
     checkpoint_numbers = []
     sent_counts: dict[str, int] = {}
-    for exchange in exchanges:
-        if exchange.status != 200 or not window.contains_exchange(exchange):
-            continue
+    replies = [e for e in exchanges if e.status == 200 and window.contains_exchange(e)]
+    for exchange in replies:
         if exchange.is_first_attempt:
             observed.add(f"{exchange.reply['status']} transfer")
         elif (name := exchange.path.partition("?")[0].rpartition("/")[2]) in REPORT_NAMES:
@@ -49,7 +51,28 @@ def list_missing_progress(window: Window, exchanges: Iterable[Exchange]) -> list
             observed.add("ready")
         elif exchange.path == "/v1/status" and _shows_flush(exchange.reply, sent_counts):
             observed.add("flush")
+    if window.kind in ("cancellations", "detour"):
+        observed |= set(_list_endings(window, replies))
     return sorted(REQUIRED_PROGRESS.get(window.kind, set()) - observed)
+
+
+def _list_endings(window: Window, replies: list[Exchange]) -> Iterator[str]:
+    """Yield how each hold ended that was first sent within `window`."""
+    ids = {
+        exchange.body["id"]
+        for exchange in replies
+        if exchange.is_first_attempt and exchange.reply["status"] == "held"
+        if window.peer in (None, get_region(exchange.body["credit_account"]))
+    }
+    for exchange in replies:
+        for attempt in list_cancellation_attempts(exchange):
+            if attempt.answer == "accepted" and attempt.key.id in ids:
+                yield attempt.get_route()
+        if isinstance(exchange.reply, dict) and exchange.reply.get("id") in ids:
+            if exchange.reply.get("status") == "settled":
+                yield "settled hold"
+            elif exchange.reply.get("reason") == "deadline_expired":
+                yield "expiry"
 
 
 def _has_current_time(checkpoint: Json, window: Window) -> bool:
@@ -64,7 +87,8 @@ def _shows_flush(status: Json, sent_counts: dict[str, int]) -> bool:
     """
     for peer, link in status["links"].items():
         if link["mode"] == "autonomous":
-            sent_counts.setdefault(peer, link["resolved_count"] + link["buffered_count"])
+            unresolved_count = link["buffered_count"] + link.get("cancelled_count", 0)
+            sent_counts.setdefault(peer, link["resolved_count"] + unresolved_count)
     return all(
         link["resolved_count"] > sent_counts.get(peer, math.inf)
         for peer, link in status["links"].items()

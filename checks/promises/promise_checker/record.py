@@ -19,6 +19,7 @@ NOT_SENT = -1
 # A run of `zledger transfer import` has this method, and chooses its replicas itself.
 IMPORT_METHOD = "IMPORT"
 SDK_BATCH_METHOD = "SDK_BATCH"
+RECONCILE_METHOD = "RECONCILE"  # A run of `zledger reconcile --require-final`.
 ANY_REPLICA = -1
 
 
@@ -47,15 +48,20 @@ class Exchange:
     is_truncated: bool = False  # `reply` is the part of a stream that arrived before it broke.
     certificate: str | None = None  # The name of a further certificate for `credential`.
     is_by_sdk: bool = False
+    exit_code: int | None = None  # Set for a write that a command of the CLI sent.
     end_unix_ms: int = field(default_factory=get_unix_ms)
 
     def get_route(self) -> str:
-        """Return how a transfer was sent: `json`, `iso20022`, `import` or `sdk`."""
+        """Return how a transfer was sent: `json`, `iso20022`, `import`, `cli` or `sdk`."""
         if self.is_by_sdk:
             return "sdk"
-        if self.method == IMPORT_METHOD:
-            return "import"
-        return "iso20022" if self.path == "/v1/iso20022" else "json"
+        if self.exit_code is not None:
+            return "cli"
+        return "import" if self.method == IMPORT_METHOD else self.get_format()
+
+    def get_format(self) -> str:
+        """Return `json` or `iso20022`, whichever program sent the request."""
+        return "iso20022" if self.path.startswith("/v1/iso20022") else "json"
 
     def __str__(self) -> str:
         """Identify the exchange in a violation message."""
@@ -67,7 +73,10 @@ class Exchange:
 
 @dataclass
 class Fault:
-    """One `zledger dev` or `zledger admin` command, or one `step-clock`."""
+    """One `zledger dev` or `zledger admin` command, or an event that the checker observed.
+
+    Those are `step-clock`, `installed-snapshot` and `archived`.
+    """
 
     start: float
     end: float
@@ -80,10 +89,11 @@ class Window:
 
     start: float
     end: float
-    kind: str  # no_majority, isolated, cut_off, or a key of `progress.REQUIRED_PROGRESS`
+    kind: str  # no_majority, isolated, cut_off, no_path, healed, or a key of `REQUIRED_PROGRESS`
     region: str
     replica: int | None = None
     start_unix_ms: int = field(default_factory=get_unix_ms)
+    peer: str | None = None  # The region at the other end of a `detour`.
 
     def contains_exchange(self, exchange: Exchange) -> bool:
         """Return whether `exchange` went to this window's replicas and lies entirely within it."""
@@ -92,6 +102,17 @@ class Window:
             and exchange.region == self.region
             and self.replica in (None, exchange.replica)
         )
+
+
+@dataclass
+class Loss:
+    """The loss of every disk of a region, and its readmission."""
+
+    restart_time: float  # No restored replica ran before it.
+    region: str
+    base_height: int  # The last block of the backup.
+    verdict: str
+    indeterminate_ids: list[str]
 
 
 @dataclass
@@ -128,6 +149,8 @@ class Record:
     errors: list[str] = field(default_factory=list)  # What kept the run from completing.
     audits: list[Audit] = field(default_factory=list)
     resource_samples: list[ResourceSample] = field(default_factory=list)
+    losses: list[Loss] = field(default_factory=list)
+    options: list[str] = field(default_factory=list)  # `archive` or `losses`, which select checks.
 
 
 def save_record(record: Record, path: Path) -> None:
@@ -144,7 +167,8 @@ def load_record(path: Path) -> Record:
         "windows": Window,
         "audits": Audit,
         "resource_samples": ResourceSample,
+        "losses": Loss,
     }
     for name, item_type in item_types.items():
-        fields[name] = [item_type(**item) for item in fields[name]]
+        fields[name] = [item_type(**item) for item in fields.get(name, [])]
     return Record(**fields)

@@ -3,22 +3,36 @@
 import asyncio
 import json
 from dataclasses import dataclass
+from itertools import chain
 
 from .administration import Administration
+from .archive import archive_history, enable_archive
 from .audits import run_audits, watch_regions
 from .batches import PEAK_WRITES_PER_SECOND, send_until_cut
+from .cancellations import CancellationWorkload
 from .client import Call, Client
 from .clocks import ClockFaults
 from .cluster import Cluster, ClusterError
 from .faults import LinkFaults, RegionFaults, run_all_episodes
-from .final_reads import read_final_state
+from .final_reads import read_final_state, read_state_after_losses
 from .iso20022 import SETTLEMENT_ACCOUNT_NUMBER, SETTLEMENT_CURRENCY, format_bic
+from .losses import LossFaults
+from .programs import Programs
+from .races import RaceFaults
 from .readers import follow_feed, get_current_period
 from .record import Record
+from .returns import ReturnWorkload
 from .sdk import SdkCaller
 from .soak import inject_soak_faults
 from .upgrade import run_upgrade
 from .workload import Workload, send_until_answered
+
+OPERATIONS_PER_RACING_HOLD = 12
+MIN_RACING_HOLDS_PER_SECOND = 8
+# A racing hold takes about five requests, so the total load stays near that of the other stages.
+RATE_FACTOR_DURING_RACES = 0.3
+RETURN_WORKLOADS_DURING_LOSSES = 6
+MAX_RETURN_RACE_COUNT = 200  # In each region. It bounds the record of a soak.
 
 
 @dataclass(frozen=True)
@@ -27,8 +41,11 @@ class Plan:
 
     seconds: float  # The minimum duration of the faults.
     rate: float  # Operations per second in each region.
+    race_round_count: int  # How often the paths change while holds are cancelled.
     period_seconds: int = 10  # The length of a statement's period.
     outage_seconds: float | None = None  # The long outage of a soak.
+    is_archiving: bool = False
+    loss_count: int = 0  # If positive, regions are lost in place of all other faults.
 
 
 async def record_run(cluster: Cluster, record: Record, plan: Plan) -> None:
@@ -38,18 +55,27 @@ async def record_run(cluster: Cluster, record: Record, plan: Plan) -> None:
         record.trust_root = json.loads((cluster.directory / "trust-root.json").read_text())
         client = Client(cluster.directory, record, plan.period_seconds)
         first_period = get_current_period(client)
-        await _register_banks(cluster, client)
         receipt_file = cluster.get_scratch_path("receipts.jsonl")
         sdk = SdkCaller(client, cluster.directory, receipt_file)
-        await _run_load(cluster, client, Workload(cluster, client, sdk, record.seed), plan)
+        programs = Programs(cluster, client, sdk)
+        if plan.loss_count:
+            await _run_losses(cluster, client, programs, plan)
+        else:
+            workload = Workload(cluster, client, sdk, record.seed)
+            await _run_load(cluster, client, workload, programs, plan)
         sdk.close_clients()
         client.close_connections()
         await cluster.start_processes()
         client.reload_urls()
+        if plan.is_archiving:
+            await enable_archive(cluster, client)
         # Each proof of a cross-region transfer takes a round trip.
         await cluster.run_command("set-link", "--rtt-ms=5")
         try:
-            await read_final_state(client, first_period)
+            if plan.loss_count:
+                await read_state_after_losses(client)
+            else:
+                await read_final_state(client, first_period)
             await run_audits(cluster, client, receipt_file)
         finally:
             client.close_connections()
@@ -60,18 +86,55 @@ async def record_run(cluster: Cluster, record: Record, plan: Plan) -> None:
         await cluster.stop_processes()
 
 
-async def _register_banks(cluster: Cluster, client: Client) -> None:
+async def _register_banks(cluster: Cluster, client: Client, *, has_accounts: bool) -> None:
     for region, banks in client.banks.items():
         for bank in banks:
             account = f"{SETTLEMENT_CURRENCY}={region}:{bank}:{SETTLEMENT_ACCOUNT_NUMBER}"
-            options = f"--bic={format_bic(bank)}", f"--settlement-account={account}"
+            options = [f"--bic={format_bic(bank)}"]
+            options += [f"--settlement-account={account}"] if has_accounts else []
             await cluster.administer("bank", "set", str(bank), *options)
 
 
-async def _run_load(cluster: Cluster, client: Client, workload: Workload, plan: Plan) -> None:
-    await asyncio.gather(*map(workload.open_accounts, client.regions))
+async def _run_losses(cluster: Cluster, client: Client, programs: Programs, plan: Plan) -> None:
+    holds = CancellationWorkload(client)
+    returns = [
+        ReturnWorkload(client, programs, lambda: holds.is_stopped, index)
+        for index in range(RETURN_WORKLOADS_DURING_LOSSES)
+    ]
+    await _register_banks(cluster, client, has_accounts=False)
+    for region in client.regions:
+        calls = holds.list_setup_calls(region)
+        for call in chain(calls, *(workload.list_setup_calls(region) for workload in returns)):
+            await send_until_answered(client, call)
     async with asyncio.TaskGroup() as group:
         for region in client.regions:
+            group.create_task(holds.run_region(region, plan.rate / OPERATIONS_PER_RACING_HOLD))
+            for workload in returns:
+                group.create_task(workload.run_region(region, 0.5))
+        try:
+            await LossFaults(cluster, client).lose_regions(plan.loss_count)
+        except* ClusterError as errors:
+            client.record.errors += map(str, errors.exceptions)
+        holds.is_stopped = True
+    client.record.crashes += await cluster.list_crashes()
+    await cluster.stop_processes()
+
+
+async def _run_load(
+    cluster: Cluster, client: Client, workload: Workload, programs: Programs, plan: Plan
+) -> None:
+    if plan.is_archiving:
+        await enable_archive(cluster, client)
+    await asyncio.gather(*map(workload.open_accounts, client.regions))
+    await _register_banks(cluster, client, has_accounts=True)
+    returns = ReturnWorkload(client, programs, lambda: workload.is_stopped)
+    for call in chain.from_iterable(map(returns.list_setup_calls, client.regions)):
+        await send_until_answered(client, call)
+    async with asyncio.TaskGroup() as group:
+        for region in client.regions:
+            group.create_task(
+                returns.run_region(region, max(1, plan.seconds / MAX_RETURN_RACE_COUNT))
+            )
             group.create_task(workload.run_region(region, plan.rate))
             for bank in client.banks[region]:
                 group.create_task(
@@ -99,11 +162,19 @@ async def _inject_faults(cluster: Cluster, client: Client, workload: Workload, p
     end_time = client.get_time() + plan.seconds
     await links.administer("limits", "set", f"--peak-writes-per-second={PEAK_WRITES_PER_SECOND}")
     await send_until_cut(client, client.regions[0], links.random)
+    holds_per_second = max(MIN_RACING_HOLDS_PER_SECOND, plan.rate / OPERATIONS_PER_RACING_HOLD)
+    start, workload.rate_factor = client.get_time(), RATE_FACTOR_DURING_RACES
+    await RaceFaults(cluster, client).run_races(plan.race_round_count, holds_per_second)
+    end_time += client.get_time() - start
+    workload.rate_factor = 1
     await clocks.run_stages()
-    if plan.outage_seconds:
-        await inject_soak_faults(cluster, client, workload, plan.seconds, plan.outage_seconds)
-        return
-    await links.run_outages()
-    regions = [RegionFaults(cluster, client, region) for region in client.regions]
-    operators = [Administration(cluster, client, region) for region in client.regions]
-    await run_all_episodes([links, clocks, *regions, *operators], end_time)
+    async with asyncio.TaskGroup() as group:
+        for region in client.regions if plan.is_archiving else ():
+            group.create_task(archive_history(cluster, client, region))
+        if plan.outage_seconds:
+            await inject_soak_faults(cluster, client, workload, plan.seconds, plan.outage_seconds)
+            return
+        await links.run_outages()
+        regions = [RegionFaults(cluster, client, region) for region in client.regions]
+        operators = [Administration(cluster, client, region) for region in client.regions]
+        await run_all_episodes([links, clocks, *regions, *operators], end_time)

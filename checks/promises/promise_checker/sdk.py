@@ -7,11 +7,15 @@ The SDK retries on any replica, so one exchange stands for many requests. `Unava
 import asyncio
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
+from urllib.parse import parse_qsl, urlsplit
+from uuid import UUID
 
 import zledger
 from zledger.models import Reply
 
+from . import iso20022
 from .client import Call, Client
 from .history import get_owner, get_region
 from .record import ANY_REPLICA, SDK_BATCH_METHOD, Exchange, Json
@@ -45,10 +49,9 @@ class SdkCaller:
         for sdk_client in self._sdk_clients.values():
             sdk_client.close()
 
-    async def send_transfer(self, call: Call) -> None:
-        """Send the transfer in `call`."""
-        request = zledger.TransferRequest(**call.body)
-        await self._record_call(call, lambda sdk: _dump_reply(sdk.send_transfer(request)))
+    async def send_write(self, call: Call) -> Exchange:
+        """Send the transfer, cancellation, return or ISO 20022 message in `call`."""
+        return await self._record_call(call, partial(_send_write, call))
 
     async def send_transfers(self, transfers: list[Json]) -> None:
         """Send a batch of one bank. Its results have no receipts, like an import's rows."""
@@ -94,7 +97,28 @@ class SdkCaller:
         return exchange
 
 
-def _dump_reply(reply: Reply) -> Json:
+def _send_write(call: Call, sdk: zledger.Client) -> Json:
+    url = urlsplit(call.path)
+    query = dict(parse_qsl(url.query))
+    if url.path == iso20022.PATH:
+        message = iso20022.encode_message(call.body)
+        return sdk.submit_iso20022(call.region, message).xml.decode()
+    if url.path == "/v1/transfers":
+        return _dump_reply(sdk.send_transfer(zledger.TransferRequest(**call.body)))
+    *_, transfer_id, action = url.path.split("/")
+    if action == "cancel":
+        return _dump_reply(sdk.cancel_transfer(call.region, UUID(transfer_id)))
+    outcome = sdk.return_transfer(
+        call.region,
+        UUID(transfer_id),
+        zledger.ReturnRequest(**call.body),
+        bank=int(query["bank"]),
+        source_region=query["source_region"],
+    )
+    return _dump_reply(outcome)
+
+
+def _dump_reply(reply: Reply | zledger.FeedEvent) -> Json:
     return reply.model_dump(mode="json", exclude_none=True)
 
 

@@ -34,7 +34,7 @@ async def inject_soak_faults(
     operators = [Administration(cluster, client, region) for region in client.regions]
     await sample_resources(cluster, client, "start")
     await links.run_outages()
-    await links.run_detour()
+    await links.run_slow_links()
     outage_start = start + FRACTION_BEFORE_OUTAGE * (seconds - outage_seconds)
     await run_all_episodes([links, clocks, *regions, *operators], outage_start)
     await _run_long_outage(links, regions, workload, outage_seconds)

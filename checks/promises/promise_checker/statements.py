@@ -1,4 +1,4 @@
-"""Reads the statements of a record, in each format of docs/api.md, into one form."""
+"""Reads the statements of a record, in each format of docs/banks/statements.md."""
 
 import csv
 import io
@@ -133,7 +133,8 @@ def _decode_camt053(exchange: Exchange) -> Statement:
         Line(
             get_text(entry, "BkTxCd/Prtry/Cd"),
             {"CRDT": "credit", "DBIT": "debit"}[get_text(entry, "CdtDbtInd")],
-            parse_time(get_text(entry, "BookgDt/DtTm")),
+            # Without `date` or `time_zone`, the time is in `BookgDt`.
+            parse_time(entry.findtext(".//{*}TxDtTm") or get_text(entry, "BookgDt/DtTm")),
             str(UUID(get_text(entry, "NtryDtls/TxDtls/Refs/ClrSysRef"))),
             get_text(entry, "Amt"),
         )

@@ -30,6 +30,7 @@ async def run_upgrade(cluster: Cluster, client: Client, links: LinkFaults) -> No
         activation = group.create_task(_activate_version(links))
         for injector in (links, *regions):
             group.create_task(_repeat_episode(injector, activation))
+    client.is_latest_version_active = True
 
 
 async def _upgrade_region(faults: RegionFaults) -> None:

@@ -14,13 +14,17 @@ from itertools import count
 from uuid import UUID
 
 from . import imports, iso20022
+from .cancellations import build_cancellation
 from .client import Call, Client
 from .cluster import Cluster, ClusterError, format_load
+from .flows import draw_flows_call, run_reconcile
 from .formats import STATUS_CHANGES
 from .history import get_owner, get_region
+from .listings import draw_listing_call, read_pages
 from .money import format_amount
+from .programs import Programs
 from .readers import pull_statement
-from .record import Exchange, Json
+from .record import Exchange, Json, get_unix_ms
 from .sdk import SdkCaller
 
 STABLE_ACCOUNT_COUNT = 6  # For each bank. The first of each currency is hot.
@@ -30,7 +34,12 @@ UNKNOWN_ACCOUNT_NUMBER = 99_999_999
 OPENING_BALANCE = 4_000
 MAX_AMOUNT = 1_000
 MAX_IN_FLIGHT_PER_REGION = 300
+PROGRAM_FRACTION = 0.04  # Of the writes that the CLI and the SDK support.
+# In seconds from now. A paused ledger time has not reached some of the second range.
+DEADLINE_RANGES = ((-0.5, 3), (-4, -2))
+MAX_PAGE_COUNT = 4
 ANSWER_TIMEOUT_SECONDS = 60
+RECONCILE_TIMEOUT_SECONDS = 5
 
 
 def get_currency(account: str) -> str:
@@ -59,10 +68,13 @@ class Workload:
     def __init__(self, cluster: Cluster, client: Client, sdk: SdkCaller, seed: int) -> None:
         """Choose the accounts without opening them."""
         self.is_stopped = False
+        self.rate_factor = 1.0  # Lower while another workload runs too.
         self._cluster = cluster
         self._client = client
         self._sdk = sdk
+        self._programs = Programs(cluster, client, sdk)
         self._random = random.Random(f"workload {seed}")
+        self._first_flows_ms = 0  # Only from protocol version 4 does a period cut exactly.
         self._numbers = count(1_000)
         self._highest_checkpoints: Counter[str] = Counter()
         self._stable = {
@@ -112,6 +124,7 @@ class Workload:
             self._send_racing_copies: 2,
             self._resend_transfer: 4,
             self._reuse_id: 0.7,
+            self._cancel_transfers: 2,
             self._send_payments: 4,
             self._query_payments: 2,
             self._import_transfers: 0.5,
@@ -129,7 +142,10 @@ class Workload:
             self._read_proof: 3,
             self._read_report: 7,
             self._read_bank_report: 1,
+            self._read_flows: 0.7,
+            self._run_reconcile: 0.02,
             self._read_statement: 2,
+            self._read_listing: 2,
             self._read_as_other_bank: 5,
         }
         in_flight: set[asyncio.Task[None]] = set()
@@ -143,7 +159,9 @@ class Workload:
                     task = group.create_task(run_operation())
                     in_flight.add(task)
                     task.add_done_callback(in_flight.discard)
-                await asyncio.sleep(self._random.expovariate(requests_per_second))
+                await asyncio.sleep(
+                    self._random.expovariate(requests_per_second) / self.rate_factor
+                )
 
     def _build_funding_calls(self, region: str) -> Iterator[Call]:
         for currency in ("EUR", "JPY"):
@@ -194,7 +212,8 @@ class Workload:
         if self._draw_chance(0.2):
             transfer["reference"] = f"Rechnung Nº {self._random.getrandbits(20)}"
         if self._draw_chance(0.15):
-            deadline = datetime.now(UTC) + timedelta(seconds=self._random.uniform(-0.5, 3))
+            seconds = self._random.uniform(*self._random.choices(DEADLINE_RANGES, (3, 1))[0])
+            deadline = datetime.now(UTC) + timedelta(seconds=seconds)
             transfer["deadline"] = deadline.isoformat(timespec="milliseconds")
         self._transfers[get_region(debit_account)].append(transfer)
         return transfer
@@ -214,7 +233,10 @@ class Workload:
         )
 
     async def _send_with_retries(self, call: Call) -> None:
-        exchange = await self._send_call(call)
+        if self._programs.is_supported(call) and self._draw_chance(PROGRAM_FRACTION):
+            exchange = await self._programs.send_write(call, self._random)
+        else:
+            exchange = await self._send_call(call)
         while exchange.status not in (200, 409) and not self.is_stopped and self._draw_chance(0.6):
             exchange = await self._send_call(replace(call, is_first_attempt=False))
 
@@ -264,6 +286,15 @@ class Workload:
 
         await asyncio.gather(*map(send_from, self._client.regions))
 
+    async def _cancel_transfers(self, region: str) -> None:
+        """Cancel earlier transfers or payments of any kind, some of which are another bank's."""
+        if not self._client.is_latest_version_active:
+            return
+        transfers = [self._draw_earlier_transfer(region), *self._payments[region][-2:]]
+        self._random.shuffle(transfers)
+        owner, ids = get_owner(transfers[0]["debit_account"]), [item["id"] for item in transfers]
+        await self._send_with_retries(build_cancellation(owner, region, ids, self._random))
+
     async def _send_payments(self, region: str) -> None:
         """Send a pacs.008 with new payments, mixed with resends and conflicts."""
         accounts, payments = self._draw_bank_accounts(region), self._payments[region]
@@ -303,7 +334,7 @@ class Workload:
             if is_resend
             else self._draw_transfer(self._draw_account(region))
         )
-        await self._sdk.send_transfer(self._build_transfer_call(transfer))
+        await self._sdk.send_write(self._build_transfer_call(transfer))
 
     async def _send_batch_with_sdk(self, region: str) -> None:
         accounts = self._random.choices(self._draw_bank_accounts(region), k=3)
@@ -405,9 +436,27 @@ class Workload:
     async def _read_statement(self, region: str) -> None:
         await pull_statement(self._client, self._draw_bank_accounts(region)[0], self._random)
 
+    async def _read_listing(self, region: str) -> None:
+        if self._client.is_latest_version_active:
+            transfer = self._random.choice(
+                [self._draw_earlier_transfer(region), *self._payments[region][-1:]]
+            )
+            call = draw_listing_call(self._client, transfer, self._random)
+            await read_pages(self._send_call, call, MAX_PAGE_COUNT)
+
     async def _read_bank_report(self, region: str) -> None:
         owner = get_owner(self._draw_account(region))
         await self._send_call(Call(owner, region, "/v1/reconciliation"))
+
+    async def _read_flows(self, region: str) -> None:
+        if self._client.is_latest_version_active:
+            self._first_flows_ms = self._first_flows_ms or get_unix_ms()
+            call = draw_flows_call(self._client, region, self._first_flows_ms, self._random)
+            await self._send_call(call)
+
+    async def _run_reconcile(self, _region: str) -> None:
+        if self._client.is_latest_version_active:
+            await run_reconcile(self._cluster, self._client, RECONCILE_TIMEOUT_SECONDS)
 
     async def _read_as_other_bank(self, region: str) -> None:
         """Ask for the data of a transfer's payer, as its payee's bank or as any other."""

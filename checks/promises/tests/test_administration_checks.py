@@ -7,8 +7,14 @@ import unittest
 from test_checks import RecordTest, flip_bit, replace_bytes
 
 from promise_checker.checks import run_checks
-from promise_checker.formats import decode_receipt
-from promise_checker.history import ADMIN_COMMAND_PATH, SETTINGS_PATH
+from promise_checker.formats import decode_receipt, encode_integer
+from promise_checker.history import (
+    ADMIN_COMMAND_PATH,
+    SETTINGS_PATH,
+    get_key,
+    list_cancellation_attempts,
+)
+from promise_checker.model import Model
 from promise_checker.progress import list_missing_progress
 from promise_checker.record import SDK_BATCH_METHOD, Exchange, ResourceSample, Window
 from promise_checker.resources import format_samples, read_process
@@ -29,7 +35,7 @@ class AdministrationTest(RecordTest):
 
     def test_receipt_has_a_bad_signature(self) -> None:
         reply = self.find_command().reply
-        signature = decode_receipt(reply["receipt"], self.history.regions).signature.value
+        signature = decode_receipt(reply["receipt"], tuple(self.history.regions)).signature.value
         reply["receipt"] = replace_bytes(reply["receipt"], signature, flip_bit(signature))
         self.assert_violation("admin_commands", "receipt")
 
@@ -103,6 +109,37 @@ class OutageTest(RecordTest):
         self.record.windows.append(Window(exchange.start, exchange.end, "cut_off", exchange.region))
         self.assert_violation("outage_holds", "source")
 
+    def test_hold_expires_although_its_link_was_connected_after_a_seal(self) -> None:
+        for (source, destination, _), (header, _, event, _) in Model(
+            self.history
+        ).cancellations.items():
+            first_height = self.history.first_events[get_key(event.request)].header.height
+            headers = (chained.header for chained in self.history.chains[source].values())
+            if any(
+                it.is_sealed and first_height <= it.height < header.height - 1 for it in headers
+            ):
+                status = self.find_exchange(lambda e: e.path == "/v1/status")
+                status = self.copy_exchange(status)
+                status.region, status.reply["height"] = source, header.height - 1
+                status.reply["links"] = {destination: {"mode": "connected"}}
+        self.assert_violation("outage_holds", "cancellation")
+
+    def test_hold_expires_without_a_passed_deadline(self) -> None:
+        cancellations = Model(self.history).cancellations.values()
+        expiry = next(it for it in cancellations if it.event.reason == "deadline_expired")
+        old, new = (
+            encode_integer((expiry.event.request.deadline_ms or 0) + ms) for ms in (0, 10**6)
+        )
+        self.record.exchanges = [
+            exchange
+            for exchange in self.record.exchanges
+            if not list_cancellation_attempts(exchange)
+        ]
+        for exchange, key, _proof in self.history.proofs:
+            if key == get_key(expiry.event.request):
+                exchange.reply["proof"] = replace_bytes(exchange.reply["proof"], old, new)
+        self.assert_violation("outcomes", "cancellation")
+
     def test_destination_reports_a_refusal_as_held_forever(self) -> None:
         next(
             result
@@ -122,7 +159,7 @@ class OutageTest(RecordTest):
         self.assertEqual(failed, ["progress", "health"])
 
 
-class DetourTest(unittest.TestCase):
+class SlowLinksTest(unittest.TestCase):
     def list_missing(self, *states: tuple[str, int, int]) -> list[str]:
         exchanges = []
         for mode, resolved_count, buffered_count in states:
@@ -133,7 +170,7 @@ class DetourTest(unittest.TestCase):
             }
             reply = {"links": {"fra": link}}
             exchanges.append(Exchange(1, 1, "", "sg", 0, "/v1/status", status=200, reply=reply))
-        return list_missing_progress(Window(0, 2, "detour", "sg"), exchanges)
+        return list_missing_progress(Window(0, 2, "slow_links", "sg"), exchanges)
 
     def test_flush_resolves_a_buffered_hold(self) -> None:
         self.assertEqual(self.list_missing(("autonomous", 5, 2), ("autonomous", 8, 0)), [])

@@ -1,6 +1,6 @@
 """Plants a violation of each check in the record of a passing run.
 
-`passing_record.json.xz` is from a real cluster. docs/guarantees.md has the command that replaces it
+`passing_record.json.xz` is from a real cluster. README.md has the command that replaces it
 after a change of format.
 """
 
@@ -11,25 +11,29 @@ import unittest
 from collections.abc import Callable
 from copy import deepcopy
 from dataclasses import replace
-from functools import cached_property
+from functools import cache, cached_property
 from pathlib import Path
 from uuid import UUID
 
-from promise_checker.checks import CHECKS, run_checks
+from promise_checker.checks import ALL_CHECKS, run_checks
 from promise_checker.checks.proofs import build_trust_root
 from promise_checker.evidence import verify_proof
 from promise_checker.formats import ChainedEvent, Channel, Proof, encode_integer
 from promise_checker.history import Attempt, History, build_history, get_position, get_region
 from promise_checker.merkle import EvidenceError
 from promise_checker.money import format_amount, parse_amount
-from promise_checker.record import Exchange, Json, Record, Window, load_record
+from promise_checker.record import Exchange, Fault, Json, Record, Window, load_record
 
-PASSING_RECORD = pickle.dumps(load_record(Path(__file__).with_name("passing_record.json.xz")))
-CHECKS_BY_NAME = {check.get_name(): check for check in CHECKS}
+CHECKS_BY_NAME = {check.get_name(): check for check in ALL_CHECKS}
 
 
 def setUpModule() -> None:
     gc.set_threshold(100_000)
+
+
+@cache
+def pickle_record(name: str) -> bytes:
+    return pickle.dumps(load_record(Path(__file__).with_name(name)))
 
 
 def replace_bytes(text: str, old: bytes, new: bytes) -> str:
@@ -61,8 +65,10 @@ def add_amount(document: Json, field: str, currency: str, minor_units: int = 10*
 class RecordTest(unittest.TestCase):
     """Gives each test its own copy of the record."""
 
+    record_name = "passing_record.json.xz"
+
     def setUp(self) -> None:
-        self.record: Record = pickle.loads(PASSING_RECORD)  # noqa: S301 (pickled above)
+        self.record: Record = pickle.loads(pickle_record(self.record_name))  # noqa: S301 (pickled above)
 
     @cached_property
     def history(self) -> History:
@@ -125,7 +131,7 @@ class VerdictTest(RecordTest):
             self.assertEqual((findings.get_verdict(), findings.violations), ("pass", []), check)
 
     def test_empty_record_is_unknown_for_every_check(self) -> None:
-        for check, findings in run_checks(Record(0, self.record.trust_root)).items():
+        for check, findings in run_checks(Record(0, self.record.trust_root), ALL_CHECKS).items():
             self.assertEqual(findings.get_verdict(), "unknown", check)
 
     def test_one_subject_without_items_is_unknown(self) -> None:
@@ -527,3 +533,13 @@ class AvailabilityTest(RecordTest):
         reply = self.find_transfer("settled").result
         reply["receipt"] = reply["receipt"][:40]
         self.assert_violation("health", "malformed replies")
+
+
+class ArchiveTest(RecordTest):
+    def test_resend_from_the_archive_has_another_event(self) -> None:
+        attempt = self.find_transfer("settled")
+        copy, transfer_id = self.copy_exchange(attempt.exchange), UUID(attempt.request.id)
+        copy.reply["receipt"] = replace_bytes(copy.reply["receipt"], transfer_id.bytes, bytes(16))
+        arguments = ["archived", copy.region, str(get_position(attempt.result).height)]
+        self.record.faults.append(Fault(0, attempt.exchange.end, arguments))
+        self.assert_violation("archived_history", "POST")

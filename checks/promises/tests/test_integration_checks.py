@@ -140,9 +140,7 @@ class BankReportTest(RecordTest):
 class GatewayTest(RecordTest):
     def find_settled_message(self) -> Exchange:
         return self.find_exchange(
-            lambda e: (
-                e.get_route() == "iso20022" and "items" in e.body and "<GrpSts>ACSC" in e.reply
-            )
+            lambda e: e.path == "/v1/iso20022" and "items" in e.body and "<GrpSts>ACSC" in e.reply
         )
 
     def find_import(self) -> tuple[Exchange, Json]:
@@ -169,6 +167,10 @@ class GatewayTest(RecordTest):
         payment = self.find_settled_message().body["items"][0]
         add_amount(payment, "amount", payment["currency"], 1)
         self.assert_violation("gateway_content", "iso20022")
+
+    def test_command_exits_with_zero_after_a_rejection(self) -> None:
+        self.find_exchange(lambda e: bool(e.exit_code)).exit_code = 0
+        self.assert_violation("exit_codes", "failure")
 
     def test_settled_row_is_reported_as_held(self) -> None:
         self.find_import()[1].update(status="held", reason="other")
@@ -207,6 +209,12 @@ class PrivacyTest(RecordTest):
         read.exchange.credential = get_owner(read.result["credit_account"])
         self.assert_violation("bank_isolation", "incoming transfer")
         self.assert_violation("bank_isolation", "event")
+
+    def test_bank_gets_the_sums_in_a_proof(self) -> None:
+        self.find_exchange(
+            lambda e: "/proof" in e.path and e.credential == "auditor" and e.is_final
+        ).credential = "bank-1"
+        self.assert_violation("concealed_sums", "head")
 
     def test_bank_learns_that_the_account_of_another_does_not_exist(self) -> None:
         for exchange in self.record.exchanges:

@@ -90,6 +90,13 @@ class LimitTest(RecordTest):
         self.assert_violation("bank_limits", "retry_after_seconds")
 
 
+class DeadlineTest(RecordTest):
+    def test_overdue_transfer_is_credited(self) -> None:
+        for exchange in self.record.exchanges:
+            exchange.end_unix_ms += 10_000
+        self.assert_violation("deadlines", "applied")
+
+
 class IdentityTest(RecordTest):
     def test_later_part_of_a_batch_overtakes(self) -> None:
         for exchange in self.record.exchanges:
@@ -99,7 +106,7 @@ class IdentityTest(RecordTest):
 
     def test_read_returns_the_transfer_of_another_source_region(self) -> None:
         exchange = self.find_exchange(
-            lambda e: "source_region" in get_query(e) and "/proof" not in e.path
+            lambda e: "source_region" in get_query(e) and "debit_account" in e.reply
         )
         source, _, rest = exchange.reply["debit_account"].partition(":")
         other = next(region for region in self.history.regions if region != source)
@@ -117,6 +124,9 @@ class IdentityTest(RecordTest):
             (exchange, receipt)
             for exchange, receipt in self.history.receipts
             if receipt.version > 1 and "receipt" in exchange.reply
+            if receipt.events[0].event.kind != "cancellation"
+            if not receipt.events[0].event.request.link
+            if (receipt.events[0].event.request.reference or "").startswith("E2E-")
         )
         uetr = b"\0\0\1" + UUID(receipt.events[0].event.request.id).bytes
         altered = uetr[:3] + flip_bit(uetr[3:])

@@ -98,6 +98,9 @@ pub struct StatementEntry {
     /// The ids of a transfer that was sent as an ISO 20022 payment, from protocol version 2.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub iso20022: Option<Box<crate::Iso20022Payment>>,
+    /// Present if the transfer is a return.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub return_of: Option<Box<crate::ReturnLink>>,
     /// The cause of a `refund`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<Reason>,
@@ -123,6 +126,9 @@ pub struct OpenHold {
     /// The ids of a transfer that was sent as an ISO 20022 payment, from protocol version 2.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub iso20022: Option<Box<crate::Iso20022Payment>>,
+    /// Present if the transfer is a return.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub return_of: Option<Box<crate::ReturnLink>>,
 }
 
 /// The counts and sums of a whole statement, whatever its `direction` filter. The opening balance

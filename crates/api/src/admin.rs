@@ -40,6 +40,13 @@ pub enum AdminAction {
         /// The sending region. The default is each of them.
         source: Option<RegionName>,
     },
+    /// Allows or forbids detours for a link. It takes one only if both of its ends allow that.
+    SetDetour {
+        /// The region at the link's other end. The default is each of them.
+        peer: Option<RegionName>,
+        /// Whether its transfers may pass through a third region, encrypted, when it fails.
+        is_allowed: bool,
+    },
     /// Changes limits on a bank's writes to this region. Those that it omits keep their values.
     SetLimits {
         /// The bank, or 0 for the treasury. The default is every bank without a value of its own.
@@ -81,6 +88,19 @@ pub enum AdminAction {
         #[schema(min_items = 1)]
         changes: Vec<crate::DirectoryChange>,
     },
+    /// Stops a bank from opening accounts in this region, and from sending or receiving new
+    /// transfers. Its open holds still end.
+    SuspendBank {
+        /// The bank.
+        #[schema(minimum = 1, maximum = 16_383)]
+        bank: u16,
+    },
+    /// Reverses `suspend_bank`.
+    ResumeBank {
+        /// The bank.
+        #[schema(minimum = 1, maximum = 16_383)]
+        bank: u16,
+    },
     /// Adds a replica that only copies the log. Only the leader takes this and the following
     /// actions, and only if the region keeps a majority; other replicas answer 503.
     AddLearner {
@@ -104,7 +124,7 @@ pub enum AdminAction {
         /// From that replica's `POST /v1/admin/enrollments`.
         enrollment: String,
     },
-    /// Makes the leader hand over.
+    /// Makes the leader transfer the leadership.
     TransferLeadership {
         /// The new leader. The default is the follower with the longest log.
         #[schema(maximum = 255)]
@@ -116,6 +136,17 @@ pub enum AdminAction {
     /// Makes a region with a `rollback` or `fork` alarm about itself accept local writes again,
     /// although money whose debit it has lost can then be spent twice. Its channels stay stopped.
     ResumeLocalWrites {},
+    /// Approves another region's new epoch. This region then accepts nothing more from that one's
+    /// old chain, for good, and its alarm about it is resolved.
+    ApproveReadmission(crate::ReadmissionRequest),
+    /// Records that shortfalls of this region are repaid or written off. It moves no money.
+    ClearShortfalls {
+        /// The transfers, each of which must have a shortfall.
+        #[schema(min_items = 1)]
+        transfers: Vec<crate::TransferKey>,
+        /// The reason, in up to 1,024 bytes.
+        justification: String,
+    },
     /// Raises the region's protocol version for good. It is refused unless every replica of every
     /// region that no alarm has stopped is reachable and supports the version.
     ActivateProtocolVersion {
@@ -147,6 +178,9 @@ pub struct Settings {
     pub changed_height: u64,
     /// The thresholds of this region's end of every link.
     pub link: LinkSettings,
+    /// Whether this end allows a detour, for the link to each other region.
+    #[serde(default)]
+    pub detours: BTreeMap<RegionName, bool>,
     /// The limits in force, by sending region.
     pub drain_limits: BTreeMap<RegionName, DrainLimit>,
     /// The limits on each bank's writes.

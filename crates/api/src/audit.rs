@@ -49,7 +49,7 @@ pub struct Statement {
     pub blocks: TreeHead,
     /// The tree of checkpoints.
     pub checkpoints: TreeHead,
-    /// The encoded `SignedStatement`.
+    /// The encoded `SignedTreeHead`.
     pub statement: String,
 }
 

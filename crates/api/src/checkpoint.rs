@@ -52,4 +52,8 @@ pub struct Totals {
     pub held: Amount,
     /// The sum of cross-region transfers that were sent and neither credited nor refunded.
     pub in_flight: Amount,
+    /// The part of `issued - redeemed` that a readmission created to repeat lost debits, and that
+    /// no operator has cleared. Absent if there is none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shortfall: Option<Amount>,
 }

@@ -33,6 +33,9 @@ pub struct Bank {
     /// the directory's `checked_regions`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub debit_scope: Option<DebitScope>,
+    /// Whether the operator has suspended it in this region.
+    #[serde(default)]
+    pub is_suspended: bool,
 }
 
 /// A change of the directory: an object whose only key names it. Repeating one changes nothing.
@@ -68,10 +71,14 @@ pub enum DirectoryChange {
     },
     /// Sets a bank's default account for a currency.
     SetSettlementAccount {
-        /// An account in its bank's home region. It need not exist yet.
+        /// An account in its bank's home region. Unless this command adds the bank, it must exist
+        /// in `currency` and not be closed; another region judges that as of a checkpoint.
         account: AccountId,
         /// The currency.
         currency: Currency,
+        /// Accepts any state of the account. It is not recorded.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        skip_account_check: bool,
     },
     /// Removes a bank's default account for a currency.
     RemoveSettlementAccount {

@@ -59,6 +59,9 @@ pub struct FeedEvent {
     /// The ids of a transfer that was sent as an ISO 20022 payment.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub iso20022: Option<Box<crate::Iso20022Payment>>,
+    /// Present if the transfer is a return.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub return_of: Option<Box<crate::ReturnLink>>,
     /// The cause of a `rejection` or a `refund`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<Reason>,

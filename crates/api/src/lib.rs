@@ -13,13 +13,17 @@ mod checkpoint;
 mod clock;
 mod directory;
 mod feed;
+mod flows;
 mod limits;
+mod listing;
 mod members;
 mod outcome;
 mod payment;
 mod performance;
 mod problem;
+mod readmission;
 mod reconciliation;
+mod returns;
 mod scalar;
 mod statement_csv;
 mod status;
@@ -30,7 +34,10 @@ pub use account::{Account, AccountAction, AccountStatus, OpenAccountRequest, Sta
 pub use account_statement::{Direction, OpenHold, StatementEncoder, StatementEntry};
 pub use account_statement::{StatementFormat, StatementLine, StatementPage};
 pub use account_statement::{StatementSummary, StatementTotals};
-pub use admin::*;
+pub use admin::{
+    AdminAction, AdminRequest, Credential, DebitScope, DrainLimit, InitialCredential, LinkSettings,
+    Settings,
+};
 pub use audit::{CertifiedHead, ConsistencyProof, HeaderProof, ListReply};
 pub use audit::{MAX_PROOF_COUNT, Statement, TreeHead, TreeName};
 pub use batch::{AccountLookup, TransferLookup};
@@ -39,18 +46,26 @@ pub use checkpoint::{Checkpoint, Head, Totals};
 pub use clock::{Clock, TimeSource};
 pub use directory::{Bank, Directory, DirectoryChange};
 pub use feed::{DEFAULT_PAGE_ITEMS, EntryKind, FeedEvent, FeedFormat, FeedPage, MAX_PAGE_ITEMS};
-pub use limits::*;
-pub use members::*;
+pub use flows::{ChannelFlows, FlowReport, IncomingFlow, OutgoingFlow};
+pub use limits::{LimitSettings, LimitStatus, LimitUsage, Memory};
+pub use listing::{AuditKind, AuditRecord, ListPage, ListedAccount, SupplyProof};
+pub use members::{Enrollment, Member, MemberSets};
 pub use outcome::{Outcome, OutcomeStatus, Position, Reason};
 pub use payment::Iso20022Payment;
 pub use performance::{LogSyncs, WriteCounts, Writes};
 pub use problem::{Problem, ProblemCode};
+pub use readmission::{
+    HoldDecision, HoldVerdict, ReadmissionRecord, ReadmissionRequest, Readmissions, Shortfall,
+    TransferKey,
+};
 pub use reconciliation::{BankReport, ChannelReport, OldestHold, Reconciliation};
 pub use reconciliation::{RefundTally, ReportSource, Tally};
+pub use returns::{ReturnLink, ReturnList, ReturnRequest};
 pub use scalar::{AccountId, Amount, Currency, RegionName};
 pub use statement_csv::{CsvEncoder, escape_formulas};
-pub use status::{Alarm, Link, LinkBlocker, LinkMode, ReplicaRole, Status, Storage};
+pub use status::{Alarm, Link, LinkBlocker, LinkMode, LinkRoute, ReplicaRole, Status, Storage};
 pub use supply::{BulkIssuanceItem, BulkIssuanceRequest, SupplyRequest};
+pub use transfer::CancellationRequest;
 pub use transfer::{Proof, ProofStep, StepKind, Transfer, TransferContent, TransferRequest};
 pub use uuid::Uuid;
 
@@ -79,10 +94,13 @@ macro_rules! display_as_json_name {
 
 display_as_json_name!(
     AccountStatus,
+    AuditKind,
     Direction,
     EntryKind,
+    HoldVerdict,
     LinkBlocker,
     LinkMode,
+    LinkRoute,
     OutcomeStatus,
     ProblemCode,
     Reason,

@@ -41,7 +41,7 @@ pub enum OutcomeStatus {
     Settled,
     /// The amount of a cross-region transfer is held until the destination decides.
     Held,
-    /// The destination refused the credit, and the amount is available again.
+    /// The hold was refused, cancelled or expired, and the amount is available again.
     Refunded,
     /// The request changed no account.
     Rejected,
@@ -83,6 +83,14 @@ pub enum Reason {
     HomeRegionMismatch,
     /// An alarm stopped the channel before the destination decided on the transfer.
     ChannelStopped,
+    /// The sending bank cancelled the hold.
+    Cancelled,
+    /// The hold to cancel has ended, or may have been sent.
+    TooLate,
+    /// The operator has suspended the bank of an account.
+    BankSuspended,
+    /// The return would take its original's settled and held returns above the original's amount.
+    ExceedsOriginal,
     /// A reason that this version of the client does not know.
     #[serde(other)]
     Unknown,

@@ -7,7 +7,7 @@ use uuid::Uuid;
 /// The ids that an ISO 20022 message gave a transfer. Only such a message can set them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Iso20022Payment {
-    /// `pacs.008` or `pacs.009`.
+    /// `pacs.008`, `pacs.009`, or `pacs.004`, whose ids are those of the payment that it returns.
     pub message_type: String,
     /// `EndToEndId`. Absent only if protocol version 1 could not store all of it.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -60,6 +60,8 @@ pub enum ProblemCode {
     RequestTimeout,
     /// 409: the id was already used with another body.
     IdConflict,
+    /// 409: the transfer cannot be cancelled, because it may have been sent or has ended.
+    TooLate,
     /// 413: the body or the item count exceeds its limit.
     TooLarge,
     /// 429: too much work is in flight, or the sender has reached a limit; retry after `Retry-After` seconds.
@@ -87,6 +89,7 @@ impl ProblemCode {
             Self::MethodNotAllowed => (405, "Method not allowed"),
             Self::RequestTimeout => (408, "Request timeout"),
             Self::IdConflict => (409, "Id conflict"),
+            Self::TooLate => (409, "Too late"),
             Self::TooLarge => (413, "Request too large"),
             Self::Overloaded => (429, "Overloaded"),
             Self::Unavailable => (503, "Unavailable"),

@@ -145,7 +145,7 @@ fn append_text(text: Option<&str>, output: &mut Vec<u8>) {
 /// already starts with an apostrophe gets another, so the escaping can be reversed.
 pub fn escape_formulas(text: &str) -> String {
     let escape_part = |part: &str| {
-        let start = part.trim_start_matches(|it: char| it.is_whitespace() || it == '"');
+        let start = part.trim_start_matches(|part: char| part.is_whitespace() || part == '"');
         match start.starts_with(['=', '+', '-', '@', '\'', '＝', '＋', '－', '＠']) {
             true => format!("'{part}"),
             false => part.to_owned(),

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 
 use crate::{Amount, Currency, RegionName};
 
-/// A leader seals at least once a second.
+/// A leader adds a signing point at least once a second.
 const MAX_RECENT_HEAD_AGE_MS: u64 = 10_000;
 
 /// A replica's own state. It is served without a quorum, so it may be stale.
@@ -34,8 +34,8 @@ pub struct Status {
     /// The number of ready replicas that the region needs to accept writes.
     #[serde(default)]
     pub quorum_size: u8,
-    /// The age in milliseconds of the last applied sealed block. A leader seals at least once a
-    /// second, so the rest is this replica's lag.
+    /// The age in milliseconds of the last applied signing point. A leader adds a signing point at
+    /// least once a second, so the rest is this replica's lag.
     pub head_age_ms: Option<u64>,
     /// Whether the replica is caught up, knows a leader and can sync its log.
     pub ready: bool,
@@ -76,6 +76,9 @@ pub struct Status {
     /// Whether only the credentials and replicas that the trust root or the chain lists work.
     #[serde(default)]
     pub is_listing_enforced: bool,
+    /// The number of the region's transfers with a shortfall from a readmission.
+    #[serde(default)]
+    pub shortfall_count: u64,
     /// The banks' usage of their limits.
     #[serde(default)]
     pub limits: crate::LimitStatus,
@@ -104,6 +107,7 @@ impl Status {
             }
             if link.blocked_by.is_some() {
                 link.mode = LinkMode::Autonomous;
+                (link.route, link.via, link.detour_rtt_ms) = (Some(LinkRoute::None), None, None);
             }
         }
     }
@@ -129,11 +133,26 @@ pub struct Storage {
     pub is_low_on_space: bool,
     /// The complete passes of the background scrub since the process started.
     pub scrub_pass_count: u64,
-    /// How often damage was detected since the directory was formatted.
+    /// The pages that lookups have read from the id index's files since the process started.
+    #[serde(default)]
+    pub index_read_count: u64,
+    /// The height of the latest certified state root.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub state_root_height: Option<u64>,
+    /// The first height whose block is in the local log. Earlier ones are only in the archive.
+    #[serde(default)]
+    pub first_local_height: u64,
+    /// The height up to which every archive destination is known to have the blocks, or 0.
+    #[serde(default)]
+    pub archived_height: u64,
+    /// Each archive destination that is down, and each object that is missing or altered.
+    #[serde(default)]
+    pub archive_problems: Vec<String>,
+    /// How often corruption was detected since the directory was formatted.
     pub damage_count: u64,
-    /// The description of the latest damage.
+    /// The description of the latest corruption.
     pub last_damage: Option<String>,
-    /// The milliseconds since the latest damage, or since the replica started if that is later.
+    /// The milliseconds since the latest corruption, or since the replica started if that is later.
     pub damage_age_ms: Option<u64>,
     /// The finding that keeps the replica out of its region until its directory is replaced.
     pub quarantine: Option<String>,
@@ -188,34 +207,47 @@ impl Alarm {
 /// The link to another region.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Link {
-    /// Whether new holds are sent.
+    /// Whether new holds are sent over the direct link.
     pub mode: LinkMode,
     /// Why no transfer can pass in either direction, however well the network works. The mode is
     /// then `autonomous`.
     pub blocked_by: Option<LinkBlocker>,
-    /// The measured round-trip time in milliseconds, if known.
+    /// The path that the link's transfers take. Release 0.1.0 does not report it.
+    pub route: Option<LinkRoute>,
+    /// The region that relays them, if `route` is `detour`.
+    pub via: Option<RegionName>,
+    /// The measured round-trip time of the direct link in milliseconds, if known.
     pub rtt_ms: Option<u32>,
-    /// Whether datagrams from the other region arrive. Only the leader knows. The values at the
+    /// The same for the detour.
+    pub detour_rtt_ms: Option<u32>,
+    /// The bytes of third regions' detours that this process has forwarded to the other region.
+    #[serde(default)]
+    pub relayed_bytes: u64,
+    /// Whether datagrams from the other region arrive directly. Only the leader knows. The values at the
     /// two ends of a failed link show its direction.
     pub is_receiving: Option<bool>,
-    /// Outgoing transfers that are not yet final: `sent_count - resolved_count`.
+    /// Outgoing transfers that are not yet final: `sent_count - resolved_count - cancelled_count`.
     pub buffered_count: u64,
-    /// The closed parcels that store them. Release 0.1.0 does not report it.
+    /// The closed channel batches that store them. Release 0.1.0 does not report it.
     pub buffered_parcel_count: Option<u64>,
-    /// The sums of their amounts, as of the last sealed block.
+    /// The sums of their amounts, as of the last signing point.
     #[serde(default)]
     pub buffered_amounts: BTreeMap<Currency, Amount>,
     /// Whether `buffered_amounts` is empty because only the operator and the auditor get it.
     #[serde(default)]
     pub are_amounts_withheld: bool,
-    /// The `buffered_count` at which new transfers to the other region are refused.
+    /// The sum of `buffered_count` and `cancelled_count` at which new transfers to the other region are refused.
     #[serde(default)]
     pub max_buffered_count: u64,
     /// Outgoing transfers held so far.
     pub sent_count: u64,
-    /// Outgoing transfers released or refunded so far.
+    /// Outgoing transfers whose outcome has arrived so far.
     pub resolved_count: u64,
-    /// Outgoing transfers refunded so far.
+    /// Outgoing transfers that were cancelled or have expired. They move to `resolved_count` once
+    /// the other region has learned of that.
+    #[serde(default)]
+    pub cancelled_count: u64,
+    /// Outgoing transfers refunded so far, cancelled and expired ones included.
     pub refunded_count: u64,
     /// Incoming transfers credited or refused so far.
     pub received_count: u64,
@@ -225,6 +257,33 @@ pub struct Link {
     pub autonomous_entries: u64,
     /// The operator's limit on incoming transfers, if one is in force.
     pub drain_limit: Option<crate::DrainLimit>,
+}
+
+impl Link {
+    /// Returns the number of transfers that `max_buffered_count` limits, and that a drain must send.
+    pub fn count_outbox_transfers(&self) -> u64 {
+        self.buffered_count.saturating_add(self.cancelled_count)
+    }
+
+    /// Returns whether the link sends the backlog of an outage, directly or over a detour.
+    pub fn is_draining(&self) -> bool {
+        /// A live transfer is final long before this.
+        const MIN_BACKLOG_AGE_MS: u64 = 5000;
+        self.mode == LinkMode::Reconciling
+            || self.via.is_some() && self.oldest_held_age_ms > Some(MIN_BACKLOG_AGE_MS)
+    }
+}
+
+/// The path between two regions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkRoute {
+    /// Their own link.
+    Direct,
+    /// Through a third region, which can neither read nor alter what it forwards.
+    Detour,
+    /// No path works.
+    None,
 }
 
 /// A reason why no transfer can pass a link.
@@ -245,8 +304,8 @@ pub enum LinkBlocker {
 pub enum LinkMode {
     /// Holds are sent immediately.
     Connected,
-    /// Holds wait in the outbox.
+    /// The direct link has failed. Holds wait in the outbox, unless a detour carries them.
     Autonomous,
-    /// The outbox is being replayed.
+    /// The outbox is being drained.
     Reconciling,
 }

@@ -18,6 +18,10 @@ pub struct SupplyRequest {
     pub amount: Amount,
     /// The account's currency.
     pub currency: Currency,
+    /// Free text for the audit trail and the statements, of at most 140 bytes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(max_length = 140, pattern = r"^[^\u0000-\u001f\u007f-\u009f]*$")]
+    pub reference: Option<String>,
 }
 
 /// A request to fund many accounts atomically under one id.
@@ -31,6 +35,10 @@ pub struct BulkIssuanceRequest {
     /// From 1 to 8,192 credits.
     #[schema(min_items = 1, max_items = 8192)]
     pub items: Vec<BulkIssuanceItem>,
+    /// Free text for the audit trail and the statements, of at most 140 bytes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(max_length = 140, pattern = r"^[^\u0000-\u001f\u007f-\u009f]*$")]
+    pub reference: Option<String>,
 }
 
 /// One credit of a bulk issuance.

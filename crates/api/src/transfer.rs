@@ -25,9 +25,18 @@ pub struct TransferRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(max_length = 140, pattern = r"^[^\u0000-\u001f\u007f-\u009f]*$")]
     pub reference: Option<String>,
-    /// The time after which the credit account's region refuses the credit, by its own clock.
+    /// The time after which the credit account's region refuses the credit, by its own clock. A hold
+    /// that has not left the debit account's region by then is refunded there.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub deadline: Option<Timestamp>,
+}
+
+/// A request to cancel a transfer of the calling bank. It is sent to the debit account's region.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CancellationRequest {
+    /// The transfer's id.
+    pub id: Uuid,
 }
 
 /// A transfer as the ledger recorded it: the fields of its request, in canonical form.
@@ -52,6 +61,9 @@ pub struct Transfer {
     /// The ids of a transfer that was sent as an ISO 20022 payment.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub iso20022: Option<Box<crate::Iso20022Payment>>,
+    /// Present if the transfer is a return.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub return_of: Option<Box<crate::ReturnLink>>,
     /// The sender's deadline.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub deadline: Option<Timestamp>,
@@ -62,6 +74,9 @@ pub struct Transfer {
     pub reason: Option<Reason>,
     /// The position of the transfer's first event, which never changes.
     pub position: Position,
+    /// The time of that event's block. Only a replica of release 0.1 omits it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub time: Option<Timestamp>,
     /// Signed evidence of that event, in base64. Absent in a lookup.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub receipt: Option<String>,
@@ -157,4 +172,6 @@ pub enum StepKind {
     Release,
     /// The source refunded the hold after a refusal.
     Refund,
+    /// The source refunded a hold that never left it, at the bank's request or at its deadline.
+    Cancellation,
 }

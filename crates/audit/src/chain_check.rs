@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use zledger_types::{Genesis, Receipt, RegionId};
 
 use crate::remote::Remote;
-use crate::{Cluster, Failure, Finding, FindingKind, MemberBranches, SavedReply, Witness};
+use crate::{Cluster, Failure, Finding, FindingKind, MemberBranches, SavedReply, SignedCommitment};
 
 /// An unreachable region that has no receipt in the input delays the check by this long.
 const MEMBER_SET_TIMEOUT: Duration = Duration::from_secs(3);
@@ -79,7 +79,10 @@ impl<'a> ChainCheck<'a> {
     pub async fn check_receipts(&mut self, receipts: Vec<Receipt>) {
         let mut by_region = BTreeMap::<_, Vec<_>>::new();
         for receipt in receipts {
-            by_region.entry(receipt.header.region).or_default().push(Witness::Receipt(receipt));
+            by_region
+                .entry(receipt.header.region)
+                .or_default()
+                .push(SignedCommitment::Receipt(receipt));
         }
         by_region.retain(|region, _| !self.has_failed(*region));
         let checks = by_region.iter().map(|(&region, it)| self.attest_region(region, it));
@@ -138,14 +141,20 @@ impl<'a> ChainCheck<'a> {
         })
     }
 
-    async fn attest_region(&self, region: RegionId, witnesses: &[Witness]) -> Result<(), Failure> {
+    async fn attest_region(
+        &self,
+        region: RegionId,
+        commitments: &[SignedCommitment],
+    ) -> Result<(), Failure> {
         let remote = self.updated_regions.get(&region).cloned();
         let mut remote = remote.unwrap_or_else(|| self.cluster.get_region(region));
         let genesis = &self.cluster.genesis;
         if self.branches.list_findings().contains_key(&region) {
             remote.other_keys = Some(genesis.clone());
         }
-        let signed = self.cluster.explain_failure(region, remote.attest(witnesses).await).await?;
+        let result =
+            self.cluster.explain_by_incidents(commitments, remote.attest(commitments).await);
+        let signed = self.cluster.explain_failure(region, result.await).await?;
         self.branches.check_signature(genesis, region, |it| signed.verify(it).is_ok());
         Ok(())
     }

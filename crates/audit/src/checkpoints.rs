@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::{Alarm, AlarmKind, CertifiedHead, Checkpoint, CutError, Genesis, RegionId};
 
+use crate::incident::{find_unapproved_epoch, list_epoch_records};
 use crate::readable::get_region_name;
 use crate::{Evidence, Finding, FindingKind};
 
@@ -16,7 +18,7 @@ use crate::{Evidence, Finding, FindingKind};
 pub(crate) type HeadFaults = BTreeMap<RegionId, Finding>;
 
 /// The end of a verified chain of checkpoints.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CheckpointChain {
     pub tree: Frontier,
     pub last: Option<Checkpoint>,
@@ -44,7 +46,9 @@ impl CheckpointChain {
         let mut new_heads = Vec::new();
         for (region, certified) in genesis.region_ids().zip(&checkpoint.cut.0) {
             let previous = self.last.as_ref().and_then(|last| last.cut.0[region.index()].as_ref());
-            let Some(certified) = certified.as_ref().filter(|&it| Some(it) != previous) else {
+            let Some(certified) =
+                certified.as_ref().filter(|&certified| Some(certified) != previous)
+            else {
                 continue;
             };
             if let Err(cause) = certified.verify(genesis) {
@@ -66,6 +70,13 @@ impl CheckpointChain {
                 None => {}
             }
             new_heads.push(certified.clone());
+        }
+        // A rebuild records the heads that approve it, so a consistent cut has them too.
+        let epochs =
+            checkpoint.cut.iter().flat_map(|certified| list_epoch_records(&certified.head));
+        if let Some(start) = find_unapproved_epoch(genesis, &Vec::from_iter(epochs)) {
+            let cause = format!("has its epoch {}, which no majority has approved", start.epoch);
+            return Err(reject(start.region, cause));
         }
         checkpoint.cut.reconcile().map_err(|cause| {
             let region = match cause {
@@ -104,7 +115,8 @@ impl CheckpointChain {
             return Err("does not link to the previous one".into());
         }
         let is_after = |last: &Checkpoint| {
-            let is_higher = |it| last.cut.get_height(it) <= checkpoint.cut.get_height(it);
+            let is_higher =
+                |region| last.cut.get_height(region) <= checkpoint.cut.get_height(region);
             last.time_ms <= checkpoint.time_ms && genesis.region_ids().all(is_higher)
         };
         match self.last.as_ref().is_none_or(is_after) {

@@ -2,15 +2,20 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::join_all;
 use zledger_client::{Client, ClientConfig};
 use zledger_types::{Genesis, Principal, RegionId};
 
+use crate::incident::list_epoch_records;
 use crate::readable::get_region_name;
 use crate::remote::Remote;
-use crate::{Failure, Finding};
+use crate::{Failure, Finding, FindingKind, Incident, SignedCommitment};
+
+/// An unreachable region delays the search for incidents by this long.
+const OPTIONAL_REGION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What the statuses of some replicas report.
 #[derive(Default)]
@@ -67,6 +72,38 @@ impl Cluster {
         self.explain_by_alarms(region, &self.replicas[region.index()], result).await
     }
 
+    /// Names each incident that may have lost one of `commitments` in a fork or rollback of `result`.
+    pub(crate) async fn explain_by_incidents<T>(
+        &self,
+        commitments: &[SignedCommitment],
+        mut result: Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        if let Err(Failure::Finding(finding)) = &mut result
+            && matches!(finding.kind, FindingKind::Fork | FindingKind::Rollback)
+        {
+            for incident in self.read_incidents().await {
+                if commitments.iter().any(|it| incident.may_have_lost(&self.genesis, it)) {
+                    finding.detail += &format!(". A recorded incident may explain it: {incident}");
+                }
+            }
+        }
+        result
+    }
+
+    /// Returns the incidents that the certified heads of the regions that answer establish.
+    pub(crate) async fn read_incidents(&self) -> Vec<Incident> {
+        let read_head =
+            async |region| self.get_optional_region(region).read_certified_head().await.ok();
+        let heads = join_all(self.genesis.region_ids().map(read_head)).await;
+        let records = heads.iter().flatten().flat_map(|head| list_epoch_records(&head.head));
+        Incident::list_approved(&self.genesis, records)
+    }
+
+    fn get_optional_region(&self, region: RegionId) -> Remote {
+        let timeout = self.client.get_timeout().min(OPTIONAL_REGION_TIMEOUT);
+        Remote { client: self.client.with_timeout(timeout), ..self.get_region(region) }
+    }
+
     /// Replaces an incomplete `result` by an alarm of `reporters` about `region`, if there is one.
     pub(crate) async fn explain_by_alarms<T>(
         &self,
@@ -84,9 +121,9 @@ impl Cluster {
     pub(crate) async fn read_alarms(replicas: impl IntoIterator<Item = &Remote>) -> Alarms {
         let reads = replicas.into_iter().map(async |it| Some((it, it.read_alarms().await.ok()?)));
         // An alarm can need a member set that its region has lost, and that only another one serves.
-        let answers = join_all(reads).await;
+        let responses = join_all(reads).await;
         let mut alarms = Alarms::default();
-        for (remote, unverified) in answers.into_iter().flatten() {
+        for (remote, unverified) in responses.into_iter().flatten() {
             alarms.reporters.insert((remote.region, unverified.replica));
             alarms.findings.extend(remote.verify_alarms(unverified));
         }

@@ -29,7 +29,7 @@ pub enum AuditError {
     HeaderPath { step: usize, cause: ProofError },
     #[error("checkpoint {number} is not an earlier leaf under the root: {cause}")]
     EarlierCheckpointPath { number: u64, cause: ProofError },
-    #[error("the outcome parcel is not under the destination's head: {0}")]
+    #[error("the outcome batch is not under the destination's head: {0}")]
     OutcomePath(ProofError),
     #[error("step {step}: expected {expected}")]
     IllegalStep { step: usize, expected: String },

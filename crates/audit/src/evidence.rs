@@ -9,23 +9,28 @@ use zledger_merkle::{verify_consistency, verify_inclusion};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{
     Alarm, AlarmKind, AuditTree, Genesis, Hash, HeaderProof, PrefixProof, ProtocolVersion, Receipt,
-    RegionId, SignedStatement, TreeHead,
+    RegionId, SignedTreeHead, TreeHead,
 };
 
 use crate::members::{add_member_sets, encode_member_sets};
 use crate::readable::{check_field, decode_evidence, encode_base64, get_region_name};
-use crate::{AuditError, Challenge, FindingKind, Witness};
+use crate::{AuditError, Challenge, FindingKind, SignedCommitment};
 
 /// A self-contained proof that a region is at fault.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "the variants' documentation describes the fields")]
 pub enum Evidence {
-    /// `statement` answers a `challenge` that is bound to `witness`, and yet has fewer leaves.
-    Rollback { witness: Witness, challenge: Challenge, statement: SignedStatement },
-    /// The statement's `tree` has a `prefix` of the witness's size with another root.
-    Fork { tree: AuditTree, witness: Witness, statement: SignedStatement, prefix: PrefixProof },
+    /// `statement` answers a `challenge` that is bound to `commitment`, and yet has fewer leaves.
+    Rollback { commitment: SignedCommitment, challenge: Challenge, statement: SignedTreeHead },
+    /// The statement's `tree` has a `prefix` of the signed commitment's size with another root.
+    Fork {
+        tree: AuditTree,
+        commitment: SignedCommitment,
+        statement: SignedTreeHead,
+        prefix: PrefixProof,
+    },
     /// The statement's tree has another `header` at the receipt's height.
-    ContradictedReceipt { receipt: Receipt, statement: SignedStatement, header: HeaderProof },
+    ContradictedReceipt { receipt: Receipt, statement: SignedTreeHead, header: HeaderProof },
     /// Certified heads contradict each other or themselves, as when a peer raises an alarm.
     Alarm(Alarm),
 }
@@ -35,9 +40,11 @@ impl Format for Evidence {
 
     fn get_version(&self) -> ProtocolVersion {
         match self {
-            Self::Rollback { witness, .. } | Self::Fork { witness, .. } => witness.get_version(),
+            Self::Rollback { commitment, .. } | Self::Fork { commitment, .. } => {
+                commitment.get_version()
+            }
             Self::ContradictedReceipt { receipt, .. } => receipt.get_version(),
-            Self::Alarm(_) => ProtocolVersion::V1,
+            Self::Alarm(alarm) => alarm.get_version(),
         }
     }
 }
@@ -116,9 +123,12 @@ impl Evidence {
     /// Checks every signature and proof against the trust root, and that they show a fault.
     pub fn verify(&self, genesis: &Genesis) -> Result<Verdict, AuditError> {
         let signed_parts = self.list_signed_parts();
-        signed_parts.iter().try_for_each(|witness| witness.verify_as_evidence(genesis))?;
+        signed_parts.iter().try_for_each(|commitment| commitment.verify_as_evidence(genesis))?;
         let (region, kind, detail) = self.find_fault(genesis)?;
-        let other_region = signed_parts.iter().map(Witness::get_region).find(|it| *it != region);
+        let other_region = signed_parts
+            .iter()
+            .map(SignedCommitment::get_region)
+            .find(|region_id| *region_id != region);
         let is_global = matches!(self, Self::Fork { tree: AuditTree::Checkpoints, .. });
         require(is_global || other_region.is_none(), "the signers are of different regions")?;
         let get_name = |region| get_region_name(genesis, region).to_owned();
@@ -130,13 +140,14 @@ impl Evidence {
         })
     }
 
-    fn list_signed_parts(&self) -> Vec<Witness> {
+    fn list_signed_parts(&self) -> Vec<SignedCommitment> {
         match self.clone() {
-            Self::Rollback { witness, statement, .. } | Self::Fork { witness, statement, .. } => {
-                vec![witness, Witness::Statement(statement)]
+            Self::Rollback { commitment, statement, .. }
+            | Self::Fork { commitment, statement, .. } => {
+                vec![commitment, SignedCommitment::Statement(statement)]
             }
             Self::ContradictedReceipt { receipt, statement, .. } => {
-                vec![Witness::Receipt(receipt), Witness::Statement(statement)]
+                vec![SignedCommitment::Receipt(receipt), SignedCommitment::Statement(statement)]
             }
             // `Alarm::verify` checks its heads, whose keys may be retired.
             Self::Alarm(_) => Vec::new(),
@@ -146,11 +157,11 @@ impl Evidence {
     /// Checks the proofs, and none of the signatures outside an alarm.
     pub(crate) fn find_fault(&self, genesis: &Genesis) -> Result<ProvenFault, AuditError> {
         match self {
-            Self::Rollback { witness, challenge, statement } => {
-                verify_rollback(witness, challenge, statement)
+            Self::Rollback { commitment, challenge, statement } => {
+                verify_rollback(commitment, challenge, statement)
             }
-            Self::Fork { tree, witness, statement, prefix } => {
-                verify_fork(*tree, witness, statement, prefix)
+            Self::Fork { tree, commitment, statement, prefix } => {
+                verify_fork(*tree, commitment, statement, prefix)
             }
             Self::ContradictedReceipt { receipt, statement, header } => {
                 verify_contradiction(receipt, statement, header)
@@ -167,11 +178,12 @@ fn verify_alarm(alarm: &Alarm, genesis: &Genesis) -> Result<ProvenFault, AuditEr
         AlarmKind::Rollback => FindingKind::Rollback,
         AlarmKind::InvalidHead => FindingKind::InvalidHead,
     };
-    let heights: Vec<_> = alarm.evidence.iter().map(|it| it.head.height().to_string()).collect();
+    let heights: Vec<_> =
+        alarm.evidence.iter().map(|certified| certified.head.height().to_string()).collect();
     let detail = match &heights[..] {
         [] => "a majority endorsed two different successors of one member set".to_owned(),
         [height] => format!(
-            "the certified head at height {height} does not balance, or has an invalid parcel"
+            "the certified head at height {height} does not balance, or has an invalid channel batch"
         ),
         _ => format!(
             "the certified heads at heights {} cannot be on one chain",
@@ -182,17 +194,17 @@ fn verify_alarm(alarm: &Alarm, genesis: &Genesis) -> Result<ProvenFault, AuditEr
 }
 
 fn verify_rollback(
-    witness: &Witness,
+    commitment: &SignedCommitment,
     challenge: &Challenge,
-    SignedStatement { statement, signature }: &SignedStatement,
+    SignedTreeHead { statement, signature }: &SignedTreeHead,
 ) -> Result<ProvenFault, AuditError> {
     let is_later = statement.nonce == challenge.compute_hash()
-        && challenge.witnesses.contains(&witness.compute_hash());
+        && challenge.commitments.contains(&commitment.compute_hash());
     require(is_later, "the nonce does not show that the statement is later than the witness")?;
-    let tree = find_shorter_tree(witness, |tree| statement.get_tree(tree).size)
+    let tree = find_shorter_tree(commitment, |tree| statement.get_tree(tree).size)
         .ok_or(AuditError::NoFault("the statement covers the witness"))?;
-    let (leaf, subject) = (get_leaf_name(tree), witness.describe());
-    let (expected, actual) = (witness.get_min_size(tree), statement.get_tree(tree).size);
+    let (leaf, subject) = (get_leaf_name(tree), commitment.describe());
+    let (expected, actual) = (commitment.get_min_size(tree), statement.get_tree(tree).size);
     let detail = format!(
         "{subject} commits to {leaf} {expected}, but replica {} later signed that the last {leaf} \
          is {actual}",
@@ -201,22 +213,23 @@ fn verify_rollback(
     Ok((statement.region, FindingKind::Rollback, detail))
 }
 
-/// Returns a tree whose size, according to `get_size`, is too small to contain `witness`.
+/// Returns a tree whose size, according to `get_size`, is too small to contain `commitment`.
 pub(crate) fn find_shorter_tree(
-    witness: &Witness,
+    commitment: &SignedCommitment,
     get_size: impl Fn(AuditTree) -> u64,
 ) -> Option<AuditTree> {
     let mut trees = [AuditTree::Blocks, AuditTree::Checkpoints].into_iter();
-    trees.find(|&tree| get_size(tree) < witness.get_min_size(tree))
+    trees.find(|&tree| get_size(tree) < commitment.get_min_size(tree))
 }
 
 fn verify_fork(
     tree: AuditTree,
-    witness: &Witness,
-    SignedStatement { statement, signature }: &SignedStatement,
+    commitment: &SignedCommitment,
+    SignedTreeHead { statement, signature }: &SignedTreeHead,
     prefix: &PrefixProof,
 ) -> Result<ProvenFault, AuditError> {
-    let claimed = witness.get_tree(tree).ok_or(AuditError::NoFault("the witness has no tree"))?;
+    let claimed =
+        commitment.get_tree(tree).ok_or(AuditError::NoFault("the witness has no tree"))?;
     let actual = TreeHead { root: prefix.root, ..claimed };
     verify_consistency(&actual, &statement.get_tree(tree), &prefix.hashes)?;
     require(claimed.root != prefix.root, "the witness is a prefix of the statement")?;
@@ -224,7 +237,7 @@ fn verify_fork(
         "up to {} {}, {} has root {}, but the chain that replica {} signed has root {}",
         get_leaf_name(tree),
         claimed.size,
-        witness.describe(),
+        commitment.describe(),
         claimed.root,
         signature.replica,
         prefix.root
@@ -234,7 +247,7 @@ fn verify_fork(
 
 fn verify_contradiction(
     receipt: &Receipt,
-    SignedStatement { statement, signature }: &SignedStatement,
+    SignedTreeHead { statement, signature }: &SignedTreeHead,
     HeaderProof { header, path }: &HeaderProof,
 ) -> Result<ProvenFault, AuditError> {
     let height = receipt.header.height;
@@ -244,7 +257,7 @@ fn verify_contradiction(
     let detail = format!(
         "{} is in a block at height {height}, but the chain that replica {} signed has another \
          block there",
-        Witness::Receipt(receipt.clone()).describe(),
+        SignedCommitment::Receipt(receipt.clone()).describe(),
         signature.replica
     );
     Ok((statement.region, FindingKind::Fork, detail))

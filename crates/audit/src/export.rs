@@ -14,16 +14,17 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use futures_util::future::join_all;
-use zledger_types::{AuditTree, RegionId, SignedStatement};
+use zledger_types::encoding::Format;
+use zledger_types::{AuditState, AuditTree, CertifiedStateRoot, RegionId, SignedTreeHead};
 
-pub(crate) use self::manifest::get_blocks_path;
 pub use self::manifest::{Manifest, Omission, RegionExport};
+pub(crate) use self::manifest::{get_blocks_path, get_state_path, verify_state_root};
 pub(crate) use self::start_statements::StartStatements;
 use crate::finding::merge_finding;
 use crate::readable::encode_base64;
 use crate::record_file::{RecordFile, lock_directory};
 use crate::remote::Remote;
-use crate::{Challenge, Cluster, Failure, Finding, Witness};
+use crate::{Challenge, Cluster, Failure, Finding, SignedCommitment};
 
 /// An interrupted export repeats at most this much work.
 const SAVE_INTERVAL: Duration = Duration::from_secs(2);
@@ -37,31 +38,44 @@ pub struct ExportReport {
     pub findings: Vec<Finding>,
 }
 
-/// Exports all that each region has committed by now, after what `directory` already has. Blocks
-/// come from the replica with index `replica` in each region, or by default from followers.
+/// What an export reads, and where.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ExportOptions {
+    /// The index of the replica to read from in each region. The default is any follower.
+    pub replica: Option<usize>,
+    /// Whether a new export starts at each region's present state instead of its first block.
+    pub is_from_state: bool,
+}
+
+/// Exports all that each region has committed by now, after what `directory` already has.
 /// `report_progress` gets the number of exported blocks and the total.
 pub async fn export_history(
     cluster: &Cluster,
     directory: &Path,
-    replica: Option<usize>,
+    ExportOptions { replica, is_from_state }: ExportOptions,
     report_progress: impl Fn(u64, u64),
 ) -> ExportReport {
     let manifest = RefCell::new(Manifest::new(cluster.genesis()));
-    let exporter = Exporter { cluster, directory, replica, manifest, findings: RefCell::default() };
-    let manifest = exporter.export_regions(report_progress).await;
+    let sources = Sources { cluster, replica };
+    let exporter = Exporter { cluster, sources, directory, manifest, findings: RefCell::default() };
+    let manifest = exporter.export_regions(is_from_state, report_progress).await;
     ExportReport { manifest, findings: exporter.findings.into_inner() }
 }
 
 struct Exporter<'a> {
     cluster: &'a Cluster,
+    sources: Sources<'a>,
     directory: &'a Path,
-    replica: Option<usize>,
     manifest: RefCell<Manifest>,
     findings: RefCell<Vec<Finding>>,
 }
 
 impl Exporter<'_> {
-    async fn export_regions(&self, report_progress: impl Fn(u64, u64)) -> Result<Manifest> {
+    async fn export_regions(
+        &self,
+        is_from_state: bool,
+        report_progress: impl Fn(u64, u64),
+    ) -> Result<Manifest> {
         let (genesis, _lock) = (self.cluster.genesis(), lock_directory(self.directory)?);
         let (path, extension_path) =
             (Manifest::get_path(self.directory), Manifest::get_extension_path(self.directory));
@@ -80,11 +94,20 @@ impl Exporter<'_> {
                         (row.height == statement.blocks.size).then_some((statement.region, row))
                     }));
                 }
-                let rows = &mut self.manifest.borrow_mut().regions;
+                let Manifest { regions: rows, start_roots, .. } = &mut *self.manifest.borrow_mut();
+                *start_roots = saved.start_roots;
                 if saved.regions.iter().zip(&*rows).all(|(new, old)| new.height >= old.height) {
                     (*rows, previous) = (saved.regions, statements);
                 }
             }
+        }
+        if is_from_state && self.manifest.borrow().start_roots.is_empty() {
+            let directory = self.directory.display();
+            ensure!(
+                *progress_path == path,
+                "{directory} has an export that starts at the first blocks"
+            );
+            self.export_states().await?;
         }
         let (starts, statements) = self.attest_regions(&previous).await?;
         // A wrong trust root causes this, and must not leave a manifest of its ledger.
@@ -100,7 +123,7 @@ impl Exporter<'_> {
             self.manifest.borrow().save(&extension_path)?;
         }
         let heights = Vec::from_iter(self.manifest.borrow().regions.iter().map(|it| it.height));
-        let count_missing = |it: &SignedStatement| {
+        let count_missing = |it: &SignedTreeHead| {
             it.statement.blocks.size.saturating_sub(heights[it.statement.region.index()])
         };
         let total_count = statements.iter().map(count_missing).chain(heights.clone()).sum();
@@ -131,6 +154,20 @@ impl Exporter<'_> {
             std::fs::remove_file(&extension_path)?;
         }
         Ok(manifest)
+    }
+
+    /// Copies each region's present state, and starts its blocks after that.
+    async fn export_states(&self) -> Result<()> {
+        let export_state = async |region| self.sources.export_state(region, self.directory).await;
+        let roots = self.run_step(export_state).await?;
+        let Manifest { regions, start_roots, .. } = &mut *self.manifest.borrow_mut();
+        for (export, certified) in regions.iter_mut().zip(roots) {
+            let certified = certified
+                .ok_or_else(|| anyhow!("the state of {} was not exported", export.region))?;
+            export.height = certified.root.height;
+            start_roots.push(encode_base64(&certified));
+        }
+        Ok(())
     }
 
     /// Runs `step` for each region that is not omitted, and omits those that have a finding.
@@ -173,17 +210,18 @@ impl Exporter<'_> {
     /// extends the region's `previous` one, if there is one, and is signed after the start statements.
     async fn attest_regions(
         &self,
-        previous: &[Option<SignedStatement>],
-    ) -> Result<(StartStatements, Vec<SignedStatement>)> {
+        previous: &[Option<SignedTreeHead>],
+    ) -> Result<(StartStatements, Vec<SignedTreeHead>)> {
         let genesis = self.cluster.genesis();
         let attest_region = async |region: RegionId,
-                                   known: &[Option<SignedStatement>],
+                                   known: &[Option<SignedTreeHead>],
                                    challenge: Option<Challenge>| {
-            let witness = known[region.index()].map(Witness::Statement);
-            let challenge = challenge.unwrap_or_else(|| Challenge::new(witness.as_slice()));
+            let commitment = known[region.index()].map(SignedCommitment::Statement);
+            let challenge = challenge.unwrap_or_else(|| Challenge::new(commitment.as_slice()));
             let remote = self.cluster.get_region(region);
-            self.explain_failure(region, remote.attest_with(challenge, witness.as_slice()).await)
-                .await
+            let result = remote.attest_with(challenge, commitment.as_slice()).await;
+            let result = self.cluster.explain_by_incidents(commitment.as_slice(), result).await;
+            self.explain_failure(region, result).await
         };
         let starts = self.run_step(async |it| attest_region(it, previous, None).await).await?;
         let all_starts = StartStatements(starts.iter().flatten().copied().collect());
@@ -203,7 +241,9 @@ impl Exporter<'_> {
         let record_statement = async |region: RegionId| {
             let both = starts[region.index()].zip(statements[region.index()]);
             let (start, signed) = both.expect("a region without a statement is omitted");
-            self.cluster.get_region(region).check_current_key(&Witness::Statement(signed))?;
+            self.cluster
+                .get_region(region)
+                .check_current_key(&SignedCommitment::Statement(signed))?;
             let export = &mut self.manifest.borrow_mut().regions[region.index()];
             (export.statement, export.start_height) =
                 (encode_base64(&signed), start.statement.blocks.size);
@@ -216,7 +256,7 @@ impl Exporter<'_> {
 
     async fn export_region(
         &self,
-        SignedStatement { statement, .. }: &SignedStatement,
+        SignedTreeHead { statement, .. }: &SignedTreeHead,
         progress_path: &Path,
         report_height: impl Fn(RegionId, u64),
     ) -> Result<(), Failure> {
@@ -225,7 +265,8 @@ impl Exporter<'_> {
             self.manifest.borrow().regions[region.index()];
         let path = get_blocks_path(self.directory, self.cluster.genesis(), region);
         let mut file = RecordFile::open_for_append(&path, byte_count)?;
-        let (mut sources, mut save_time) = (self.list_sources(region).await?, Instant::now());
+        let (mut sources, mut save_time) =
+            (self.sources.list_remotes(region).await?, Instant::now());
         let mut is_attested = false;
         while height < last_height {
             let result = read_page(&mut sources, &mut is_attested, height + 1, last_height).await;
@@ -243,9 +284,52 @@ impl Exporter<'_> {
         }
         Ok(())
     }
+}
+
+struct Sources<'a> {
+    cluster: &'a Cluster,
+    replica: Option<usize>,
+}
+
+impl Sources<'_> {
+    /// Writes `REGION.state`, and returns its root. The replay verifies the pages against that.
+    async fn export_state(
+        &self,
+        region: RegionId,
+        directory: &Path,
+    ) -> Result<CertifiedStateRoot, Failure> {
+        let certified = self.cluster.get_region(region).capture_state().await?;
+        let (root, mut sources) = (&certified.root, self.list_remotes(region).await?);
+        let path = get_state_path(directory, self.cluster.genesis(), region);
+        let mut file = RecordFile::open_for_append(&path, 0)?;
+        let (mut index, mut page_count) = (0, 1);
+        while index < page_count {
+            let read_page =
+                async |remote: &Remote| remote.read_state_page(root.height, index).await;
+            let mut result = read_from_any(&mut sources, read_page).await;
+            if result.is_err() && self.replica.is_none() {
+                // A replica that failed once may be the only one that still retains the state.
+                sources =
+                    self.cluster.replicas[region.index()].iter().map(enable_retries).collect();
+                result = read_from_any(&mut sources, read_page).await;
+            }
+            let page = result?;
+            if index == 0 {
+                let state = AuditState::decode(&page)
+                    .ok()
+                    .filter(|audit_state| audit_state.compute_hash() == root.state);
+                let reject = || sources[0].reject_reply("the state", "it is not that of its root");
+                page_count = state.ok_or_else(reject)?.count_pages(root);
+            }
+            file.append(&page)?;
+            index += 1;
+        }
+        file.sync()?;
+        Ok(certified)
+    }
 
     /// Lists the followers, then a remote that retries on all replicas until its timeout.
-    async fn list_sources(&self, region: RegionId) -> Result<Vec<Remote>, Failure> {
+    async fn list_remotes(&self, region: RegionId) -> Result<Vec<Remote>, Failure> {
         let (replicas, any_replica) =
             (&self.cluster.replicas[region.index()], self.cluster.get_region(region));
         let name = any_replica.get_region_name();
@@ -253,13 +337,31 @@ impl Exporter<'_> {
             let remote = replicas
                 .get(index)
                 .ok_or_else(|| anyhow!("region {name} has no replica {index}"))?;
-            return Ok(vec![Remote { client: remote.client.with_retries(true), ..remote.clone() }]);
+            return Ok(vec![enable_retries(remote)]);
         }
         let leader =
             any_replica.client.get_status(name).await.ok().and_then(|status| status.leader);
-        let followers = replicas.iter().rev().filter(|it| it.replica != leader.map(usize::from));
+        let followers =
+            replicas.iter().rev().filter(|replica| replica.replica != leader.map(usize::from));
         Ok(followers.cloned().chain([any_replica]).collect())
     }
+}
+
+/// Drops each of `sources` that fails, except the last.
+async fn read_from_any(
+    sources: &mut Vec<Remote>,
+    read: impl AsyncFn(&Remote) -> Result<Vec<u8>, Failure>,
+) -> Result<Vec<u8>, Failure> {
+    loop {
+        match read(&sources[0]).await {
+            Err(_) if sources.len() > 1 => _ = sources.remove(0),
+            result => return result,
+        }
+    }
+}
+
+fn enable_retries(remote: &Remote) -> Remote {
+    Remote { client: remote.client.with_retries(true), ..remote.clone() }
 }
 
 /// Returns a page and its block count. Drops each of `sources` that fails, except the last. Pages are

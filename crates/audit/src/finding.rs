@@ -98,7 +98,7 @@ impl Finding {
                 get_region_name(genesis, reporter)
             ),
             (AlarmKind::InvalidHead, 1, false) => format!(
-                "{} reports that the head at height {} contradicts the parcels that it received; \
+                "{} reports that the head at height {} contradicts the channel batches that it received; \
                  either region may be at fault",
                 get_region_name(genesis, reporter),
                 alarm.evidence[0].head.height()

@@ -1,15 +1,15 @@
 //! Checks that a proof's steps are one transfer's, in a legal order.
 //!
 //! ```text
-//! settlement | rejection | hold [credit] [release] | hold [refusal] [refund]
+//! settlement | rejection | hold [credit] [release] | hold [refusal] [refund] | hold cancellation
 //! ```
 //!
-//! The proof of the source starts with the request, and may have the decision as an outcome parcel.
+//! The proof of the source starts with the request, and may have the decision as an outcome batch.
 //! The proof of the destination has only the decision; the source's counters add the other steps.
 
 use zledger_api::StepKind;
 use zledger_types::{
-    Cut, Event, EventProof, Outcome, OutcomeParcel, Reason, RegionId, Transfer, TransferProof,
+    Cut, Event, EventProof, Outcome, OutcomeBatch, Reason, RegionId, Transfer, TransferProof,
 };
 
 use crate::AuditError;
@@ -44,11 +44,14 @@ impl<'a> Lifecycle<'a> {
                 AuditError::IllegalStep { step: 0, expected: expected.to_owned() }
             })?;
         if let Some(outcome) = &proof.outcome {
-            lifecycle.add_outcome(&outcome.parcel).ok_or_else(|| lifecycle.report_next_step())?;
+            lifecycle
+                .add_outcome(&outcome.channel_batch)
+                .ok_or_else(|| lifecycle.create_next_step_error())?;
         }
         for step in &proof.steps[1..] {
-            let (kind, reason) =
-                lifecycle.match_next_step(step).ok_or_else(|| lifecycle.report_next_step())?;
+            let (kind, reason) = lifecycle
+                .match_next_step(step)
+                .ok_or_else(|| lifecycle.create_next_step_error())?;
             lifecycle.steps.push(Step { kind, region: step.header.region, event: Some(step) });
             lifecycle.reason = reason;
         }
@@ -109,12 +112,13 @@ impl<'a> Lifecycle<'a> {
         Some(Self { transfer, sequence: Some(sequence), steps, reason: refusal })
     }
 
-    /// Adds the decision that `parcel` has on the hold, or returns `None` if it has none.
-    fn add_outcome(&mut self, parcel: &OutcomeParcel) -> Option<()> {
+    /// Adds the decision that `channel_batch` has on the hold, or returns `None` if it has none.
+    fn add_outcome(&mut self, channel_batch: &OutcomeBatch) -> Option<()> {
         let sequence = self.sequence?;
-        let is_in_range = (parcel.first_sequence..parcel.get_end()).contains(&sequence);
-        (is_in_range && parcel.is_valid()).then(|| {
-            self.reason = parcel.find_refusal(sequence);
+        let is_in_range =
+            (channel_batch.first_sequence..channel_batch.get_end()).contains(&sequence);
+        (is_in_range && channel_batch.is_valid()).then(|| {
+            self.reason = channel_batch.find_refusal(sequence);
             let kind = self.reason.map_or(StepKind::Credit, |_| StepKind::Refusal);
             self.steps.push(Step { kind, region: self.get_destination(), event: None });
         })
@@ -144,14 +148,21 @@ impl<'a> Lifecycle<'a> {
                 (is_at_source && is_same(*sequence, transfer) && is_same_reason)
                     .then_some((Refund, Some(*reason)))
             }
+            (Hold, Event::Cancellation { sequence, transfer, reason }) => {
+                let is_valid_reason = matches!(reason, Reason::Cancelled | Reason::DeadlineExpired);
+                (is_at_source && is_same(*sequence, transfer) && is_valid_reason)
+                    .then_some((StepKind::Cancellation, Some(*reason)))
+            }
             _ => None,
         }
     }
 
-    fn report_next_step(&self) -> AuditError {
+    fn create_next_step_error(&self) -> AuditError {
         let id = self.transfer.id;
         let expected = match self.get_last_kind() {
-            StepKind::Hold => format!("the decision on transfer {id}, or its release or refund"),
+            StepKind::Hold => {
+                format!("the decision on transfer {id}, or its release, refund or cancellation")
+            }
             StepKind::Credit => format!("the source's release of transfer {id}"),
             StepKind::Refusal => {
                 format!("the source's refund of transfer {id} for the same reason")

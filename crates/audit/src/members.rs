@@ -17,7 +17,7 @@ pub fn add_member_sets(genesis: &Genesis, sets: &[String]) -> Result<(), AuditEr
 
 /// Returns the sets that `genesis` knows, in the form that [`add_member_sets`] takes.
 pub(crate) fn encode_member_sets(genesis: &Genesis) -> Vec<String> {
-    genesis.get_member_history().list_endorsed().map(|it| encode_base64(&**it)).collect()
+    genesis.get_member_history().list_endorsed().map(|set| encode_base64(&**set)).collect()
 }
 
 /// Returns the evidence of a fork if `error` is about two successors of one set.

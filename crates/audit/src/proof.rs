@@ -6,8 +6,8 @@ use zledger_api::{self as api, OutcomeStatus, StepKind};
 use zledger_merkle::verify_inclusion;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Checkpoint, Cut, EarlierCheckpoint, EventProof, Hash, OutcomeProof, TransferProof, TreeHead,
-    get_unix_ms,
+    ChannelSummary, Checkpoint, Cut, EarlierCheckpoint, EventProof, Hash, OutcomeProof,
+    TransferProof, TreeHead, get_unix_ms,
 };
 
 use crate::AuditError;
@@ -43,6 +43,13 @@ pub struct ProvenTransfer {
     /// is stopped, and has ended holds behind an earlier one that stays open.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub may_omit_ending: bool,
+    /// Whether `status` is `held` although the hold may have been cancelled or have expired.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_cancelled: bool,
+    /// Whether the checkpoint's sums are concealed, so that the proof does not show that money is
+    /// conserved.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub are_sums_concealed: bool,
 }
 
 /// Verifies that `document` proves its readable fields against `root`, which the caller must have
@@ -71,16 +78,22 @@ pub fn verify_proof_document(
     Ok(proven)
 }
 
-fn verify_checkpoint(proof: &TransferProof, root: Hash) -> Result<(), AuditError> {
+pub(crate) fn verify_checkpoint(proof: &TransferProof, root: Hash) -> Result<(), AuditError> {
     let (checkpoint, number) = (&proof.checkpoint, proof.checkpoint.number);
     let (leaf, tree) = (checkpoint.compute_hash(), TreeHead { size: number, root });
     verify_inclusion(&leaf, get_leaf_index(number), &proof.checkpoint_path, &tree)
         .map_err(|cause| AuditError::CheckpointPath { number, root, cause })?;
-    checkpoint.cut.reconcile().map_err(|cause| AuditError::InvalidCheckpoint { number, cause })?;
-    Ok(())
+    let cut = &checkpoint.cut;
+    let result =
+        if has_concealed_sums(cut) { cut.check_counters() } else { cut.reconcile().map(drop) };
+    result.map_err(|cause| AuditError::InvalidCheckpoint { number, cause })
 }
 
-fn verify_step(step: usize, proof: &EventProof, cut: &Cut) -> Result<(), AuditError> {
+fn has_concealed_sums(cut: &Cut) -> bool {
+    cut.iter().any(|certified| certified.head.is_concealed())
+}
+
+pub(crate) fn verify_step(step: usize, proof: &EventProof, cut: &Cut) -> Result<(), AuditError> {
     let EventProof { event, index, event_path, header, header_path } = proof;
     verify_inclusion(&event.compute_hash(), (*index).into(), event_path, &header.events)
         .map_err(|cause| AuditError::EventPath { step, cause })?;
@@ -90,7 +103,7 @@ fn verify_step(step: usize, proof: &EventProof, cut: &Cut) -> Result<(), AuditEr
 }
 
 fn verify_outcome(
-    OutcomeProof { parcel, index, path, earlier }: &OutcomeProof,
+    OutcomeProof { channel_batch, index, path, earlier }: &OutcomeProof,
     lifecycle: &Lifecycle,
     latest: &Checkpoint,
     root: Hash,
@@ -103,7 +116,8 @@ fn verify_outcome(
     let cut = &earlier.as_ref().map_or(latest, |earlier| &earlier.checkpoint).cut;
     let channel = cut.get_channel(lifecycle.get_destination(), lifecycle.get_source());
     let tree = channel.map(|channel| channel.outcomes).unwrap_or_default();
-    verify_inclusion(&parcel.compute_hash(), *index, path, &tree).map_err(AuditError::OutcomePath)
+    verify_inclusion(&channel_batch.compute_hash(), *index, path, &tree)
+        .map_err(AuditError::OutcomePath)
 }
 
 /// Heights and checkpoint numbers start at 1. The result for 0 is outside every tree.
@@ -132,7 +146,7 @@ fn describe_proof(
         status: match lifecycle.get_last_kind() {
             StepKind::Settlement | StepKind::Release => OutcomeStatus::Settled,
             StepKind::Hold | StepKind::Credit | StepKind::Refusal => OutcomeStatus::Held,
-            StepKind::Refund => OutcomeStatus::Refunded,
+            StepKind::Refund | StepKind::Cancellation => OutcomeStatus::Refunded,
             StepKind::Rejection => OutcomeStatus::Rejected,
         },
         reason: lifecycle.reason.map(convert_reason),
@@ -144,15 +158,33 @@ fn describe_proof(
             claimed_unavailable,
         )?,
         may_omit_ending: may_omit_ending(lifecycle, &checkpoint.cut),
+        are_sums_concealed: has_concealed_sums(&checkpoint.cut),
+        may_be_cancelled: can_omit_cancellation(lifecycle, &checkpoint.cut),
     })
 }
 
 fn may_omit_ending(lifecycle: &Lifecycle, cut: &Cut) -> bool {
-    let side = cut.get_channel(lifecycle.get_source(), lifecycle.get_destination());
-    !matches!(lifecycle.get_last_kind(), StepKind::Release | StepKind::Refund)
-        && side.zip(lifecycle.sequence).is_some_and(|(side, sequence)| {
-            side.resolved_count < sequence.min(side.count_endings())
-        })
+    let (source, destination) = (lifecycle.get_source(), lifecycle.get_destination());
+    let count_endings = |side: &ChannelSummary| match cut.get_head(source) {
+        // It has no count of endings, and only a stopped channel ends holds out of order.
+        Some(head) if head.is_concealed() => {
+            head.find_final_count(destination).map_or(side.resolved_count, |_| side.sent_count)
+        }
+        _ => side.count_endings(),
+    };
+    !matches!(
+        lifecycle.get_last_kind(),
+        StepKind::Release | StepKind::Refund | StepKind::Cancellation
+    ) && (cut.get_channel(source, destination).zip(lifecycle.sequence))
+        .is_some_and(|(side, sequence)| side.resolved_count < sequence.min(count_endings(side)))
+}
+
+/// A head has only a tally of its unresolved cancellations, so [`check_completeness`] cannot
+/// determine whether an unresolved hold is among them.
+fn can_omit_cancellation(lifecycle: &Lifecycle, cut: &Cut) -> bool {
+    let channel = cut.get_channel(lifecycle.get_source(), lifecycle.get_destination());
+    matches!(lifecycle.get_last_kind(), StepKind::Hold | StepKind::Refusal)
+        && channel.is_some_and(|channel| !channel.cancelled.is_empty())
 }
 
 /// Uses the channel counters in `cut` to detect omitted steps, so that a final transfer cannot be
@@ -166,7 +198,10 @@ fn check_completeness(
     if let Some(name) = claimed_unavailable.iter().find(|name| !names.0.contains(&name.as_str())) {
         return Err(AuditError::UnknownRegionName(name.clone()));
     }
-    let Some(sequence) = lifecycle.sequence else { return Ok(Vec::new()) };
+    let is_cancelled = lifecycle.get_last_kind() == StepKind::Cancellation;
+    let Some(sequence) = lifecycle.sequence.filter(|_| !is_cancelled) else {
+        return Ok(Vec::new());
+    };
     let (source, destination) = (lifecycle.get_source(), lifecycle.get_destination());
     let has_step =
         |kinds: [StepKind; 2]| lifecycle.steps.iter().any(|step| kinds.contains(&step.kind));

@@ -14,7 +14,7 @@ use zledger_types::{
 
 use crate::readable::{RegionNames, check_field, convert_reason, convert_time, decode_evidence};
 use crate::request::{Content, describe_request};
-use crate::{AuditError, MemberBranches, Witness};
+use crate::{AuditError, MemberBranches, SignedCommitment};
 
 /// Bounds the cache at about 140 MB.
 const MAX_CACHED_SIGNATURE_COUNT: usize = 3 << 20;
@@ -48,6 +48,7 @@ struct SavedResult {
     status: Option<OutcomeStatus>,
     reason: Option<api::Reason>,
     position: Option<api::Position>,
+    time: Option<Timestamp>,
     receipt: Option<String>,
     error: Option<serde_json::Value>,
     id: Option<String>,
@@ -67,7 +68,7 @@ pub struct ProvenEvent {
     content: Content,
     /// The status that the event recorded.
     pub status: OutcomeStatus,
-    /// The cause of the rejection or refusal.
+    /// The cause of the rejection, refusal or cancellation.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<api::Reason>,
     /// The final status that the reply reports for a held transfer. A receipt covers only the
@@ -137,7 +138,8 @@ impl<'a> ReplyVerifier<'a> {
     /// See [`verify_reply`].
     pub fn verify_reply(&mut self, reply: &SavedReply) -> Result<Vec<ProvenEvent>, AuditError> {
         let (genesis, receipts) = (self.genesis, BTreeMap::new());
-        let names = RegionNames(genesis.regions().iter().map(|it| it.name.as_str()).collect());
+        let names =
+            RegionNames(genesis.regions().iter().map(|region| region.name.as_str()).collect());
         verify_results(reply, Verifier { genesis, names, receipts, blocks: self })
     }
 
@@ -161,7 +163,8 @@ impl<'a> ReplyVerifier<'a> {
             })
         });
         if !is_on_branch && let Err(error) = receipt.verify(self.genesis) {
-            if Witness::Receipt(receipt.clone()).verify_as_evidence(self.genesis).is_err() {
+            if SignedCommitment::Receipt(receipt.clone()).verify_as_evidence(self.genesis).is_err()
+            {
                 return Err(AuditError::Receipt(error));
             }
             self.new_receipts.push(receipt.clone());
@@ -244,6 +247,7 @@ impl Verifier<'_, '_> {
         }
         let mut proven = self.describe_event(receipt, event, position)?;
         check_field("id", &result.id.as_deref(), &Some(&proven.id))?;
+        check_field("time", &result.time.unwrap_or(proven.time), &proven.time)?;
         if result.content != Content::default() {
             check_field("", &result.content, &proven.content.select_stated(&result.content))?;
         }
@@ -286,6 +290,10 @@ impl Verifier<'_, '_> {
                 let request = Request::Transfer(transfer.as_ref().clone());
                 let status = refusal.map_or(OutcomeStatus::Settled, |_| OutcomeStatus::Held);
                 (describe_request(&self.names, &request)?, (status, *refusal))
+            }
+            Event::Cancellation { transfer, reason, .. } => {
+                let request = Request::Transfer(transfer.as_ref().clone());
+                (describe_request(&self.names, &request)?, (OutcomeStatus::Refunded, Some(*reason)))
             }
             _ => return Err(AuditError::UnexpectedEvent),
         };

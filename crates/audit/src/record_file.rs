@@ -141,7 +141,8 @@ pub fn flatten_lists<T>(
     lists: impl Iterator<Item = io::Result<Vec<T>>>,
 ) -> impl Iterator<Item = io::Result<T>> {
     lists.flat_map(|list| {
-        let (items, error) = list.map_or_else(|error| (Vec::new(), Some(error)), |it| (it, None));
+        let (items, error) =
+            list.map_or_else(|error| (Vec::new(), Some(error)), |items| (items, None));
         items.into_iter().map(Ok).chain(error.map(Err))
     })
 }

@@ -12,15 +12,17 @@ use zledger_client::Client;
 use zledger_merkle::{verify_consistency, verify_inclusion};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AlarmError, AuditTree, CertifiedHead, EndorsedMemberSet, Genesis, Hash, HeaderProof,
-    PrefixProof, Receipt, RegionId, SignedStatement, TreeHead,
+    AlarmError, AuditTree, CertifiedHead, CertifiedStateRoot, EndorsedMemberSet, Genesis, Hash,
+    HeaderProof, PrefixProof, Receipt, RegionId, SignedTreeHead, TreeHead,
 };
 
 use crate::evidence::find_shorter_tree;
+use crate::export::verify_state_root;
 use crate::members::find_fork;
 use crate::readable::{decode_evidence, get_region_name};
 use crate::{
-    AuditError, Challenge, Evidence, EvidenceDocument, Failure, Finding, FindingKind, Witness,
+    AuditError, Challenge, Evidence, EvidenceDocument, Failure, Finding, FindingKind,
+    SignedCommitment,
 };
 
 /// One replica, or whichever replica of a region answers.
@@ -49,54 +51,61 @@ impl Remote {
         get_region_name(&self.genesis, self.region)
     }
 
-    /// Returns a new statement whose trees contain all of `witnesses`, which are verified and of
+    /// Returns a new statement whose trees contain all of `commitments`, which are verified and of
     /// this region.
-    pub async fn attest(&self, witnesses: &[Witness]) -> Result<SignedStatement, Failure> {
-        self.attest_with(Challenge::new(witnesses), witnesses).await
+    pub async fn attest(
+        &self,
+        commitments: &[SignedCommitment],
+    ) -> Result<SignedTreeHead, Failure> {
+        self.attest_with(Challenge::new(commitments), commitments).await
     }
 
     /// Like [`Self::attest`], with a `challenge` that is bound to `witnesses` and possibly to more.
     pub async fn attest_with(
         &self,
         challenge: Challenge,
-        witnesses: &[Witness],
-    ) -> Result<SignedStatement, Failure> {
+        commitments: &[SignedCommitment],
+    ) -> Result<SignedTreeHead, Failure> {
         let statement = self.read_statement(challenge.compute_hash()).await?;
         let get_size = |tree| statement.statement.get_tree(tree).size;
-        if let Some(witness) = witnesses.iter().find(|it| find_shorter_tree(it, get_size).is_some())
+        if let Some(commitment) =
+            commitments.iter().find(|commitment| find_shorter_tree(commitment, get_size).is_some())
         {
-            return Err(self.report_evidence(Evidence::Rollback {
-                witness: witness.clone(),
+            return Err(self.create_evidence_failure(Evidence::Rollback {
+                commitment: commitment.clone(),
                 challenge,
                 statement,
             }));
         }
-        self.check_prefixes(AuditTree::Blocks, witnesses, statement).await?;
-        self.check_prefixes(AuditTree::Checkpoints, witnesses, statement).await?;
-        self.check_receipts(witnesses, statement).await?;
+        self.check_prefixes(AuditTree::Blocks, commitments, statement).await?;
+        self.check_prefixes(AuditTree::Checkpoints, commitments, statement).await?;
+        self.check_receipts(commitments, statement).await?;
         Ok(statement)
     }
 
-    /// Checks the `tree` of each witness that is no larger than the statement's.
+    /// Checks the `tree` of each signed commitment that is no larger than the statement's.
     pub async fn check_prefixes(
         &self,
         tree: AuditTree,
-        witnesses: &[Witness],
-        statement: SignedStatement,
+        commitments: &[SignedCommitment],
+        statement: SignedTreeHead,
     ) -> Result<(), Failure> {
         let whole = statement.statement.get_tree(tree);
-        let claims = witnesses.iter().filter_map(|it| Some((it, it.get_tree(tree)?)));
+        let claims = commitments
+            .iter()
+            .filter_map(|commitment| Some((commitment, commitment.get_tree(tree)?)));
         let is_provable = |claim: &TreeHead| (1..=whole.size).contains(&claim.size);
-        let claims: Vec<_> = claims.filter(|(_, it)| is_provable(it) && *it != whole).collect();
+        let claims: Vec<_> =
+            claims.filter(|(_, head)| is_provable(head) && *head != whole).collect();
         for claims in claims.chunks(MAX_PROOF_COUNT) {
             let sizes: Vec<_> = claims.iter().map(|(_, claim)| claim.size).collect();
             let prefixes = self.read_prefixes(tree, &sizes, whole).await?;
-            for (&(witness, claim), prefix) in claims.iter().zip(prefixes) {
+            for (&(commitment, claim), prefix) in claims.iter().zip(prefixes) {
                 if prefix.root != claim.root {
-                    let witness = witness.clone();
-                    return Err(self.report_evidence(Evidence::Fork {
+                    let commitment = commitment.clone();
+                    return Err(self.create_evidence_failure(Evidence::Fork {
                         tree,
-                        witness,
+                        commitment,
                         statement,
                         prefix,
                     }));
@@ -132,7 +141,7 @@ impl Remote {
         let subject = "the certified head";
         let certified: Arc<CertifiedHead> =
             Arc::new(self.decode_value(subject, &self.require_reply(reply)?.head)?);
-        self.verify_signed(subject, Witness::Head(certified.clone())).await?;
+        self.verify_signed(subject, SignedCommitment::Head(certified.clone())).await?;
         Ok(certified)
     }
 
@@ -174,8 +183,8 @@ impl Remote {
             Err(cause) => cause,
         };
         let decoded = alarm.evidence.as_deref().and_then(|base64| decode_evidence(base64).ok());
-        if let Some(finding) =
-            decoded.and_then(|it| Finding::from_unproven_alarm(&self.genesis, self.region, &it))
+        if let Some(finding) = decoded
+            .and_then(|alarm| Finding::from_unproven_alarm(&self.genesis, self.region, &alarm))
         {
             return finding;
         }
@@ -215,9 +224,9 @@ impl Remote {
             }
         }
         if let Some(evidence) = forks.remove(&self.region) {
-            return Err(self.report_evidence(evidence));
+            return Err(self.create_evidence_failure(evidence));
         }
-        match forks.pop_first().map(|(_, evidence)| self.report_evidence(evidence)) {
+        match forks.pop_first().map(|(_, evidence)| self.create_evidence_failure(evidence)) {
             Some(Failure::Finding(fork)) => Ok(Some(*fork)),
             Some(failure) => Err(failure),
             None => Ok(None),
@@ -226,16 +235,20 @@ impl Remote {
 
     /// Verifies `witness`, and if that fails, once more with the region's latest member sets. Only
     /// a signature by a present or retired key of this region attributes a reply to it.
-    async fn verify_signed(&self, subject: &str, witness: Witness) -> Result<(), Failure> {
-        self.require_own_region(witness.get_region() == self.region)?;
-        if witness.verify(&self.genesis).is_ok() {
+    async fn verify_signed(
+        &self,
+        subject: &str,
+        commitment: SignedCommitment,
+    ) -> Result<(), Failure> {
+        self.require_own_region(commitment.get_region() == self.region)?;
+        if commitment.verify(&self.genesis).is_ok() {
             return Ok(());
         }
         self.merge_member_sets().await?;
-        witness.verify(&self.genesis).map_err(|cause| {
+        commitment.verify(&self.genesis).map_err(|cause| {
             // A head is read only from a replica whose statement is valid.
-            let is_attributable = matches!(witness, Witness::Head(_))
-                || witness.verify_as_evidence(&self.genesis).is_ok();
+            let is_attributable = matches!(commitment, SignedCommitment::Head(_))
+                || commitment.verify_as_evidence(&self.genesis).is_ok();
             match is_attributable {
                 true => self.reject_reply(subject, cause),
                 false => self.describe_foreign_reply(subject, cause).into(),
@@ -245,10 +258,10 @@ impl Remote {
 
     /// Verifies `witness` again, with the member sets that all regions have supplied since. A region
     /// that lost a set, or a host that kept a retired key, does not supply that set.
-    pub fn check_current_key(&self, witness: &Witness) -> Result<(), Failure> {
-        witness.verify(&self.genesis).map_err(|cause| {
+    pub fn check_current_key(&self, commitment: &SignedCommitment) -> Result<(), Failure> {
+        commitment.verify(&self.genesis).map_err(|cause| {
             let cause = format!("its key is retired at that height: {cause}");
-            self.reject_reply(witness.describe(), cause)
+            self.reject_reply(commitment.describe(), cause)
         })
     }
 
@@ -261,6 +274,26 @@ impl Remote {
     ) -> Result<Vec<u8>, Failure> {
         let reply =
             self.client.get_page(self.get_region_name(), convert_tree(tree), first, last).await;
+        Ok(self.require_reply(reply)?.into())
+    }
+
+    /// Returns the verified root of a state that the region retains.
+    pub async fn capture_state(&self) -> Result<CertifiedStateRoot, Failure> {
+        let reply = self.require_reply(self.client.capture_state(self.get_region_name()).await)?;
+        let subject = "the state root";
+        let certified = CertifiedStateRoot::decode_canonical(&reply)
+            .map_err(|cause| self.reject_reply(subject, cause))?;
+        if verify_state_root(&self.genesis, self.region, &certified).is_err() {
+            self.merge_member_sets().await?;
+        }
+        verify_state_root(&self.genesis, self.region, &certified)
+            .map_err(|cause| self.describe_foreign_reply(subject, cause))?;
+        Ok(certified)
+    }
+
+    /// Returns an encoded page of a retained state, which is not verified.
+    pub async fn read_state_page(&self, height: u64, index: u64) -> Result<Vec<u8>, Failure> {
+        let reply = self.client.get_state_page(self.get_region_name(), height, index).await;
         Ok(self.require_reply(reply)?.into())
     }
 
@@ -288,12 +321,12 @@ impl Remote {
         self.replica.map_or("a replica".into(), |index| format!("replica {index}"))
     }
 
-    async fn read_statement(&self, nonce: Hash) -> Result<SignedStatement, Failure> {
+    async fn read_statement(&self, nonce: Hash) -> Result<SignedTreeHead, Failure> {
         let reply = self.client.get_statement(self.get_region_name(), &nonce.to_string()).await;
         let subject = "the statement";
-        let signed: SignedStatement =
+        let signed: SignedTreeHead =
             self.decode_value(subject, &self.require_reply(reply)?.statement)?;
-        self.verify_signed(subject, Witness::Statement(signed)).await?;
+        self.verify_signed(subject, SignedCommitment::Statement(signed)).await?;
         if signed.statement.nonce != nonce {
             return Err(self.reject_reply(subject, "it has another region or nonce"));
         }
@@ -302,11 +335,11 @@ impl Remote {
 
     async fn check_receipts(
         &self,
-        witnesses: &[Witness],
-        statement: SignedStatement,
+        commitments: &[SignedCommitment],
+        statement: SignedTreeHead,
     ) -> Result<(), Failure> {
-        let receipts = witnesses.iter().filter_map(|witness| match witness {
-            Witness::Receipt(receipt) => Some(receipt),
+        let receipts = commitments.iter().filter_map(|commitment| match commitment {
+            SignedCommitment::Receipt(receipt) => Some(receipt),
             _ => None,
         });
         for receipts in receipts.collect::<Vec<&Receipt>>().chunks(MAX_PROOF_COUNT) {
@@ -315,7 +348,7 @@ impl Remote {
             for (&receipt, header) in receipts.iter().zip(headers) {
                 if header.header != receipt.header {
                     let receipt = receipt.clone();
-                    return Err(self.report_evidence(Evidence::ContradictedReceipt {
+                    return Err(self.create_evidence_failure(Evidence::ContradictedReceipt {
                         receipt,
                         statement,
                         header,
@@ -347,7 +380,7 @@ impl Remote {
         heights.iter().zip(self.require_count(reply, heights.len())?).map(verify_proof).collect()
     }
 
-    fn report_evidence(&self, evidence: Evidence) -> Failure {
+    fn create_evidence_failure(&self, evidence: Evidence) -> Failure {
         let finding = Finding::from_evidence(&self.genesis, &evidence).or_else(|| {
             let other_keys = self.other_keys.as_ref()?;
             // No document can have the keys of both sides of a fork.

@@ -10,7 +10,9 @@ mod channel;
 mod cross_checks;
 mod forks;
 mod global_log;
+mod incidents;
 mod keys;
+mod links;
 mod machine;
 mod pages;
 mod region;
@@ -26,16 +28,17 @@ use std::{fs, io};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use serde::Serialize;
-use zledger_types::{Genesis, Hash, RegionId, SignedStatement};
+use zledger_types::{Genesis, Hash, RegionId, SignedTreeHead};
 
 pub use self::cross_checks::ChannelReport;
 use self::cross_checks::CrossChecks;
+pub use self::incidents::IncidentReport;
 use self::region::RegionReplay;
-use crate::export::{StartStatements, get_blocks_path};
+use crate::export::{StartStatements, get_blocks_path, get_state_path};
 use crate::finding::merge_finding;
 use crate::members::find_fork;
 use crate::readable::get_region_name;
-use crate::record_file::{RecordFile, lock_directory};
+use crate::record_file::{RecordFile, add_path, lock_directory};
 use crate::{Failure, Finding, FindingKind, Manifest};
 
 /// The resources of a replay.
@@ -70,6 +73,10 @@ pub struct ReplayReport {
     pub regions: BTreeMap<String, RegionSummary>,
     /// One row for each direction between two regions.
     pub channels: Vec<ChannelReport>,
+    /// The readmissions, which are no findings.
+    pub incidents: Vec<IncidentReport>,
+    /// The sum of the shortfalls that are not cleared, by currency.
+    pub shortfalls: BTreeMap<String, String>,
     /// The faults.
     pub findings: Vec<Finding>,
     /// The checks that were not made. It is empty unless there is a finding.
@@ -86,6 +93,12 @@ pub struct RegionSummary {
     pub event_count: u64,
     /// The number of accounts.
     pub account_count: u64,
+    /// The block at whose certified state root the replay started. It checked nothing before it.
+    pub start_root_height: Option<u64>,
+    /// The number of later state roots that are recorded, each of which was recomputed.
+    pub root_count: u64,
+    /// The block of the last of them.
+    pub last_root_height: Option<u64>,
 }
 
 /// The reason why the replay of one region stopped.
@@ -134,15 +147,23 @@ pub fn replay_export(
     let report_bytes = |count| {
         report_progress(replayed_bytes.fetch_add(count, Ordering::Relaxed) + count, total_bytes)
     };
-    let replay_region = |signed: SignedStatement| {
+    let replay_region = |signed: SignedTreeHead| {
         let region = signed.statement.region;
         let export = &manifest.regions[region.index()];
         let file = RecordFile::open_for_read(
             &get_blocks_path(directory, genesis, region),
             export.byte_count,
         )?;
-        let (directory, key) = (work_directory.join(&export.region), options.state_key);
-        let mut replay = RegionReplay::open(genesis, export, signed, &file, directory, key)?;
+        let (work_directory, key) = (work_directory.join(&export.region), options.state_key);
+        let open_state = |root| {
+            let path = get_state_path(directory, genesis, region);
+            let length = fs::metadata(&path).map_err(|error| add_path(&path, error))?.len();
+            io::Result::Ok((root, RecordFile::open_for_read(&path, length)?))
+        };
+        let start = manifest.get_start_root(genesis, region)?.map(open_state).transpose()?;
+        let mut replay =
+            RegionReplay::open(genesis, export, signed, (start, &file), work_directory, key)?;
+        replay.load_start_state(genesis).map_err(|fault| convert_fault(genesis, region, fault))?;
         replayed_bytes.fetch_add(replay.state.offset, Ordering::Relaxed);
         resumed_event_count.fetch_add(replay.state.machine.event_count, Ordering::Relaxed);
         let result = replay.run(genesis, &file, options, report_bytes);
@@ -164,14 +185,20 @@ pub fn replay_export(
         });
     }
     let starts = StartStatements::load(directory, &statements);
-    let checks =
-        CrossChecks { genesis, manifest: &manifest, starts, regions: &regions, forked_regions };
+    let checks = CrossChecks {
+        genesis,
+        manifest: &manifest,
+        starts,
+        regions: &regions,
+        forked_regions,
+        incidents: &[],
+    };
     // Evidence comes first, because it explains what the other regions have recorded.
-    let (proven, unproven): (Vec<_>, Vec<_>) =
+    let (proven, unverified): (Vec<_>, Vec<_>) =
         omissions.into_iter().partition(|(_, it)| it.evidence.is_some());
     proven.into_iter().for_each(|(_, it)| merge_finding(&mut report.findings, it));
     compare_regions(checks, &mut report)?;
-    for (name, finding) in unproven {
+    for (name, finding) in unverified {
         if report.findings.iter().all(|it| it.region.as_ref() != Some(name)) {
             report.findings.push(finding);
         }
@@ -179,7 +206,15 @@ pub fn replay_export(
     for RegionReplay { state, .. } in regions {
         let (height, event_count) = (state.machine.headers.size(), state.machine.event_count);
         report.event_count += event_count;
-        let summary = RegionSummary { height, event_count, account_count: state.account_count };
+        let roots = &state.machine.roots;
+        let summary = RegionSummary {
+            height,
+            event_count,
+            account_count: state.account_count,
+            start_root_height: Some(roots.start_height).filter(|&height| height > 0),
+            root_count: roots.verified_count,
+            last_root_height: roots.verified_height,
+        };
         report.regions.insert(state.export.region, summary);
     }
     report.resumed_event_count = resumed_event_count.into_inner();
@@ -197,8 +232,8 @@ fn list_complete_statements(
     directory: &Path,
     genesis: &Genesis,
     manifest: &Manifest,
-    statements: Vec<Option<SignedStatement>>,
-) -> Result<Vec<SignedStatement>> {
+    statements: Vec<Option<SignedTreeHead>>,
+) -> Result<Vec<SignedTreeHead>> {
     let has_unfinished_extension = Manifest::get_extension_path(directory).try_exists()?;
     let mut complete = Vec::new();
     for signed in statements.into_iter().flatten() {
@@ -251,7 +286,7 @@ fn merge_member_sets(
 /// so they neither accuse the region nor count as its history.
 fn check_current_key(
     genesis: &Genesis,
-    signed: &SignedStatement,
+    signed: &SignedTreeHead,
     unchecked: &mut Vec<String>,
 ) -> bool {
     let (is_current, name) =
@@ -266,9 +301,11 @@ fn check_current_key(
 
 /// A fault of one region stops no check of the others, because it stays in the history for good.
 fn compare_regions(checks: CrossChecks, report: &mut ReplayReport) -> Result<()> {
-    let genesis = checks.genesis;
+    let incidents = checks.list_incidents(&mut report.findings);
+    (report.incidents, report.shortfalls) = (incidents.clone(), checks.sum_shortfalls());
+    let (genesis, checks) = (checks.genesis, CrossChecks { incidents: &incidents, ..checks });
     // The heads can show the cause of an alarm without evidence.
-    let (unproven, others): (Vec<_>, Vec<_>) = (checks.list_replayed())
+    let (unverified, others): (Vec<_>, Vec<_>) = (checks.list_replayed())
         .flat_map(|region| checks.check_alarms(region))
         .partition(|it| it.kind == FindingKind::Alarm);
     others.into_iter().for_each(|it| merge_finding(&mut report.findings, it));
@@ -284,7 +321,7 @@ fn compare_regions(checks: CrossChecks, report: &mut ReplayReport) -> Result<()>
     let is_trusted = |it| {
         checks.is_current(it)
             && !checks.is_accused(it, &report.findings)
-            && !checks.is_accused(it, &unproven)
+            && !checks.is_accused(it, &unverified)
     };
     let (trusted, others): (Vec<_>, Vec<_>) = genesis.region_ids().partition(|it| is_trusted(*it));
     report.unchecked.extend(others.into_iter().map(|it| checks.describe_unchecked(it)));
@@ -299,7 +336,7 @@ fn compare_regions(checks: CrossChecks, report: &mut ReplayReport) -> Result<()>
     }
     channel_findings
         .into_iter()
-        .chain(unproven)
+        .chain(unverified)
         .for_each(|it| merge_finding(&mut report.findings, it));
     record_error(error, "some channels", report)
 }
@@ -356,7 +393,8 @@ fn run_checks<Input: Send, Output: Send>(
 ) -> (Vec<Output>, Option<anyhow::Error>) {
     let (mut outputs, mut error, check) = (Vec::new(), None, &check);
     std::thread::scope(|scope| {
-        let threads: Vec<_> = inputs.into_iter().map(|it| scope.spawn(move || check(it))).collect();
+        let threads: Vec<_> =
+            inputs.into_iter().map(|input| scope.spawn(move || check(input))).collect();
         for thread in threads {
             match thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)) {
                 Ok(output) => outputs.push(output),

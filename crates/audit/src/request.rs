@@ -5,7 +5,8 @@ use std::fmt;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use zledger_api as api;
-use zledger_types::{AccountAction, Currency, PaymentDetails, Request, SupplyChange};
+use zledger_iso20022::{convert_payment, convert_return};
+use zledger_types::{AccountAction, Currency, Request, SupplyChange};
 
 use crate::AuditError;
 use crate::readable::{RegionNames, select_deadline};
@@ -26,12 +27,17 @@ pub struct Content {
     #[serde(skip_serializing_if = "Option::is_none")]
     reference: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    iso20022: Option<api::Iso20022Payment>,
+    iso20022: Option<Box<api::Iso20022Payment>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    return_of: Option<Box<api::ReturnLink>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     deadline: Option<Timestamp>,
     /// The id of the credential that sent an administration command.
     #[serde(skip_serializing_if = "Option::is_none")]
     operator: Option<String>,
+    /// The id of the credential that sent a status change, issuance or redemption.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    credential: Option<String>,
 }
 
 impl Content {
@@ -80,11 +86,23 @@ pub fn describe_request(
                 debit_account: Some(readable.debit_account),
                 credit_account: Some(readable.credit_account),
                 reference: readable.reference,
-                iso20022: transfer.get_payment().map(|it| convert_payment(it.into_owned())),
+                iso20022: convert_payment(transfer.id, transfer.reference.as_deref()),
+                return_of: convert_return(transfer.reference.as_deref()),
                 deadline: readable.deadline,
                 ..Content::from_amount(transfer.currency, transfer.amount)
             };
             Ok(("transfer", transfer.id.to_string(), content))
+        }
+        Request::Cancel(hold) => {
+            let (_, id, content) =
+                describe_request(names, &Request::Transfer(hold.transfer.clone()))?;
+            Ok(("cancellation", id, content))
+        }
+        Request::Attributed(request) => {
+            let (operation, id, content) = describe_request(names, &request.operation)?;
+            let reference = request.reference.as_deref().map(str::to_owned);
+            let credential = Some(request.credential.to_string());
+            Ok((operation, id, Content { reference, credential, ..content }))
         }
         Request::OpenAccount(id, currency) => {
             let content = Content { currency: Some(currency.code().into()), ..Content::default() };
@@ -114,16 +132,5 @@ pub fn describe_request(
             let content = Content::from_amount(issuance.currency, total);
             Ok(("bulk_issuance", issuance.id.to_string(), content))
         }
-    }
-}
-
-fn convert_payment(payment: PaymentDetails) -> api::Iso20022Payment {
-    api::Iso20022Payment {
-        message_type: payment.payment_type.as_str().to_owned(),
-        end_to_end_id: Some(payment.end_to_end_id).filter(|id| !id.is_empty()),
-        instruction_id: payment.instruction_id,
-        transaction_id: payment.transaction_id,
-        uetr: payment.uetr.map(api::Uuid::from_bytes),
-        rejection_code: payment.rejection_code,
     }
 }

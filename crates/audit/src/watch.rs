@@ -17,12 +17,13 @@ use self::region::{Observation, observe_region};
 pub use self::state::WatchState;
 use crate::checkpoints::{CheckpointChain, HeadFaults};
 use crate::finding::merge_finding;
+use crate::incident::list_epoch_records;
 use crate::readable::get_region_name;
-use crate::{Cluster, Failure, Finding, FindingKind, Witness};
+use crate::{Cluster, Failure, Finding, FindingKind, Incident, SignedCommitment};
 
 /// While a region is unreachable, its heads in new checkpoints are pinned without a proof. Beyond
 /// this count, each replaces the one before it.
-const MAX_WITNESS_COUNT: usize = 256;
+const MAX_COMMITMENT_COUNT: usize = 256;
 
 /// The result of one round.
 #[derive(Debug, Serialize)]
@@ -38,6 +39,8 @@ pub struct WatchReport {
     pub are_heads_withheld: bool,
     /// Each region by name.
     pub regions: BTreeMap<String, RegionReport>,
+    /// Every approved loss of history. Its consequences are no findings.
+    pub incidents: Vec<Incident>,
     /// The faults. If there is one, no new checkpoint was pinned.
     pub findings: Vec<Finding>,
 }
@@ -67,15 +70,25 @@ pub async fn watch_once(
     other_watchers: &[WatchState],
 ) -> WatchReport {
     let genesis = cluster.genesis();
-    let regions = genesis.region_ids().map(|_| RegionReport::default()).collect();
-    let (findings, alarms, common_tree) = Default::default();
-    let mut round = Round { cluster, next: state.clone(), regions, findings, alarms, common_tree };
-    round.run(other_watchers).await;
+    let run_round = async |next| {
+        let regions = genesis.region_ids().map(|_| RegionReport::default()).collect();
+        let (findings, alarms, common_tree) = Default::default();
+        let mut round = Round { cluster, next, regions, findings, alarms, common_tree };
+        round.run(other_watchers).await;
+        round
+    };
+    let mut round = run_round(state.clone()).await;
+    if round.may_have_new_incident() {
+        let mut adjusted = state.clone();
+        if adjusted.add_incidents(genesis, &cluster.read_incidents().await) {
+            round = run_round(adjusted).await;
+        }
+    }
     if round.findings.is_empty() && round.alarms.is_empty() {
         *state = round.next;
     } else {
         for region in genesis.region_ids().filter(|it| !round.has_failed_check(*it)) {
-            state.witnesses[region.index()].clone_from(&round.next.witnesses[region.index()]);
+            state.commitments[region.index()].clone_from(&round.next.commitments[region.index()]);
         }
     }
     round.alarms.into_iter().for_each(|alarm| merge_finding(&mut round.findings, alarm));
@@ -91,6 +104,7 @@ pub async fn watch_once(
         root: tree.root,
         are_heads_withheld: !cluster.can_read_heads,
         regions: regions.collect(),
+        incidents: state.incidents.clone(),
         findings: round.findings,
     }
 }
@@ -110,19 +124,20 @@ struct Round<'a> {
 impl<'a> Round<'a> {
     /// A fault of one region stops no check of another, because it can be permanent.
     async fn run(&mut self, other_watchers: &[WatchState]) {
-        let mut witnesses = self.next.witnesses.clone();
-        for other in other_watchers {
+        let mut commitments = self.next.commitments.clone();
+        for mut other in other_watchers.iter().cloned() {
+            other.add_incidents(&self.cluster.genesis, &self.next.incidents);
             self.findings.extend(other.fork.clone());
-            witnesses
+            commitments
                 .iter_mut()
-                .zip(&other.witnesses)
-                .for_each(|(all, it)| all.extend_from_slice(it));
+                .zip(&other.commitments)
+                .for_each(|(all, added)| all.extend_from_slice(added));
         }
         let alarms = Cluster::read_alarms(self.cluster.replicas.iter().flatten());
-        let (observations, alarms) = join(self.observe_regions(&witnesses), alarms).await;
+        let (observations, alarms) = join(self.observe_regions(&commitments), alarms).await;
         self.record_unchecked_replicas(&observations, &alarms.reporters);
         self.alarms = alarms.findings;
-        self.check_checkpoints(&observations, witnesses).await;
+        self.check_checkpoints(&observations, commitments).await;
     }
 
     fn has_failed_check(&self, region: RegionId) -> bool {
@@ -140,9 +155,9 @@ impl<'a> Round<'a> {
     async fn check_checkpoints(
         &mut self,
         observations: &[Observation<'_>],
-        witnesses: Vec<Vec<Witness>>,
+        commitments: Vec<Vec<SignedCommitment>>,
     ) {
-        let disagreements = self.compare_checkpoint_trees(observations, witnesses).await;
+        let disagreements = self.compare_checkpoint_trees(observations, commitments).await;
         if !disagreements.is_empty() && self.findings.is_empty() && self.alarms.is_empty() {
             self.findings.extend(disagreements.into_values());
             return self.record_unchecked_heads("the regions' checkpoints differ");
@@ -207,6 +222,18 @@ impl<'a> Round<'a> {
         }
     }
 
+    fn may_have_new_incident(&self) -> bool {
+        let heads =
+            self.next.commitments.iter().flatten().filter_map(|commitment| match commitment {
+                SignedCommitment::Head(certified) => Some(&certified.head),
+                _ => None,
+            });
+        let approved =
+            Incident::list_approved(&self.cluster.genesis, heads.flat_map(list_epoch_records));
+        !self.findings.is_empty()
+            || approved.iter().any(|incident| !self.next.incidents.contains(incident))
+    }
+
     fn record_result<T>(&mut self, region: RegionId, result: Result<T, Failure>) -> Option<T> {
         match result {
             Ok(value) => return Some(value),
@@ -223,18 +250,21 @@ impl<'a> Round<'a> {
         None
     }
 
-    async fn observe_regions(&mut self, witnesses: &[Vec<Witness>]) -> Vec<Observation<'a>> {
-        let regions = self.cluster.replicas.iter().zip(witnesses);
+    async fn observe_regions(
+        &mut self,
+        commitments: &[Vec<SignedCommitment>],
+    ) -> Vec<Observation<'a>> {
+        let regions = self.cluster.replicas.iter().zip(commitments);
         let results =
             join_all(regions.map(|(replicas, known)| observe_region(replicas, known))).await;
         let mut observations = Vec::new();
         for (region, result) in self.cluster.genesis.region_ids().zip(results) {
-            let result = result.and_then(|it| it.check_current_keys().map(|()| it));
+            let result = result.and_then(|result| result.check_current_keys().map(|()| result));
             let Some(observation) = self.record_result(region, result) else { continue };
             let report = &mut self.regions[region.index()];
             report.replica_count = observation.signer_indexes.len();
             report.certified_height = observation.head.as_ref().map(|it| it.head.height());
-            self.next.witnesses[region.index()] = observation.list_pins(observation.statement);
+            self.next.commitments[region.index()] = observation.list_pins(observation.statement);
             if let Some(finding) = observation.member_set_fork.clone() {
                 merge_finding(&mut self.findings, finding);
             }
@@ -248,17 +278,17 @@ impl<'a> Round<'a> {
     async fn compare_checkpoint_trees(
         &mut self,
         observations: &[Observation<'_>],
-        mut witnesses: Vec<Vec<Witness>>,
+        mut commitments: Vec<Vec<SignedCommitment>>,
     ) -> BTreeMap<(RegionId, RegionId), Finding> {
         for observation in observations {
-            witnesses[observation.remote.region.index()] =
-                vec![Witness::Statement(observation.statement)];
+            commitments[observation.remote.region.index()] =
+                vec![SignedCommitment::Statement(observation.statement)];
         }
         let mut disagreements = BTreeMap::new();
         for Observation { remote, statement, .. } in observations {
             let regions = self.cluster.genesis.region_ids();
             for other in regions.filter(|other| *other != remote.region) {
-                let claims = &witnesses[other.index()];
+                let claims = &commitments[other.index()];
                 match remote.check_prefixes(AuditTree::Checkpoints, claims, *statement).await {
                     Err(Failure::Finding(it)) if it.kind == FindingKind::DivergedCheckpoints => {
                         disagreements.entry(order_pair(other, remote.region)).or_insert(*it);
@@ -303,7 +333,7 @@ impl<'a> Round<'a> {
         &mut self,
         source: &Observation<'_>,
         head_faults: &mut HeadFaults,
-    ) -> Result<Vec<Vec<Witness>>, Failure> {
+    ) -> Result<Vec<Vec<SignedCommitment>>, Failure> {
         let (remote, signed_tree) = (source.remote, source.statement.statement.checkpoints);
         let mut chain = self.next.checkpoints.clone();
         let page = remote
@@ -311,7 +341,7 @@ impl<'a> Round<'a> {
             .await?;
         let reject_page = |cause: String| remote.reject_reply("a page of checkpoints", cause);
         let CheckpointPage(checkpoints) =
-            Format::decode(&page).map_err(|it| reject_page(it.to_string()))?;
+            Format::decode(&page).map_err(|error| reject_page(error.to_string()))?;
         if !(1..=signed_tree.size - chain.tree.size()).contains(&(checkpoints.len() as u64)) {
             return Err(reject_page(format!("it has {} checkpoints", checkpoints.len())));
         }
@@ -319,7 +349,15 @@ impl<'a> Round<'a> {
         for checkpoint in checkpoints {
             let new_heads = chain.append(&remote.genesis, remote.region, checkpoint, head_faults);
             for certified in new_heads.map_err(Failure::Finding)? {
-                heads[certified.head.region.index()].push(Witness::Head(certified));
+                let head = SignedCommitment::Head(certified);
+                if !self
+                    .next
+                    .incidents
+                    .iter()
+                    .any(|incident| incident.may_have_lost(&remote.genesis, &head))
+                {
+                    heads[head.get_region().index()].push(head);
+                }
             }
         }
         let prefixes =
@@ -339,21 +377,21 @@ impl<'a> Round<'a> {
         &mut self,
         region: RegionId,
         observation: Option<&Observation<'_>>,
-        heads: Vec<Witness>,
+        heads: Vec<SignedCommitment>,
     ) {
         if let Some(observation) = observation {
-            let witnesses = [&self.next.witnesses[region.index()][..], &heads].concat();
-            let result = observation.remote.attest(&witnesses).await;
+            let commitments = [&self.next.commitments[region.index()][..], &heads].concat();
+            let result = observation.remote.attest(&commitments).await;
             if let Some(statement) = self.record_result(region, result) {
-                self.next.witnesses[region.index()] = observation.list_pins(statement);
+                self.next.commitments[region.index()] = observation.list_pins(statement);
                 return;
             }
         }
-        let pinned = &mut self.next.witnesses[region.index()];
+        let pinned = &mut self.next.commitments[region.index()];
         for head in heads {
             // A round with a finding pins no checkpoint, so the next one has the same heads.
             pinned.retain(|it| *it != head);
-            pinned.truncate(MAX_WITNESS_COUNT - 1);
+            pinned.truncate(MAX_COMMITMENT_COUNT - 1);
             pinned.push(head);
         }
     }

@@ -14,12 +14,14 @@ use futures_util::future::{join_all, try_join3};
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use zledger_client::Client;
-use zledger_config::{read_json, write_json};
+use zledger_config::{Access, read_json, write_file, write_json};
 use zledger_consensus::Entry;
-use zledger_replica::{create_restore_entry, decode_block};
-use zledger_state::OpenHolds;
+use zledger_merkle::hash_leaf;
+use zledger_replica::{LogPage, create_restore_entry, decode_block};
 use zledger_types::encoding::Format;
-use zledger_types::{CredentialId, Genesis, Hash, Head, MemberSet, Outcome};
+use zledger_types::{
+    CredentialId, Genesis, Hash, Head, MemberSet, Outcome, ProtocolVersion, RegionId,
+};
 
 use crate::archive::{decode_head, decode_member_set};
 use crate::credentials::PeerCredentials;
@@ -29,6 +31,7 @@ use crate::{Archive, CredentialChanges, Progress, Verification};
 
 const CLEARANCE_FILE: &str = "clearance.json";
 const REMEDY: &str = "run `zledger backup check`";
+const REBUILD_FILE: &str = "rebuild";
 /// After this, the restored region may have run and failed again.
 const CLEARANCE_LIFETIME: SignedDuration = SignedDuration::from_hours(1);
 /// Between the machine that checks a backup and one that restores it.
@@ -102,6 +105,12 @@ pub struct Clearance {
     pub findings: BTreeMap<String, PeerFinding>,
     /// What the restored region records before it serves a client.
     pub credential_changes: CredentialChanges,
+    /// The regions that must accept a new head before a hold for them can be cancelled.
+    #[serde(default)]
+    pub unconfirmed_regions: Vec<RegionId>,
+    /// The hash of the file with the rebuild blocks of a readmission.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rebuild_hash: Option<Hash>,
 }
 
 impl Clearance {
@@ -137,13 +146,55 @@ impl Clearance {
         (self.expires_at - CLEARANCE_LIFETIME).as_millisecond() as u64
     }
 
-    /// Returns the entry that every host appends to `archive`.
-    pub(crate) fn create_entry(&self, archive: &Archive) -> Result<Entry> {
-        let last = archive.read_last_entry()?.context("the backup is empty")?;
+    /// Returns the number that distinguishes this restore from others of the same backup.
+    pub(crate) fn get_serial(&self) -> u32 {
         // Two checks are at least `RECORDING_DELAY` apart.
-        let serial = self.expires_at.as_second() as u32;
+        self.expires_at.as_second() as u32
+    }
+
+    /// Returns the entries that every host appends to `archive`: any rebuild blocks, and then the
+    /// restore's own.
+    pub(crate) fn create_entries(&self, archive: &Archive) -> Result<Vec<Entry>> {
+        let mut entries = Vec::new();
+        if let Some(hash) = self.rebuild_hash {
+            let path = archive.directory.join(REBUILD_FILE);
+            let bytes = fs::read(&path).with_context(|| format!("cannot read {path:?}"))?;
+            ensure!(hash_leaf(&bytes) == hash, "{path:?} is not the file that the clearance names");
+            entries = LogPage::decode(&bytes)?.0;
+        }
+        let last = archive.read_last_entry()?.context("the backup is empty")?;
         let requests = self.credential_changes.build_requests(self.header_hash);
-        Ok(create_restore_entry(&last, serial, requests))
+        let last = entries.last().unwrap_or(&last);
+        entries.push(create_restore_entry(
+            last,
+            self.get_serial(),
+            requests,
+            &self.unconfirmed_regions,
+        ));
+        Ok(entries)
+    }
+
+    /// Stores the rebuild blocks in `entries`. They end every hold that a lost block may have sent.
+    pub(crate) fn store_rebuild(&mut self, archive: &Archive, entries: Vec<Entry>) -> Result<()> {
+        let bytes = LogPage(entries).encode();
+        self.rebuild_hash = Some(hash_leaf(&bytes));
+        self.unconfirmed_regions.clear();
+        Ok(write_file(&archive.directory.join(REBUILD_FILE), &bytes, Access::OwnerOnly)?)
+    }
+
+    /// Stores the clearance if the restore's own block takes effect on `backup`.
+    pub(crate) fn store(&self, archive: &Archive, backup: &mut ExecutedBackup) -> Result<()> {
+        let block =
+            decode_block(self.create_entries(archive)?.last().expect("the restore has an entry"))?;
+        let outcomes = backup.ledger.execute(&block, &mut backup.outbox)?.results.outcomes;
+        if let Some(outcome) = outcomes.iter().find(|outcome| **outcome != Outcome::Settled) {
+            bail!(
+                "the restored region could not repeat the other regions' changes of credentials in the \
+             name of operator {}: {outcome:?}; use another operator's credential",
+                CredentialId(self.credential_changes.operator.0)
+            );
+        }
+        Ok(write_json(&get_clearance_path(archive), self)?)
     }
 }
 
@@ -158,6 +209,21 @@ pub async fn check_backup(
     options: &CheckOptions,
     report_progress: Progress<'_>,
 ) -> Result<Clearance> {
+    let (clearance, mut backup) =
+        compare_with_regions(archive, genesis, client, replica_urls, options, report_progress)
+            .await?;
+    clearance.store(archive, &mut backup).map(|()| clearance)
+}
+
+/// Like [`check_backup`], but it only removes the previous clearance.
+pub(crate) async fn compare_with_regions(
+    archive: &Archive,
+    genesis: &Arc<Genesis>,
+    client: &Client,
+    replica_urls: &BTreeMap<u8, String>,
+    options: &CheckOptions,
+    report_progress: Progress<'_>,
+) -> Result<(Clearance, ExecutedBackup)> {
     let (path, region) = (get_clearance_path(archive), &archive.manifest.region);
     match fs::remove_file(&path) {
         Err(error) if error.kind() != io::ErrorKind::NotFound => {
@@ -165,12 +231,12 @@ pub async fn check_backup(
         }
         _ => {}
     }
-    let names = genesis.regions().iter().map(|it| &it.name);
+    let names = genesis.regions().iter().map(|region| &region.name);
     let peers: Vec<_> = names.filter(|name| *name != region).collect();
     if let Some(name) = options.skipped_regions.iter().find(|name| !peers.contains(name)) {
         bail!("cannot skip {name:?}; expected one of {peers:?}");
     }
-    let (records, mut backup) = read_final_records(
+    let (records, backup) = read_final_records(
         archive,
         genesis,
         client,
@@ -180,7 +246,7 @@ pub async fn check_backup(
         report_progress,
     )
     .await?;
-    let answers = || records.iter().flatten();
+    let responses = || records.iter().flatten();
     let Verification { height, header_hash, .. } = backup.verification;
     let findings = records.iter().map(|records| match records {
         Ok(records) => records.compare_backup(&backup),
@@ -195,8 +261,11 @@ pub async fn check_backup(
     let credential_changes = CredentialChanges::find_missing(
         options.operator,
         backup.ledger.administration(),
-        &answers().map(|it| &it.credentials).collect::<Vec<_>>(),
+        &responses().map(|it| &it.credentials).collect::<Vec<_>>(),
     )?;
+    let can_cancel = backup.ledger.administration().protocol_version >= ProtocolVersion::V4;
+    let unconfirmed_regions =
+        genesis.region_ids().filter(|&region| can_cancel && region != archive.region);
     let clearance = Clearance {
         height,
         header_hash,
@@ -205,17 +274,10 @@ pub async fn check_backup(
         stopped_replicas: options.stopped_replicas.clone(),
         findings,
         credential_changes,
+        unconfirmed_regions: unconfirmed_regions.collect(),
+        rebuild_hash: None,
     };
-    let block = decode_block(&clearance.create_entry(archive)?)?;
-    let outcomes = backup.ledger.execute(&block, &mut OpenHolds::default())?.results.outcomes;
-    if let Some(outcome) = outcomes.iter().find(|it| **it != Outcome::Settled) {
-        bail!(
-            "the restored region could not repeat the other regions' changes of credentials in the \
-             name of operator {}: {outcome:?}; use another operator's credential",
-            options.operator
-        );
-    }
-    Ok(write_json(&path, &clearance).map(|()| clearance)?)
+    Ok((clearance, backup))
 }
 
 /// Returns the records of `peers`, which were still current once every replica of the backup's region
@@ -234,13 +296,13 @@ async fn read_final_records(
     tokio::time::sleep(RECORDING_DELAY).await;
     for _ in 0..MAX_COMPARISON_COUNT {
         let records = join_all(peers.iter().map(|it| PeerRecords::read(client, it, archive))).await;
-        let answers = || records.iter().flatten();
-        let heights: Vec<_> = answers().filter_map(PeerRecords::get_height).collect();
+        let responses = || records.iter().flatten();
+        let heights: Vec<_> = responses().filter_map(PeerRecords::get_height).collect();
         let backup = execute_backup(archive, genesis, &heights, report_progress)?;
 
         let membership = backup.ledger.get_view().membership;
         let own_sets = backup.list_member_sets();
-        let mut urls = list_added_urls(answers().flat_map(|it| &it.member_sets).chain(&own_sets));
+        let mut urls = list_added_urls(responses().flat_map(|it| &it.member_sets).chain(&own_sets));
         urls.extend(replica_urls.clone());
         urls.retain(|&index, _| !membership.history.is_retired(archive.region, index));
         require_no_answer(client, region, &urls).await?;
@@ -303,7 +365,8 @@ impl PeerRecords {
         let is_listing_enforced = client.get_status(peer).await?.is_listing_enforced;
         let credentials = PeerCredentials { list, is_listing_enforced };
         let head = heads.iter().find(|head| head.region.as_str() == archive.manifest.region);
-        let head = head.map(|head| decode_head(&head.head)).transpose()?.map(|it| it.head);
+        let head =
+            head.map(|head| decode_head(&head.head)).transpose()?.map(|certified| certified.head);
         let sets = sets.sets.iter().map(|base64| Ok(decode_member_set(base64)?.set));
         let mut member_sets = sets.collect::<Result<Vec<_>>>()?;
         member_sets.retain(|set| set.region == archive.region);
@@ -322,7 +385,8 @@ impl PeerRecords {
     fn compare_backup(&self, backup: &ExecutedBackup) -> PeerFinding {
         let own_sets = backup.list_member_sets();
         let lost_set = self.member_sets.iter().find(|set| !own_sets.contains(set));
-        let is_lost = |it: &&Head| backup.head_hashes.get(&it.height()) != Some(&it.compute_hash());
+        let is_lost =
+            |head: &&Head| backup.head_hashes.get(&head.height()) != Some(&head.compute_hash());
         let lost_head = self.head.as_ref().filter(is_lost);
         match lost_head.map(Head::height).max(lost_set.map(|set| set.height)) {
             None => PeerFinding::Covered(self.head.as_ref().map_or(0, Head::height)),
@@ -333,7 +397,7 @@ impl PeerRecords {
 }
 
 /// A replica that still runs could show the other regions a later head after the check.
-async fn require_no_answer(
+pub(crate) async fn require_no_answer(
     client: &Client,
     region: &str,
     urls: &BTreeMap<u8, String>,

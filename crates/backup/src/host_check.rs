@@ -46,7 +46,8 @@ fn check_logs(
     disk: Arc<OverlayDisk>,
     options: RestoreOptions<'_>,
 ) -> Result<Vec<PathBuf>> {
-    let restore_term = clearance.create_entry(archive)?.term;
+    let restore_term =
+        clearance.create_entries(archive)?.last().expect("a restore has an entry").term;
     // The check's consent does not extend to blocks that the region wrote after it.
     let is_older_than_check = |log: &SurvivingLog| -> Result<bool> {
         Ok(!log.follows_restore(restore_term)

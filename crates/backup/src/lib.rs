@@ -13,18 +13,26 @@ mod archive;
 mod check;
 mod copy;
 mod credentials;
+mod follow;
 mod host_check;
 mod overlay;
+mod readmission;
 mod restore;
 mod stopped;
 mod surviving_log;
+mod tail;
 mod verify;
 
 pub use archive::{Archive, Manifest};
 pub use check::{CheckOptions, Clearance, PeerFinding, check_backup};
 pub use copy::{copy_from_cluster, copy_from_disk};
 pub use credentials::CredentialChanges;
+pub use follow::{FollowEvent, follow_region};
+pub use readmission::{
+    ReadmissionOptions, ReadmissionReport, prepare_readmission, request_readmission,
+};
 pub use restore::{RestoreOptions, RestoreReport, restore_backup};
+pub use tail::Tail;
 pub use verify::{Verification, verify_backup};
 
 /// Receives the number of blocks that are done, and their total.

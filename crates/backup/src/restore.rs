@@ -22,13 +22,15 @@ use crate::{Archive, Clearance, Progress, Verification};
 /// no later backup or restore reads it.
 const DISCARDED_PREFIX: &str = "discarded-";
 
+const ENTRIES_PER_WRITE: usize = 1024;
+
 /// Where and how to restore.
 #[derive(Clone, Copy, Debug)]
 pub struct RestoreOptions<'a> {
     /// The replica's configuration.
     pub config: &'a ServerConfig,
-    /// The replica's rejoin marker. A region's restore removes it, since it is ahead by design.
-    pub marker_path: &'a Path,
+    /// The replica's rejoin watermark. A region's restore removes it, since it is ahead by design.
+    pub watermark_path: &'a Path,
     /// Whether the rest of the region is restored too.
     pub scope: RestoreScope,
     /// Whether to rename a data directory that is not empty, instead of failing.
@@ -59,7 +61,7 @@ pub fn restore_backup(
     options: RestoreOptions<'_>,
     report_progress: Progress<'_>,
 ) -> Result<RestoreReport> {
-    let RestoreOptions { config, marker_path, scope, moves_aside, index_secret, .. } = options;
+    let RestoreOptions { config, watermark_path, scope, moves_aside, index_secret, .. } = options;
     let (name, data_directory) = (&archive.manifest.region, &config.data_directory);
     ensure!(
         archive.region == signer.region,
@@ -77,12 +79,12 @@ pub fn restore_backup(
     let clearance =
         (scope == RestoreScope::Region).then(|| Clearance::load(archive)).transpose()?;
     let backup = execute_backup(archive, genesis, &[], report_progress)?;
-    let (mut restore_entry, mut loss) = (None, AcceptedLoss::default());
+    let (mut appended, mut loss) = (Vec::new(), AcceptedLoss::default());
     let mut commit_index = backup.verification.certified_height;
     if let Some(clearance) = clearance {
         clearance.require_match(&backup.verification)?;
         loss = check_host(archive, genesis, &backup, &clearance, former_disk.clone(), options)?;
-        restore_entry = Some(clearance.create_entry(archive)?);
+        appended = clearance.create_entries(archive)?;
         // Every host gets this log. An uncommitted change would also need the former voters.
         commit_index = commit_index.max(backup.configuration_height);
     }
@@ -103,8 +105,9 @@ pub fn restore_backup(
     if let Some(listing) = loss.listing {
         listing.save(config)?;
     }
-    if scope == RestoreScope::Region && marker_path.try_exists()? {
-        fs::remove_file(marker_path).with_context(|| format!("cannot remove {marker_path:?}"))?;
+    if scope == RestoreScope::Region && watermark_path.try_exists()? {
+        fs::remove_file(watermark_path)
+            .with_context(|| format!("cannot remove {watermark_path:?}"))?;
     }
     if scope == RestoreScope::Region {
         FileSystemDisk::open_shared(config.signing_key.with_file_name("."))
@@ -114,7 +117,7 @@ pub fn restore_backup(
             )?;
     }
     let files = archive.read_files().map(|entries| entries.map_err(std::io::Error::other));
-    let files = files.chain(restore_entry.map(|entry| Ok(vec![entry])));
+    let files = files.chain(appended.chunks(ENTRIES_PER_WRITE).map(|chunk| Ok(chunk.to_vec())));
     restore_directory(&disk, signer, scope, files, commit_index, index_secret)
         .with_context(|| format!("cannot write {data_directory:?}; repeat with --move-aside"))?;
     Ok(RestoreReport {

@@ -144,7 +144,7 @@ impl SurvivingLog {
 
     /// Returns whether the log is missing, or so damaged that it has no block, as on a lost disk.
     pub fn is_lost(&self) -> bool {
-        self.end.height == 0 && (self.has_lost_tail || self.salvage.is_damaged())
+        self.end.height == 0 && (self.has_lost_tail || self.salvage.is_corrupted())
     }
 
     /// Compares every intact block with `archive`.
@@ -196,6 +196,11 @@ impl SurvivingLog {
             Difference::Continuation => format!(
                 "after the backup's height {backup_height}; extend the backup with `zledger backup \
                  create --from-disk`"
+            ),
+            Difference::Gap(height) if height == self.salvage.get_first_index() => format!(
+                "but its blocks below height {height} are only in the replica's archive, and the \
+                 backup ends at height {backup_height}; first extend the backup from another disk, \
+                 or from a running region with --region"
             ),
             Difference::Gap(next_height) => format!(
                 "after the backup's height {backup_height}, but is damaged before height \

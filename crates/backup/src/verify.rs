@@ -48,7 +48,12 @@ pub(crate) struct ExecutedBackup {
     pub head_hashes: BTreeMap<u64, Hash>,
     /// The height of the last block that changed the voters or the learners, or 0.
     pub configuration_height: u64,
+    /// The height of the last head that one of the backup's checkpoints has, or 0.
+    pub checkpointed_height: u64,
+    /// The hash of each head from that height on.
+    pub recent_head_hashes: BTreeMap<u64, Hash>,
     pub ledger: Ledger,
+    pub outbox: OpenHolds,
 }
 
 impl ExecutedBackup {
@@ -71,22 +76,35 @@ pub(crate) fn execute_backup(
     let final_head = manifest.head.as_deref().map(decode_head).transpose()?.map(Arc::new);
     let (mut ledger, mut outbox) = (Ledger::new(genesis.clone(), region), OpenHolds::default());
     let (mut matcher, mut selected) = (HeadMatcher::default(), BTreeMap::new());
+    let (mut checkpointed_height, mut recent_head_hashes) = (0, BTreeMap::new());
     let (mut header_hash, mut configuration_height) = (genesis.id(), 0);
     for entries in archive.read_files() {
         for entry in entries? {
-            let Execution { header_hash: hash, checkpoints, seal, .. } =
+            let Execution { header_hash: hash, checkpoints, signing_point, .. } =
                 ledger.execute(&decode_block(&entry)?, &mut outbox)?;
             header_hash = hash;
             if Configuration::from_entry(&entry).is_some() {
                 configuration_height = entry.index;
             }
-            if let Some(hash) = seal.map(|seal| seal.head.compute_hash()) {
+            if let Some(hash) = signing_point.map(|signing_point| signing_point.head.compute_hash())
+            {
                 matcher.unmatched.insert(entry.index, hash);
+                recent_head_hashes.insert(entry.index, hash);
                 selected.extend(heights.contains(&entry.index).then_some((entry.index, hash)));
-                outbox.discard_resolved(&ledger.get_first_unresolved_parcels());
+                outbox.discard_resolved(&ledger.get_first_unresolved_channel_batches());
             }
-            let heads = checkpoints.iter().filter_map(|it| it.cut.0[region.index()].as_ref());
-            let final_head = final_head.iter().filter(|it| it.head.height() == entry.index);
+            let heads = checkpoints
+                .iter()
+                .filter_map(|checkpoint| checkpoint.cut.0[region.index()].as_ref());
+            let readmissions = &ledger.administration().readmissions;
+            let heads =
+                heads.filter(|certified| !readmissions.is_lost_height(certified.head.height()));
+            if let Some(certified) = heads.clone().next_back() {
+                checkpointed_height = certified.head.height();
+                recent_head_hashes = recent_head_hashes.split_off(&checkpointed_height);
+            }
+            let final_head =
+                final_head.iter().filter(|certified| certified.head.height() == entry.index);
             for certified in heads.chain(final_head) {
                 matcher.match_head(certified, &ledger.get_view().membership)?;
             }
@@ -108,7 +126,15 @@ pub(crate) fn execute_backup(
         certified_height: certified.head.height(),
         account_count: ledger.account_count(),
     };
-    Ok(ExecutedBackup { verification, head_hashes: selected, configuration_height, ledger })
+    Ok(ExecutedBackup {
+        verification,
+        head_hashes: selected,
+        configuration_height,
+        checkpointed_height,
+        recent_head_hashes,
+        ledger,
+        outbox,
+    })
 }
 
 #[derive(Default)]

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 
+use crate::history::{Outcome, Status, Transfer};
 use crate::parallel::run_jobs;
 use crate::progress::Stage;
 use crate::scenario::{DestinationWeights, Load};
@@ -15,19 +16,20 @@ const MAX_BATCH_SIZE: u64 = 4096;
 /// Batches shrink until each bank sends about this many, so that a small backlog keeps the mix.
 const MIN_BATCHES_PER_BANK: u64 = 4;
 
-/// Submits `transfer_count` transfers in the mix of `load`, all to regions in `destinations`.
+/// Submits `transfer_count` transfers in the mix of `load`, all to regions in `destinations`,
+/// and cancels about `cancel_percent` of the holds.
 pub async fn submit_backlog(
     session: &Arc<Session>,
     load: &Load,
     destinations: &[usize],
-    transfer_count: u64,
+    (transfer_count, cancel_percent): (u64, f64),
     stage: &Stage,
 ) -> Result<()> {
     let load = restrict_load(load, &session.context.scenario.regions, destinations);
     let jobs = (0..WORKER_COUNT).map(|worker| {
         let share = (transfer_count + worker) / WORKER_COUNT;
         let workload = session.context.create_workload(&load, session.region);
-        run_worker(session.clone(), workload, share, stage.clone())
+        run_worker(session.clone(), workload, share, cancel_percent, stage.clone())
     });
     let result = run_jobs(WORKER_COUNT as usize, jobs).await;
     result
@@ -50,6 +52,7 @@ async fn run_worker(
     session: Arc<Session>,
     mut workload: Workload,
     mut remaining: u64,
+    cancel_percent: f64,
     stage: Stage,
 ) -> Result<()> {
     let batch_count = session.banks.len() as u64 * MIN_BATCHES_PER_BANK;
@@ -64,9 +67,21 @@ async fn run_worker(
         let scheduled_at = session.context.clock.read_time();
         let (submitted, resent) =
             tokio::join!(session.submit_transfers(&batch, scheduled_at), resend);
-        submitted.and(resent)?;
+        let cancelled = select_cancellations(&batch, &resent.and(submitted)?, cancel_percent);
+        if !cancelled.is_empty() {
+            session.cancel_transfers(&cancelled).await?;
+        }
         remaining -= batch.len() as u64;
         stage.advance(batch.len() as u64);
     }
     Ok(())
+}
+
+/// The ids are random, so the cancelled holds are spread over all channel batches.
+fn select_cancellations(batch: &[Transfer], outcomes: &[Outcome], percent: f64) -> Vec<Transfer> {
+    let is_selected = |(transfer, outcome): &(&Transfer, &Outcome)| {
+        outcome.status == Status::Held
+            && ((transfer.id.as_u128() % 10_000) as f64) < 100.0 * percent
+    };
+    batch.iter().zip(outcomes).filter(is_selected).map(|(transfer, _)| *transfer).collect()
 }

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use zledger_client::{Client, ClientConfig};
+use zledger_client::{Client, ClientConfig, api};
 use zledger_config::ClusterFile;
 
 use crate::accounts::AccountLayout;
@@ -56,7 +56,7 @@ impl Context {
             |name| cluster_file.regions[name].banks[..scenario.bank_count.into()].to_vec();
         let banks = scenario.regions.iter().map(list_banks).collect();
         let has_proof_reads =
-            scenario.list_loads()?.iter().any(|it| it.proof_reads_per_second > 0.0);
+            scenario.list_loads()?.iter().any(|load| load.proof_reads_per_second > 0.0);
         let sampled_regions = scenario.regions.iter().filter(|_| has_proof_reads);
         Ok(Self {
             layout: Arc::new(AccountLayout::new(&scenario, banks, nonce * 1_000_000_000 + 1)?),
@@ -84,6 +84,15 @@ impl Context {
     /// Returns a client, with connections of its own, for `credential` of `cluster.json`.
     pub fn create_client(&self, credential: &str, traffic: Traffic) -> Result<Client> {
         Ok(Client::new(&self.create_client_config(credential, traffic)?)?)
+    }
+
+    /// Records `action` in `region` as the operator, and fails unless it takes effect.
+    pub async fn apply_admin_action(&self, region: &str, action: api::AdminAction) -> Result<()> {
+        let request = api::AdminRequest { id: api::Uuid::new_v4(), action };
+        let operator = self.create_client("operator", Traffic::Live)?;
+        let outcome = operator.send_admin_command(region, &request).await?;
+        ensure!(outcome.status == api::OutcomeStatus::Settled, "{:?}", outcome.reason);
+        Ok(())
     }
 
     pub fn create_client_config(&self, credential: &str, traffic: Traffic) -> Result<ClientConfig> {

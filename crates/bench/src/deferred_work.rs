@@ -38,7 +38,8 @@ impl ReplicaWatch {
         for period in self.0.iter_mut().filter(|period| !period.is_complete) {
             let holds = states[period.index].as_ref().is_some_and(&predicate);
             period.start = holds.then(|| period.start.unwrap_or(sample.time));
-            period.is_complete = period.start.is_some_and(|it| sample.time - it >= min_duration);
+            period.is_complete =
+                period.start.is_some_and(|start| sample.time - start >= min_duration);
         }
     }
 
@@ -59,19 +60,20 @@ pub fn measure_deferred_work(
     interval: Range<Timestamp>,
     checkpoint: Option<u64>,
 ) -> DeferredWork {
-    let samples: Vec<_> = samples.iter().filter(|it| interval.contains(&it.time)).collect();
+    let samples: Vec<_> = samples.iter().filter(|sample| interval.contains(&sample.time)).collect();
     let measure = |duration: Timestamp, predicate: &dyn Fn(&ReplicaState) -> bool| {
         let mut watch = ReplicaWatch::new(samples.first()?);
         samples.iter().for_each(|sample| watch.record_sample(sample, duration, predicate));
         Some(to_seconds(watch.get_last_start()? - interval.start))
     };
-    let is_current =
-        |state: &ReplicaState| checkpoint.is_some_and(|it| state.readable_checkpoint >= it);
+    let is_current = |state: &ReplicaState| {
+        checkpoint.is_some_and(|checkpoint| state.readable_checkpoint >= checkpoint)
+    };
     DeferredWork {
         observed_seconds: to_seconds(interval.end.saturating_sub(interval.start)),
         remote_reads_current_seconds: measure(0, &is_current),
-        background_work_seconds: measure(MIN_IDLE_US, &|it| {
-            is_current(it) && !it.has_background_work
+        background_work_seconds: measure(MIN_IDLE_US, &|replica_state| {
+            is_current(replica_state) && !replica_state.has_background_work
         }),
     }
 }
@@ -81,7 +83,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_slowest_replica_counts_and_unfinished_work_has_no_figure() {
+    fn the_slowest_replica_counts_and_unfinished_work_has_no_metric() {
         // The second replica reads at checkpoint 7 from 4 s on, and has a pause at 5 s in work that
         // lasts until 8 s. The third is down.
         let build_sample = |seconds: u64| {

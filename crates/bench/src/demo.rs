@@ -6,7 +6,7 @@ use zledger_client::api;
 use crate::parallel::count_cores;
 use crate::report::Report;
 use crate::scenario::{Action, Rate, Scenario};
-use crate::summary::{describe_drain, format_figure, format_table, format_verdict, list_phases};
+use crate::summary::{describe_drain, format_metric, format_table, format_verdict, list_phases};
 
 /// The demo has the full peak load from this many cores on, and a proportional share below.
 const FULL_SIZE_CORE_COUNT: usize = 24;
@@ -79,8 +79,14 @@ fn format_phases(report: &Report) -> String {
         [
             label.clone(),
             HumanCount(rate.round() as u64).to_string(),
-            format_figure(regions.clone().filter_map(|it| it.local_p50_ms).reduce(f64::max), 1),
-            format_figure(regions.clone().filter_map(|it| it.local_p99_ms).reduce(f64::max), 1),
+            format_metric(
+                regions.clone().filter_map(|region| region.local_p50_ms).reduce(f64::max),
+                1,
+            ),
+            format_metric(
+                regions.clone().filter_map(|region| region.local_p99_ms).reduce(f64::max),
+                1,
+            ),
             regions.map(|region| region.error_count).sum::<u64>().to_string(),
         ]
     });

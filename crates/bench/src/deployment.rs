@@ -72,7 +72,8 @@ impl Deployment {
             |step| matches!(&step.action, Action::Throttle(it) if it.get_throttle().sync_delay_ms > 0),
         );
         // A restart rehashes everything above the latest snapshot.
-        let keeps_hashes = |step: &Step| matches!(&step.action, Action::Tamper(it) if !it.rehash);
+        let keeps_hashes =
+            |step: &Step| matches!(&step.action, Action::Tamper(tampering) if !tampering.rehash);
         if scenario.steps.iter().any(keeps_hashes) {
             options.snapshot_interval = Some(TAMPER_SNAPSHOT_INTERVAL);
         }

@@ -90,6 +90,7 @@ fn build_outcome(
         Some(api::Reason::InsufficientFunds) => Reason::InsufficientFunds,
         Some(api::Reason::AccountNotFound) => Reason::AccountNotFound,
         Some(api::Reason::AccountClosed) => Reason::AccountClosed,
+        Some(api::Reason::Cancelled) => Reason::Cancelled,
         _ => Reason::Other,
     };
     let status = match status {

@@ -16,12 +16,20 @@ use crate::history::{Checkpoint, Outcome, Status, Transfer};
 
 /// A session keeps the receipts of its first few requests, and then those of one in this many.
 const RECEIPT_SAMPLING_INTERVAL: u64 = 64;
-const MIN_RECEIPT_SAMPLES: usize = 4;
+const MIN_RECEIPT_SAMPLES: u64 = 4;
 const MAX_RECEIPT_BYTES: usize = 16 << 20;
 
-/// The reply to one submission.
+/// The kind of request that a reply answers. Each kind is sampled separately.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestKind {
+    Submission,
+    Cancellation,
+}
+
+/// The reply to one request.
 #[derive(Debug)]
 struct ReceiptSample {
+    kind: RequestKind,
     transfers: Vec<(Transfer, Outcome)>,
     receipts: Vec<String>,
 }
@@ -43,23 +51,26 @@ pub struct Evidence {
     verified_proofs: BTreeMap<(u64, String), usize>,
     receipts: Vec<ReceiptSample>,
     receipt_bytes: usize,
-    submission_count: u64,
+    /// By [`RequestKind`].
+    request_counts: [u64; 2],
 }
 
 impl Evidence {
     pub fn offer_receipts(
         &mut self,
+        kind: RequestKind,
         transfers: &[Transfer],
         outcomes: &[Outcome],
         receipts: Vec<String>,
     ) {
-        self.submission_count += 1;
-        let is_due = self.receipts.len() < MIN_RECEIPT_SAMPLES
-            || self.submission_count.is_multiple_of(RECEIPT_SAMPLING_INTERVAL);
+        let request_count = &mut self.request_counts[kind as usize];
+        *request_count += 1;
+        let is_due = *request_count <= MIN_RECEIPT_SAMPLES
+            || request_count.is_multiple_of(RECEIPT_SAMPLING_INTERVAL);
         if is_due && self.receipt_bytes < MAX_RECEIPT_BYTES {
             self.receipt_bytes += receipts.iter().map(String::len).sum::<usize>();
             let transfers = transfers.iter().copied().zip(outcomes.iter().copied()).collect();
-            self.receipts.push(ReceiptSample { transfers, receipts });
+            self.receipts.push(ReceiptSample { kind, transfers, receipts });
         }
     }
 
@@ -109,7 +120,7 @@ impl Evidence {
             }
         }
         let roots = self.proofs.iter().map(|sample| (sample.proof.checkpoint, &sample.proof.root));
-        for (number, root) in roots.chain(self.verified_proofs.keys().map(|it| (it.0, &it.1))) {
+        for (number, root) in roots.chain(self.verified_proofs.keys().map(|key| (key.0, &key.1))) {
             let checkpoint = checkpoints.iter().find(|checkpoint| checkpoint.number == number);
             let expected = checkpoint.map(|checkpoint| &checkpoint.root);
             if expected != Some(root) {
@@ -150,7 +161,10 @@ fn verify_receipts(
             receipt.events.get(position.index.checked_sub(receipt.first_index)? as usize)
         });
         let event = event.with_context(|| format!("no receipt covers {position:?}"))?;
-        let is_match = matches_event(layout, genesis, transfer, outcome.status, event);
+        let is_match = matches_outcome(sample.kind, transfer, outcome.status, event)
+            && event
+                .get_transfer()
+                .is_some_and(|signed| matches_transfer(layout, genesis, transfer, signed));
         ensure!(
             is_match,
             "the receipt has {event:?}, expected {:?} with {outcome:?}",
@@ -160,25 +174,31 @@ fn verify_receipts(
     Ok(())
 }
 
-fn matches_event(
+fn matches_outcome(kind: RequestKind, transfer: &Transfer, status: Status, event: &Event) -> bool {
+    let is_rejected = matches!(status, Status::Rejected(_));
+    match (kind, event) {
+        (RequestKind::Submission, Event::Request { outcome, .. }) => match outcome {
+            zledger_types::Outcome::Rejected(_) => is_rejected,
+            zledger_types::Outcome::Held { .. } => transfer.is_cross_region() && !is_rejected,
+            zledger_types::Outcome::Settled => {
+                !transfer.is_cross_region() && status == Status::Settled
+            }
+        },
+        (RequestKind::Cancellation, Event::Cancellation { reason, .. }) => {
+            *reason == zledger_types::Reason::Cancelled
+        }
+        _ => false,
+    }
+}
+
+fn matches_transfer(
     layout: &AccountLayout,
     genesis: &Genesis,
     transfer: &Transfer,
-    status: Status,
-    event: &Event,
+    signed: &zledger_types::Transfer,
 ) -> bool {
-    let (Event::Request { outcome, .. }, Some(signed)) = (event, event.get_transfer()) else {
-        return false;
-    };
-    let is_rejected = matches!(status, Status::Rejected(_));
-    let is_outcome_valid = match outcome {
-        zledger_types::Outcome::Rejected(_) => is_rejected,
-        zledger_types::Outcome::Held { .. } => transfer.is_cross_region() && !is_rejected,
-        zledger_types::Outcome::Settled => !transfer.is_cross_region() && status == Status::Settled,
-    };
     let sent = build_request(layout, transfer);
-    is_outcome_valid
-        && signed.id == sent.id.into()
+    signed.id == sent.id.into()
         && genesis.format_account_id(signed.debit_account) == sent.debit_account.as_str()
         && genesis.format_account_id(signed.credit_account) == sent.credit_account.as_str()
         && signed.amount.get() == transfer.amount
@@ -207,6 +227,7 @@ fn compare_proof(layout: &AccountLayout, sample: &ProofSample) -> Result<()> {
         Status::Settled if !transfer.is_cross_region() => &[StepKind::Settlement],
         Status::Held => &[StepKind::Hold],
         Status::Settled => &[StepKind::Hold, StepKind::Credit, StepKind::Release],
+        crate::history::CANCELLED => &[StepKind::Hold, StepKind::Cancellation],
         Status::Refunded(_) => &[StepKind::Hold, StepKind::Refusal, StepKind::Refund],
     };
     let kinds: Vec<_> = proof.steps.iter().map(|step| step.kind).collect();

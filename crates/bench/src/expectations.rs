@@ -214,7 +214,7 @@ mod tests {
     }
 
     #[test]
-    fn each_step_limit_applies_to_its_own_figure() {
+    fn each_step_limit_applies_to_its_own_metric() {
         let keys = [
             "max_p99_ratio",
             "max_cross_region_p99_ms",
@@ -223,22 +223,22 @@ mod tests {
             "max_proof_p99_ms",
             "max_leader_changes",
         ];
-        for (figure, key) in (11..).zip(keys) {
-            assert!(list_failures(&format!("{key} = {figure}")).is_empty(), "{key}");
-            assert_eq!(list_failures(&format!("{key} = {}", figure - 1)).len(), 2, "{key}");
+        for (metric, key) in (11..).zip(keys) {
+            assert!(list_failures(&format!("{key} = {metric}")).is_empty(), "{key}");
+            assert_eq!(list_failures(&format!("{key} = {}", metric - 1)).len(), 2, "{key}");
         }
     }
 
     #[test]
-    fn each_run_limit_applies_to_its_own_figure() {
+    fn each_run_limit_applies_to_its_own_metric() {
         let keys = [
             "max_replica_rss_gib",
             "max_disk_gb",
             "max_restart_seconds",
             "max_checkpoint_covering_backlog_seconds",
         ];
-        for (figure, key) in (1..).zip(keys) {
-            for (limit, failure_count) in [(figure, 0), (figure - 1, 1)] {
+        for (metric, key) in (1..).zip(keys) {
+            for (limit, failure_count) in [(metric, 0), (metric - 1, 1)] {
                 let (scenario, _) = build_scenario(&format!("[expect]; {key} = {limit}"));
                 let mut report = Report {
                     peak_replica_rss_bytes: Some(1 << 30),

@@ -64,9 +64,13 @@ pub enum Reason {
     InsufficientFunds,
     AccountNotFound,
     AccountClosed,
+    Cancelled,
     /// Any other reason, or none.
     Other,
 }
+
+/// The status of a transfer that its sender cancelled.
+pub const CANCELLED: Status = Status::Refunded(Reason::Cancelled);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Status {
@@ -211,6 +215,8 @@ pub struct RegionHistory {
     pub live_transfers: ChunkedList<TransferRecord>,
     /// Transfers of `backlog` steps.
     pub backlog_transfers: ChunkedList<TransferRecord>,
+    /// The cancellations that took effect. Their times and outcomes are those of the cancellation.
+    pub cancellations: ChunkedList<TransferRecord>,
     pub observations: ChunkedList<Observation>,
     pub local_reads: ChunkedList<AccountRead>,
     pub remote_reads: ChunkedList<RemoteRead>,
@@ -225,9 +231,12 @@ impl RegionHistory {
         self.live_transfers.iter().chain(self.backlog_transfers.iter())
     }
 
-    /// Returns the position of the last transfer that any reply reported.
+    /// Returns the position of the last transfer or cancellation that any reply reported.
     pub fn find_last_position(&self) -> Option<Position> {
-        let outcomes = self.iter_transfers().filter_map(|record| record.acknowledged);
+        let outcomes = self
+            .iter_transfers()
+            .chain(self.cancellations.iter())
+            .filter_map(|record| record.acknowledged);
         let observed = self.observations.iter().filter_map(|observation| observation.outcome);
         outcomes.chain(observed).map(|outcome| outcome.position).max()
     }
@@ -236,6 +245,7 @@ impl RegionHistory {
     pub fn merge(&mut self, other: Self) {
         self.live_transfers.append(other.live_transfers);
         self.backlog_transfers.append(other.backlog_transfers);
+        self.cancellations.append(other.cancellations);
         self.observations.append(other.observations);
         self.local_reads.append(other.local_reads);
         self.remote_reads.append(other.remote_reads);

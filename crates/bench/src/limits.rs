@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result};
 use zledger_client::{Client, api};
 use zledger_types::Limit;
 
-use crate::context::{Context, Traffic};
+use crate::context::Context;
 use crate::scenario::{Action, Load, Rate, Scenario};
 
 /// A value that no run reaches.
@@ -24,7 +24,8 @@ fn list_needed_limits(scenario: &Scenario, account_count: u64) -> Result<Vec<Lim
     let loads = scenario.list_loads()?;
     let find_max = |get: &dyn Fn(&Load) -> f64| loads.iter().map(get).fold(0.0, f64::max);
     let bank_count = f64::from(scenario.bank_count);
-    let bank_share = 1.0 / bank_count + SKEW_SHARE + find_max(&|it| it.hot_debit_percent / 100.0);
+    let bank_share =
+        1.0 / bank_count + SKEW_SHARE + find_max(&|load| load.hot_debit_percent / 100.0);
     let bank_share = bank_share.min(1.0);
     let rate = bank_share
         * find_max(&|load| match load.transfers_per_second {
@@ -33,22 +34,24 @@ fn list_needed_limits(scenario: &Scenario, account_count: u64) -> Result<Vec<Lim
         });
     // Any transfer can overdraw an opening balance that the scenario chooses.
     let rejected_share =
-        find_max(&|it| it.opening_balance.map_or(it.overdraft_percent / 100.0, |_| 1.0));
+        find_max(&|load| load.opening_balance.map_or(load.overdraft_percent / 100.0, |_| 1.0));
     let backlogs = scenario.steps.iter().map(|step| match step.action {
         Action::Backlog { transfers, .. } => transfers as f64,
         _ => 0.0,
     });
     let (backlog, new_count) = (backlogs.sum::<f64>(), f64::from(scenario.account_count));
+    let history = scenario.age.as_ref().map_or(0.0, |age| age.transfer_count as f64);
     let exceeds = |value: f64, limit: Limit| value > limit.get_default() as f64;
     let needs = [
         (
             Limit::WritesPerSecond,
             exceeds(rate, Limit::WritesPerSecond)
-                || exceeds(new_count + backlog * bank_share, Limit::WriteBurst),
+                || exceeds(new_count + (history + backlog) * bank_share, Limit::WriteBurst),
         ),
         (
             Limit::PeakWritesPerSecond,
-            exceeds(rate, Limit::WritesPerSecond) || new_count.max(backlog) > MAX_PACED_WRITE_COUNT,
+            exceeds(rate, Limit::WritesPerSecond)
+                || new_count.max(history + backlog) > MAX_PACED_WRITE_COUNT,
         ),
         (
             Limit::RejectionsPerSecond,
@@ -74,7 +77,8 @@ impl RaisedLimits {
         let mut descriptions = Vec::new();
         for region in &context.scenario.regions {
             let banks = auditor.get_status(region).await?.limits.banks.into_values();
-            let counts = banks.filter_map(|it| Some(it.get(Limit::MaxAccounts.get_name())?.used));
+            let counts =
+                banks.filter_map(|bank| Some(bank.get(Limit::MaxAccounts.get_name())?.used));
             let limits = list_needed_limits(&context.scenario, counts.max().unwrap_or(0))?;
             if limits.is_empty() {
                 continue;
@@ -87,7 +91,7 @@ impl RaisedLimits {
             }
             let get_previous = |limit: &Limit| {
                 let value = settings.limits.all_banks.get(limit.get_name()).copied();
-                (limit.get_name().to_owned(), value.filter(|&it| it != limit.get_default()))
+                (limit.get_name().to_owned(), value.filter(|&value| value != limit.get_default()))
             };
             self.0.push((region.clone(), limits.iter().map(get_previous).collect()));
             let raised = names.iter().map(|&name| (name.to_owned(), Some(RAISED_VALUE)));
@@ -110,11 +114,7 @@ impl RaisedLimits {
 async fn set_limits(context: &Context, region: &str, limits: Values) -> Result<()> {
     let failure = format!("cannot set the banks' limits in {region} to {limits:?}");
     let action = api::AdminAction::SetLimits { bank: None, limits };
-    let request = api::AdminRequest { id: api::Uuid::new_v4(), action };
-    let operator = context.create_client("operator", Traffic::Live)?;
-    let outcome = operator.send_admin_command(region, &request).await.context(failure.clone())?;
-    ensure!(outcome.status == api::OutcomeStatus::Settled, "{failure}: {:?}", outcome.reason);
-    Ok(())
+    context.apply_admin_action(region, action).await.context(failure)
 }
 
 #[cfg(test)]

@@ -190,7 +190,8 @@ impl RegionMeter<'_> {
         report.local_p99_ratio = divide(report.local_p99_ms, baseline_p99_ms);
         report.worst_5s_p99_ratio = divide(worst_ms, baseline_p99_ms);
         let p99s_ms: Vec<_> = seconds.chunks_exact(WINDOW_SECONDS).filter_map(get_p99_ms).collect();
-        let [min_ms, max_ms] = [f64::min, f64::max].map(|it| p99s_ms.iter().copied().reduce(it));
+        let [min_ms, max_ms] =
+            [f64::min, f64::max].map(|select| p99s_ms.iter().copied().reduce(select));
         report.p99_spread_5s = divide(max_ms, min_ms).filter(|_| p99s_ms.len() > 1);
         let mut hot = Latencies::new();
         for record in self.iter_local_transfers(interval) {
@@ -289,8 +290,10 @@ impl RegionMeter<'_> {
         [report.leader, report.follower] = [true, false].map(|is_leader| {
             phase.usage.measure_role(self.region, is_leader, report.usage_transfer_count)
         });
-        let samples = self.samples.iter().filter(|it| phase.get_interval().contains(&it.time));
-        let rates: Vec<_> = samples.filter_map(|it| it.get_pacer_rate(self.region)).collect();
+        let samples =
+            self.samples.iter().filter(|sample| phase.get_interval().contains(&sample.time));
+        let rates: Vec<_> =
+            samples.filter_map(|sample| sample.get_pacer_rate(self.region)).collect();
         report.pacer_rate = rates.iter().min().zip(rates.iter().max()).map(|(&min, &max)| {
             PacerRate { min, mean: rates.iter().sum::<u64>() / rates.len() as u64, max }
         });
@@ -308,7 +311,10 @@ impl RegionMeter<'_> {
                 seconds,
                 buffered_count,
                 local_p99_ms: latencies.get_quantile_ms(0.99),
-                pacer_rate: self.samples.get(index).and_then(|it| it.get_pacer_rate(self.region)),
+                pacer_rate: self
+                    .samples
+                    .get(index)
+                    .and_then(|sample| sample.get_pacer_rate(self.region)),
             }
         };
         (0..).zip(self.group_by_second(interval)).map(build_point).collect()

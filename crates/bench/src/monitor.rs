@@ -166,7 +166,9 @@ impl Monitor {
     /// Returns the indexes of the replicas of `region` that were not removed.
     pub fn list_members(&self, region: usize) -> Vec<u8> {
         let state = self.state.lock();
-        (0..self.context.scenario.replica_count).filter(|&it| state.is_member(region, it)).collect()
+        (0..self.context.scenario.replica_count)
+            .filter(|&index| state.is_member(region, index))
+            .collect()
     }
 
     pub fn take_warnings(&self) -> Vec<String> {

@@ -49,7 +49,8 @@ impl Axis {
 
     /// Keeps a baseline of 5 ms legible beside a timeout of 10 s.
     fn create_logarithmic(min: f64, max: f64) -> Self {
-        let all = (-2..7).flat_map(|exponent| [1.0, 2.0, 5.0].map(|it| it * 10_f64.powi(exponent)));
+        let all = (-2..7)
+            .flat_map(|exponent| [1.0, 2.0, 5.0].map(|mantissa| mantissa * 10_f64.powi(exponent)));
         let all: Vec<f64> = all.collect();
         let first = all.partition_point(|&tick| tick <= min).clamp(1, all.len() - 1) - 1;
         let last = all.partition_point(|&tick| tick < max).clamp(first + 1, all.len() - 1);
@@ -74,7 +75,7 @@ impl Plot<'_> {
         self.write_phases(svg)?;
         let get_backlog = |point: &TimelinePoint| Some(point.buffered_count as f64);
         // A second without a local transfer has no percentile.
-        let get_p99 = |point: &TimelinePoint| point.local_p99_ms.filter(|&it| it > 0.0);
+        let get_p99 = |point: &TimelinePoint| point.local_p99_ms.filter(|&p99_ms| p99_ms > 0.0);
         let points = || self.report.timeline.values().flatten();
         let axis = Axis::create_linear(points().filter_map(get_backlog).fold(0.0, f64::max));
         self.write_panel(svg, BACKLOG_TOP, "Backlog (transfers)", &axis, get_backlog)?;
@@ -136,7 +137,8 @@ impl Plot<'_> {
         }
         for (points, color) in self.report.timeline.values().zip(COLORS) {
             write!(svg, r#"<polyline fill="none" stroke="{color}" stroke-width="1.6" points=""#)?;
-            for (point, value) in points.iter().filter_map(|it| Some((it, get_value(it)?))) {
+            for (point, value) in points.iter().filter_map(|point| Some((point, get_value(point)?)))
+            {
                 let (x, y) = (self.compute_x(point.seconds as f64), axis.compute_y(top, value));
                 write!(svg, "{x:.1},{y:.1} ")?;
             }
@@ -182,7 +184,7 @@ mod tests {
             |(seconds, buffered_count, local_p99_ms)| TimelinePoint {
                 seconds,
                 buffered_count,
-                local_p99_ms: Some(local_p99_ms).filter(|&it| it > 0.0),
+                local_p99_ms: Some(local_p99_ms).filter(|&p99_ms| p99_ms > 0.0),
                 pacer_rate: None,
             },
         );

@@ -30,7 +30,9 @@ impl ProofCandidates {
         let is_sampled = |transfer: &Transfer| {
             transfer.id.as_u128().trailing_zeros() >= self.min_zero_count.load(Relaxed)
         };
-        for (transfer, outcome) in transfers.iter().zip(outcomes).filter(|(it, _)| is_sampled(it)) {
+        for (transfer, outcome) in
+            transfers.iter().zip(outcomes).filter(|(sent, _)| is_sampled(sent))
+        {
             let mut sample = self.transfers.lock();
             sample.push((*transfer, *outcome));
             if sample.len() >= MAX_CANDIDATE_COUNT {

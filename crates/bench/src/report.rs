@@ -42,6 +42,8 @@ pub struct Report {
     pub credited_count: Option<u64>,
     /// How many of them were refunded.
     pub refunded_count: Option<u64>,
+    /// How many of those were cancelled.
+    pub cancelled_count: Option<u64>,
     /// From the same heal until a checkpoint covered the end of the drain.
     pub checkpoint_covering_backlog_seconds: Option<f64>,
     /// UDP payload bytes in both directions during the drain, per buffered transfer. Without a
@@ -100,7 +102,7 @@ pub struct DeferredWork {
 pub struct BacklogAtHeal {
     /// The transfers that were not final.
     pub buffered_count: u64,
-    /// The closed parcels that stored them.
+    /// The closed channel batches that stored them.
     pub parcel_count: Option<u64>,
     /// The quotient of the two.
     pub mean_parcel_size: Option<f64>,
@@ -126,6 +128,8 @@ pub struct RoleUsage {
     pub cpu_us_per_transfer: Option<f64>,
     /// Bytes read from the device, not from the page cache.
     pub disk_read_bytes_per_transfer: Option<f64>,
+    /// Pages that lookups read from the id index's files. With a cold cache, each is a device read.
+    pub index_reads_per_transfer: Option<f64>,
     /// Bytes written directly, or made dirty in the page cache.
     pub disk_written_bytes_per_transfer: Option<f64>,
     /// Calls of `read`, `readv`, `pread` and `preadv`, but not of `recv` and its variants.
@@ -150,7 +154,7 @@ pub struct PacerRate {
 pub struct LinkDrain {
     /// The transfers of its backlog.
     pub buffered_count: u64,
-    /// The size of their encodings, without parcels, proofs, heads or outcomes.
+    /// The size of their encodings, without channel batches, proofs, heads or outcomes.
     pub payload_bytes: u64,
     /// From the heal until all of them were final at the source, to about 100 ms.
     pub seconds: f64,

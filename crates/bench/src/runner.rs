@@ -1,9 +1,12 @@
 //! The life cycle of a run: start, set up, perform the steps, recover, collect, check, report.
 
+mod age;
 mod analysis;
 mod audit;
 mod backlog_state;
+mod detours;
 mod drain;
+mod hook;
 mod links;
 mod recovery;
 mod replicas;
@@ -15,7 +18,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures_util::future::try_join_all;
 use indicatif::HumanCount;
 use zledger_client::{Client, api};
@@ -23,11 +26,13 @@ use zledger_testbed::Controller;
 
 use self::analysis::RunRecord;
 use self::audit::Auditor;
+use self::detours::DetourChanges;
 use self::drain::Drains;
+use self::hook::Hook;
 use self::links::Links;
 use self::replicas::Replicas;
 use crate::context::{Context, Traffic};
-use crate::data_directories::DataDirectories;
+use crate::data_directories::{DataDirectories, IndexEviction};
 use crate::deployment::{ClusterLocation, Deployment};
 use crate::documents::convert_checkpoint;
 use crate::limits::RaisedLimits;
@@ -49,6 +54,9 @@ pub struct RunOptions {
     pub binary: PathBuf,
     /// The cluster to start or to drive.
     pub location: ClusterLocation,
+    /// The program that cuts and heals the links of a cluster without a supervisor, and evicts its
+    /// backlog.
+    pub hook: Option<PathBuf>,
     /// Where stages are reported.
     pub progress: Progress,
 }
@@ -65,10 +73,19 @@ pub async fn run_scenario(scenario: Scenario, options: RunOptions) -> Result<Rep
     ));
     let deployment = Deployment::open(&options.location, &options.binary, &scenario).await?;
     drop(stage);
+    ensure!(
+        options.hook.is_none() || deployment.controller.is_none(),
+        "a hook is for replicas on other hosts, but `zledger dev up` supervises this cluster"
+    );
     let context =
         Arc::new(Context::new(scenario, deployment.cluster_file.clone(), deployment.is_new)?);
 
-    let mut runner = Runner::new(&context, deployment.controller.clone(), options.progress)?;
+    let mut runner = Runner::new(
+        &context,
+        deployment.controller.clone(),
+        options.hook.map(Hook),
+        options.progress,
+    )?;
     let result = tokio::select! {
         result = runner.run(deployment.is_new) => result,
         Err(error) = watch_for_exits(&deployment) => Err(error),
@@ -102,6 +119,7 @@ struct Runner {
     context: Arc<Context>,
     progress: Progress,
     controller: Option<Controller>,
+    hook: Option<Hook>,
     auditor: Client,
     /// By region, for bulk traffic.
     sessions: Vec<Arc<Session>>,
@@ -113,6 +131,8 @@ struct Runner {
     drains: Drains,
     audit: Auditor,
     limits: RaisedLimits,
+    index_eviction: Option<IndexEviction>,
+    detours: DetourChanges,
     record: RunRecord,
 }
 
@@ -120,6 +140,7 @@ impl Runner {
     fn new(
         context: &Arc<Context>,
         controller: Option<Controller>,
+        hook: Option<Hook>,
         progress: Progress,
     ) -> Result<Self> {
         let regions = 0..context.layout.get_region_count();
@@ -128,6 +149,7 @@ impl Runner {
             progress,
             monitor: Monitor::start(context, progress, controller.is_some())?,
             controller,
+            hook,
             auditor: context.create_client("auditor", Traffic::Bulk)?,
             sessions: regions
                 .map(|region| Session::new(context, region, Traffic::Bulk))
@@ -139,6 +161,8 @@ impl Runner {
             drains: Drains::default(),
             audit: Auditor::new(context)?,
             limits: RaisedLimits::default(),
+            index_eviction: None,
+            detours: DetourChanges::default(),
             record: RunRecord::new(&context.layout),
         })
     }
@@ -148,11 +172,15 @@ impl Runner {
             self.read_initial_state().await?;
         }
         self.set_up().await?;
+        if let Some(age) = self.context.scenario.age.clone() {
+            self.age_ledger(&age).await?;
+        }
         self.load = Some(LoadGenerator::start(&self.context)?);
         // The record of a run whose steps failed is still worth checking.
         if let Err(error) = self.perform_steps().await {
             self.record.errors.push(format!("{error:#}"));
         }
+        self.index_eviction.take().map_or(Ok(()), IndexEviction::finish)?;
         self.measure_resources().await?;
         if self.audit.rewritten_regions.is_empty() {
             self.resolve_all_transfers().await?;
@@ -201,6 +229,9 @@ impl Runner {
         for description in self.limits.raise(&self.context, &self.auditor).await? {
             stage.print_result(&description);
         }
+        for link in &self.context.scenario.links {
+            self.detours.apply_link(&self.context, &self.auditor, link).await?;
+        }
         stage.set_length(account_count);
         let heights =
             try_join_all(self.sessions.iter().map(|session| create_accounts(session, &stage)))
@@ -239,6 +270,9 @@ impl Runner {
         // A scenario may end with a region that takes no command, which is no failure of the run.
         if let Err(error) = std::mem::take(&mut self.limits).restore(&self.context).await {
             self.progress.start_stage("Restoring the limits").print_result(&format!("{error:#}"));
+        }
+        if let Err(error) = std::mem::take(&mut self.detours).restore(&self.context).await {
+            self.progress.start_stage("Restoring the detours").print_result(&format!("{error:#}"));
         }
         let errors = results.into_iter().filter_map(Result::err);
         self.record.errors.extend(errors.map(|error| format!("{error:#}")));

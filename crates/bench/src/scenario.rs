@@ -3,6 +3,7 @@
 //! A scenario is validated completely before any process starts, so that a typo in the last step
 //! does not cost a full run. Unknown keys are errors.
 
+mod age;
 mod load;
 mod step;
 #[cfg(test)]
@@ -15,6 +16,7 @@ use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub use self::age::Age;
 pub use self::load::{DestinationWeights, Load, Money, Rate};
 pub use self::step::{
     Action, AuditSelection, LinkSelection, Oscillation, ReplicaSelection, Step, StepExpectations,
@@ -49,6 +51,8 @@ pub struct Scenario {
     /// Initial link conditions. An unlisted link has no delay and no loss.
     #[serde(default, rename = "link")]
     pub links: Vec<Link>,
+    /// The history that the ledger gets before the load starts.
+    pub age: Option<Age>,
     /// Initial load of each region.
     pub load: Load,
     /// Steps, in order.
@@ -93,6 +97,8 @@ pub struct Link {
     /// Capacity.
     #[serde(default = "get_default_bandwidth_mbit")]
     pub bandwidth_mbit: f64,
+    /// Whether it may take a detour. Without a value, the cluster's setting applies.
+    pub detour: Option<bool>,
 }
 
 fn get_default_loss_burst_length() -> f64 {
@@ -161,6 +167,7 @@ impl Scenario {
             loss_percent: 0.0,
             loss_burst_length: get_default_loss_burst_length(),
             bandwidth_mbit: get_default_bandwidth_mbit(),
+            detour: None,
         })
     }
 
@@ -211,6 +218,7 @@ impl Scenario {
             self.validate_link(link, &self.links[..index])
                 .with_context(|| format!("link {:?}", link.between))?;
         }
+        self.age.iter().try_for_each(Age::validate).context("[age]")?;
         self.load.validate(self).context("[load]")?;
         ensure_distinct("label", self.steps.iter().filter_map(|step| step.label.as_ref()))?;
         for (index, step) in self.steps.iter().enumerate() {

@@ -16,10 +16,10 @@ use crate::context::{Context, Traffic};
 use crate::documents::{
     build_account_id, build_request, convert_account, convert_outcome, convert_transfer,
 };
-use crate::evidence::Evidence;
+use crate::evidence::{Evidence, RequestKind};
 use crate::history::{
-    AccountRead, ChunkedList, Observation, Outcome, RegionHistory, RemoteRead, Timestamp, Transfer,
-    TransferRecord,
+    AccountRead, CANCELLED, ChunkedList, Observation, Outcome, RegionHistory, RemoteRead,
+    Timestamp, Transfer, TransferRecord,
 };
 use crate::proof_reads::ProofRead;
 use crate::report::RequestErrors;
@@ -136,6 +136,48 @@ impl Session {
             completed_at,
             result?.into_iter().map(Some),
         );
+        Ok(())
+    }
+
+    /// Cancels held transfers of one bank. One that is too late keeps its ordinary ending.
+    pub async fn cancel_transfers(&self, transfers: &[Transfer]) -> Result<()> {
+        let ids: Vec<_> = transfers.iter().map(|transfer| transfer.id).collect();
+        let (client, clock) = (self.get_owner(transfers[0].debit), self.context.clock);
+        let scheduled_at = clock.read_time();
+        let reply = client.cancel_transfers(self.get_region_name(), &ids, api::ReceiptMode::Shared);
+        let reply = reply.await.map_err(|error| self.record_error("cancellation", error))?;
+        let completed_at = clock.read_time();
+        let (mut cancelled, mut outcomes) = (Vec::new(), Vec::new());
+        for (&transfer, result) in transfers.iter().zip(reply.results) {
+            let outcome = match result.into_result() {
+                Err(problem) if problem.code == api::ProblemCode::TooLate => continue,
+                Err(problem) => Err(anyhow!("{problem}")),
+                Ok(outcome) => convert_outcome(&self.context.layout, &transfer, &outcome),
+            };
+            let outcome = outcome.and_then(|outcome| {
+                ensure!(outcome.status == CANCELLED, "a cancellation is {:?}", outcome.status);
+                Ok(outcome)
+            });
+            let outcome = outcome.map_err(|error| self.record_invalid_reply(transfer.id, error))?;
+            cancelled.push(transfer);
+            outcomes.push(outcome);
+            self.recording.lock().history.cancellations.push(TransferRecord {
+                transfer,
+                scheduled_at,
+                completed_at,
+                acknowledged: Some(outcome),
+                final_outcome: Some(outcome),
+            });
+        }
+        if !cancelled.is_empty() {
+            let evidence = &mut self.recording.lock().evidence;
+            evidence.offer_receipts(
+                RequestKind::Cancellation,
+                &cancelled,
+                &outcomes,
+                reply.receipts,
+            );
+        }
         Ok(())
     }
 
@@ -260,8 +302,11 @@ impl Session {
         convert().map_err(|error| self.record_invalid_reply(id, error))
     }
 
-    /// Returns the completion time and one outcome per transfer.
-    async fn send_transfers(&self, transfers: &[Transfer]) -> (Timestamp, Result<Vec<Outcome>>) {
+    /// Returns the completion time and one outcome per transfer, without recording the transfers.
+    pub async fn send_transfers(
+        &self,
+        transfers: &[Transfer],
+    ) -> (Timestamp, Result<Vec<Outcome>>) {
         let (layout, client) = (&self.context.layout, self.get_owner(transfers[0].debit));
         let reply = if let [transfer] = transfers {
             client.send_transfer(&build_request(layout, transfer)).await.map(|mut outcome| {
@@ -299,7 +344,12 @@ impl Session {
         let outcomes: Vec<_> = outcomes.collect::<Result<_>>()?;
         let saved = &self.context.saved_receipts[transfers[0].debit.get_region()];
         saved.offer_receipt(&reply.receipts[0], self.context.clock.read_time() / 1000);
-        self.recording.lock().evidence.offer_receipts(transfers, &outcomes, reply.receipts);
+        self.recording.lock().evidence.offer_receipts(
+            RequestKind::Submission,
+            transfers,
+            &outcomes,
+            reply.receipts,
+        );
         Ok(outcomes)
     }
 

@@ -97,6 +97,7 @@ async fn fund_accounts(session: &Session, treasury: &Client, accounts: &[Account
         amount: amount.clone(),
     };
     let request = api::BulkIssuanceRequest {
+        reference: None,
         id: api::Uuid::new_v4(),
         currency: currency.code.as_str().into(),
         items: accounts.iter().map(build_item).collect(),

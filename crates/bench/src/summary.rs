@@ -11,7 +11,7 @@ pub fn format_summary(report: &Report) -> String {
         format_phases(report),
         format_proofs(report),
         format_usage(report),
-        format_figures(report),
+        format_metrics(report),
         format_validity(report),
         format_verdict(report),
     ];
@@ -47,7 +47,7 @@ pub(crate) fn list_phases(report: &Report) -> Vec<(&String, &PhaseReport)> {
 }
 
 /// Formats `value`, or a dash if it was not measured.
-pub(crate) fn format_figure(value: Option<f64>, decimals: usize) -> String {
+pub(crate) fn format_metric(value: Option<f64>, decimals: usize) -> String {
     value.map_or("-".into(), |value| format!("{value:.decimals$}"))
 }
 
@@ -62,13 +62,13 @@ fn format_phases(report: &Report) -> String {
                 name.clone(),
                 format!("{:.1}", phase.seconds),
                 HumanCount(region.transfers_per_second.round() as u64).to_string(),
-                format_figure(region.local_p50_ms, 2),
-                format_figure(region.local_p99_ms, 2),
-                format_figure(region.local_p999_ms, 2),
-                format_figure(region.local_p99_ratio, 2),
-                format_figure(region.worst_5s_p99_ratio, 2),
-                format_figure(region.cross_region_final_p99_ms, 0),
-                format_figure(Some(region.max_commit_gap_ms), 0),
+                format_metric(region.local_p50_ms, 2),
+                format_metric(region.local_p99_ms, 2),
+                format_metric(region.local_p999_ms, 2),
+                format_metric(region.local_p99_ratio, 2),
+                format_metric(region.worst_5s_p99_ratio, 2),
+                format_metric(region.cross_region_final_p99_ms, 0),
+                format_metric(Some(region.max_commit_gap_ms), 0),
                 region.error_count.to_string(),
             ]
         })
@@ -100,8 +100,8 @@ fn format_proofs(report: &Report) -> String {
                 label.clone(),
                 name.clone(),
                 HumanCount(region.proof_count).to_string(),
-                format_figure(region.proof_p50_ms, 2),
-                format_figure(region.proof_p99_ms, 2),
+                format_metric(region.proof_p50_ms, 2),
+                format_metric(region.proof_p99_ms, 2),
                 region.proof_error_count.to_string(),
             ]
         })
@@ -128,13 +128,14 @@ fn format_usage(report: &Report) -> String {
                         name.clone(),
                         role.to_owned(),
                         format!("{:.2}", usage.cpu_cores),
-                        format_figure(usage.cpu_us_per_transfer, 2),
-                        format_figure(usage.disk_read_bytes_per_transfer, 0),
-                        format_figure(usage.disk_written_bytes_per_transfer, 0),
-                        format_figure(usage.read_calls_per_transfer, 3),
-                        format_figure(usage.write_calls_per_transfer, 3),
-                        format_figure(pacer_rate, 0),
-                        format_figure(phase.steal_percent, 1),
+                        format_metric(usage.cpu_us_per_transfer, 2),
+                        format_metric(usage.disk_read_bytes_per_transfer, 0),
+                        format_metric(usage.index_reads_per_transfer, 3),
+                        format_metric(usage.disk_written_bytes_per_transfer, 0),
+                        format_metric(usage.read_calls_per_transfer, 3),
+                        format_metric(usage.write_calls_per_transfer, 3),
+                        format_metric(pacer_rate, 0),
+                        format_metric(phase.steal_percent, 1),
                     ]
                 }));
             }
@@ -150,6 +151,7 @@ fn format_usage(report: &Report) -> String {
         "cores",
         "CPU us",
         "read B",
+        "index reads",
         "written B",
         "reads",
         "writes",
@@ -163,13 +165,13 @@ fn format_usage(report: &Report) -> String {
 }
 
 fn describe_backlog(backlog: &BacklogAtHeal) -> String {
-    let parcels = backlog.parcel_count.zip(backlog.mean_parcel_size);
-    let parcels =
-        parcels.map(|(count, size)| format!(" in {} parcels of {size:.1}", HumanCount(count)));
+    let channel_batches = backlog.parcel_count.zip(backlog.mean_parcel_size);
+    let channel_batches = channel_batches
+        .map(|(count, size)| format!(" in {} channel batches of {size:.1}", HumanCount(count)));
     format!(
         "Backlog at the heal: {} transfers{}; evicted on {} replicas; {} had background work",
         HumanCount(backlog.buffered_count),
-        parcels.unwrap_or_default(),
+        channel_batches.unwrap_or_default(),
         backlog.evicted_replica_count,
         backlog.background_work_replica_count
     )
@@ -187,8 +189,8 @@ fn describe_deferred_work(work: &DeferredWork) -> String {
     )
 }
 
-fn format_figures(report: &Report) -> String {
-    let figures = [
+fn format_metrics(report: &Report) -> String {
+    let metrics = [
         report.backlog_at_heal.as_ref().map(describe_backlog),
         describe_drain(report).map(|drain| format!("Drain: {drain}")),
         (report.checkpoint_covering_backlog_seconds)
@@ -208,7 +210,7 @@ fn format_figures(report: &Report) -> String {
         report.disk_bytes.map(|bytes| format!("Disk of all replicas: {}", DecimalBytes(bytes))),
         report.restart_seconds.map(|seconds| format!("Longest restart: {seconds:.2} s")),
     ];
-    let mut lines: Vec<_> = figures.into_iter().flatten().collect();
+    let mut lines: Vec<_> = metrics.into_iter().flatten().collect();
     for (kind, errors) in &report.request_errors {
         lines.push(format!(
             "Unanswered {kind} requests: {}, such as: {}",
@@ -232,7 +234,10 @@ fn format_validity(report: &Report) -> String {
     let warnings = report.warnings.iter().map(|warning| format!("Warning: {warning}"));
     let unchecked = report.unchecked_expectations.iter();
     let unchecked = unchecked.map(|limit| format!("Not measured, so not checked: {limit}"));
-    let reasons = report.invalid_reasons.iter().map(|it| format!("INVALID measurement: {it}"));
+    let reasons = report
+        .invalid_reasons
+        .iter()
+        .map(|invalid_reason| format!("INVALID measurement: {invalid_reason}"));
     let verdict = match report.valid {
         Some(true) => Some("Valid measurement: the baseline was steady, and steal time was low"),
         Some(false) => None,

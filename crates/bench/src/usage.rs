@@ -63,7 +63,8 @@ impl Reading {
     /// Returns the highest peak of resident memory that a replica reported.
     pub fn get_peak_rss_bytes(&self) -> Option<u64> {
         let scrapes = self.scrapes.lock();
-        let peaks = scrapes.values().filter_map(|it| it.get_value("process_peak_resident_bytes"));
+        let peaks =
+            scrapes.values().filter_map(|scrape| scrape.get_value("process_peak_resident_bytes"));
         peaks.map(|bytes| bytes as u64).max()
     }
 }
@@ -168,6 +169,7 @@ impl UsageInterval {
             cpu_cores: cpu_seconds * replica_count as f64 / durations.sum::<f64>(),
             cpu_us_per_transfer: divide(Some(cpu_seconds * 1e6)),
             disk_read_bytes_per_transfer: divide(get_mean("process_disk_read_bytes_total")),
+            index_reads_per_transfer: divide(get_mean("index_reads_total")),
             disk_written_bytes_per_transfer: divide(get_mean("process_disk_written_bytes_total")),
             read_calls_per_transfer: divide(get_mean("process_read_calls_total")),
             write_calls_per_transfer: divide(get_mean("process_write_calls_total")),

@@ -12,17 +12,22 @@ pub fn check_validity(report: &mut Report) {
     let mut is_complete = baseline.is_some();
     for (name, region) in baseline.iter().flat_map(|phase| &phase.regions) {
         is_complete &= region.p99_spread_5s.is_some();
-        if let Some(spread) = region.p99_spread_5s.filter(|&it| it > MAX_BASELINE_SPREAD) {
+        if let Some(spread) = region.p99_spread_5s.filter(|&spread| spread > MAX_BASELINE_SPREAD) {
             report.invalid_reasons.push(format!(
                 "the p99 of the baseline's 5 s windows in {name} differs by {spread:.2}x, \
                  more than {MAX_BASELINE_SPREAD}x"
             ));
         }
     }
-    for (label, phase) in report.phases.iter().filter(|(_, it)| it.seconds >= MIN_INTERVAL_SECONDS)
+    for (label, phase) in report
+        .phases
+        .iter()
+        .filter(|(_, phase_report)| phase_report.seconds >= MIN_INTERVAL_SECONDS)
     {
         is_complete &= phase.steal_percent.is_some();
-        if let Some(percent) = phase.steal_percent.filter(|&it| it > MAX_STEAL_PERCENT) {
+        if let Some(percent) =
+            phase.steal_percent.filter(|&steal_percent| steal_percent > MAX_STEAL_PERCENT)
+        {
             report.invalid_reasons.push(format!(
                 "a host withheld {percent:.1}% of the CPU time in phase {label}, \
                  more than {MAX_STEAL_PERCENT}%"
@@ -39,7 +44,7 @@ mod tests {
     use crate::report::{PhaseReport, RegionReport};
 
     #[test]
-    fn run_is_valid_only_if_both_figures_are_measured_and_within_their_limits() {
+    fn run_is_valid_only_if_both_metrics_are_measured_and_within_their_limits() {
         for (p99_spread_5s, steal_percent, expected) in [
             (Some(2.0), Some(5.0), Some(true)),
             (Some(2.1), Some(0.0), Some(false)),

@@ -1,8 +1,8 @@
-//! Measures feeds and statements through the API of a running cluster.
+//! Measures feeds, statements and listings through the API of a running cluster.
 //!
 //! Pages are read and decoded by the Rust client. Streams are read and discarded by `curl`, whose
 //! output through a pipe would be the limit.
-//! `docs/api.md` has the commands and the results.
+//! `journal/interface-figures.md` has the commands and the results.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -13,10 +13,10 @@ use clap::Parser;
 use tokio::process::Command;
 use tokio::task::JoinSet;
 use zledger_client::api::{
-    AccountId, EntryKind, FeedPage, MAX_PAGE_ITEMS, OutcomeStatus, StatementPage, TransferRequest,
-    Uuid,
+    AccountId, AuditKind, EntryKind, FeedPage, MAX_PAGE_ITEMS, OutcomeStatus, StatementPage,
+    TransferRequest, Uuid,
 };
-use zledger_client::{Client, ClientConfig, Error, FeedQuery, Pager, StatementQuery};
+use zledger_client::{Client, ClientConfig, Error, FeedQuery, ListQuery, Pager, StatementQuery};
 use zledger_config::ClusterFile;
 
 #[global_allocator]
@@ -24,6 +24,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SAMPLE_EVENT_COUNT: usize = 10;
 const SAMPLE_ACCOUNT_COUNT: usize = 1000;
+const LISTING_SAMPLE_COUNT: usize = 200;
 const TRANSFER_INTERVAL: Duration = Duration::from_millis(2);
 const TRANSFER_COUNT: usize = 4000;
 const STREAM_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -39,6 +40,9 @@ struct Arguments {
     /// to the history
     #[arg(long, value_delimiter = ',')]
     stream_counts: Vec<usize>,
+    /// Measure listings and searches instead
+    #[arg(long, conflicts_with = "stream_counts")]
+    listings: bool,
 }
 
 /// Reads streams from one replica.
@@ -51,12 +55,16 @@ struct StreamReader {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
-    let Arguments { cluster, busy_account, stream_counts } = Arguments::parse();
+    let Arguments { cluster, busy_account, stream_counts, listings } = Arguments::parse();
     let cluster = ClusterFile::load(&cluster)?;
     let bank = busy_account.split(':').nth(1).context("expected REGION:BANK:NUMBER")?;
     let (credential, region) = (format!("bank-{bank}"), busy_account.get_region());
     let client = Client::new(&ClientConfig::from_cluster_file(&cluster, &credential)?)?;
     let client = client.pin_replica(region, 0)?.with_retries(true);
+    if listings {
+        let auditor = Client::new(&ClientConfig::from_cluster_file(&cluster, "auditor")?)?;
+        return measure_listings(&client, &auditor, &busy_account).await;
+    }
 
     let reader = StreamReader { cluster: cluster.into(), credential, region: region.to_owned() };
     let format_path = |format| format!("/v1/accounts/{busy_account}/statement?format={format}");
@@ -155,6 +163,60 @@ async fn measure_first_pages(client: &Client, accounts: &[AccountId]) -> Result<
     Ok(())
 }
 
+/// Times the first page of each type of listing. `client` has the credential of `account`'s bank.
+async fn measure_listings(client: &Client, auditor: &Client, account: &AccountId) -> Result<()> {
+    let region = account.get_region();
+    let create_query = |limit| ListQuery { limit: Some(limit), ..ListQuery::default() };
+    let count_transfers =
+        async |query| Ok(client.list_transfers(region, &query).await?.items.len());
+    let accounts = client.list_accounts(region, &create_query(MAX_PAGE_ITEMS)).await?.items;
+    time_listing("transfers of an account, up to 20", async |index| {
+        let account = Some(accounts[accounts.len() - 1 - index].id.clone());
+        count_transfers(ListQuery { account, ..create_query(20) }).await
+    })
+    .await?;
+    time_listing("search for an unused reference", async |index| {
+        count_transfers(ListQuery { reference: Some(index.to_string()), ..create_query(20) }).await
+    })
+    .await?;
+    let start = client.list_transfers(region, &create_query(1)).await?.items[0].time;
+    let start = start.context("a transfer has no time")?;
+    for limit in [20, 1000, MAX_PAGE_ITEMS] {
+        time_listing(
+            &format!("transfers of the bank from a time on, up to {limit}"),
+            async |index| {
+                let from = Some(start + Duration::from_millis(50) * index as u32);
+                count_transfers(ListQuery { from, ..create_query(limit) }).await
+            },
+        )
+        .await?;
+    }
+    time_listing("accounts of the bank, up to 1000", async |_| {
+        Ok(client.list_accounts(region, &create_query(1000)).await?.items.len())
+    })
+    .await?;
+    time_listing("commands in the audit trail", async |_| {
+        let query = ListQuery { kind: Some(AuditKind::Administration), ..create_query(1000) };
+        Ok(auditor.list_audit_trail(region, &query).await?.items.len())
+    })
+    .await
+}
+
+/// `count_items` reads a page for the index of a sample.
+async fn time_listing(name: &str, count_items: impl AsyncFn(usize) -> Result<usize>) -> Result<()> {
+    let (mut durations, mut item_count) = (Vec::new(), 0);
+    for index in 0..LISTING_SAMPLE_COUNT {
+        let start_time = Instant::now();
+        item_count += count_items(index).await?;
+        durations.push(start_time.elapsed());
+    }
+    durations.sort_unstable();
+    let [p50, p99] = [50, 99].map(|percent| durations[LISTING_SAMPLE_COUNT * percent / 100]);
+    let mean_count = item_count as f64 / LISTING_SAMPLE_COUNT as f64;
+    println!("{name}: {mean_count:.1} items, p50 {p50:.2?}, p99 {p99:.2?}");
+    Ok(())
+}
+
 /// Returns a transfer of one unit from `account` to one of its payees in the same region.
 async fn build_local_transfer(client: &Client, account: &AccountId) -> Result<TransferRequest> {
     let page = client.get_account_statement(account, &StatementQuery::default()).await?;
@@ -163,7 +225,7 @@ async fn build_local_transfer(client: &Client, account: &AccountId) -> Result<Tr
         id: Uuid::nil(),
         debit_account: account.clone(),
         credit_account: debit
-            .and_then(|it| it.counterparty)
+            .and_then(|debit| debit.counterparty)
             .context("the first page has no debit")?,
         amount: "1".into(),
         currency: page.summary.currency,

@@ -23,6 +23,7 @@ use zledger_client::api::MemberSets;
 use zledger_config::{ClusterFile, load_trust_root, write_json};
 use zledger_types::Genesis;
 
+use crate::credential::select_credential;
 use crate::escape::{EscapingWriter, Notation, escape_value};
 
 /// Several times the size of the reply to the largest batch.
@@ -59,7 +60,8 @@ enum Command {
 /// How a command calls the cluster.
 #[derive(Args)]
 struct ConnectionOptions {
-    /// A credential of the cluster file [default: auditor, or the file's first]
+    /// A credential of the cluster file [default: the only one with a key file, auditor, or the
+    /// file's first]
     #[arg(long, env = "ZLEDGER_CREDENTIAL", value_name = "NAME")]
     credential: Option<String>,
     /// Stop waiting for a reply after this many seconds
@@ -73,9 +75,10 @@ impl ConnectionOptions {
     fn open_cluster(&self, path: &Path, genesis: Option<Genesis>) -> Result<Cluster> {
         let file = ClusterFile::load(&ClusterFile::resolve_path(path))?;
         let first_credential = file.credentials.keys().next().map(String::as_str);
-        let default_credential =
-            first_credential.filter(|_| !file.credentials.contains_key("auditor"));
-        let credential = self.credential.as_deref().or(default_credential).unwrap_or("auditor");
+        let default_credential = first_credential
+            .filter(|_| !file.credentials.contains_key("auditor"))
+            .unwrap_or("auditor");
+        let credential = select_credential(&file, self.credential.as_deref(), default_credential)?;
         let config = ClientConfig {
             timeout: Duration::from_secs(self.timeout.into()),
             liveness_timeout: LIVENESS_TIMEOUT,
@@ -161,7 +164,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 /// Writes the first evidence of `findings` to `path`, and each further one to `path.N`.
 fn save_evidence(findings: &[Finding], path: &Path) {
-    for (index, document) in findings.iter().filter_map(|it| it.evidence.as_ref()).enumerate() {
+    for (index, document) in
+        findings.iter().filter_map(|finding| finding.evidence.as_ref()).enumerate()
+    {
         let path = if index == 0 { path } else { &path.with_added_extension(index.to_string()) };
         match write_json(path, document) {
             Ok(()) => eprintln!("evidence: {}", path.display()),

@@ -23,6 +23,10 @@ pub struct Arguments {
     /// Drive the running cluster that this cluster.json describes
     #[arg(long, value_name = "FILE", conflicts_with = "directory")]
     cluster: Option<PathBuf>,
+    /// Run this program to cut and heal the links of --cluster, and to evict its backlog; see
+    /// scripts/bench-hook
+    #[arg(long, value_name = "FILE", requires = "cluster")]
+    hook: Option<PathBuf>,
     /// Write the report to this file, as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
@@ -55,9 +59,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
         (None, None) => ClusterLocation::Temporary,
     };
     let binary = arguments.server_binary.map_or_else(std::env::current_exe, std::path::absolute)?;
+    let hook = arguments.hook.map(std::path::absolute).transpose()?;
     let report = run_until_signal(
         scenario,
-        RunOptions { binary, location, progress: Progress::to_stderr() },
+        RunOptions { binary, location, hook, progress: Progress::to_stderr() },
     )?;
 
     let json = serde_json::to_string_pretty(&report)?;

@@ -1,14 +1,14 @@
 //! `zledger certificate`: the two halves of issuing a certificate, each on its own machine.
 
 use std::io::{self, Write};
-use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand, value_parser};
 use zledger_config::{
     CertificateAuthority, MAX_VALIDITY_DAYS, SigningRequest, Subject, create_client_request,
-    create_replica_request, layout, load_trust_root, read_client_identity,
+    create_replica_request, layout, load_trust_root, parse_host, read_certificate_expiry,
+    read_client_identity,
 };
 use zledger_types::Principal;
 
@@ -29,10 +29,10 @@ pub enum Command {
         request: PathBuf,
         #[command(flatten)]
         identity: Identity,
-        /// The address at which clients reach the replica. It may be repeated
-        #[arg(long = "host", value_name = "IP", conflicts_with = "client")]
+        /// The IP address or DNS name at which clients reach the replica. It may be repeated
+        #[arg(long = "host", value_name = "HOST", value_parser = parse_host, conflicts_with = "client")]
         #[arg(required_unless_present = "client")]
-        hosts: Vec<IpAddr>,
+        hosts: Vec<String>,
         /// The directory with ca.pem, ca.key and trust-root.json
         #[arg(long, value_name = "DIR")]
         authority: PathBuf,
@@ -43,6 +43,16 @@ pub enum Command {
         /// The certificate to write [default: the request's path, with the extension .pem]
         #[arg(long, value_name = "FILE")]
         output: Option<PathBuf>,
+    },
+    /// Create the certificate authority that replaces the current one; see
+    /// docs/operators/certificate-authority.md
+    NewAuthority {
+        /// The directory with the current ca.pem and trust-root.json. Its ca.key is not needed
+        #[arg(long, value_name = "DIR")]
+        authority: PathBuf,
+        /// The directory to write to, which must be missing or empty
+        #[arg(long = "output", value_name = "DIR")]
+        output_directory: PathBuf,
     },
 }
 
@@ -60,12 +70,19 @@ pub struct Identity {
 pub fn run(command: Command) -> Result<()> {
     let summary = match command {
         Command::Request { identity, directory } => create_request(identity, &directory)?,
+        Command::NewAuthority { authority, output_directory } => format!(
+            "Created {:?}.\nInstall {} as ca.pem on every host before any certificate of it is used.",
+            CertificateAuthority::create_successor(&authority, &output_directory)?,
+            output_directory.join(layout::CA_BUNDLE_FILE).display()
+        ),
         Command::Sign { request, identity, hosts, authority, days, output } => {
             let output = output.unwrap_or_else(|| request.with_extension("pem"));
             ensure!(output != request, "--output must differ from the request, {request:?}");
-            let signer = CertificateAuthority::load(&layout::get_authority(&authority), days)?;
+            let files = layout::get_authority(&authority);
+            let signer = CertificateAuthority::load(&files, days)?;
             let sign = |subject: Subject<'_>| {
-                signer.sign_request(subject, &SigningRequest::load(&request)?, &output)
+                signer.sign_request(subject, &SigningRequest::load(&request)?, &output)?;
+                warn_of_authority_expiry(&files.certificate, &output)
             };
             match identity.client {
                 Some(principal) => {
@@ -82,7 +99,6 @@ pub fn run(command: Command) -> Result<()> {
                     let genesis = load_trust_root(&authority.join(layout::TRUST_ROOT_FILE))?;
                     let region = genesis.find_region(region_name);
                     region.with_context(|| format!("the ledger has no region {region_name:?}"))?;
-                    let hosts: Vec<_> = hosts.iter().map(IpAddr::to_string).collect();
                     let hosts = &hosts.iter().map(String::as_str).collect::<Vec<_>>();
                     sign(Subject::Replica { region_name, index: *index, hosts })?;
                     format!("Wrote {}. Install it as the replica's tls.pem.", output.display())
@@ -91,6 +107,19 @@ pub fn run(command: Command) -> Result<()> {
         }
     };
     Ok(writeln!(io::stdout(), "{summary}")?)
+}
+
+fn warn_of_authority_expiry(authority: &Path, certificate: &Path) -> Result<()> {
+    let expiry_ms = read_certificate_expiry(authority)?;
+    if expiry_ms < read_certificate_expiry(certificate)? {
+        eprintln!(
+            "warning: {} expires at {}, before this certificate does. Replace it by then with \
+             `zledger certificate new-authority`.",
+            authority.display(),
+            jiff::Timestamp::from_millisecond(expiry_ms.try_into()?)?
+        );
+    }
+    Ok(())
 }
 
 fn create_request(identity: Identity, directory: &Path) -> Result<String> {

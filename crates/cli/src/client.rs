@@ -7,19 +7,24 @@ pub mod console;
 pub mod events;
 mod import;
 pub mod iso20022;
+pub mod listings;
 mod output;
 pub mod reconcile;
 mod statement;
 pub mod status;
+pub mod supply;
 pub mod transfer;
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use jiff::Timestamp;
 use zledger_client::{Client, ClientConfig, api::AccountId};
-use zledger_config::ClusterFile;
+use zledger_config::{ClusterFile, read_client_identity};
+use zledger_types::{BankId, Principal};
+
+use crate::credential::select_credential;
 
 /// How to reach the cluster, and how to print the result.
 #[derive(Args)]
@@ -27,7 +32,8 @@ struct Options {
     /// The cluster file, or the directory that contains cluster.json
     #[arg(long, global = true, env = "ZLEDGER_CLUSTER", default_value = ClusterFile::FILE_NAME)]
     cluster: PathBuf,
-    /// A credential of the cluster file, such as bank-17 [default: the one the command needs]
+    /// A credential of the cluster file, such as bank-17 [default: the one the command needs, or
+    /// the only one with a key file]
     #[arg(long, global = true, env = "ZLEDGER_CREDENTIAL", value_name = "NAME")]
     credential: Option<String>,
     /// Print JSON
@@ -81,7 +87,8 @@ impl Options {
     /// Uses `default_credential` unless `--credential` is given.
     fn open_session(&self, default_credential: &str) -> Result<Session> {
         let cluster = self.load_cluster_file()?;
-        let credential_name = self.credential.as_deref().unwrap_or(default_credential).to_owned();
+        let credential_name =
+            select_credential(&cluster, self.credential.as_deref(), default_credential)?.to_owned();
         let mut config = ClientConfig::from_cluster_file(&cluster, &credential_name)?;
         config.timeout = Duration::from_secs(self.timeout.into());
         let client = Client::new(&config)?;
@@ -121,6 +128,20 @@ impl Options {
     ) -> Result<(Client, String)> {
         let (session, region) = self.open_sender_session(bank, region).await?;
         Ok((session.client, region))
+    }
+
+    /// Fails unless `--credential` belongs to `bank`, the `--bank` option, if both are given. A
+    /// request that names no bank would otherwise act for the credential's.
+    fn check_acting_bank(&self, bank: Option<u16>) -> Result<()> {
+        let (Some(bank), Some(name)) = (bank, &self.credential) else { return Ok(()) };
+        let principal =
+            read_client_identity(&self.open_session(name)?.config.certificate)?.principal;
+        ensure!(
+            principal == Principal::Bank(BankId(bank)),
+            "--bank is {bank}, but credential {name:?} of --credential or ZLEDGER_CREDENTIAL \
+             belongs to {principal}"
+        );
+        Ok(())
     }
 }
 

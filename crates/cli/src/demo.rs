@@ -30,6 +30,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Progress::to_stdout()
     };
     let options = RunOptions {
+        hook: None,
         binary: std::env::current_exe()?,
         location: ClusterLocation::Temporary,
         progress,

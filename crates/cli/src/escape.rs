@@ -31,7 +31,9 @@ pub fn escape_value(text: &str) -> Cow<'_, str> {
 pub fn escape_lines(text: &str, notation: Notation) -> Cow<'_, str> {
     match notation {
         Notation::Verbatim => text.into(),
-        _ => escape_matching(text, notation, |it| is_control(it) && !matches!(it, '\n' | '\r')),
+        _ => escape_matching(text, notation, |character| {
+            is_control(character) && !matches!(character, '\n' | '\r')
+        }),
     }
 }
 

@@ -7,7 +7,7 @@ use zledger_config::{ClusterFile, initialize_deployment, layout};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The TOML file that lists the regions, hosts and banks; see docs/deployment.md
+    /// The TOML file that lists the regions, hosts and banks; see docs/operators/deployment.md
     deployment: PathBuf,
     /// The directory to write to, which must be missing or empty
     #[arg(long = "output", value_name = "DIR")]

@@ -17,11 +17,13 @@ mod audit;
 mod bench;
 mod certificate;
 mod client;
+mod credential;
 mod demo;
 mod dev;
 mod escape;
 mod init;
 mod server;
+mod unfinished;
 
 use std::process::ExitCode;
 
@@ -51,6 +53,12 @@ enum Command {
     Transfer(client::transfer::Arguments),
     /// Print a bank's event feed
     Events(client::events::Arguments),
+    /// Look up or prove an issuance
+    Issuance(client::supply::Arguments),
+    /// Look up or prove a redemption
+    Redemption(client::supply::Arguments),
+    /// List who issued money, froze an account, changed the directory or sent another command
+    AuditTrail(client::listings::AuditArguments),
     /// Send ISO 20022 messages
     Iso20022(client::iso20022::Arguments),
     /// Show every region and link, and what needs attention
@@ -98,6 +106,7 @@ fn raise_descriptor_limit() {
 }
 
 fn run_command(arguments: Arguments) -> anyhow::Result<()> {
+    zledger_testbed::bind_to_supervisor()?;
     // The others write public files, such as certificates, and set the mode of each private one.
     if !matches!(
         arguments.command,
@@ -115,6 +124,13 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Account(arguments) => client::account::run(arguments),
         Command::Transfer(arguments) => client::transfer::run(arguments),
         Command::Events(arguments) => client::events::run(arguments),
+        Command::Issuance(arguments) => {
+            client::supply::run(client::supply::SupplyKind::Issuance, arguments)
+        }
+        Command::Redemption(arguments) => {
+            client::supply::run(client::supply::SupplyKind::Redemption, arguments)
+        }
+        Command::AuditTrail(arguments) => client::listings::print_audit_trail(arguments),
         Command::Iso20022(arguments) => client::iso20022::run(arguments),
         Command::Status(arguments) => client::status::run(arguments),
         Command::Console(arguments) => client::console::run(arguments),

@@ -9,9 +9,8 @@ use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use jiff::Timestamp;
-use zledger_config::{ServerConfig, read_certificate_expiry};
+use anyhow::Context;
+use zledger_config::{ServerConfig, check_authority_validity};
 use zledger_server::{DISK_FAILURE_EXIT_CODE, DiskFailure, DiskOrigin, Exit};
 
 use self::logger::{LogFormat, flush_log, install_logger, log_plain_line};
@@ -31,7 +30,7 @@ pub struct Arguments {
     /// is recorded in the chain. A false statement can lose acknowledged transfers
     #[arg(long, value_name = "REASON", conflicts_with = "format")]
     attest_disk: Option<String>,
-    /// Check the configuration, keys, certificate and file modes, and exit
+    /// Check the configuration, keys, certificates, file modes and archive, and exit
     #[arg(long, conflicts_with_all = ["format", "attest_disk"])]
     check: bool,
     /// Allow the replica to start again after its disk failed a write or a sync, and exit
@@ -60,9 +59,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     config.check_files(&arguments.config)?;
     if arguments.check {
-        check_authority_expiry(&config)?;
+        check_authority_validity(&config.ca_certificate)?;
         zledger_server::check_disk_failure(&config)?;
-        return zledger_server::load_identity(&config).map(drop);
+        zledger_server::load_identity(&config)?;
+        return zledger_server::check_archive(&config);
     }
     match arguments.format {
         Some(Purpose::New) => zledger_server::format_directory(&config, DiskOrigin::Existing),
@@ -92,26 +92,13 @@ fn run_replica(config: &ServerConfig) -> anyhow::Result<()> {
     abort_on_panic();
     tracing::info!(config.region, config.replica, version = env!("CARGO_PKG_VERSION"), "starting");
     // Replicas still accept each other, so refusing would turn a restart into an outage.
-    if let Err(error) = check_authority_expiry(config) {
+    if let Err(error) = check_authority_validity(&config.ca_certificate) {
         tracing::error!("{error:#}");
     }
     match zledger_server::run_replica(config)? {
         Exit::Signal => Ok(()),
         Exit::Restart => match replace_process().context("cannot restart the replica")? {},
     }
-}
-
-/// rustls ignores the expiry of a trust anchor, but OpenSSL and Go enforce it.
-fn check_authority_expiry(config: &ServerConfig) -> anyhow::Result<()> {
-    let expiry =
-        Timestamp::from_millisecond(read_certificate_expiry(&config.ca_certificate)? as i64);
-    let expiry = expiry.unwrap_or(Timestamp::MAX);
-    ensure!(
-        Timestamp::now() < expiry,
-        "the certificate authority {} expired at {expiry}, so clients refuse its certificates",
-        config.ca_certificate.display()
-    );
-    Ok(())
 }
 
 /// Runs the same command in place of this process, and returns only on failure. The call is on the

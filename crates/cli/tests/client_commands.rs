@@ -9,9 +9,8 @@ use std::process::{Command, Output, Stdio};
 
 use serde_json::Value;
 use support::Cluster;
-use zledger_types::{
-    BankId, Head, Reason, RegionId, Request, ServiceError, Status, Totals, TreeHead,
-};
+use zledger_types::service::{ServiceError, Status};
+use zledger_types::{BankId, Head, Reason, RegionId, Request, Totals, TreeHead};
 
 const ID: &str = "0c9f6d1e-5a53-4b0a-9d55-1f2e3d4c5b6a";
 
@@ -159,6 +158,8 @@ fn reconcile_fails_if_one_region_has_a_checkpoint_that_creates_money() {
         blocks: TreeHead { size: 1, ..TreeHead::default() },
         time_ms: 0,
         accounts_height: 1,
+        readmissions: None,
+        concealment: None,
         totals: [("EUR".parse().unwrap(), Totals { available: 1, ..Totals::default() })].into(),
         channels: vec![Default::default(); 2],
         checkpoints: TreeHead::default(),

@@ -77,11 +77,11 @@ impl Client {
     }
 }
 
-fn format_value(value: &Option<impl Display>) -> Option<String> {
+pub(crate) fn format_value(value: &Option<impl Display>) -> Option<String> {
     value.as_ref().map(ToString::to_string)
 }
 
-fn format_query<const N: usize>(parameters: [(&str, Option<String>); N]) -> String {
+pub(crate) fn format_query<const N: usize>(parameters: [(&str, Option<String>); N]) -> String {
     let pairs = parameters.into_iter().filter_map(|(name, value)| Some((name, value?)));
     form_urlencoded::Serializer::new(String::new()).extend_pairs(pairs).finish()
 }

@@ -9,8 +9,8 @@ use zledger_api::{
 };
 
 use crate::{
-    Client, Error, client::parse_path, operations::build_json_write, receipts::Sent, region::Lane,
-    replies::accept_reply, retry::Call,
+    Client, Error, client::parse_path, operations::build_json_write, receipts::Sent,
+    region::ConnectionClass, replies::accept_reply, retry::Call,
 };
 
 /// The operator's commands. Each region records its own.
@@ -21,14 +21,14 @@ impl Client {
         region: &str,
         request: &AdminRequest,
     ) -> Result<Outcome<Uuid>, Error> {
-        let call = build_json_write("/v1/admin/commands", request, Lane::Single);
+        let call = build_json_write("/v1/admin/commands", request, ConnectionClass::Single);
         self.send_write(region, call, (&request.id, Sent::AdminCommand(request.id))).await
     }
 
     /// Reads the present settings of `region`.
     pub async fn get_settings(&self, region: &str) -> Result<Settings, Error> {
         let settings = self.read_admin_route(region, "/v1/admin/settings").await?;
-        accept_reply(settings, |it: &Settings| self.check_region(&it.region, region))
+        accept_reply(settings, |settings: &Settings| self.check_region(&settings.region, region))
     }
 
     /// Reads the thresholds in the `set_link_settings` command `id`, if `region` has recorded it.
@@ -59,13 +59,19 @@ impl Client {
         self.send_raw_request(region, Method::GET, &path, Bytes::new()).await
     }
 
-    async fn read_admin_route<Reply: DeserializeOwned>(
+    pub(crate) async fn read_admin_route<Reply: DeserializeOwned>(
         &self,
         region: &str,
         path: &str,
     ) -> Result<Reply, Error> {
         let (path, body) = (parse_path(path.to_owned())?, Bytes::new());
-        let call = Call { method: Method::GET, path, body, lane: Lane::Single, is_write: false };
+        let call = Call {
+            method: Method::GET,
+            path,
+            body,
+            connection_class: ConnectionClass::Single,
+            is_write: false,
+        };
         self.send_call(region, call).await
     }
 }

@@ -5,7 +5,7 @@ use http::Method;
 use serde::de::DeserializeOwned;
 use zledger_api::{CertifiedHead, ConsistencyProof, HeaderProof, ListReply, Statement, TreeName};
 
-use crate::{Client, Error, client::parse_path, region::Lane, retry::Call};
+use crate::{Client, Error, client::parse_path, region::ConnectionClass, retry::Call};
 
 /// Evidence about a region's chain.
 impl Client {
@@ -55,6 +55,22 @@ impl Client {
         self.send_raw_request(region, Method::GET, &path, Bytes::new()).await
     }
 
+    /// Has the region retain a state, and reads its encoded, certified root.
+    pub async fn capture_state(&self, region: &str) -> Result<Bytes, Error> {
+        self.send_raw_request(region, Method::POST, "/v1/audit/state", Bytes::new()).await
+    }
+
+    /// Reads an encoded page of the retained state at `height`.
+    pub async fn get_state_page(
+        &self,
+        region: &str,
+        height: u64,
+        index: u64,
+    ) -> Result<Bytes, Error> {
+        let path = format!("/v1/audit/state?height={height}&page={index}");
+        self.send_raw_request(region, Method::GET, &path, Bytes::new()).await
+    }
+
     async fn read_list<Item: DeserializeOwned>(
         &self,
         region: &str,
@@ -83,7 +99,13 @@ impl Client {
 
 pub(crate) fn build_large_read(path: String) -> Result<Call, Error> {
     let (path, body) = (parse_path(path)?, Bytes::new());
-    Ok(Call { method: Method::GET, path, body, lane: Lane::Batch, is_write: false })
+    Ok(Call {
+        method: Method::GET,
+        path,
+        body,
+        connection_class: ConnectionClass::Batch,
+        is_write: false,
+    })
 }
 
 fn join_list(numbers: &[u64]) -> String {

@@ -21,7 +21,7 @@ use crate::{
     ClientConfig, Error,
     checkpoint_file::CheckpointFile,
     receipts::Verifier,
-    region::{Lane, Region},
+    region::{ConnectionClass, Region},
     retry::{Call, RetryPolicy},
 };
 
@@ -49,7 +49,7 @@ impl LedgerState {
         let genesis = load_trust_root(&config.trust_root)
             .map_err(|error| Error::InvalidArgument(format!("cannot load trust_root: {error}")))?;
         let checkpoint_file = (config.state_directory.as_deref())
-            .map(|it| CheckpointFile::locate(it, genesis.id(), &config.credential_name));
+            .map(|path| CheckpointFile::locate(path, genesis.id(), &config.credential_name));
         let verifier = config.verifies_receipts.then(|| Verifier::new(genesis));
         Ok(Self { min_checkpoint: AtomicU64::new(0), checkpoint_file, verifier })
     }
@@ -150,7 +150,13 @@ impl Client {
         body: impl Into<Bytes>,
     ) -> Result<Bytes, Error> {
         let (path, is_write) = (parse_path(path.to_owned())?, method != Method::GET);
-        let call = Call { method, path, body: body.into(), lane: Lane::Single, is_write };
+        let call = Call {
+            method,
+            path,
+            body: body.into(),
+            connection_class: ConnectionClass::Single,
+            is_write,
+        };
         self.execute_call(region, &call).await
     }
 
@@ -172,7 +178,7 @@ impl Client {
             return Ok(());
         }
         let store =
-            move || state.checkpoint_file.iter().try_for_each(|it| it.raise_number(checkpoint));
+            move || state.checkpoint_file.iter().try_for_each(|file| file.raise_number(checkpoint));
         let result = tokio::task::spawn_blocking(store).await;
         result
             .map_err(|error| Error::Unavailable(format!("cannot keep min_checkpoint: {error}")))?

@@ -43,7 +43,8 @@ impl ClientConfig {
         regions: BTreeMap<String, Vec<String>>,
     ) -> Self {
         let (ca_certificate, certificate) = (ca_certificate.into(), certificate.into());
-        let state_directory = env::var_os("ZLEDGER_STATE_DIRECTORY").filter(|it| !it.is_empty());
+        let state_directory =
+            env::var_os("ZLEDGER_STATE_DIRECTORY").filter(|string| !string.is_empty());
         let state_directory = state_directory
             .map_or_else(|| ca_certificate.with_file_name("client-state"), PathBuf::from);
         Self {

@@ -4,23 +4,37 @@ use bytes::Bytes;
 use http::{Method, uri::PathAndQuery};
 use zledger_api::{Enrollment, MemberSets};
 
-use crate::{Client, Error, region::Lane, replies::accept_reply, retry::Call};
+use crate::{Client, Error, region::ConnectionClass, replies::accept_reply, retry::Call};
 
 /// A region's replicas and keys.
 impl Client {
     /// Reads the member sets that verify all that `region` signed before this call.
     pub async fn get_member_sets(&self, region: &str) -> Result<MemberSets, Error> {
         let (path, body) = (PathAndQuery::from_static("/v1/member-sets"), Bytes::new());
-        let call = Call { method: Method::GET, path, body, lane: Lane::Single, is_write: false };
+        let call = Call {
+            method: Method::GET,
+            path,
+            body,
+            connection_class: ConnectionClass::Single,
+            is_write: false,
+        };
         let sets = self.send_call(region, call).await?;
-        accept_reply(sets, |it: &MemberSets| self.check_region(&it.region, region))
+        accept_reply(sets, |sets: &MemberSets| self.check_region(&sets.region, region))
     }
 
     /// Asks for the enrollment of an unused signing key. Use a client of [`Client::pin_url`].
     pub async fn enroll_key(&self, region: &str) -> Result<Enrollment, Error> {
         let (path, body) = (PathAndQuery::from_static("/v1/admin/enrollments"), Bytes::new());
-        let call = Call { method: Method::POST, path, body, lane: Lane::Single, is_write: false };
+        let call = Call {
+            method: Method::POST,
+            path,
+            body,
+            connection_class: ConnectionClass::Single,
+            is_write: false,
+        };
         let enrollment = self.send_call(region, call).await?;
-        accept_reply(enrollment, |it: &Enrollment| self.check_region(&it.region, region))
+        accept_reply(enrollment, |enrollment: &Enrollment| {
+            self.check_region(&enrollment.region, region)
+        })
     }
 }

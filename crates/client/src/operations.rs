@@ -6,16 +6,18 @@ use bytes::Bytes;
 use http::{Method, uri::PathAndQuery};
 use serde::{Serialize, de::DeserializeOwned};
 use zledger_api::{
-    Account, AccountAction, AccountId, BatchReply, BulkIssuanceRequest, Checkpoint, LookupReply,
-    OpenAccountRequest, Outcome, Proof, ReceiptMode, Reconciliation, Status, StatusChangeRequest,
-    SupplyRequest, Transfer, TransferRequest, Uuid,
+    Account, AccountAction, AccountId, BatchReply, BulkIssuanceRequest, CancellationRequest,
+    Checkpoint, LookupReply, OpenAccountRequest, Outcome, Proof, ReceiptMode, Status,
+    StatusChangeRequest, SupplyRequest, Transfer, TransferRequest, Uuid,
 };
 
 use crate::replies::{
     accept_reply, check_account_read, check_field, check_lookup, check_option, check_transfer_key,
-    report_unverified_write,
+    create_unverified_write_error,
 };
-use crate::{Client, Error, client::parse_path, receipts::Sent, region::Lane, retry::Call};
+use crate::{
+    Client, Error, client::parse_path, receipts::Sent, region::ConnectionClass, retry::Call,
+};
 
 /// Writes. A batch goes to the region of its first item, and all its items must belong there.
 impl Client {
@@ -24,7 +26,7 @@ impl Client {
         &self,
         request: &OpenAccountRequest,
     ) -> Result<Outcome<AccountId>, Error> {
-        let call = build_json_write("/v1/accounts", request, Lane::Single);
+        let call = build_json_write("/v1/accounts", request, ConnectionClass::Single);
         self.send_write(request.id.get_region(), call, (&request.id, Sent::Opening(request))).await
     }
 
@@ -35,8 +37,10 @@ impl Client {
         receipts: ReceiptMode,
     ) -> Result<BatchReply<AccountId>, Error> {
         let account = &get_first(items)?.id;
-        self.send_batch(account, "accounts", items, receipts, |it| (&it.id, Sent::Opening(it)))
-            .await
+        self.send_batch(account.get_region(), "accounts", items, receipts, |request| {
+            (&request.id, Sent::Opening(request))
+        })
+        .await
     }
 
     /// Freezes, unfreezes or closes an account, under a random id that all attempts share.
@@ -59,7 +63,7 @@ impl Client {
     ) -> Result<Outcome<AccountId>, Error> {
         let path = parse_path(format!("{}/{}", format_account_path(id)?, action.as_str()))?;
         let body = encode_json(&StatusChangeRequest { id: Some(change_id) });
-        let call = build_write(path, body, Lane::Single);
+        let call = build_write(path, body, ConnectionClass::Single);
         let result = self
             .send_write(id.get_region(), call, (id, Sent::StatusChange(change_id, id, action)))
             .await;
@@ -73,7 +77,7 @@ impl Client {
 
     /// Issues money into an account.
     pub async fn issue_money(&self, request: &SupplyRequest) -> Result<Outcome<Uuid>, Error> {
-        let call = build_json_write("/v1/issuances", request, Lane::Single);
+        let call = build_json_write("/v1/issuances", request, ConnectionClass::Single);
         self.send_write(request.account.get_region(), call, (&request.id, Sent::Issuance(request)))
             .await
     }
@@ -85,20 +89,22 @@ impl Client {
         receipts: ReceiptMode,
     ) -> Result<BatchReply<Uuid>, Error> {
         let account = &get_first(items)?.account;
-        self.send_batch(account, "issuances", items, receipts, |it| (&it.id, Sent::Issuance(it)))
-            .await
+        self.send_batch(account.get_region(), "issuances", items, receipts, |request| {
+            (&request.id, Sent::Issuance(request))
+        })
+        .await
     }
 
     /// Funds up to 8,192 accounts atomically under one id.
     pub async fn issue_bulk(&self, request: &BulkIssuanceRequest) -> Result<Outcome<Uuid>, Error> {
         let region = get_first(&request.items)?.account.get_region();
-        let call = build_json_write("/v1/issuances/bulk", request, Lane::Batch);
+        let call = build_json_write("/v1/issuances/bulk", request, ConnectionClass::Batch);
         self.send_write(region, call, (&request.id, Sent::BulkIssuance(request))).await
     }
 
     /// Redeems money from an account.
     pub async fn redeem_money(&self, request: &SupplyRequest) -> Result<Outcome<Uuid>, Error> {
-        let call = build_json_write("/v1/redemptions", request, Lane::Single);
+        let call = build_json_write("/v1/redemptions", request, ConnectionClass::Single);
         self.send_write(
             request.account.get_region(),
             call,
@@ -109,7 +115,7 @@ impl Client {
 
     /// Sends a transfer. A resend returns its current status with its original position.
     pub async fn send_transfer(&self, request: &TransferRequest) -> Result<Outcome<Uuid>, Error> {
-        let call = build_json_write("/v1/transfers", request, Lane::Single);
+        let call = build_json_write("/v1/transfers", request, ConnectionClass::Single);
         self.send_write(
             request.debit_account.get_region(),
             call,
@@ -125,8 +131,32 @@ impl Client {
         receipts: ReceiptMode,
     ) -> Result<BatchReply<Uuid>, Error> {
         let account = &get_first(items)?.debit_account;
-        self.send_batch(account, "transfers", items, receipts, |it| (&it.id, Sent::Transfer(it)))
-            .await
+        self.send_batch(account.get_region(), "transfers", items, receipts, |request| {
+            (&request.id, Sent::Transfer(request))
+        })
+        .await
+    }
+
+    /// Cancels the caller's transfer `id`, whose debit account is in `region`. The outcome is
+    /// `refunded`. A transfer that may have been sent, or has ended, fails with `too_late`.
+    pub async fn cancel_transfer(&self, region: &str, id: Uuid) -> Result<Outcome<Uuid>, Error> {
+        let path = parse_path(format!("/v1/transfers/{id}/cancel"))?;
+        let call = build_write(path, Bytes::new(), ConnectionClass::Single);
+        self.send_write(region, call, (&id, Sent::Cancellation(id))).await
+    }
+
+    /// Cancels up to 8,192 transfers independently.
+    pub async fn cancel_transfers(
+        &self,
+        region: &str,
+        ids: &[Uuid],
+        receipts: ReceiptMode,
+    ) -> Result<BatchReply<Uuid>, Error> {
+        let items: Vec<_> = ids.iter().map(|&id| CancellationRequest { id }).collect();
+        self.send_batch(region, "cancellations", &items, receipts, |request| {
+            (&request.id, Sent::Cancellation(request.id))
+        })
+        .await
     }
 
     /// `expected` has the id of the reply, and the request that its receipt must contain.
@@ -138,12 +168,12 @@ impl Client {
     ) -> Result<Outcome<Id>, Error> {
         let outcome = self.send_call(region, call).await?;
         let check = self.check_outcome(region, &outcome, expected).await;
-        check.map(|()| outcome).map_err(report_unverified_write)
+        check.map(|()| outcome).map_err(create_unverified_write_error)
     }
 
     async fn send_batch<Item: Serialize, Id: DeserializeOwned + PartialEq + Display>(
         &self,
-        account: &AccountId,
+        region: &str,
         collection: &str,
         items: &[Item],
         receipts: ReceiptMode,
@@ -156,11 +186,10 @@ impl Client {
 
         let query = if receipts == ReceiptMode::Shared { "?receipts=shared" } else { "" };
         let path = parse_path(format!("/v1/{collection}/batch{query}"))?;
-        let call = build_write(path, encode_json(&BorrowedBatch { items }), Lane::Batch);
-        let reply = self.send_call(account.get_region(), call).await?;
-        let check =
-            self.check_batch_reply(account.get_region(), &reply, items, describe_item).await;
-        check.map(|()| reply).map_err(report_unverified_write)
+        let call = build_write(path, encode_json(&BorrowedBatch { items }), ConnectionClass::Batch);
+        let reply = self.send_call(region, call).await?;
+        let check = self.check_batch_reply(region, &reply, items, describe_item).await;
+        check.map(|()| reply).map_err(create_unverified_write_error)
     }
 }
 
@@ -184,7 +213,7 @@ impl From<Option<u16>> for Origin<'_> {
 }
 
 impl Origin<'_> {
-    fn list_parameters(self) -> [(&'static str, Option<String>); 2] {
+    pub(crate) fn list_parameters(self) -> [(&'static str, Option<String>); 2] {
         let bank = self.bank.map(|bank| bank.to_string());
         [("bank", bank), ("source_region", self.source_region.map(str::to_owned))]
     }
@@ -200,7 +229,9 @@ impl Client {
     /// Reads an account through `region`. If the account belongs to another region, the reply is
     /// as of a checkpoint that is no older than any that this client has read before.
     pub async fn get_account_via(&self, region: &str, id: &AccountId) -> Result<Account, Error> {
-        let is_remote = self.get_answering_region(region).map(|it| it != id.get_region());
+        let is_remote = self
+            .get_answering_region(region)
+            .map(|answering_region| answering_region != id.get_region());
         let min_checkpoint = if is_remote == Some(false) { 0 } else { self.load_min_checkpoint()? };
         let parameters = [("min_checkpoint", Some(min_checkpoint).filter(|&number| number > 0))];
         let result =
@@ -219,7 +250,9 @@ impl Client {
         let accounts =
             self.send_lookup(region, "/v1/accounts/lookup", ids, Origin::default()).await?;
         accept_reply(accounts, |accounts| {
-            check_lookup(accounts, ids, |it: &Account, id| check_field("account", &it.id, id))
+            check_lookup(accounts, ids, |account: &Account, id| {
+                check_field("account", &account.id, id)
+            })
         })
     }
 
@@ -232,8 +265,8 @@ impl Client {
     ) -> Result<Transfer, Error> {
         let origin = origin.into();
         let path = append_query(format!("/v1/transfers/{id}"), origin.list_parameters());
-        let transfer = accept_reply(self.send_read(region, path).await?, |it: &Transfer| {
-            check_transfer_key((it.id, &it.debit_account), id, origin)
+        let transfer = accept_reply(self.send_read(region, path).await?, |transfer: &Transfer| {
+            check_transfer_key((transfer.id, &transfer.debit_account), id, origin)
         })?;
         self.check_transfer(region, &transfer).await.map_err(Error::InvalidReply)?;
         Ok(transfer)
@@ -248,9 +281,9 @@ impl Client {
     ) -> Result<Vec<Option<Transfer>>, Error> {
         let origin = origin.into();
         let transfers = self.send_lookup(region, "/v1/transfers/lookup", ids, origin).await?;
-        let check_transfer = |it: &Transfer, &id: &Uuid| {
-            check_transfer_key((it.id, &it.debit_account), id, origin)?;
-            self.check_region(&it.position.region, region)
+        let check_transfer = |transfer: &Transfer, &id: &Uuid| {
+            check_transfer_key((transfer.id, &transfer.debit_account), id, origin)?;
+            self.check_region(&transfer.position.region, region)
         };
         accept_reply(transfers, |transfers| check_lookup(transfers, ids, check_transfer))
     }
@@ -265,7 +298,11 @@ impl Client {
     ) -> Result<Proof, Error> {
         let origin = origin.into();
         let [bank, source_region] = origin.list_parameters();
-        let parameters = [bank, source_region, ("checkpoint", checkpoint.map(|it| it.to_string()))];
+        let parameters = [
+            bank,
+            source_region,
+            ("checkpoint", checkpoint.map(|checkpoint| checkpoint.to_string())),
+        ];
         let path = append_query(format!("/v1/transfers/{id}/proof"), parameters);
         accept_reply(self.send_read(region, path).await?, |proof: &Proof| {
             check_transfer_key((proof.transfer.id, &proof.transfer.debit_account), id, origin)?;
@@ -281,30 +318,15 @@ impl Client {
     ) -> Result<Checkpoint, Error> {
         let name = number.map_or("latest".into(), |number| number.to_string());
         let checkpoint = self.send_read(region, format!("/v1/checkpoints/{name}")).await?;
-        accept_reply(checkpoint, |it: &Checkpoint| check_option("number", it.number, number))
-    }
-
-    /// Reads the reconciliation report of `bank`, or all that the credential may see, once a
-    /// checkpoint covers it. `region` waits a few seconds at most, and not at all while cut off.
-    pub async fn wait_for_reconciliation(
-        &self,
-        region: &str,
-        bank: Option<u16>,
-    ) -> Result<Reconciliation, Error> {
-        let filter = bank.map(|bank| format!("&bank={bank}")).unwrap_or_default();
-        let path = format!("/v1/reconciliation?wait_for_checkpoint=true{filter}");
-        self.read_reconciliation(region, path, bank).await
-    }
-
-    /// Reads the reconciliation report with the latest checkpoint that `region` knows.
-    pub async fn get_reconciliation(&self, region: &str) -> Result<Reconciliation, Error> {
-        self.read_reconciliation(region, "/v1/reconciliation".into(), None).await
+        accept_reply(checkpoint, |checkpoint: &Checkpoint| {
+            check_option("number", checkpoint.number, number)
+        })
     }
 
     /// Reads the status of one replica of `region`, usually the leader.
     pub async fn get_status(&self, region: &str) -> Result<Status, Error> {
         let status = self.send_read(region, "/v1/status".into()).await?;
-        accept_reply(status, |it: &Status| self.check_region(&it.region, region))
+        accept_reply(status, |status: &Status| self.check_region(&status.region, region))
     }
 
     /// Like [`Self::get_status`], but not of a replica that is isolated, removed or catching up.
@@ -317,26 +339,12 @@ impl Client {
         Ok(status)
     }
 
-    async fn read_reconciliation(
-        &self,
-        region: &str,
-        path: String,
-        bank: Option<u16>,
-    ) -> Result<Reconciliation, Error> {
-        accept_reply(self.send_read(region, path).await?, |report: &Reconciliation| {
-            report.banks.iter().try_for_each(|row| {
-                check_option("bank", row.bank, bank)?;
-                self.check_region(&row.source, region)
-            })
-        })
-    }
-
-    async fn send_read<Reply: DeserializeOwned>(
+    pub(crate) async fn send_read<Reply: DeserializeOwned>(
         &self,
         region: &str,
         path: String,
     ) -> Result<Reply, Error> {
-        let write = build_write(parse_path(path)?, Bytes::new(), Lane::Single);
+        let write = build_write(parse_path(path)?, Bytes::new(), ConnectionClass::Single);
         self.send_call(region, Call { method: Method::GET, is_write: false, ..write }).await
     }
 
@@ -355,22 +363,30 @@ impl Client {
         }
 
         let body = encode_json(&BorrowedLookup { ids, origin });
-        let write = build_write(PathAndQuery::from_static(path), body, Lane::Batch);
+        let write = build_write(PathAndQuery::from_static(path), body, ConnectionClass::Batch);
         let reply: LookupReply<Item> =
             self.send_call(region, Call { is_write: false, ..write }).await?;
         Ok(reply.results)
     }
 }
 
-fn build_write(path: PathAndQuery, body: Bytes, lane: Lane) -> Call {
-    Call { method: Method::POST, path, body, lane, is_write: true }
+pub(crate) fn build_write(
+    path: PathAndQuery,
+    body: Bytes,
+    connection_class: ConnectionClass,
+) -> Call {
+    Call { method: Method::POST, path, body, connection_class, is_write: true }
 }
 
-pub(crate) fn build_json_write(path: &'static str, request: &impl Serialize, lane: Lane) -> Call {
-    build_write(PathAndQuery::from_static(path), encode_json(request), lane)
+pub(crate) fn build_json_write(
+    path: &'static str,
+    request: &impl Serialize,
+    connection_class: ConnectionClass,
+) -> Call {
+    build_write(PathAndQuery::from_static(path), encode_json(request), connection_class)
 }
 
-fn encode_json(document: &impl Serialize) -> Bytes {
+pub(crate) fn encode_json(document: &impl Serialize) -> Bytes {
     let mut buffer = Vec::with_capacity(256);
     serde_json::to_writer(&mut buffer, document).expect("request documents are serializable");
     buffer.into()
@@ -388,7 +404,7 @@ pub(crate) fn format_account_path(id: &AccountId) -> Result<String, Error> {
     Ok(format!("/v1/accounts/{id}"))
 }
 
-fn append_query<const N: usize>(
+pub(crate) fn append_query<const N: usize>(
     mut path: String,
     parameters: [(&str, Option<impl ToString>); N],
 ) -> String {

@@ -10,7 +10,7 @@ use base64::prelude::{BASE64_STANDARD, Engine as _};
 use serde::de::DeserializeOwned;
 use tokio::{sync::Mutex, time::Instant};
 use zledger_api::{self as api, OutcomeStatus, Uuid};
-use zledger_iso20022::convert_payment;
+use zledger_iso20022::{convert_payment, convert_return};
 use zledger_types::{
     AccountAction, AccountId, Amount, Currency, EndorsedMemberSet, Event, Genesis, MemberSetError,
     Outcome, Receipt, ReceiptError, RegionId, Request, SupplyChange, encoding::Format,
@@ -26,8 +26,17 @@ const REFRESH_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Sent<'a> {
     Transfer(&'a api::TransferRequest),
-    /// A transfer that a reply shows with the ids of an ISO 20022 payment.
-    Payment(&'a api::TransferRequest, &'a api::Iso20022Payment),
+    /// A transfer as a reply shows it.
+    Record(&'a api::Transfer),
+    /// A return, to which the reply gives the transfer `id`.
+    Return {
+        id: Uuid,
+        original_id: Uuid,
+        origin: crate::Origin<'a>,
+        request: &'a api::ReturnRequest,
+    },
+    /// The event is the end of that transfer's hold.
+    Cancellation(Uuid),
     Opening(&'a api::OpenAccountRequest),
     StatusChange(Uuid, &'a api::AccountId, api::AccountAction),
     Issuance(&'a api::SupplyRequest),
@@ -173,35 +182,76 @@ impl ProvenEvents<'_> {
     }
 
     /// Returns the transfer whose event has the position, the id and the status of `outcome`.
-    pub fn find_transfer(&self, outcome: &api::Outcome<Uuid>) -> Option<&zledger_types::Transfer> {
+    pub fn find_transfer(
+        &self,
+        outcome: &api::Outcome<Uuid>,
+        is_cancellation: bool,
+    ) -> Option<&zledger_types::Transfer> {
         let api::Position { region, height, index } = &outcome.position;
         let event = self.events.get(&(*height, *index))?;
-        let is_proven = *region == self.genesis.get_region_name(self.region)
+        let is_recovered = *region == self.genesis.get_region_name(self.region)
+            && matches!(event, Event::Cancellation { .. }) == is_cancellation
             && is_status_consistent(event, outcome);
-        event.get_transfer().filter(|transfer| is_proven && transfer.id == outcome.id.into())
+        event.get_transfer().filter(|transfer| is_recovered && transfer.id == outcome.id.into())
     }
 
     fn is_event_of(&self, event: &Event, sent: Sent) -> bool {
         let request = match (event, sent) {
-            (_, Sent::Payment(sent, ids)) => {
-                let recorded = event.get_transfer().and_then(|it| it.get_payment());
-                return recorded.map(convert_payment).as_deref() == Some(ids)
-                    && self.is_event_of(event, Sent::Transfer(sent));
+            (Event::Cancellation { transfer, .. }, sent) => {
+                return matches!(sent, Sent::Cancellation(id) if transfer.id == id.into());
+            }
+            (_, Sent::Record(shown)) => {
+                let reference =
+                    event.get_transfer().and_then(|transfer| transfer.reference.as_deref());
+                // A reply of release 0.1 has no `iso20022`.
+                let payment = convert_payment(shown.id.into(), reference);
+                return (shown.iso20022.is_none() || shown.iso20022 == payment)
+                    && shown.return_of == convert_return(reference)
+                    && self.is_event_of(event, Sent::Transfer(&shown.clone().into()));
+            }
+            (_, Sent::Return { id, original_id, origin, request }) => {
+                let Some(transfer) = event.get_transfer() else { return false };
+                let Some(details) = transfer.get_return() else { return false };
+                let (content, payee) = (&details.content, transfer.credit_account);
+                // A rejected return can credit the null account.
+                let has_origin = payee.bank() == zledger_types::BankId::TREASURY
+                    || origin.bank.is_none_or(|bank| bank == payee.bank().0)
+                        && origin.source_region.is_none_or(|name| {
+                            self.genesis.find_region(name) == Some(payee.region())
+                        });
+                return has_origin
+                    && (transfer.id, details.original_id) == (id.into(), original_id.into())
+                    && is_money(
+                        transfer.amount,
+                        transfer.currency,
+                        &request.amount,
+                        &request.currency,
+                    )
+                    && content.return_id == request.return_id
+                    && content.reason_code == request.reason_code
+                    && content.text.as_deref() == request.reference.as_deref();
             }
             (_, Sent::Transfer(sent)) => {
-                return event.get_transfer().is_some_and(|it| {
-                    it.id == sent.id.into()
-                        && self.is_account(it.debit_account, &sent.debit_account)
-                        && self.is_account(it.credit_account, &sent.credit_account)
-                        && is_money(it.amount, it.currency, &sent.amount, &sent.currency)
-                        && it.get_reference_text() == sent.reference.as_deref()
-                        && it.deadline_ms == sent.deadline.map(|time| time.as_millisecond() as u64)
+                return event.get_transfer().is_some_and(|transfer| {
+                    transfer.id == sent.id.into()
+                        && self.is_account(transfer.debit_account, &sent.debit_account)
+                        && self.is_account(transfer.credit_account, &sent.credit_account)
+                        && is_money(
+                            transfer.amount,
+                            transfer.currency,
+                            &sent.amount,
+                            &sent.currency,
+                        )
+                        && transfer.get_reference_text() == sent.reference.as_deref()
+                        && transfer.deadline_ms
+                            == sent.deadline.map(|time| time.as_millisecond() as u64)
                 });
             }
             (Event::Request { request, .. }, _) => &**request,
             _ => return false,
         };
-        match (request, sent) {
+        let reference = request.get_attributed_reference();
+        match (request.get_operation(), sent) {
             (Request::OpenAccount(account, currency), Sent::Opening(sent)) => {
                 self.is_account(*account, &sent.id) && sent.currency == currency.code()
             }
@@ -218,11 +268,13 @@ impl ProvenEvents<'_> {
             | (Request::Redeem(change), Sent::Redemption(sent)) => {
                 let SupplyChange { id, account, amount, currency } = *change;
                 id == sent.id.into()
+                    && reference == sent.reference.as_deref()
                     && self.is_account(account, &sent.account)
                     && is_money(amount, currency, &sent.amount, &sent.currency)
             }
             (Request::IssueBulk(bulk), Sent::BulkIssuance(sent)) => {
                 (bulk.id, bulk.items.len()) == (sent.id.into(), sent.items.len())
+                    && reference == sent.reference.as_deref()
                     && bulk.items.iter().zip(&sent.items).all(|(&(account, amount), item)| {
                         self.is_account(account, &item.account)
                             && is_money(amount, bulk.currency, &item.amount, &sent.currency)
@@ -258,10 +310,12 @@ fn is_status_consistent<Id>(event: &Event, reply: &api::Outcome<Id>) -> bool {
             (OutcomeStatus::Rejected, Some(reason))
         }
         Event::Decision { refusal, .. } => (OutcomeStatus::Refunded, refusal),
+        Event::Cancellation { reason, .. } => (OutcomeStatus::Refunded, Some(reason)),
         _ => return false,
     };
     reply.status == status
-        && reply.reason.map(|it| it.to_string()).as_deref() == reason.map(|it| it.as_str())
+        && reply.reason.map(|reason| reason.to_string()).as_deref()
+            == reason.map(|reason| reason.as_str())
 }
 
 fn decode_base64<T: Format + DeserializeOwned>(text: &str) -> Result<T, String> {

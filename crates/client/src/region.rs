@@ -10,12 +10,13 @@ use tokio_rustls::TlsConnector;
 use crate::{
     Error,
     connection::{Connection, Dialer},
+    leader_probe::LeaderProbe,
 };
 
 /// Which of a replica's connections a request uses. With one connection, the megabytes of a
 /// batch would delay every single request queued behind them.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Lane {
+pub(crate) enum ConnectionClass {
     Single,
     Batch,
     /// Takes the place of `Batch` after a ping has timed out there.
@@ -28,8 +29,8 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub fn get_connection(&self, lane: Lane) -> &Connection {
-        &self.connections[lane as usize]
+    pub fn get_connection(&self, connection_class: ConnectionClass) -> &Connection {
+        &self.connections[connection_class as usize]
     }
 }
 
@@ -37,8 +38,11 @@ pub(crate) struct Region {
     pub replicas: Vec<Replica>,
     /// The replica that gets the next request.
     preferred_index: AtomicUsize,
+    /// The leader that a reply last named, or `usize::MAX`.
+    leader_index: AtomicUsize,
+    pub leader_probe: LeaderProbe,
     liveness_timeout: Option<Duration>,
-    /// Whether batches start on [`Lane::SlowBatch`].
+    /// Whether batches start on [`ConnectionClass::SlowBatch`].
     is_link_slow: AtomicBool,
 }
 
@@ -56,13 +60,26 @@ impl Region {
             Ok(Replica { url: url.trim_end_matches('/').to_owned(), connections })
         };
         let replicas = urls.iter().map(build_replica).collect::<Result<_, Error>>()?;
-        let (preferred_index, is_link_slow) = Default::default();
-        Ok(Self { replicas, preferred_index, liveness_timeout, is_link_slow })
+        let (preferred_index, leader_probe, is_link_slow) = Default::default();
+        let leader_index = AtomicUsize::new(usize::MAX);
+        Ok(Self {
+            replicas,
+            preferred_index,
+            leader_index,
+            leader_probe,
+            liveness_timeout,
+            is_link_slow,
+        })
     }
 
-    /// Returns the lane for the first attempt of a call that belongs on `lane`.
-    pub fn select_lane(&self, lane: Lane) -> Lane {
-        if lane == Lane::Batch && self.is_link_slow.load(Relaxed) { Lane::SlowBatch } else { lane }
+    /// Returns the connection class for the first attempt of a call that belongs on
+    /// `connection_class`.
+    pub fn select_connection_class(&self, connection_class: ConnectionClass) -> ConnectionClass {
+        if connection_class == ConnectionClass::Batch && self.is_link_slow.load(Relaxed) {
+            ConnectionClass::SlowBatch
+        } else {
+            connection_class
+        }
     }
 
     /// Returns whether a ping can have timed out during an attempt that took `duration`.
@@ -76,13 +93,25 @@ impl Region {
         self.liveness_timeout.map_or(Duration::MAX, |timeout| timeout.saturating_mul(2))
     }
 
-    /// Keeps batches on [`Lane::SlowBatch`] for as long as they take too long for pings.
+    /// Keeps batches on [`ConnectionClass::SlowBatch`] for as long as they take too long for pings.
     pub fn report_slow_batch(&self, duration: Duration) {
         self.is_link_slow.store(self.exceeds_liveness_timeout(duration), Relaxed);
     }
 
     pub fn get_preferred_index(&self) -> usize {
         self.preferred_index.load(Relaxed)
+    }
+
+    pub fn is_preferred(&self, index: usize) -> bool {
+        index == self.get_preferred_index()
+    }
+
+    pub fn get_leader_index(&self) -> Option<usize> {
+        Some(self.leader_index.load(Relaxed)).filter(|&index| index < self.replicas.len())
+    }
+
+    pub fn find_replica(&self, url: &[u8]) -> Option<usize> {
+        self.replicas.iter().position(|replica| replica.url.as_bytes() == url)
     }
 
     /// Moves on from the replica at `failed_index`, unless a concurrent request already has.
@@ -100,11 +129,11 @@ impl Region {
 
     /// Prefers the leader once a connection to it is open. Until then the current replica forwards
     /// requests, so a leader that is dead, or unreachable from this client, delays none of them.
-    pub fn report_leader(&self, leader_url: &[u8], lane: Lane) {
-        let is_leader = |replica: &Replica| replica.url.as_bytes() == leader_url;
-        if let Some(index) = self.replicas.iter().position(is_leader)
-            && index != self.get_preferred_index()
-            && self.replicas[index].get_connection(lane).ensure_open()
+    pub fn report_leader(&self, leader_url: &[u8], connection_class: ConnectionClass) {
+        let Some(index) = self.find_replica(leader_url) else { return };
+        self.leader_index.store(index, Relaxed);
+        if !self.is_preferred(index)
+            && self.replicas[index].get_connection(connection_class).ensure_open()
         {
             self.preferred_index.store(index, Relaxed);
         }

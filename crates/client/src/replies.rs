@@ -21,7 +21,7 @@ pub(crate) fn accept_reply<Reply>(
 }
 
 /// A write whose reply is invalid may have taken effect.
-pub(crate) fn report_unverified_write(cause: String) -> Error {
+pub(crate) fn create_unverified_write_error(cause: String) -> Error {
     Error::OutcomeUnknown(format!("cannot verify the reply: {cause}"))
 }
 
@@ -65,7 +65,8 @@ pub(crate) fn check_transfer_key(
 /// The sequence numbers have no gap, and start at 1 if the query has no cursor.
 pub(crate) fn check_feed_page(page: &FeedPage, region: Option<&str>, query: &FeedQuery) -> Check {
     let is_start = query.cursor.as_deref().is_none_or(str::is_empty);
-    let first_sequence = page.events.first().filter(|_| !is_start).map_or(1, |it| it.sequence);
+    let first_sequence =
+        page.events.first().filter(|_| !is_start).map_or(1, |event| event.sequence);
     for (sequence, event) in (first_sequence..=u64::MAX).zip(&page.events) {
         check_field("sequence", event.sequence, sequence)?;
         check_option("region", event.position.region.as_str(), region)?;
@@ -85,7 +86,8 @@ pub(crate) fn check_statement_page(
     {
         // The server rounds up to a millisecond since 1970.
         let Some(expected) = expected else { continue };
-        let difference = actual.map(|it| it.as_millisecond() - expected.as_millisecond().max(0));
+        let difference =
+            actual.map(|actual| actual.as_millisecond() - expected.as_millisecond().max(0));
         if !matches!(difference, Some(0 | 1)) {
             return Err(format!("the reply has {name} {actual:?}; the request has {expected}"));
         }
@@ -182,11 +184,6 @@ impl Client {
     pub(crate) async fn check_transfer(&self, region: &str, transfer: &Transfer) -> Check {
         let Transfer { id, status, reason, position, receipt, .. } = transfer.clone();
         let outcome = Outcome { id, status, reason, position, receipt };
-        let request = transfer.clone().into();
-        let sent = match &transfer.iso20022 {
-            Some(payment) => Sent::Payment(&request, payment),
-            None => Sent::Transfer(&request),
-        };
-        self.check_outcome(region, &outcome, (&id, sent)).await
+        self.check_outcome(region, &outcome, (&id, Sent::Record(transfer))).await
     }
 }

@@ -3,12 +3,13 @@
 //! A replica that is cut off from its peers answers pings, and takes seconds to refuse a request.
 //! So each replica gets an equal share of the call's timeout, after which the request is *hedged*:
 //! it also goes to the next replica, and the first final reply counts. A minority thus costs less
-//! than half of any timeout, and a request that is only slow still finishes.
+//! than half of any timeout, and a request that is only slow still finishes. A request is hedged
+//! at once if its replica is silent while another one leads.
 //!
 //! An attempt that the timeout interrupts has an unknown outcome. So a write that a whole majority
 //! has failed without effect starts none whose refusal would come too late.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, future::OptionFuture, stream::FuturesUnordered};
@@ -24,7 +25,7 @@ use crate::{
     Error,
     connection::{TransportError, compute_slow_upload_duration},
     failure::{Failure, classify_response},
-    region::{Lane, Region},
+    region::{ConnectionClass, Region},
 };
 
 const MIN_BACKOFF: Duration = Duration::from_millis(2);
@@ -39,7 +40,7 @@ pub(crate) struct Call {
     pub method: Method,
     pub path: uri::PathAndQuery,
     pub body: Bytes,
-    pub lane: Lane,
+    pub connection_class: ConnectionClass,
     pub is_write: bool,
 }
 
@@ -62,17 +63,32 @@ impl Call {
     /// Returns `None` after a final failure, which `progress` describes.
     async fn run_attempts(&self, progress: &mut Progress<'_>) -> Option<Bytes> {
         let region = progress.region;
-        let get_connection = |it: Attempt| region.replicas[it.index].get_connection(it.lane);
+        let get_connection =
+            |it: Attempt| region.replicas[it.index].get_connection(it.connection_class);
         let (mut connections, mut responses) = (FuturesUnordered::new(), FuturesUnordered::new());
         let mut upload_end = None;
+        // It watches the replica of the latest attempt.
+        let mut probe = pin!(None);
+        let create_probe = |attempt: Attempt| {
+            region.leader_probe.wait_for_other_leader(
+                region,
+                attempt.index,
+                attempt.connection_class,
+            )
+        };
         while !progress.has_failed() {
             if let Some(attempt) = progress.start_attempt_if_due() {
                 let connection = get_connection(attempt);
                 connections.push(async move { (attempt, connection.get_sender().await) });
+                probe.set(progress.policy.retries_enabled.then(|| create_probe(attempt)));
             }
             tokio::select! {
                 biased;
                 Some((attempt, head)) = responses.next() => {
+                    let Attempt { index, .. } = attempt;
+                    if index == progress.latest_index {
+                        probe.set(None);
+                    }
                     let reply = tokio::select! {
                         biased;
                         reply = get_connection(attempt).read_reply(head) => reply,
@@ -86,20 +102,33 @@ impl Call {
                     Ok(sender) => {
                         // Connections that open at the same time must not all carry the request.
                         connections.clear();
+                        if attempt.index != progress.latest_index {
+                            probe.set(Some(create_probe(attempt)));
+                        }
                         progress.record_transmission(attempt);
                         let connection = get_connection(attempt);
                         let (request, end) = self.build_request(&connection.dialer.authority);
                         // Only pings bound the time that a body spends in the socket's buffer.
-                        upload_end = (attempt.lane != Lane::SlowBatch).then_some(end);
+                        upload_end = (attempt.connection_class != ConnectionClass::SlowBatch).then_some(end);
                         responses.push(async move {
                             (attempt, connection.send_request(sender, request).await)
                         });
                     }
-                    Err(error) => _ = progress.finish_attempt(attempt, Err(error)),
+                    Err(error) => {
+                        if attempt.index == progress.latest_index {
+                            probe.set(None);
+                        }
+                        progress.finish_attempt(attempt, Err(error));
+                    }
                 },
                 Some(_) = OptionFuture::from(upload_end.as_mut()) => {
                     upload_end = None;
                     progress.record_upload_end();
+                }
+                Some(()) = OptionFuture::from(probe.as_mut().as_pin_mut()) => {
+                    probe.set(None);
+                    upload_end = None;
+                    progress.record_leader_change();
                 }
                 Some(()) = sleep_until_some(progress.get_deadline()) => return None,
                 Some(()) = sleep_until_some(progress.get_next_attempt_time()) => {}
@@ -109,7 +138,7 @@ impl Call {
     }
 
     /// Also returns a channel that closes once the body is written to the socket.
-    fn build_request(
+    pub fn build_request(
         &self,
         authority: &uri::Authority,
     ) -> (Request<Full<Bytes>>, oneshot::Receiver<()>) {
@@ -149,7 +178,7 @@ struct Attempt {
     index: usize,
     /// The region's preferred replica at `start_time`.
     preferred_index: usize,
-    lane: Lane,
+    connection_class: ConnectionClass,
     start_time: Instant,
 }
 
@@ -180,8 +209,8 @@ struct Progress<'a> {
     call: &'a Call,
     region: &'a Region,
     policy: RetryPolicy,
-    /// The lane of the next attempt.
-    lane: Lane,
+    /// The connection class of the next attempt.
+    connection_class: ConnectionClass,
     states: Vec<ReplicaState>,
     /// The replica of the latest attempt.
     latest_index: usize,
@@ -209,7 +238,7 @@ impl<'a> Progress<'a> {
             call,
             region,
             policy: RetryPolicy { timeout: policy.timeout.min(MAX_TIMEOUT), ..policy },
-            lane: region.select_lane(call.lane),
+            connection_class: region.select_connection_class(call.connection_class),
             states: vec![ReplicaState::Untried; region.replicas.len()],
             latest_index: 0,
             start_time: now,
@@ -291,12 +320,17 @@ impl<'a> Progress<'a> {
         if let pending_count @ 1.. = self.count_pending_attempts() {
             // The handshakes of further hedges overlap this attempt's share of the timeout.
             for index in indexes.take(self.get_majority_count() - pending_count - 1) {
-                self.region.replicas[index].get_connection(self.lane).ensure_open();
+                self.region.replicas[index].get_connection(self.connection_class).ensure_open();
             }
         }
         (self.states[index], self.latest_index) = (ReplicaState::Connecting, index);
         self.next_attempt_time = now + self.get_hedge_delay().min(self.region.get_connect_delay());
-        Some(Attempt { index, preferred_index, lane: self.lane, start_time: now })
+        Some(Attempt {
+            index,
+            preferred_index,
+            connection_class: self.connection_class,
+            start_time: now,
+        })
     }
 
     fn reset_states(&mut self, old_state: ReplicaState) {
@@ -304,13 +338,17 @@ impl<'a> Progress<'a> {
         states.for_each(|state| *state = ReplicaState::Untried);
     }
 
-    fn record_transmission(&mut self, Attempt { index, lane, start_time, .. }: Attempt) {
+    fn record_transmission(
+        &mut self,
+        Attempt { index, connection_class, start_time, .. }: Attempt,
+    ) {
         let (now, hedge_delay) = (Instant::now(), self.get_hedge_delay());
         let upload_duration = compute_slow_upload_duration(self.call.body.len() as u64);
         // A transmission over a slow link has its own timeouts. One does not count, and a large
         // body gets as many as it needs to pass a minority.
         let max_count = if upload_duration > hedge_delay { self.get_majority_count() } else { 1 };
-        let is_exempt = lane == Lane::SlowBatch && self.exemption_count < max_count;
+        let is_exempt =
+            connection_class == ConnectionClass::SlowBatch && self.exemption_count < max_count;
         if is_exempt {
             self.exemption_count += 1;
             self.suspension_time.get_or_insert(now);
@@ -331,6 +369,14 @@ impl<'a> Progress<'a> {
         }
     }
 
+    /// The silent attempt stays pending, because it may still take effect.
+    fn record_leader_change(&mut self) {
+        let state = &mut self.states[self.region.get_preferred_index()];
+        if !state.is_pending() {
+            (*state, self.next_attempt_time) = (ReplicaState::Untried, Instant::now());
+        }
+    }
+
     /// Returns the body of a successful `reply`.
     fn finish_attempt(
         &mut self,
@@ -346,12 +392,13 @@ impl<'a> Progress<'a> {
         if let Some(response) = reply.as_ref().ok().filter(|it| !it.status().is_server_error()) {
             self.region.report_reply(attempt.index, attempt.preferred_index);
             if let Some(leader_url) = response.headers().get(LEADER_HEADER) {
-                self.region.report_leader(leader_url.as_bytes(), attempt.lane);
+                self.region.report_leader(leader_url.as_bytes(), attempt.connection_class);
             }
         }
         let failure = match reply {
             Ok(response) if response.status() == StatusCode::OK => {
-                if attempt.lane == Lane::SlowBatch {
+                self.region.leader_probe.record_success(attempt.start_time);
+                if attempt.connection_class == ConnectionClass::SlowBatch {
                     self.region.report_slow_batch(attempt.start_time.elapsed());
                 }
                 return Some(response.into_body());
@@ -386,8 +433,8 @@ impl<'a> Progress<'a> {
             Failure::Transient { cause, may_have_applied, has_reply } => {
                 let has_timed_out =
                     !has_reply && self.region.exceeds_liveness_timeout(now - attempt.start_time);
-                if has_timed_out && self.lane == Lane::Batch {
-                    self.lane = Lane::SlowBatch;
+                if has_timed_out && self.connection_class == ConnectionClass::Batch {
+                    self.connection_class = ConnectionClass::SlowBatch;
                 }
                 self.region.report_failure(attempt.index);
                 self.may_have_applied |= may_have_applied;

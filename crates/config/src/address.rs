@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 
 /// Returns whether a socket bound to `local` can exchange packets with `remote`. Only `::` serves
 /// both address families.
-pub(crate) fn is_family_compatible(local: IpAddr, remote: IpAddr) -> bool {
+pub fn is_family_compatible(local: IpAddr, remote: IpAddr) -> bool {
     local.is_ipv4() == remote.is_ipv4() || (local.is_ipv6() && local.is_unspecified())
 }
 

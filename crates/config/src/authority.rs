@@ -14,15 +14,19 @@ use zledger_types::Principal;
 
 use crate::cluster_file::Credential;
 use crate::error::{ConfigError, PathContext};
-use crate::files::{Access, read_file, write_file};
+use crate::expiry::check_validity;
+use crate::files::{Access, create_empty_directory, read_file, write_file};
 use crate::identity::{INITIAL_CREDENTIAL_NAME, get_client_name, get_replica_server_name};
+use crate::layout::{CA_BUNDLE_FILE, TRUST_ROOT_FILE, get_authority};
 use crate::request::{SigningRequest, generate_tls_key, load_tls_key};
+use crate::tls::load_certificates;
 
 /// The longest validity that Apple's TLS stack accepts for a server certificate, less a day of
 /// backdating.
 pub const MAX_VALIDITY_DAYS: u16 = 824;
 
 const DAY: Duration = Duration::from_hours(24);
+const AUTHORITY_NAME: &str = "zledger certificate authority";
 const AUTHORITY_VALIDITY_DAYS: u16 = 3650;
 
 /// The identity that a certificate states.
@@ -52,7 +56,29 @@ pub struct CertificateAuthority {
 impl CertificateAuthority {
     /// Creates an authority, and writes its certificate and key to `output`.
     pub fn create(output: &Credential) -> Result<Self, ConfigError> {
-        let name = "zledger certificate authority";
+        Self::create_with_name(AUTHORITY_NAME, output)
+    }
+
+    /// Creates the successor of the authority in `directory`, and returns its name. Besides its own
+    /// files, `output_directory` gets the trust root, and a bundle of both authorities.
+    pub fn create_successor(
+        directory: &Path,
+        output_directory: &Path,
+    ) -> Result<String, ConfigError> {
+        let [predecessor, successor] = [directory, output_directory].map(get_authority);
+        load_certificates(&predecessor.certificate)?;
+        let trust_root = read_file(&directory.join(TRUST_ROOT_FILE))?;
+        create_empty_directory(output_directory)?;
+        // Some TLS stacks try only the first authority that has the issuer's name.
+        let name = format!("{AUTHORITY_NAME} {:08x}", rand::random::<u32>());
+        Self::create_with_name(&name, &successor)?;
+        let bundle = [read_file(&successor.certificate)?, read_file(&predecessor.certificate)?];
+        write_file(&output_directory.join(CA_BUNDLE_FILE), &bundle.concat(), Access::Public)?;
+        write_file(&output_directory.join(TRUST_ROOT_FILE), &trust_root, Access::Public)?;
+        Ok(name)
+    }
+
+    fn create_with_name(name: &str, output: &Credential) -> Result<Self, ConfigError> {
         let mut parameters = build_parameters(name, AUTHORITY_VALIDITY_DAYS);
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
@@ -61,11 +87,19 @@ impl CertificateAuthority {
         Ok(Self { issuer: Issuer::new(parameters, key), validity_days: MAX_VALIDITY_DAYS })
     }
 
-    /// Reads the authority in `files`, to sign certificates that last `validity_days`.
+    /// Reads the authority in `files`, which must be valid now, to sign certificates that last
+    /// `validity_days`. The certificate file may be a bundle.
     pub fn load(files: &Credential, validity_days: u16) -> Result<Self, ConfigError> {
-        let (key, certificate) = (load_tls_key(&files.key)?, read_file(&files.certificate)?);
-        let issuer = Issuer::from_ca_cert_pem(&String::from_utf8_lossy(&certificate), key);
-        Ok(Self { issuer: issuer.with_path(&files.certificate)?, validity_days })
+        let (key, path) = (load_tls_key(&files.key)?, &files.certificate);
+        for certificate in load_certificates(path)? {
+            let (_, parsed) = x509_parser::parse_x509_certificate(&certificate).with_path(path)?;
+            if parsed.public_key().raw == key.subject_public_key_info() {
+                check_validity(&parsed, path).with_path(path)?;
+                let issuer = Issuer::from_ca_cert_der(&certificate, key).with_path(path)?;
+                return Ok(Self { issuer, validity_days });
+            }
+        }
+        Err(format!("file has no certificate for the key {}", files.key.display())).with_path(path)
     }
 
     /// Generates the key and certificate of a [`Subject::InitialClient`].

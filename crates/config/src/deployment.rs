@@ -1,8 +1,7 @@
 //! The input of `zledger init`: the regions, hosts and banks of a ledger on real hosts.
 
 use std::collections::BTreeSet;
-use std::fs;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 
@@ -12,7 +11,8 @@ use zledger_types::LinkSettings;
 use crate::address::{is_family_compatible, is_routable};
 use crate::cluster_file::{ClusterFile, RegionEntry, ReplicaEntry};
 use crate::error::{ConfigError, PathContext};
-use crate::files::{Access, create_directory, read_file, write_file};
+use crate::files::{Access, create_empty_directory, read_file, write_file};
+use crate::host_address::HostAddress;
 use crate::layout::{
     CA_CERTIFICATE_FILE, ReplicaFiles, TRUST_ROOT_FILE, format_replica_name, get_replica_directory,
     get_request_path,
@@ -23,7 +23,7 @@ use crate::server_config::{
     DEFAULT_ELECTION_TIMEOUT_MS, PeerConfig, RemoteRegionConfig, ServerConfig,
 };
 
-/// The TOML file. `docs/deployment.md` describes the keys.
+/// The TOML file. `docs/operators/configuration.md` describes the keys.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Deployment {
@@ -43,7 +43,7 @@ struct DeployedRegion {
     name: String,
     banks: Vec<u16>,
     /// The API address of each replica, in index order.
-    hosts: Vec<SocketAddr>,
+    hosts: Vec<HostAddress>,
 }
 
 /// Creates the ledger that the TOML file at `path` describes in `output_directory`, which must be
@@ -95,14 +95,16 @@ impl Deployment {
         }
         self.link.validate().map_err(|error| format!("link.{error}"))?;
         let mut addresses = BTreeSet::new();
-        for &host in self.regions.iter().flat_map(|region| &region.hosts) {
-            if !is_routable(host) || !(1..u16::MAX).contains(&host.port()) {
+        for host in self.regions.iter().flat_map(|region| &region.hosts) {
+            if !host.get_socket_address().is_none_or(is_routable)
+                || !(1..u16::MAX).contains(&host.get_port())
+            {
                 return Err(format!(
                     "host is {host}, expected a routable address and a port from 1 to 65534"
                 ));
             }
-            for address in [host, get_internal_address(host)] {
-                if !addresses.insert(address) {
+            for address in [host.clone(), get_internal_address(host)] {
+                if !addresses.insert(address.clone()) {
                     return Err(format!(
                         "two replicas use {address}; each needs its listed port and the next"
                     ));
@@ -118,9 +120,12 @@ impl Deployment {
             let other_regions = self.regions.iter().filter(|other| other.name != region.name);
             let remote_hosts = other_regions.flat_map(|other| &other.hosts);
             for host in &region.hosts {
-                let local = self.listen_address.unwrap_or(host.ip());
-                let mut targets = remote_hosts.clone().chain([host]);
-                if let Some(target) = targets.find(|it| !is_family_compatible(local, it.ip())) {
+                let local = self.get_listen_address(host).ip();
+                let mut targets =
+                    remote_hosts.clone().chain([host]).filter_map(HostAddress::get_socket_address);
+                if let Some(target) =
+                    targets.find(|target| !is_family_compatible(local, target.ip()))
+                {
                     return Err(format!(
                         "host {host} listens on {local}, and so cannot use the address {target}; \
                          use one address family, or listen_address = \"::\" on hosts that have both"
@@ -129,6 +134,12 @@ impl Deployment {
             }
         }
         Ok(())
+    }
+
+    /// A host's own name often resolves to a loopback address there, so it is not used for binding.
+    fn get_listen_address(&self, host: &HostAddress) -> SocketAddr {
+        let ip = self.listen_address.or(host.get_socket_address().map(|addr| addr.ip()));
+        SocketAddr::new(ip.unwrap_or(Ipv4Addr::UNSPECIFIED.into()), host.get_port())
     }
 
     /// Refuses a repeated key, with which one host would count as two replicas.
@@ -171,11 +182,11 @@ impl Deployment {
     }
 
     fn build_config(&self, region: &DeployedRegion, index: u8) -> ServerConfig {
-        let host = region.hosts[usize::from(index)];
-        let api_address = SocketAddr::new(self.listen_address.unwrap_or(host.ip()), host.port());
+        let host = &region.hosts[usize::from(index)];
+        let internal_address = self.get_listen_address(&get_internal_address(host));
         let replica_name = format_replica_name(&region.name, index);
         let files = ReplicaFiles::new(Path::new(""));
-        let peers = region.hosts.iter().map(|&host| PeerConfig {
+        let peers = region.hosts.iter().map(|host| PeerConfig {
             peer_address: get_internal_address(host),
             api_url: format_api_url(host),
         });
@@ -183,7 +194,8 @@ impl Deployment {
         let remote_regions = remote_regions.map(|other| RemoteRegionConfig {
             name: other.name.clone(),
             bandwidth_mbit: self.bandwidth_mbit.get(),
-            wan_addresses: other.hosts.iter().copied().map(get_internal_address).collect(),
+            detour: true,
+            wan_addresses: other.hosts.iter().map(get_internal_address).collect(),
         });
         ServerConfig {
             region: region.name.clone(),
@@ -195,16 +207,18 @@ impl Deployment {
             certificate: files.credential.certificate,
             key: files.credential.key,
             signing_key: files.signing_key,
-            api_address,
-            peer_address: get_internal_address(api_address),
-            wan_address: get_internal_address(api_address),
+            api_address: self.get_listen_address(host),
+            peer_address: internal_address,
+            wan_address: internal_address,
             worker_threads: None,
             election_timeout_ms: DEFAULT_ELECTION_TIMEOUT_MS,
             overlap_rounds: false,
             snapshot_interval: None,
             min_available_bytes: None,
             scrub_bytes_per_second: None,
+            archive: None,
             background_bytes_per_second: None,
+            index_cache_bytes: None,
             shared_host: false,
             advertise: None,
             peers: peers.collect(),
@@ -219,31 +233,22 @@ impl DeployedRegion {
         NewRegion {
             name: self.name.clone(),
             banks: self.banks.clone(),
-            replica_hosts: self.hosts.iter().map(|host| vec![host.ip().to_string()]).collect(),
+            replica_hosts: self.hosts.iter().map(|host| vec![host.format_host()]).collect(),
         }
     }
 
     fn to_entry(&self) -> RegionEntry {
         let replicas = (self.hosts.iter())
-            .map(|&host| ReplicaEntry { url: format_api_url(host), data_directory: None });
+            .map(|host| ReplicaEntry { url: format_api_url(host), data_directory: None });
         RegionEntry { banks: self.banks.clone(), replicas: replicas.collect() }
     }
 }
 
 /// Returns the address for peers (TCP) and other regions (UDP) of the replica at `api_address`.
-fn get_internal_address(api_address: SocketAddr) -> SocketAddr {
-    SocketAddr::new(api_address.ip(), api_address.port() + 1)
+fn get_internal_address(api_address: &HostAddress) -> HostAddress {
+    api_address.with_port(api_address.get_port() + 1)
 }
 
-fn format_api_url(api_address: SocketAddr) -> String {
+fn format_api_url(api_address: &HostAddress) -> String {
     format!("https://{api_address}")
-}
-
-/// Refuses a directory with any content, which may be the only copy of another ledger's keys.
-fn create_empty_directory(directory: &Path) -> Result<(), ConfigError> {
-    create_directory(directory, Access::Public)?;
-    match fs::read_dir(directory).with_path(directory)?.next() {
-        Some(_) => Err("the output directory is not empty").with_path(directory),
-        None => Ok(()),
-    }
 }

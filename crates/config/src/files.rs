@@ -103,6 +103,15 @@ pub fn create_directory(path: &Path, access: Access) -> Result<(), ConfigError> 
     create_durably().with_path(path)
 }
 
+/// Refuses a directory with any content, which may be the only copy of another ledger's keys.
+pub(crate) fn create_empty_directory(directory: &Path) -> Result<(), ConfigError> {
+    create_directory(directory, Access::Public)?;
+    match fs::read_dir(directory).with_path(directory)?.next() {
+        Some(_) => Err("the output directory is not empty").with_path(directory),
+        None => Ok(()),
+    }
+}
+
 /// Writes `value` to `path` as indented JSON, like [`write_file`] with [`Access::Public`].
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), ConfigError> {
     let text = serde_json::to_string_pretty(value).with_path(path)? + "\n";

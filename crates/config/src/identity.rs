@@ -48,6 +48,11 @@ pub fn read_client_identity(path: &Path) -> Result<ClientIdentity, ConfigError> 
     identity.ok_or("the certificate names no bank, treasury, operator or auditor").with_path(path)
 }
 
+/// Returns the distinguished name of the authority that signed `certificate`.
+pub fn read_issuer_name(certificate: &CertificateDer<'_>) -> Option<String> {
+    Some(x509_parser::parse_x509_certificate(certificate).ok()?.1.issuer().to_string())
+}
+
 /// Returns the region index and replica index of a certificate that names a replica of a region in
 /// `genesis`. The caller checks that the index is not retired.
 pub fn identify_replica(genesis: &Genesis, certificate: &CertificateDer<'_>) -> Option<(u8, u8)> {

@@ -9,6 +9,8 @@ use crate::cluster_file::Credential;
 pub const TRUST_ROOT_FILE: &str = "trust-root.json";
 /// The certificate authority's certificate.
 pub const CA_CERTIFICATE_FILE: &str = "ca.pem";
+/// The certificates of a new authority and of its predecessor.
+pub const CA_BUNDLE_FILE: &str = "ca-bundle.pem";
 /// The certificate authority's private key.
 pub const CA_KEY_FILE: &str = "ca.key";
 /// The directory of the client credentials.

@@ -48,7 +48,8 @@ impl NewLedger {
     /// Generates the signing keys and the trust root. It fails if `regions` is invalid.
     pub fn generate(regions: Vec<NewRegion>) -> Result<Self, GenesisError> {
         let generate_keys = |_| ReplicaKeys::Generated(generate_signing_key());
-        let keys = regions.iter().map(|it| it.replica_hosts.iter().map(generate_keys).collect());
+        let keys =
+            regions.iter().map(|region| region.replica_hosts.iter().map(generate_keys).collect());
         let keys = keys.collect();
         Self::new(regions, keys)
     }

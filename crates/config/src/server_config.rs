@@ -6,17 +6,21 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
-use zledger_types::{Endpoints, Genesis, LinkSettings, MemberChangeError, SigningKey};
+use zledger_types::{Endpoints, Genesis, InvalidEndpoints, LinkSettings, SigningKey};
 
 use crate::address::is_family_compatible;
+use crate::archive::ArchiveConfig;
 use crate::cluster_file::Credential;
 use crate::error::{ConfigError, PathContext};
 use crate::files::{Access, check_access, read_file, resolve_paths, write_file};
+use crate::host_address::HostAddress;
 use crate::identity::{get_replica_server_name, read_identity};
 use crate::{keys, tls};
 
 /// The default of [`ServerConfig::election_timeout_ms`].
 pub const DEFAULT_ELECTION_TIMEOUT_MS: u64 = 300;
+/// See [`ServerConfig::index_cache_bytes`].
+pub const DEFAULT_INDEX_CACHE_BYTES: u64 = 128 << 20;
 
 const MIN_ELECTION_TIMEOUT_MS: u64 = 50;
 const BACKGROUND_RATES: RangeInclusive<u64> = 1 << 20..=16 << 30;
@@ -32,7 +36,7 @@ pub struct ServerConfig {
     /// The directory of the log, snapshots and indexes.
     pub data_directory: PathBuf,
     /// A directory outside `data_directory` that survives a process crash but not a reboot. It
-    /// holds the marker that proves that `data_directory` was not rolled back.
+    /// holds the watermark that proves that `data_directory` was not rolled back.
     pub runtime_directory: PathBuf,
     /// The genesis record, as JSON.
     pub trust_root: PathBuf,
@@ -72,12 +76,18 @@ pub struct ServerConfig {
     /// The free disk space below which new cross-region transfers are refused, if not 1 GiB.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub min_available_bytes: Option<u64>,
-    /// The read bandwidth of the background scrub, if not 2 MiB/s. 0 turns it off.
+    /// The least read bandwidth of the background scrub, if not 2 MiB/s. It reads faster if a pass
+    /// would otherwise take over a week. 0 turns it off.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scrub_bytes_per_second: Option<u64>,
-    /// The disk bandwidth of snapshots and index merges under load, if not 8 MiB/s.
+    /// The disk bandwidth of snapshots and index merges under load. The default is 8 MiB/s for
+    /// every two cores, from 8 to 32 MiB/s, or 8 MiB/s with `shared_host`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub background_bytes_per_second: Option<u64>,
+    /// The memory for the id index's filters, if not [`DEFAULT_INDEX_CACHE_BYTES`]. Twice as much
+    /// halves the index's background writes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub index_cache_bytes: Option<u64>,
     /// Where this replica is reached. Required unless it is in the trust root.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub advertise: Option<Endpoints>,
@@ -90,6 +100,9 @@ pub struct ServerConfig {
     /// The thresholds of the link modes.
     #[serde(default)]
     pub link: LinkSettings,
+    /// Where old blocks are archived. Without it, the whole log stays local.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<ArchiveConfig>,
 }
 
 /// A replica of the same region.
@@ -97,7 +110,7 @@ pub struct ServerConfig {
 #[serde(deny_unknown_fields)]
 pub struct PeerConfig {
     /// The TCP address at which the peer is reached.
-    pub peer_address: SocketAddr,
+    pub peer_address: HostAddress,
     /// The base URL at which clients reach the peer.
     pub api_url: String,
 }
@@ -111,8 +124,12 @@ pub struct RemoteRegionConfig {
     /// The provisioned bandwidth of the link to the region. 0 selects BBR, for a link of unknown
     /// rate. It is slower on a known one, and fills its queue (`journal/wan-transport.md`).
     pub bandwidth_mbit: u32,
+    /// Whether the link may take a detour through a third region, until an operator's command
+    /// says otherwise.
+    #[serde(default = "get_default_detour", skip_serializing_if = "Clone::clone")]
+    pub detour: bool,
     /// The UDP addresses of the region's replicas, in index order.
-    pub wan_addresses: Vec<SocketAddr>,
+    pub wan_addresses: Vec<HostAddress>,
 }
 
 impl ServerConfig {
@@ -131,6 +148,7 @@ impl ServerConfig {
                 &mut config.signing_key,
             ],
         )?;
+        resolve_paths(path, config.archive.iter_mut().flat_map(ArchiveConfig::list_paths))?;
         config.validate().with_path(path)?;
         Ok(config)
     }
@@ -193,8 +211,8 @@ impl ServerConfig {
     }
 
     fn validate(&self) -> Result<(), String> {
-        if let Some(endpoints) = self.advertise.as_ref().filter(|it| !it.is_valid()) {
-            let error = MemberChangeError::InvalidEndpoints(Some(endpoints.clone()));
+        if let Some(endpoints) = self.advertise.as_ref().filter(|endpoints| !endpoints.is_valid()) {
+            let error = InvalidEndpoints(Some(endpoints.clone()));
             return Err(format!("advertise is invalid: {error}"));
         }
         if usize::from(self.replica) >= self.peers.len() && self.advertise.is_none() {
@@ -226,6 +244,7 @@ impl ServerConfig {
                 self.runtime_directory.display()
             ));
         }
+        self.archive.iter().try_for_each(|archive| archive.validate(&self.data_directory))?;
         self.link.validate().map_err(|error| format!("link.{error}"))?;
         let mut names = BTreeSet::from([&self.region]);
         for remote in &self.remote_regions {
@@ -238,10 +257,12 @@ impl ServerConfig {
 
     /// Other regions are dialled from the socket at `wan_address`.
     fn validate_address_families(&self) -> Result<(), String> {
-        let advertised = self.advertise.iter().filter_map(|it| it.wan_address.parse().ok());
-        let remote = self.remote_regions.iter().flat_map(|region| &region.wan_addresses).copied();
+        let advertised =
+            self.advertise.iter().filter_map(|endpoints| endpoints.wan_address.parse().ok());
+        let remote = self.remote_regions.iter().flat_map(|region| &region.wan_addresses);
+        let remote = remote.filter_map(HostAddress::get_socket_address);
         let local = self.wan_address;
-        match remote.chain(advertised).find(|it| !is_family_compatible(local.ip(), it.ip())) {
+        match remote.chain(advertised).find(|addr| !is_family_compatible(local.ip(), addr.ip())) {
             Some(address) => Err(format!(
                 "wan_address is {local}, which cannot use the address {address}; use one address \
                  family, or [::]:{} on a host that has both",
@@ -272,6 +293,10 @@ impl ServerConfig {
         }
         Ok(())
     }
+}
+
+fn get_default_detour() -> bool {
+    true
 }
 
 fn get_default_election_timeout_ms() -> u64 {

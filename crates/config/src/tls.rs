@@ -76,8 +76,9 @@ fn load_verifier(ca_certificate: &Path) -> Result<Arc<dyn ClientCertVerifier>, C
         .with_path(ca_certificate)
 }
 
+/// Returns the cryptography of all TLS connections.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but builds with only cc")]
-fn get_provider() -> Arc<CryptoProvider> {
+pub fn get_provider() -> Arc<CryptoProvider> {
     Arc::new(rustls::crypto::ring::default_provider())
 }
 

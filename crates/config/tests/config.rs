@@ -123,7 +123,10 @@ fn handshake_identifies_clients_and_replicas() {
     let genesis = build_genesis(3);
 
     let bank = run_handshake(directory, &get_credential(directory, "bank"), "127.0.0.1").unwrap();
-    assert_eq!(identify_client(&bank).map(|it| it.principal), Some(Principal::Bank(BankId(17))));
+    assert_eq!(
+        identify_client(&bank).map(|identity| identity.principal),
+        Some(Principal::Bank(BankId(17)))
+    );
     assert_eq!(identify_replica(&genesis, &bank), None);
 
     let server_name = get_replica_server_name("fra", 2);
@@ -198,7 +201,7 @@ fn every_principal_survives_its_certificate() {
         authority.issue_client(principal, &credential).unwrap();
         assert_eq!(
             identify_client(&CertificateDer::from_pem_file(credential.certificate).unwrap())
-                .map(|it| it.principal),
+                .map(|identity| identity.principal),
             Some(principal)
         );
     }
@@ -326,10 +329,11 @@ fn server_config_must_match_the_trust_root() {
         ServerConfig::load(&write_server_config(directory.path(), SERVER_TOML)).unwrap();
     assert!(config.load_trust_root().unwrap_err().to_string().contains("\"fra\""));
 
-    let wan_addresses = vec![config.wan_address];
+    let wan_addresses = vec![config.wan_address.into()];
     config.remote_regions.push(RemoteRegionConfig {
         name: "fra".to_owned(),
         bandwidth_mbit: 1000,
+        detour: true,
         wan_addresses,
     });
     assert_eq!(config.load_trust_root().unwrap(), genesis);

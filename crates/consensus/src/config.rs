@@ -2,7 +2,7 @@
 
 use std::io;
 
-use crate::{HardState, Marker, MemberMask};
+use crate::{HardState, MemberMask, Watermark};
 
 /// The largest number of voters.
 pub const MAX_MEMBER_COUNT: u8 = 9;
@@ -36,8 +36,8 @@ pub struct Config {
 pub struct RejoinConfig {
     /// Identifies this start of the member. It must be random, because a counter could roll back.
     pub incarnation: u64,
-    /// The last marker that an earlier start stored, if it survived.
-    pub marker: Option<Marker>,
+    /// The last watermark that an earlier start stored, if it survived.
+    pub watermark: Option<Watermark>,
     /// Number of simultaneous undetected rollbacks to survive. All members must use one value.
     pub tolerated_rollbacks: u8,
     /// The last voters that the caller recorded outside the data directory.
@@ -70,15 +70,16 @@ pub struct RecordedVoters {
     pub voters: MemberMask,
 }
 
-/// What is known about a data directory, apart from the marker.
+/// What is known about a data directory, apart from the watermark.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum DiskOrigin {
     /// It was formatted when the group was created.
     Existing,
     /// It was formatted empty for a member of an existing group.
     Replaced,
-    /// It lost writes, and the member was not proven since. The caller stores this when a member
-    /// starts as [`Trust::Behind`](crate::Trust::Behind), because a reboot erases the marker.
+    /// It lost writes, and the member was not recovered since. The caller stores this when a member
+    /// starts as [`RecoveryState::DataLost`](crate::RecoveryState::DataLost), because a reboot
+    /// erases the watermark.
     RolledBack,
     /// It was formatted for a new group, perhaps by mistake, and the member has yet to find that
     /// out. The member is behind, unless every other member is still in term 0.
@@ -111,7 +112,7 @@ pub enum Error {
     Io(#[from] io::Error),
 }
 
-/// Keeps the kind of a read error, by which callers recognize damaged data.
+/// Keeps the kind of a read error, by which callers recognize corrupted data.
 impl From<Error> for io::Error {
     fn from(error: Error) -> Self {
         match error {

@@ -171,7 +171,9 @@ impl ConfigurationLog {
         while self.0.pop_if(|(last, _)| last.index > commit_index && !is_in_log(*last)).is_some() {}
         let known_index = self.find_position(u64::MAX).index;
         let candidates = candidates.into_iter();
-        self.0.extend(candidates.filter(|(it, _)| it.index > known_index && is_in_log(*it)));
+        self.0.extend(
+            candidates.filter(|(position, _)| position.index > known_index && is_in_log(*position)),
+        );
     }
 
     /// Returns the last configuration entry up to `index`, or the position before the log.
@@ -185,6 +187,9 @@ impl ConfigurationLog {
     pub fn get_active_configuration(&self, commit_index: u64) -> ActiveConfiguration {
         let ((position, latest), earlier) = self.0.split_last().expect("the first entry stays");
         let previous = earlier.last().filter(|_| position.index > commit_index);
-        ActiveConfiguration { latest: *latest, outgoing_voters: previous.map(|(_, it)| it.voters) }
+        ActiveConfiguration {
+            latest: *latest,
+            outgoing_voters: previous.map(|(_, configuration)| configuration.voters),
+        }
     }
 }

@@ -8,10 +8,11 @@ mod follower;
 mod fork;
 mod leader;
 mod membership;
+mod peer_liveness;
 mod persistence;
-mod presence;
 mod read;
 mod restore_conflict;
+mod silence;
 mod translation;
 mod voter_wait;
 
@@ -20,26 +21,27 @@ use std::io;
 use bytes::Bytes;
 use raft::{Raft, RaftState, StateRole, eraftpb};
 
-use self::election::Election;
-use self::follower::Following;
+use self::election::{Election, FailoverCause};
+use self::follower::FollowerState;
 use self::fork::ReportedCommits;
-use self::leader::Leadership;
-use self::presence::Presence;
+use self::leader::{CatchUpLimit, Leadership};
+use self::peer_liveness::PeerLiveness;
 use self::read::Reader;
+use self::silence::SilenceDetector;
 use self::translation::{convert_from_id, convert_to_id};
 use self::voter_wait::Electorate;
 use crate::configuration::{ActiveConfiguration, ConfigurationLog};
 use crate::message::{Body, Position};
-use crate::outbox::{Outbox, Outgoing};
 use crate::rejoin::Rejoin;
+use crate::send_queue::{Outgoing, SendQueue};
 use crate::store::Store;
 use crate::writes::Writes;
 use crate::{
-    Config, Entry, Error, LogSource, MemberMask, Message, Output, Recovered, Status, Trust,
+    Config, Entry, Error, LogSource, MemberMask, Message, Output, Recovered, RecoveryState, Status,
 };
 
 /// At 10 ms per tick, followers catch up at 100 MB/s.
-const DEFAULT_CATCH_UP_BYTES_PER_TICK: u64 = 1 << 20;
+const MAX_CATCH_UP_BYTES_PER_TICK: u64 = 1 << 20;
 
 /// One member of a Raft group. The crate documentation describes how to drive it.
 pub struct Consensus<L: LogSource> {
@@ -50,26 +52,27 @@ pub struct Consensus<L: LogSource> {
     raft: Raft<Store<L>>,
     rejoin: Rejoin,
     writes: Writes,
-    outbox: Outbox,
+    send_queue: SendQueue,
     election: Election,
     electorate: Electorate,
-    following: Following,
+    follower_state: FollowerState,
     /// A committed entry of this member that differs from one that a leader has committed.
     conflict_index: Option<u64>,
     /// Present exactly while `raft` is the leader.
     leadership: Option<Leadership>,
     reader: Reader,
-    presence: Presence,
+    peer_liveness: PeerLiveness,
+    silence_detector: Option<SilenceDetector>,
     /// The members to which the transport has a connection.
     connected_members: MemberMask,
     /// The initial and recorded voters that have not announced term 0 to this incarnation.
     unannounced_members: MemberMask,
-    /// The durable index as of the last output, which the stored marker covers.
+    /// The durable index as of the last output, which the stored watermark covers.
     marked_index: u64,
     /// Index of the last entry that `take_committed` returned.
     delivered_index: u64,
     tick_count: u64,
-    catch_up_bytes_per_tick: u64,
+    catch_up_limit: CatchUpLimit,
 }
 
 /// The identity that a message's sender claims.
@@ -78,7 +81,7 @@ struct Sender {
     member: u8,
     term: u64,
     incarnation: u64,
-    trust: Trust,
+    recovery_state: RecoveryState,
 }
 
 impl<L: LogSource> Consensus<L> {
@@ -96,20 +99,21 @@ impl<L: LogSource> Consensus<L> {
             rejoin: Rejoin::new(&config, &recovered, &log)?,
             raft: create_raft(&config, &recovered, log)?,
             writes: Writes::new(recovered.hard_state),
-            outbox: Outbox::new(config.max_message_bytes),
+            send_queue: SendQueue::new(config.max_message_bytes),
             election: Election::new(&config),
             electorate: Electorate::default(),
-            following: Following::default(),
+            follower_state: FollowerState::default(),
             conflict_index: None,
             leadership: None,
             reader: Reader::default(),
-            presence: Presence::default(),
+            peer_liveness: PeerLiveness::default(),
+            silence_detector: None,
             connected_members: MemberMask::default(),
             unannounced_members: (0..config.member_count).chain(recorded_voters.iter()).collect(),
             marked_index: 0,
             delivered_index: recovered.applied_index,
             tick_count: 0,
-            catch_up_bytes_per_tick: DEFAULT_CATCH_UP_BYTES_PER_TICK,
+            catch_up_limit: CatchUpLimit::ReadBytes(MAX_CATCH_UP_BYTES_PER_TICK),
             config,
         };
         consensus.apply_active_configuration();
@@ -123,18 +127,19 @@ impl<L: LogSource> Consensus<L> {
     /// Advances logical time by one tick.
     pub fn tick(&mut self) {
         self.tick_count += 1;
-        self.raft.mut_store().set_catch_up_budget(self.catch_up_bytes_per_tick);
+        self.refill_catch_up_budget();
         // A leader may replace the end of a backup, which its member has reported as committed.
         if self.get_leader().is_some() {
             self.election.reported_commits = ReportedCommits::default();
         }
+        self.detect_silent_leader();
         if self.leadership.is_some() {
             self.tick_leader();
         } else {
             self.tick_election();
         }
         self.expire_attestation();
-        self.announce_presence();
+        self.tick_peer_liveness();
     }
 
     /// Processes a message from member `from`. A malformed message is ignored.
@@ -143,13 +148,18 @@ impl<L: LogSource> Consensus<L> {
     pub fn handle_message(&mut self, from: u8, message: Message) {
         if from == self.config.member
             || !message.is_well_formed()
+            // Such a group cannot store the entries with which a recovering member rejoins.
+            || (self.config.rejoin.is_none() && message.recovery_state != RecoveryState::Recovered)
             || self.election.is_draining(from)
         {
             return;
         }
-        let Message { term, incarnation, trust, body } = message;
-        let sender = Sender { member: from, term, incarnation, trust };
-        self.presence.record_message(sender, self.tick_count);
+        let Message { term, incarnation, recovery_state, body } = message;
+        let sender = Sender { member: from, term, incarnation, recovery_state };
+        self.peer_liveness.record_message(sender, self.tick_count);
+        if let Some(detector) = &mut self.silence_detector {
+            detector.record_message(from, self.tick_count);
+        }
         match body {
             Body::Append { previous, entries, commit_index } => {
                 self.handle_append(sender, previous, entries, commit_index);
@@ -163,14 +173,14 @@ impl<L: LogSource> Consensus<L> {
                 self.handle_heartbeat(sender, commit_index, round);
             }
             Body::HeartbeatReply { round } => self.handle_heartbeat_reply(sender, round),
-            Body::VoteRequest { kind, last, counts_behind } => {
+            Body::VoteRequest { kind, last, counts_data_lost } => {
                 self.report_log_end(from, last.term);
                 self.report_commit(sender, last);
-                if counts_behind || self.rejoin.get_trust() != Trust::Behind {
+                if counts_data_lost || self.rejoin.get_recovery_state() != RecoveryState::DataLost {
                     self.handle_vote_request(sender, kind, last);
                 }
                 // The candidate may not be in this member's configuration, and would wait for it.
-                if self.rejoin.get_trust() == Trust::Behind {
+                if self.rejoin.get_recovery_state() == RecoveryState::DataLost {
                     self.send(from, Body::Announcement);
                 }
                 self.report_configuration(from);
@@ -205,8 +215,14 @@ impl<L: LogSource> Consensus<L> {
         if self.leadership.is_some() {
             self.pause_replication(member);
         } else if self.get_leader() == Some(member) {
-            self.start_failover(member);
+            self.start_failover(member, FailoverCause::Disconnect);
         }
+    }
+
+    /// Makes followers replace a leader that is silent for half of `election_ticks`, unless its
+    /// heartbeats were recently late. It suits a network that loses no heartbeats.
+    pub fn enable_silence_detection(&mut self) {
+        self.silence_detector = Some(SilenceDetector::new(&self.config));
     }
 
     /// Appends an entry and returns its index, or returns `None` if this member is not the leader.
@@ -218,7 +234,7 @@ impl<L: LogSource> Consensus<L> {
     }
 
     /// Records an operator's statement that this member's disk holds all that it ever acknowledged.
-    /// The member is proven at once, but a restart undoes that until it has seen a leader commit. A
+    /// The member is recovered at once, but a restart undoes that until it has seen a leader commit. A
     /// leader that it has not voted for since then counts it only after its rejoin, and steps down if
     /// that cannot commit. A false statement can lose committed entries.
     pub fn attest_disk(&mut self) {
@@ -230,13 +246,27 @@ impl<L: LogSource> Consensus<L> {
     /// The last read of a tick may exceed the limit by one message. The default is 1 MiB, and 0
     /// pauses these reads.
     pub fn set_catch_up_bytes_per_tick(&mut self, byte_count: u64) {
-        self.catch_up_bytes_per_tick = byte_count;
+        self.catch_up_limit = CatchUpLimit::ReadBytes(byte_count);
+    }
+
+    /// Replaces that limit with one on the bytes per tick by which all lagging followers together
+    /// gain on the log, cached entries included. A tick may exceed it by one entry. Its maximum is
+    /// 1 MiB, which also applies while a quorum needs a lagging follower.
+    pub fn set_catch_up_gain_per_tick(&mut self, byte_count: u64) {
+        self.catch_up_limit =
+            CatchUpLimit::GainedBytes(byte_count.clamp(1, MAX_CATCH_UP_BYTES_PER_TICK));
+    }
+
+    /// Returns whether a higher gain would have let lagging followers receive more in this tick.
+    pub fn is_catch_up_limited(&self) -> bool {
+        matches!(self.catch_up_limit, CatchUpLimit::GainedBytes(..MAX_CATCH_UP_BYTES_PER_TICK))
+            && self.raft.store().is_catch_up_budget_spent()
     }
 
     /// Returns the effects of all inputs so far. An error from the [`LogSource`] is permanent.
     pub fn poll_output(&mut self) -> io::Result<Output> {
         self.marked_index = self.raft.raft_log.persisted;
-        self.admit_unproven_members();
+        self.admit_recovering_members();
         self.advance_commit_index();
         let write = self.issue_write();
         self.replicate_entries();
@@ -244,9 +274,9 @@ impl<L: LogSource> Consensus<L> {
         self.announce_commit_index();
         self.resign_if_removed();
         let messages = self.take_messages();
-        let marker = self.update_marker();
+        let watermark = self.update_watermark();
         self.raft.store().check_health()?;
-        Ok(Output { marker, messages, write, read })
+        Ok(Output { watermark, messages, write, read })
     }
 
     /// Returns the next committed entries: as many as fit in about `max_bytes`, and at least one if
@@ -278,14 +308,15 @@ impl<L: LogSource> Consensus<L> {
             commit_index: log.committed,
             last_index: log.last_index(),
             durable_index: log.persisted,
-            is_proven: self.rejoin.is_proven(),
+            is_recovered: self.rejoin.is_recovered(),
             rejoin_wait: self.get_rejoin_wait(),
+            is_isolated: self.peer_liveness.is_isolated,
         }
     }
 
     /// Returns how far this member's disk can be relied on.
-    pub fn get_trust(&self) -> Trust {
-        self.rejoin.get_trust()
+    pub fn get_recovery_state(&self) -> RecoveryState {
+        self.rejoin.get_recovery_state()
     }
 
     /// Returns whether this member is proven, and not only by an attestation that a restart undoes.
@@ -314,7 +345,7 @@ impl<L: LogSource> Consensus<L> {
         // raft-rs commits on any majority. Only the driver may advance the commit index.
         self.raft.raft_log.committed = commit_index;
         if self.raft.term != term {
-            self.following = Following::default();
+            self.follower_state = FollowerState::default();
         }
         if self.raft.state != StateRole::Leader {
             self.leadership = None;
@@ -326,49 +357,51 @@ impl<L: LogSource> Consensus<L> {
 
     /// Queues a message of the current term.
     fn send(&mut self, recipient: u8, body: Body) {
-        self.outbox.push(Outgoing { recipient, term: self.raft.term, body });
+        self.send_queue.push(Outgoing { recipient, term: self.raft.term, body });
     }
 
     /// Queues a message in the term of a grant to `candidate`, so that it is dropped only with that.
     /// This member's own term may be 0, which no message has, or rise before the output.
     fn send_before_grant(&mut self, candidate: Sender, body: Body) {
         let term = candidate.term.max(self.raft.term);
-        self.outbox.push(Outgoing { recipient: candidate.member, term, body });
+        self.send_queue.push(Outgoing { recipient: candidate.member, term, body });
     }
 
     fn take_messages(&mut self) -> Vec<(u8, Message)> {
         let writes = &self.writes;
-        self.outbox.release(
+        self.send_queue.release(
             self.raft.term,
             writes.get_issued_number(),
             writes.get_durable_number(),
         );
         let incarnation = self.rejoin.get_incarnation();
         let mut messages = Vec::new();
-        for Outgoing { recipient, term, body } in self.outbox.take_ready() {
-            // A message of an earlier term must not carry the trust gained in a later one.
+        for Outgoing { recipient, term, body } in self.send_queue.take_ready() {
+            // A message of an earlier term must not carry the recovery state gained in a later one.
             if term < self.raft.term {
                 continue;
             }
-            let trust = match body {
+            let recovery_state = match body {
                 Body::AppendAccepted { .. }
                 | Body::AppendRejected { .. }
                 | Body::HeartbeatReply { .. }
                 | Body::UncountedAttestation => self.rejoin.get_trust_for_leader(term, recipient),
-                Body::Announcement if self.rejoin.is_awaiting_creation(term) => Trust::Unverified,
-                _ => self.rejoin.get_trust(),
+                Body::Announcement if self.rejoin.is_awaiting_creation(term) => {
+                    RecoveryState::Unverified
+                }
+                _ => self.rejoin.get_recovery_state(),
             };
-            // The notice is added with the trust, because an attestation can follow the request.
+            // The notice is added with the recovery state, because an attestation can follow the request.
             if let Body::VoteReply { is_pre_vote, is_granted: true, .. } = body
                 && self.election.is_attested
             {
                 let body = Body::Attested;
-                messages.push((recipient, Message { term, incarnation, trust, body }));
+                messages.push((recipient, Message { term, incarnation, recovery_state, body }));
                 if !is_pre_vote {
                     self.rejoin.record_vote(term, recipient);
                 }
             }
-            messages.push((recipient, Message { term, incarnation, trust, body }));
+            messages.push((recipient, Message { term, incarnation, recovery_state, body }));
         }
         messages
     }

@@ -5,30 +5,30 @@
 //! batch of inputs, the caller:
 //!
 //! 1. calls [`Consensus::poll_output`],
-//! 2. stores [`Output::marker`], and only then sends [`Output::messages`] and starts
+//! 2. stores [`Output::watermark`], and only then sends [`Output::messages`] and starts
 //!    [`Output::write`],
 //! 3. applies the entries from [`Consensus::take_committed`],
 //! 4. calls [`Consensus::handle_persisted`] when a write is durable.
 //!
 //! raft-rs owns terms, votes, log matching and flow control. The driver owns every decision that
 //! counts members (election, commit, read confirmation and check-quorum), because raft-rs assumes
-//! that no member ever loses durable state. [`Trust`] describes the rule that replaces this
+//! that no member ever loses durable state. [`RecoveryState`] describes the rule that replaces this
 //! assumption.
 //!
 //! The members change through [`Consensus::propose_configuration`]. Snapshot transfer is omitted:
-//! the log is never compacted, so a new member copies all of it.
+//! every entry stays readable, and the caller may fill a new member's log before it starts.
 
 mod config;
 mod configuration;
 mod driver;
 mod log;
 mod message;
-mod outbox;
 mod output;
 mod quorum;
 mod rejoin;
 mod restore;
 mod resumption;
+mod send_queue;
 mod store;
 mod writes;
 
@@ -41,7 +41,7 @@ pub use driver::Consensus;
 pub use log::{Entry, HardState, LogSource};
 pub use message::{Message, Promise, Urgency};
 pub use output::{Output, ReadGrant, Status, WriteBatch};
-pub use quorum::{QuorumRule, Tally, Trust};
-pub use rejoin::{Marker, RejoinWait};
+pub use quorum::{QuorumRule, RecoveryState, Tally};
+pub use rejoin::{RejoinWait, Watermark};
 pub use restore::{TERMS_PER_RESTORE, is_restored_between};
 pub use resumption::Resumption;

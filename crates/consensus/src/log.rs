@@ -31,7 +31,7 @@ pub struct HardState {
     pub configuration_index: u64,
 }
 
-/// Read access to the entries that were reported durable. The log is never compacted.
+/// Read access to the entries that were reported durable. Every entry stays readable.
 pub trait LogSource {
     /// Returns the entries of `first_index..end_index` that fit in `max_bytes`, and at least one.
     fn read_entries(
@@ -43,4 +43,19 @@ pub trait LogSource {
 
     /// Returns the term of the entry at `index`.
     fn get_term(&self, index: u64) -> io::Result<u64>;
+
+    /// Returns whether a read from `first_index`, and the term before it, would not wait for a
+    /// disk. If not, the source loads some of `first_index..end_index`, and has its caller poll
+    /// again. Such a source may return fewer entries than fit in `max_bytes`.
+    fn prepare_entries(&self, _first_index: u64, _end_index: u64) -> bool {
+        true
+    }
+
+    /// Like [`Self::prepare_entries`], for the term at `index`, which is not the last one.
+    fn prepare_term(&self, _index: u64) -> bool {
+        true
+    }
+
+    /// Forgets what was prepared, because stored entries are being replaced.
+    fn discard_prepared(&self) {}
 }

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Trust};
+use crate::{Entry, RecoveryState};
 
 /// Terms and indexes above this are malformed, which rules out arithmetic overflow.
 const MAX_COUNTER: u64 = 1 << 62;
@@ -15,7 +15,7 @@ pub struct Message {
     /// The sender's term, or the proposed term in a pre-vote request or grant.
     pub(crate) term: u64,
     pub(crate) incarnation: u64,
-    pub(crate) trust: Trust,
+    pub(crate) recovery_state: RecoveryState,
     pub(crate) body: Body,
 }
 
@@ -52,7 +52,7 @@ pub(crate) enum Body {
         last: Position,
         /// Whether the candidate can use the vote of a member that is behind. Such a member cannot
         /// tell, because its own configuration may be outdated.
-        counts_behind: bool,
+        counts_data_lost: bool,
     },
     VoteReply {
         is_pre_vote: bool,
@@ -69,7 +69,7 @@ pub(crate) enum Body {
         read_id: u64,
         index: u64,
     },
-    /// Reports the trust of a member that knows no leader, for the status of the others.
+    /// Reports the recovery state of a member that knows no leader, for the status of the others.
     Announcement,
     /// The entry at this position is committed. Release 0.2 ignores all but a configuration entry.
     Committed(Position),
@@ -137,8 +137,16 @@ impl Message {
     /// candidate not to wait, unless that one lacks entries up to the member's `commit_index`.
     pub fn create_abstention(&self, incarnation: u64, commit_index: u64) -> Option<Self> {
         let Body::VoteRequest { last, .. } = self.body else { return None };
-        let (term, trust, body) = (self.term.max(1), Trust::Behind, Body::Announcement);
-        (last.index >= commit_index).then_some(Self { term, incarnation, trust, body })
+        let (term, recovery_state, body) =
+            (self.term.max(1), RecoveryState::DataLost, Body::Announcement);
+        (last.index >= commit_index).then_some(Self { term, incarnation, recovery_state, body })
+    }
+
+    /// Returns an append of `entries`, for the tests of a caller's transport.
+    #[doc(hidden)]
+    pub fn create_append(entries: Vec<Entry>) -> Self {
+        let body = Body::Append { previous: Position::default(), entries, commit_index: 0 };
+        Self { term: 1, incarnation: 0, recovery_state: RecoveryState::Recovered, body }
     }
 
     /// Tells a caller that batches messages which ones it can delay.
@@ -166,6 +174,14 @@ impl Message {
         match &self.body {
             Body::Append { entries, .. } => entries,
             _ => &[],
+        }
+    }
+
+    /// Like [`Self::get_entries`], for a caller that compresses the payloads in transit.
+    pub fn get_entries_mut(&mut self) -> &mut [Entry] {
+        match &mut self.body {
+            Body::Append { entries, .. } => entries,
+            _ => &mut [],
         }
     }
 

@@ -1,13 +1,13 @@
 //! What a member asks of its caller, and what it reports.
 
-use crate::{Entry, HardState, Marker, Message, RejoinWait};
+use crate::{Entry, HardState, Message, RejoinWait, Watermark};
 
 /// The effects of the inputs since the previous [`poll_output`](crate::Consensus::poll_output).
 #[derive(Debug, Default)]
 #[must_use]
 pub struct Output {
-    /// Replaces the stored marker. Store it before acting on any other field.
-    pub marker: Option<Marker>,
+    /// Replaces the stored watermark. Store it before acting on any other field.
+    pub watermark: Option<Watermark>,
     /// Messages to send now, each with its recipient. They may be lost, duplicated or reordered.
     pub messages: Vec<(u8, Message)>,
     /// State to write and sync, after all earlier batches.
@@ -19,7 +19,7 @@ pub struct Output {
 impl Output {
     /// Returns whether there is nothing to do. The commit index may have advanced regardless.
     pub fn is_empty(&self) -> bool {
-        self.marker.is_none()
+        self.watermark.is_none()
             && self.messages.is_empty()
             && self.write.is_none()
             && self.read.is_none()
@@ -63,9 +63,12 @@ pub struct Status {
     pub last_index: u64,
     /// Index of the last entry that is durable on this member.
     pub durable_index: u64,
-    /// Whether this member is known to hold all that it ever acknowledged. An unproven member must
+    /// Whether this member is known to hold all that it ever acknowledged. A recovering member must
     /// not answer from its own state.
-    pub is_proven: bool,
-    /// What an unproven member waits for. `None` if `is_proven`.
+    pub is_recovered: bool,
+    /// What a recovering member waits for. `None` if `is_recovered`.
     pub rejoin_wait: Option<RejoinWait>,
+    /// Whether this member has recently heard neither another leader nor a majority. Its proposals
+    /// and reads cannot complete until that changes.
+    pub is_isolated: bool,
 }

@@ -2,50 +2,54 @@
 
 use serde::{Deserialize, Serialize};
 
-/// How far a member's disk can be relied on. Every message carries the trust of its sender.
+/// How far a member's disk can be relied on. Every message carries the recovery state of its
+/// sender.
 ///
 /// Raft is safe because any two majorities share a member that remembers its votes and
 /// acknowledgements. A restored or wiped disk forgets them, so [`QuorumRule`] counts only members
-/// that must remember. Trust never decreases within one incarnation.
+/// that must remember. The recovery state never decreases within one incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub enum Trust {
+pub enum RecoveryState {
     /// The disk is known to be empty or rolled back.
-    Behind,
-    /// The disk is probably current, but there is no marker to prove it, as after a power cut.
+    #[serde(rename = "Behind")]
+    DataLost,
+    /// The disk is probably current, but there is no watermark to prove it, as after a power cut.
     Unverified,
-    /// The disk matches its marker, the member has rejoined, or an operator has attested the disk.
-    Proven,
+    /// The disk matches its watermark, the member has rejoined, or an operator has attested the
+    /// disk.
+    #[serde(rename = "Proven")]
+    Recovered,
 }
 
-/// The number of members at each level of trust in some set.
+/// The number of members at each recovery state in some set.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
-    /// Members with [`Trust::Proven`].
-    pub proven_count: u8,
-    /// Members with [`Trust::Unverified`].
+    /// Members with [`RecoveryState::Recovered`].
+    pub recovered_count: u8,
+    /// Members with [`RecoveryState::Unverified`].
     pub unverified_count: u8,
-    /// Members with [`Trust::Behind`].
-    pub behind_count: u8,
+    /// Members with [`RecoveryState::DataLost`].
+    pub data_lost_count: u8,
 }
 
 impl std::fmt::Display for Tally {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self { proven_count, unverified_count, behind_count } = self;
+        let Self { recovered_count, unverified_count, data_lost_count } = self;
         write!(
             formatter,
-            "{proven_count} proven, {unverified_count} unverified, {behind_count} behind"
+            "{recovered_count} proven, {unverified_count} unverified, {data_lost_count} behind"
         )
     }
 }
 
-impl FromIterator<Trust> for Tally {
-    fn from_iter<I: IntoIterator<Item = Trust>>(members: I) -> Self {
+impl FromIterator<RecoveryState> for Tally {
+    fn from_iter<I: IntoIterator<Item = RecoveryState>>(members: I) -> Self {
         let mut tally = Self::default();
-        for trust in members {
-            match trust {
-                Trust::Proven => tally.proven_count += 1,
-                Trust::Unverified => tally.unverified_count += 1,
-                Trust::Behind => tally.behind_count += 1,
+        for recovery_state in members {
+            match recovery_state {
+                RecoveryState::Recovered => tally.recovered_count += 1,
+                RecoveryState::Unverified => tally.unverified_count += 1,
+                RecoveryState::DataLost => tally.data_lost_count += 1,
             }
         }
         tally
@@ -56,7 +60,7 @@ impl FromIterator<Trust> for Tally {
 ///
 /// A quorum is a majority that shares a member with every other majority even after removing the
 /// members that are behind and any `tolerated_rollbacks` unverified ones. For an odd group this is
-/// `majority + min(tolerated_rollbacks, unverified members)`, and for proven members a majority.
+/// `majority + min(tolerated_rollbacks, unverified members)`, and for recovered members a majority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct QuorumRule {
     member_count: u8,
@@ -75,28 +79,28 @@ impl QuorumRule {
         self.count_missing(tally) == 0
     }
 
-    /// Returns how many more proven members would make the set a quorum.
+    /// Returns how many more recovered members would make the set a quorum.
     pub fn count_missing(&self, tally: Tally) -> u8 {
         let majority = self.member_count / 2 + 1;
         let intersection = self.member_count.div_ceil(2);
-        let present = tally.proven_count + tally.unverified_count + tally.behind_count;
+        let present = tally.recovered_count + tally.unverified_count + tally.data_lost_count;
         let reliable =
-            tally.proven_count + tally.unverified_count.saturating_sub(self.tolerated_rollbacks);
+            tally.recovered_count + tally.unverified_count.saturating_sub(self.tolerated_rollbacks);
         majority.saturating_sub(present).max(intersection.saturating_sub(reliable))
     }
 
     /// Returns whether a member votes and campaigns. One that is behind does so only in an even
     /// group, where half of the members intersect every majority but are not one. It can complete
     /// that majority, and never replaces a reliable member. A group of two depends on this.
-    pub fn is_voter(&self, trust: Trust) -> bool {
-        trust != Trust::Behind || self.member_count.is_multiple_of(2)
+    pub fn is_voter(&self, recovery_state: RecoveryState) -> bool {
+        recovery_state != RecoveryState::DataLost || self.member_count.is_multiple_of(2)
     }
 
     /// Returns the highest value that a quorum has reached, or 0.
-    pub(crate) fn find_quorum_value(&self, values: &[(u64, Trust)]) -> u64 {
+    pub(crate) fn find_quorum_value(&self, values: &[(u64, RecoveryState)]) -> u64 {
         let is_reached = |threshold: &u64| {
             let members = values.iter().filter(|(value, _)| value >= threshold);
-            self.is_quorum(members.map(|(_, trust)| *trust).collect())
+            self.is_quorum(members.map(|(_, recovery_state)| *recovery_state).collect())
         };
         values.iter().map(|(value, _)| *value).filter(is_reached).max().unwrap_or(0)
     }
@@ -110,14 +114,14 @@ mod tests {
     fn odd_groups_need_a_majority_plus_the_tolerated_unverified_members() {
         for (member_count, tolerated) in [(1, 1), (3, 1), (3, 2), (7, 0), (7, 1), (7, 3), (9, 9)] {
             let rule = QuorumRule::new(member_count, tolerated);
-            for proven_count in 0..=member_count {
-                for unverified_count in 0..=member_count - proven_count {
-                    let voter_count = proven_count + unverified_count;
-                    let behind_count = member_count - voter_count;
+            for recovered_count in 0..=member_count {
+                for unverified_count in 0..=member_count - recovered_count {
+                    let voter_count = recovered_count + unverified_count;
+                    let data_lost_count = member_count - voter_count;
                     let majority = member_count / 2 + 1;
                     let required = member_count.min(majority + tolerated.min(unverified_count));
-                    let expected = voter_count >= required || proven_count >= majority;
-                    let tally = Tally { proven_count, unverified_count, behind_count };
+                    let expected = voter_count >= required || recovered_count >= majority;
+                    let tally = Tally { recovered_count, unverified_count, data_lost_count };
                     assert_eq!(rule.is_quorum(tally), expected, "{rule:?} {tally:?}");
                 }
             }
@@ -126,7 +130,11 @@ mod tests {
 
     #[test]
     fn quorum_value_skips_members_that_are_behind() {
-        let values = [(9, Trust::Proven), (8, Trust::Behind), (5, Trust::Proven)];
+        let values = [
+            (9, RecoveryState::Recovered),
+            (8, RecoveryState::DataLost),
+            (5, RecoveryState::Recovered),
+        ];
         assert_eq!(QuorumRule::new(3, 1).find_quorum_value(&values), 5);
     }
 }

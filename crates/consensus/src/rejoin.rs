@@ -1,13 +1,14 @@
-//! Decides a member's own [`Trust`].
+//! Decides a member's own [`RecoveryState`].
 //!
-//! At its start, a member inherits the trust in its [`Marker`] if its disk holds all that the
-//! marker records. Otherwise it is unproven until it durably holds a committed *rejoin entry* that
-//! names its incarnation. That entry is newer than anything the member has forgotten, and a quorum
-//! holds it. So the member again has every entry that a forgotten acknowledgement can commit, and
-//! a candidate that holds a forgotten vote fails that quorum's log comparison.
+//! At its start, a member inherits the recovery state in its [`Watermark`] if its disk holds all
+//! that the watermark records. Otherwise it is recovering until it durably holds a committed
+//! *rejoin entry* that names its incarnation. That entry is newer than anything the member has
+//! forgotten, and a quorum holds it. So the member again has every entry that a forgotten
+//! acknowledgement can commit, and a candidate that holds a forgotten vote fails that quorum's log
+//! comparison.
 //!
 //! A member that is behind does not advance its stored commit index until it has rejoined. So a
-//! replacement disk has rejoined exactly if that index is above 0, even once the marker is lost.
+//! replacement disk has rejoined exactly if that index is above 0, even once the watermark is lost.
 
 use std::{fmt, io};
 
@@ -17,10 +18,10 @@ use serde::{Deserialize, Serialize};
 use crate::message::Position;
 use crate::{
     Config, DiskOrigin, Entry, HardState, LogSource, MemberMask, RecordedCommit, Recovered,
-    RejoinConfig, Tally, Trust,
+    RecoveryState, RejoinConfig, Tally,
 };
 
-const MARKER_VERSION: u8 = 1;
+const WATERMARK_VERSION: u8 = 1;
 
 /// First byte of the context of a rejoin entry. Records of a member and an incarnation follow.
 const REJOIN_ENTRY_VERSION: u8 = 1;
@@ -29,18 +30,19 @@ const REJOIN_ENTRY_VERSION: u8 = 1;
 /// that directory can be detected.
 ///
 /// The caller stores it where it survives a process crash but never a reboot, and is never restored
-/// from a backup. It needs no sync. For a marker of an earlier group, see [`DiskOrigin::Reformatted`].
+/// from a backup. It needs no sync. For a watermark of an earlier group, see
+/// [`DiskOrigin::Reformatted`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Marker {
+pub struct Watermark {
     version: u8,
-    trust: Trust,
+    recovery_state: RecoveryState,
     term: u64,
     vote: Option<u8>,
     last: Position,
 }
 
-impl Marker {
-    /// Returns whether a disk holds the vote and the entries that the marker records. `find_term`
+impl Watermark {
+    /// Returns whether a disk holds the vote and the entries that the watermark records. `find_term`
     /// returns the term of its entry at an index above 0, if it has one.
     pub fn is_covered_by(
         &self,
@@ -55,7 +57,7 @@ impl Marker {
     }
 }
 
-/// What an unproven member waits for.
+/// What a recovering member waits for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RejoinWait {
     /// There is no leader, and too many voters are behind for a quorum.
@@ -65,22 +67,22 @@ pub enum RejoinWait {
         /// How many more members must be attested.
         missing_count: u8,
     },
-    /// There is no proven quorum, so an election needs every voter.
+    /// There is no recovered quorum, so an election needs every voter.
     Voters {
         /// This member and those that it heard from recently.
         reachable: Tally,
         /// The voters that this member has not heard from recently.
         unreachable: MemberMask,
-        /// How many more proven members would make them unnecessary.
+        /// How many more recovered members would make them unnecessary.
         attestation_count: u8,
     },
-    /// This member's log is restored, so an election without a proven quorum needs every learner too.
+    /// This member's log is restored, so an election without a recovered quorum needs every learner too.
     Learners {
         /// The learners that have not reported the end of their logs.
         learners: MemberMask,
         /// The voters that this member has not heard from recently.
         voters: MemberMask,
-        /// How many more proven members would make them all unnecessary.
+        /// How many more recovered members would make them all unnecessary.
         attestation_count: u8,
     },
     /// The reachable members are a quorum, and have yet to elect a leader.
@@ -120,8 +122,9 @@ impl fmt::Display for RejoinWait {
             Self::Voters { reachable, unreachable, attestation_count } => write!(
                 formatter,
                 "no proven quorum; waiting for voters {:?}, which may have newer logs, to start, or \
-                 for {attestation_count} more current disk(s) to be attested (docs/storage.md, \
-                 Resuming after a power cut); reachable: {reachable}",
+                 for {attestation_count} more current disk(s) to be attested \
+                 (docs/operators/disk-faults.md, Resuming after a power loss); \
+                 reachable: {reachable}",
                 Vec::from_iter(unreachable.iter())
             ),
             Self::Learners { learners, voters, attestation_count } => {
@@ -133,18 +136,20 @@ impl fmt::Display for RejoinWait {
                     formatter,
                     ", which may have blocks that the restored log lacks, to start; to give up those \
                      blocks instead, attest {attestation_count} more restored voter(s) \
-                     (docs/backup.md, Restoring a region)"
+                     (docs/operators/recovery.md, Restoring a region)"
                 )
             }
             Self::RecordedSet(index) => write!(
                 formatter,
                 "waiting for a candidate with the member set of height {index}, which this host has \
-                 recorded; if every disk is older, see docs/backup.md, Restoring a region"
+                 recorded; if every disk is older, see docs/operators/recovery.md, Restoring a \
+                 region"
             ),
             Self::RecordedCommit(index) => write!(
                 formatter,
                 "waiting for a candidate with the committed index {index}, which this host has \
-                 recorded and its data directory lacks (docs/storage.md, Rollback detection)"
+                 recorded and its data directory lacks (docs/operators/disk-faults.md, Rollback \
+                 detection)"
             ),
             Self::Election => write!(formatter, "waiting for an election"),
             Self::Restore(index) => write!(
@@ -157,14 +162,14 @@ impl fmt::Display for RejoinWait {
                 "waiting for the running replicas {:?} to report the end of their logs, which the \
                  restored one may lack; if one is under repair, quarantined or refused, stop them \
                  all, and repeat the restore with every disk; if one is down, stop any proxy at \
-                 its peer_address (docs/backup.md, Restoring a region)",
+                 its peer_address (docs/operators/recovery.md, Restoring a region)",
                 Vec::from_iter(members.iter())
             ),
             Self::Fork(members) => write!(
                 formatter,
                 "replicas {:?} have committed other blocks than this one, so a restore or an \
                  attestation gave up one side; stop the replicas of that side, and attest a majority \
-                 of the others (docs/backup.md, Restoring a region)",
+                 of the others (docs/operators/recovery.md, Restoring a region)",
                 Vec::from_iter(members.iter())
             ),
             Self::CatchUp { durable_index, leader_commit_index } => write!(
@@ -202,7 +207,7 @@ pub(crate) struct Rejoin {
     member: u8,
     incarnation: u64,
     /// The trust without `attestation`. A restart returns to it.
-    lasting_trust: Trust,
+    lasting_trust: RecoveryState,
     attestation: Option<Attestation>,
     /// Index of the first entry in the log that admits this incarnation.
     entry_index: Option<u64>,
@@ -211,25 +216,25 @@ pub(crate) struct Rejoin {
     may_be_new_group: bool,
     /// Whether a member has announced a term above 0.
     has_seen_election: bool,
-    emitted_marker: Option<Marker>,
+    emitted_watermark: Option<Watermark>,
 }
 
 impl Rejoin {
     pub fn new(config: &Config, recovered: &Recovered, log: &impl LogSource) -> io::Result<Self> {
-        let (incarnation, trust) = match &config.rejoin {
+        let (incarnation, recovery_state) = match &config.rejoin {
             Some(rejoin) => (rejoin.incarnation, assess_disk(rejoin, recovered, log)?),
-            None => (config.seed, Trust::Proven),
+            None => (config.seed, RecoveryState::Recovered),
         };
         Ok(Self {
             member: config.member,
             incarnation,
-            lasting_trust: trust,
+            lasting_trust: recovery_state,
             attestation: None,
             entry_index: None,
             is_enabled: config.rejoin.is_some(),
             may_be_new_group: config.rejoin.is_some_and(|it| it.disk == DiskOrigin::Reformatted),
             has_seen_election: false,
-            emitted_marker: None,
+            emitted_watermark: None,
         })
     }
 
@@ -237,20 +242,24 @@ impl Rejoin {
         self.incarnation
     }
 
-    pub fn get_trust(&self) -> Trust {
-        if self.attestation.is_some() { Trust::Proven } else { self.lasting_trust }
+    pub fn get_recovery_state(&self) -> RecoveryState {
+        if self.attestation.is_some() { RecoveryState::Recovered } else { self.lasting_trust }
     }
 
-    pub fn get_lasting_trust(&self) -> Trust {
+    pub fn get_lasting_trust(&self) -> RecoveryState {
         self.lasting_trust
     }
 
     /// Returns the trust with which `leader` may count this member in `term`. An attestation counts
     /// only for a leader whose election it took part in. Any other may have been deposed with a vote
     /// that the disk has forgotten.
-    pub fn get_trust_for_leader(&self, term: u64, leader: u8) -> Trust {
+    pub fn get_trust_for_leader(&self, term: u64, leader: u8) -> RecoveryState {
         let has_voted = self.attestation.as_ref().is_some_and(|it| it.vote == Some((term, leader)));
-        if has_voted || leader == self.member { self.get_trust() } else { self.lasting_trust }
+        if has_voted || leader == self.member {
+            self.get_recovery_state()
+        } else {
+            self.lasting_trust
+        }
     }
 
     pub fn record_vote(&mut self, term: u64, candidate: u8) {
@@ -259,24 +268,24 @@ impl Rejoin {
         }
     }
 
-    pub fn get_identity(&self) -> (u64, Trust) {
-        (self.incarnation, self.get_trust())
+    pub fn get_identity(&self) -> (u64, RecoveryState) {
+        (self.incarnation, self.get_recovery_state())
     }
 
-    pub fn is_proven(&self) -> bool {
-        self.get_trust() == Trust::Proven
+    pub fn is_recovered(&self) -> bool {
+        self.get_recovery_state() == RecoveryState::Recovered
     }
 
     pub fn has_lasting_proof(&self) -> bool {
-        self.lasting_trust == Trust::Proven
+        self.lasting_trust == RecoveryState::Recovered
     }
 
     pub fn get_entry_index(&self) -> Option<u64> {
         self.entry_index
     }
 
-    pub fn mark_proven(&mut self) {
-        self.lasting_trust = Trust::Proven;
+    pub fn mark_recovered(&mut self) {
+        self.lasting_trust = RecoveryState::Recovered;
         self.attestation = None;
         self.entry_index = None;
     }
@@ -284,8 +293,10 @@ impl Rejoin {
     /// Takes a reformatted disk to be one of a new group. That is no proof, so the first election
     /// still waits for every voter, and is marked like one after a power cut.
     pub fn mark_group_new(&mut self) {
-        if std::mem::take(&mut self.may_be_new_group) && self.lasting_trust == Trust::Behind {
-            self.lasting_trust = Trust::Unverified;
+        if std::mem::take(&mut self.may_be_new_group)
+            && self.lasting_trust == RecoveryState::DataLost
+        {
+            self.lasting_trust = RecoveryState::Unverified;
         }
     }
 
@@ -300,7 +311,7 @@ impl Rejoin {
         self.may_be_new_group
             && term == 0
             && !self.has_seen_election
-            && self.get_trust() == Trust::Behind
+            && self.get_recovery_state() == RecoveryState::DataLost
     }
 
     pub fn mark_attested(&mut self) {
@@ -309,8 +320,8 @@ impl Rejoin {
 
     /// Takes an unverified disk to be behind, since another has entries that it lacks.
     pub fn mark_behind(&mut self) {
-        if self.get_trust() == Trust::Unverified {
-            self.lasting_trust = Trust::Behind;
+        if self.get_recovery_state() == RecoveryState::Unverified {
+            self.lasting_trust = RecoveryState::DataLost;
         }
     }
 
@@ -331,16 +342,17 @@ impl Rejoin {
         self.entry_index.is_some_and(|index| index <= commit_index)
     }
 
-    /// Returns the marker of the given durable state, if it differs from the previous one.
-    pub fn update_marker(&mut self, hard_state: HardState, last: Position) -> Option<Marker> {
+    /// Returns the watermark of the given durable state, if it differs from the previous one.
+    pub fn update_watermark(&mut self, hard_state: HardState, last: Position) -> Option<Watermark> {
         let HardState { term, vote, .. } = hard_state;
         // The origin says as much, and this marker would outlast it in a new group.
         if self.may_be_new_group && term == 0 {
             return None;
         }
-        let trust = self.lasting_trust;
-        let marker = Marker { version: MARKER_VERSION, trust, term, vote, last };
-        (self.is_enabled && self.emitted_marker.replace(marker) != Some(marker)).then_some(marker)
+        let recovery_state = self.lasting_trust;
+        let watermark = Watermark { version: WATERMARK_VERSION, recovery_state, term, vote, last };
+        (self.is_enabled && self.emitted_watermark.replace(watermark) != Some(watermark))
+            .then_some(watermark)
     }
 }
 
@@ -348,24 +360,27 @@ fn assess_disk(
     config: &RejoinConfig,
     recovered: &Recovered,
     log: &impl LogSource,
-) -> io::Result<Trust> {
+) -> io::Result<RecoveryState> {
     let is_behind = match config.disk {
         DiskOrigin::Existing => false,
         DiskOrigin::Replaced => recovered.hard_state.commit_index == 0,
         DiskOrigin::RolledBack | DiskOrigin::Reformatted => true,
     };
     if is_behind {
-        return Ok(Trust::Behind);
+        return Ok(RecoveryState::DataLost);
     }
     let find_term =
         |index| (index <= recovered.last_index).then(|| log.get_term(index)).transpose();
-    let trust = match config.marker.filter(|marker| marker.version == MARKER_VERSION) {
-        None => Trust::Unverified,
-        Some(marker) if marker.is_covered_by(recovered.hard_state, find_term)? => marker.trust,
-        Some(_) => Trust::Behind,
-    };
+    let recovery_state =
+        match config.watermark.filter(|watermark| watermark.version == WATERMARK_VERSION) {
+            None => RecoveryState::Unverified,
+            Some(watermark) if watermark.is_covered_by(recovered.hard_state, find_term)? => {
+                watermark.recovery_state
+            }
+            Some(_) => RecoveryState::DataLost,
+        };
     let index = recovered.last_index;
     let term = if index == 0 { 0 } else { log.get_term(index)? };
     let is_older_copy = config.recorded_commit > Some(RecordedCommit { term, index });
-    Ok(if is_older_copy { trust.min(Trust::Unverified) } else { trust })
+    Ok(if is_older_copy { recovery_state.min(RecoveryState::Unverified) } else { recovery_state })
 }

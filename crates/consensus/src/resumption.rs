@@ -1,4 +1,4 @@
-//! The entries that delimit the period after an election without a proven quorum.
+//! The entries that delimit the period after an election without a recovered quorum.
 
 use bytes::Bytes;
 
@@ -7,8 +7,8 @@ use crate::Entry;
 /// An entry without a payload. The value is its context, which a member of release 0.1.0 ignores.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Resumption {
-    /// The term's leader was elected without a proven quorum. The log may lack committed entries if
-    /// more than `tolerated_rollbacks` disks were rolled back.
+    /// The term's leader was elected without a recovered quorum. The log may lack committed entries
+    /// if more than `tolerated_rollbacks` disks were rolled back.
     Unconfirmed = 3,
     /// The application has ended its own checks for such a loss.
     Confirmed = 4,
@@ -17,7 +17,9 @@ pub enum Resumption {
 impl Resumption {
     /// Returns what `entry` states, if it is such an entry.
     pub fn from_entry(entry: &Entry) -> Option<Self> {
-        [Self::Unconfirmed, Self::Confirmed].into_iter().find(|it| *entry.context == [*it as u8])
+        [Self::Unconfirmed, Self::Confirmed]
+            .into_iter()
+            .find(|resumption| *entry.context == [*resumption as u8])
     }
 
     pub(crate) fn encode_context(self) -> Bytes {

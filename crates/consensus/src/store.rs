@@ -34,8 +34,14 @@ pub(crate) struct Store<L> {
     /// The entries after `base`, up to the last one that was handed to the caller for writing.
     cache: VecDeque<Entry>,
     cached_bytes: u64,
-    /// Bytes that may still be read from `source` for followers during this tick.
+    /// Bytes of old entries that may still be fetched for followers during this tick.
     catch_up_budget: Cell<u64>,
+    /// Cached entries up to this index are old too. A whole window of them, sent at once, would
+    /// delay the next commit. Without it, the budget covers only reads from `source`, and does not
+    /// shorten a message.
+    catch_up_index: Option<u64>,
+    /// The bytes appended during this tick.
+    appended_bytes: u64,
     error: OnceCell<io::Error>,
 }
 
@@ -48,6 +54,8 @@ impl<L: LogSource> Store<L> {
             cache: VecDeque::new(),
             cached_bytes: 0,
             catch_up_budget: Cell::new(0),
+            catch_up_index: None,
+            appended_bytes: 0,
             error: OnceCell::new(),
         }
     }
@@ -77,10 +85,13 @@ impl<L: LogSource> Store<L> {
     }
 
     /// Returns a prefix of the non-empty range `first_index..end_index`: at least one entry, or
-    /// `None` after an error.
+    /// `None` after an error or while the source loads them.
     pub fn read(&self, first_index: u64, end_index: u64, max_bytes: u64) -> Option<Vec<Entry>> {
         if first_index <= self.base.index {
             let end_index = end_index.min(self.base.index + 1);
+            if !self.source.prepare_entries(first_index, end_index) {
+                return None;
+            }
             return self.record_error(self.source.read_entries(first_index, end_index, max_bytes));
         }
         let to_offset = |index: u64| (index - self.base.index - 1) as usize;
@@ -101,8 +112,11 @@ impl<L: LogSource> Store<L> {
         }
         if first.index <= self.base.index {
             self.base = Position { index: first.index - 1, term: self.get_term(first.index - 1) };
+            self.source.discard_prepared();
         }
-        self.cached_bytes += entries.iter().map(measure_entry).sum::<u64>();
+        let byte_count: u64 = entries.iter().map(measure_entry).sum();
+        self.cached_bytes += byte_count;
+        self.appended_bytes += byte_count;
         self.cache.extend(entries.iter().cloned());
     }
 
@@ -116,13 +130,42 @@ impl<L: LogSource> Store<L> {
         }
     }
 
-    pub fn set_catch_up_budget(&mut self, byte_count: u64) {
+    /// Starts a tick in which `byte_count` bytes may be read from `source`.
+    pub fn refill_read_budget(&mut self, byte_count: u64) {
         self.catch_up_budget.set(byte_count);
+        (self.catch_up_index, self.appended_bytes) = (None, 0);
+    }
+
+    /// Starts a tick. Besides `byte_count`, each of `lagging_count` followers gets what the last
+    /// tick appended, so that they catch up under any load.
+    pub fn refill_catch_up_budget(
+        &mut self,
+        byte_count: u64,
+        commit_index: u64,
+        lagging_count: u64,
+    ) {
+        let appended_bytes = std::mem::take(&mut self.appended_bytes);
+        self.catch_up_budget.set(byte_count + lagging_count * appended_bytes);
+        self.catch_up_index = Some(commit_index);
+    }
+
+    pub fn is_catch_up_budget_spent(&self) -> bool {
+        self.catch_up_budget.get() == 0
+    }
+
+    fn is_old(&self, index: u64) -> bool {
+        index <= self.base.index.max(self.catch_up_index.unwrap_or(0))
     }
 
     /// Returns whether the entry at `index` may be fetched for a follower during this tick.
     pub fn is_available(&self, index: u64) -> bool {
-        index > self.base.index || self.catch_up_budget.get() > 0
+        (!self.is_old(index) || !self.is_catch_up_budget_spent())
+            && (index > self.base.index || self.source.prepare_entries(index, self.base.index + 1))
+    }
+
+    /// Returns whether [`Self::get_term`] would not wait for the disk. If not, it is loaded.
+    pub fn prepare_term(&self, index: u64) -> bool {
+        index >= self.base.index || index == 0 || self.source.prepare_term(index)
     }
 
     fn record_error<T>(&self, result: io::Result<T>) -> Option<T> {
@@ -143,10 +186,12 @@ impl<L: LogSource> raft::Storage for Store<L> {
         max_size: impl Into<Option<u64>>,
         _context: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
-        let max_bytes = max_size.into().unwrap_or(u64::MAX);
+        let is_shortened = self.catch_up_index.is_some() && self.is_old(low);
+        let budget = if is_shortened { self.catch_up_budget.get() } else { u64::MAX };
+        let max_bytes = max_size.into().unwrap_or(u64::MAX).min(budget);
         let entries = self.is_available(low).then(|| self.read(low, high, max_bytes)).flatten();
         let entries = entries.ok_or(StorageError::LogTemporarilyUnavailable)?;
-        if low <= self.base.index {
+        if self.is_old(low) {
             let byte_count = entries.iter().map(measure_entry).sum();
             self.catch_up_budget.update(|budget| budget.saturating_sub(byte_count));
         }

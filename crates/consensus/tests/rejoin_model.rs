@@ -7,7 +7,7 @@
 //! The pre-vote is one step, in which all voters compare their logs with the candidate's.
 
 use stateright::{Checker, Model, Property};
-use zledger_consensus::{QuorumRule, Trust};
+use zledger_consensus::{QuorumRule, RecoveryState};
 
 /// The rule, or a weakening of it that the checker must refute.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,8 +20,8 @@ enum Variant {
     AllVotersOnlyInElections,
     /// A restored member is trusted at once.
     PlainRaft,
-    /// A member is proven once its log matches that of the leader that it helped to elect.
-    ProvenByMatchingLog,
+    /// A member is recovered once its log matches that of the leader that it helped to elect.
+    RecoveredByMatchingLog,
     /// A voter repeats its vote for the same candidate and term, as in plain Raft.
     RepeatedVote,
 }
@@ -48,10 +48,10 @@ enum Role {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Member {
     disk: Disk,
-    trust: Trust,
+    recovery_state: RecoveryState,
     role: Role,
     /// Per member: a candidate's votes, or the log lengths acknowledged to a leader.
-    replies: Vec<Option<(usize, Trust)>>,
+    replies: Vec<Option<(usize, RecoveryState)>>,
     /// The entries in which this incarnation is admitted, as (term, log length).
     admissions: Vec<(u8, usize)>,
     has_voted: bool,
@@ -85,7 +85,7 @@ enum Action {
     Prove(usize),
     Reboot(usize),
     BackUp,
-    Restore(Trust),
+    Restore(RecoveryState),
 }
 
 #[derive(Clone, Copy)]
@@ -118,9 +118,9 @@ impl Member {
         }
     }
 
-    fn restart(&mut self, trust: Trust) {
+    fn restart(&mut self, recovery_state: RecoveryState) {
         self.set_role(Role::Follower);
-        (self.trust, self.has_voted) = (trust, false);
+        (self.recovery_state, self.has_voted) = (recovery_state, false);
         self.admissions.clear();
     }
 
@@ -130,13 +130,14 @@ impl Member {
 
     fn accepts_position(&self, position: (Option<u8>, usize)) -> bool {
         position >= self.get_log_position()
-            && (self.trust != Trust::Unverified || position >= self.recorded_commit)
+            && (self.recovery_state != RecoveryState::Unverified
+                || position >= self.recorded_commit)
     }
 }
 
 impl State {
-    fn restart_member(&mut self, index: usize, trust: Trust) {
-        self.members[index].restart(trust);
+    fn restart_member(&mut self, index: usize, recovery_state: RecoveryState) {
+        self.members[index].restart(recovery_state);
         self.members.iter_mut().for_each(|member| member.electorate &= !(1 << index));
     }
 }
@@ -153,29 +154,41 @@ impl Group {
     /// Returns whether `member` and the members that replied with `log_length` or more are a quorum.
     fn has_quorum(&self, member: &Member, index: usize, log_length: usize) -> bool {
         let replies = member.replies.iter().flatten().filter(|reply| reply.0 >= log_length);
-        let own_trust = self.get_counted_trust(member, index, member.trust);
-        self.get_rule().is_quorum(replies.map(|reply| reply.1).chain([own_trust]).collect())
+        let own_recovery_state =
+            self.get_counted_recovery_state(member, index, member.recovery_state);
+        self.get_rule()
+            .is_quorum(replies.map(|reply| reply.1).chain([own_recovery_state]).collect())
     }
 
-    /// Returns how the member at `index`, which has `trust`, counts for `recipient`.
-    fn get_counted_trust(&self, recipient: &Member, index: usize, trust: Trust) -> Trust {
+    /// Returns how the member at `index`, which has `recovery_state`, counts for `recipient`.
+    fn get_counted_recovery_state(
+        &self,
+        recipient: &Member,
+        index: usize,
+        recovery_state: RecoveryState,
+    ) -> RecoveryState {
         let needs_wait = match self.variant {
             Variant::AllVoters => true,
             Variant::AllVotersOnlyInElections => recipient.role != Role::Leader,
             _ => false,
         };
         let is_excluded = needs_wait && recipient.electorate & (1 << index) == 0;
-        if trust == Trust::Unverified && is_excluded { Trust::Behind } else { trust }
+        if recovery_state == RecoveryState::Unverified && is_excluded {
+            RecoveryState::DataLost
+        } else {
+            recovery_state
+        }
     }
 
     fn start_campaign(&self, state: &mut State, index: usize, term: u8) -> Option<()> {
         let position = state.members[index].get_log_position();
-        let is_granting = |it: &Member| it.disk.term < term && it.accepts_position(position);
+        let is_granting =
+            |member: &Member| member.disk.term < term && member.accepts_position(position);
         let has_all_voters =
             matches!(self.variant, Variant::AllVoters | Variant::AllVotersOnlyInElections)
                 && state.members.iter().all(is_granting);
         let member = &mut state.members[index];
-        require(member.disk.term < term && self.get_rule().is_voter(member.trust))?;
+        require(member.disk.term < term && self.get_rule().is_voter(member.recovery_state))?;
         require(member.accepts_position(position))?;
         member.observe_term(term);
         member.electorate = if has_all_voters { u8::MAX } else { 0 };
@@ -187,15 +200,15 @@ impl Group {
     fn grant_vote(&self, state: &mut State, candidate_index: usize, index: usize) -> Option<()> {
         let [candidate, voter] = state.members.get_disjoint_mut([candidate_index, index]).ok()?;
         require(candidate.role == Role::Candidate && candidate.disk.term >= voter.disk.term)?;
-        require(self.get_rule().is_voter(voter.trust))?;
+        require(self.get_rule().is_voter(voter.recovery_state))?;
         voter.observe_term(candidate.disk.term);
         let may_repeat = matches!(self.variant, Variant::RepeatedVote | Variant::PlainRaft);
         let is_free = voter.disk.vote.is_none_or(|vote| may_repeat && vote == candidate_index);
         if is_free && voter.accepts_position(candidate.get_log_position()) {
             voter.disk.vote = Some(candidate_index);
-            voter.has_voted = self.variant == Variant::ProvenByMatchingLog;
+            voter.has_voted = self.variant == Variant::RecoveredByMatchingLog;
             candidate.replies[index] =
-                Some((0, self.get_counted_trust(candidate, index, voter.trust)));
+                Some((0, self.get_counted_recovery_state(candidate, index, voter.recovery_state)));
         }
         Some(())
     }
@@ -211,14 +224,16 @@ impl Group {
         Some(())
     }
 
-    /// Appends an entry that admits the unproven members that have none of the leader's term.
+    /// Appends an entry that admits the recovering members that have none of the leader's term.
     fn admit_members(&self, state: &mut State, leader: usize) -> Option<()> {
         require(state.members[leader].role == Role::Leader)?;
         let Disk { term, ref log, .. } = state.members[leader].disk;
         let admission = (term, log.len() + 1);
         let mut is_required = false;
         for member in &mut state.members {
-            if member.trust != Trust::Proven && member.admissions.iter().all(|it| it.0 != term) {
+            if member.recovery_state != RecoveryState::Recovered
+                && member.admissions.iter().all(|admission| admission.0 != term)
+            {
                 member.admissions.push(admission);
                 is_required = true;
             }
@@ -234,10 +249,11 @@ impl Group {
         follower.set_role(Role::Follower);
         follower.disk.log.clone_from(&leader.disk.log);
         if follower.has_voted {
-            follower.trust = Trust::Proven;
+            follower.recovery_state = RecoveryState::Recovered;
         }
-        let trust = self.get_counted_trust(leader, index, follower.trust);
-        leader.replies[index] = Some((leader.disk.log.len(), trust));
+        let recovery_state =
+            self.get_counted_recovery_state(leader, index, follower.recovery_state);
+        leader.replies[index] = Some((leader.disk.log.len(), recovery_state));
         Some(())
     }
 
@@ -245,7 +261,8 @@ impl Group {
     fn commit_log(&self, state: &mut State, index: usize) -> Option<()> {
         let leader = &state.members[index];
         require(leader.role == Role::Leader)?;
-        let length = (1..=leader.disk.log.len()).rfind(|&it| self.has_quorum(leader, index, it))?;
+        let length =
+            (1..=leader.disk.log.len()).rfind(|&length| self.has_quorum(leader, index, length))?;
         let prefix = &leader.disk.log[..length];
         if prefix.starts_with(&state.committed) {
             state.committed = prefix.to_vec();
@@ -260,13 +277,15 @@ impl Group {
             log.get(length - 1).is_some_and(|entry| entry.term == term)
         };
         let mut admissions = member.admissions.drain(..);
-        require(admissions.any(|it| holds(&state.committed, it) && holds(&member.disk.log, it)))?;
-        member.trust = Trust::Proven;
+        require(admissions.any(|admission| {
+            holds(&state.committed, admission) && holds(&member.disk.log, admission)
+        }))?;
+        member.recovery_state = RecoveryState::Recovered;
         Some(())
     }
 
     fn reboot_member(&self, state: &mut State, index: usize) -> Option<()> {
-        state.restart_member(index, Trust::Unverified);
+        state.restart_member(index, RecoveryState::Unverified);
         state.reboot_count += 1;
         require(state.reboot_count <= self.max_reboot_count)
     }
@@ -275,8 +294,12 @@ impl Group {
         self.restored_members.iter().map(|&index| members[index].disk.clone()).collect()
     }
 
-    fn restore_disks(&self, state: &mut State, trust: Trust) -> Option<()> {
-        let trust = if self.variant == Variant::PlainRaft { Trust::Proven } else { trust };
+    fn restore_disks(&self, state: &mut State, recovery_state: RecoveryState) -> Option<()> {
+        let recovery_state = if self.variant == Variant::PlainRaft {
+            RecoveryState::Recovered
+        } else {
+            recovery_state
+        };
         for (&index, disk) in self.restored_members.iter().zip(state.backups.take()?) {
             let member = &mut state.members[index];
             if self.has_commit_records {
@@ -286,7 +309,7 @@ impl Group {
                     (state.committed[..length].last().map(|it| it.term), length);
             }
             member.disk = disk;
-            state.restart_member(index, trust);
+            state.restart_member(index, recovery_state);
         }
         state.is_restored = true;
         Some(())
@@ -300,7 +323,7 @@ impl Model for Group {
     fn init_states(&self) -> Vec<State> {
         let member = Member {
             disk: Disk::default(),
-            trust: Trust::Proven,
+            recovery_state: RecoveryState::Recovered,
             role: Role::Follower,
             replies: vec![None; self.member_count],
             admissions: Vec::new(),
@@ -321,7 +344,11 @@ impl Model for Group {
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        actions.extend([BackUp, Restore(Trust::Unverified), Restore(Trust::Behind)]);
+        actions.extend([
+            BackUp,
+            Restore(RecoveryState::Unverified),
+            Restore(RecoveryState::DataLost),
+        ]);
         for member in 0..self.member_count {
             actions.extend([Prove(member), Reboot(member)]);
         }
@@ -352,7 +379,7 @@ impl Model for Group {
             Action::BackUp => {
                 *state.backups.as_mut()? = self.list_restored_disks(&state.members);
             }
-            Action::Restore(trust) => self.restore_disks(state, trust)?,
+            Action::Restore(recovery_state) => self.restore_disks(state, recovery_state)?,
         }
         Some(next)
     }
@@ -361,8 +388,10 @@ impl Model for Group {
         vec![
             Property::always("safety", |_, state: &State| !state.is_violated),
             Property::sometimes("rejoin", |group: &Self, state: &State| {
-                let is_proven = |&index: &usize| state.members[index].trust == Trust::Proven;
-                state.is_restored && group.restored_members.iter().all(is_proven)
+                let is_recovered = |&index: &usize| {
+                    state.members[index].recovery_state == RecoveryState::Recovered
+                };
+                state.is_restored && group.restored_members.iter().all(is_recovered)
             }),
         ]
     }
@@ -434,7 +463,7 @@ fn repeating_a_vote_is_unsafe() {
 
 #[test]
 fn proof_by_matching_log_is_unsafe() {
-    assert_counterexample(Group { variant: Variant::ProvenByMatchingLog, ..FIVE_MEMBERS });
+    assert_counterexample(Group { variant: Variant::RecoveredByMatchingLog, ..FIVE_MEMBERS });
 }
 
 #[test]

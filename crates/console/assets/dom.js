@@ -72,16 +72,19 @@ export function createNotice(tone, title, ...children) {
  * @param {Content[][]} rows
  */
 export function createTable(textColumns, numberColumns, rows) {
+  const headers = [...textColumns, ...numberColumns];
+  /** @type {(tag: "th" | "td", content: Content, index: number) => HTMLElement} */
+  const createCell = (tag, content, index) => {
+    const cell = createElement(tag, index < textColumns.length ? "" : "number", content);
+    // A narrow viewport shows the header in each cell.
+    const header = headers[index];
+    if (typeof header === "string") cell.dataset.header = header;
+    return cell;
+  };
   /** @type {(tag: "th" | "td", cells: Content[]) => HTMLElement} */
   const createRow = (tag, cells) =>
-    createElement(
-      "tr",
-      "",
-      ...cells.map((cell, index) =>
-        createElement(tag, index < textColumns.length ? "" : "number", cell),
-      ),
-    );
-  const head = createElement("thead", "", createRow("th", [...textColumns, ...numberColumns]));
+    createElement("tr", "", ...cells.map((cell, index) => createCell(tag, cell, index)));
+  const head = createElement("thead", "", createRow("th", headers));
   const body = createElement("tbody", "", ...rows.map((row) => createRow("td", row)));
   return createElement("table", "", head, body);
 }

@@ -28,6 +28,11 @@ export function formatBytes(bytes) {
   return bytes === null ? MISSING : `${(bytes / 2 ** 30).toFixed(1)} GiB`;
 }
 
+/** @param {string} time */
+export function formatDateTime(time) {
+  return new Date(time).toISOString().replace("T", " ").replace("Z", " UTC");
+}
+
 /**
  * Returns the time of day in UTC, which operators in all regions share.
  * @param {string | number} time

@@ -1,7 +1,7 @@
 // Renders the result of a transfer lookup.
 
 import { createBadge, createElement, createFieldList, createNotice, createTable } from "./dom.js";
-import { formatAmount, formatCount, MISSING } from "./format.js";
+import { formatAmount, formatCount, formatDateTime, MISSING } from "./format.js";
 
 /** @import { LookupResult, Transfer, Verdict, Verified } from "./types.js" */
 
@@ -63,6 +63,7 @@ function createTransferFields(transfer) {
   const reason = transfer.reason ? ` (${transfer.reason})` : "";
   return createFieldList("fields", {
     Id: createElement("code", "", transfer.id),
+    Time: transfer.time ? formatDateTime(transfer.time) : MISSING,
     Status: createBadge(STATUS_TONES[transfer.status], transfer.status + reason),
     Amount: `${formatAmount(transfer.amount)} ${transfer.currency}`,
     "Debit account": createElement("code", "", transfer.debit_account),
@@ -95,8 +96,9 @@ function createVerdict(transfer, proof) {
 function createVerifiedProof(transfer, { proven, root_sources, document }) {
   const isCovered = proven.status === transfer.status || proven.status !== "held";
   const reporter = transfer.position.region;
+  const status = proven.may_be_cancelled ? "held, cancelled or expired" : proven.status;
   const sentences = [
-    `The transfer is ${proven.status} at checkpoint ${proven.checkpoint}.`,
+    `The transfer is ${status} at checkpoint ${proven.checkpoint}.`,
     ...(proven.status === transfer.status
       ? []
       : [

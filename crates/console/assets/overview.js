@@ -146,6 +146,7 @@ function createLinks({ now, overview: { links, unknown_links } }) {
     createLinkName(`${source} → ${destination}`, [MISSING]),
     createBadge("neutral", "unknown"),
     MISSING,
+    MISSING,
     ...LINK_FIGURES.map(() => MISSING),
     "never",
   ]);
@@ -154,7 +155,7 @@ function createLinks({ now, overview: { links, unknown_links } }) {
     const text = `No transfer passes from ${source} to ${destination}: ${blocked_reason}.`;
     return blocked_reason ? [createElement("p", "tone critical", text)] : [];
   });
-  const textColumns = [createLinkName("Direction", ["Backlog"]), "Mode", "Datagrams"];
+  const textColumns = [createLinkName("Direction", ["Backlog"]), "Mode", "Datagrams", "Route"];
   const table = createTable(textColumns, [...LINK_FIGURES, "Read"], rows);
   return [createElement("div", "scroll", table), ...reasons];
 }
@@ -184,7 +185,8 @@ function createLinkRow(link, now) {
     link.blocked_reason ? createBadge("critical", "blocked") : mode,
     ...age.markFigures([
       createElement("span", `tone ${PATH_TONES[link.path]}`, link.path),
-      formatDuration(link.rtt_ms),
+      link.via ? `via ${link.via}` : (link.route ?? MISSING),
+      formatDuration(link.detour_rtt_ms ?? link.rtt_ms),
       backlog,
       formatBufferedAmounts(link),
       formatDuration(link.oldest_held_age_ms),

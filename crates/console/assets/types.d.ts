@@ -67,7 +67,10 @@ export interface Link extends Observed {
   destination: string;
   path: "up" | "down" | "unknown";
   mode: "connected" | "autonomous" | "reconciling";
+  route: "direct" | "detour" | "none" | null;
+  via: string | null;
   rtt_ms: number | null;
+  detour_rtt_ms: number | null;
   buffered_count: number;
   buffered_amounts: Record<string, string>;
   oldest_held_age_ms: number | null;
@@ -108,6 +111,7 @@ export interface Transfer {
   status: "settled" | "held" | "refunded" | "rejected";
   reason?: string;
   position: Position;
+  time?: string;
 }
 
 export interface Position {
@@ -126,6 +130,7 @@ export interface Verified {
     status: string;
     steps: { kind: string; region: string; height?: number; index?: number }[];
     unavailable_regions: string[];
+    may_be_cancelled?: boolean;
   };
   root_sources: string[];
   document: unknown;

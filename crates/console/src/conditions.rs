@@ -22,7 +22,7 @@ pub(crate) use self::integrity::TAMPER_ALARM;
 pub(crate) use self::replicas::MAX_HEAD_AGE_SECONDS;
 use crate::{LinkSummary, Overview, RegionSummary};
 
-/// Iterates over all conditions, in the order of `docs/runbook.md`.
+/// Iterates over all conditions, in the order of `docs/operators/runbook.md`.
 pub fn iter_conditions() -> impl Iterator<Item = &'static Condition> {
     [
         replicas::CONDITIONS,
@@ -39,7 +39,7 @@ pub fn iter_conditions() -> impl Iterator<Item = &'static Condition> {
 
 /// Something that needs attention.
 pub struct Condition {
-    /// The name of the alert, and of its entry in `docs/runbook.md`.
+    /// The name of the alert, and of its entry in `docs/operators/runbook.md`.
     pub name: &'static str,
     /// Gives the notice's and the alert's severity.
     pub urgency: Urgency,
@@ -82,7 +82,7 @@ enum Check {
 pub struct Notice {
     /// How urgent it is.
     pub severity: Severity,
-    /// The name of its alert, and so of its entry in `docs/runbook.md`.
+    /// The name of its alert, and so of its entry in `docs/operators/runbook.md`.
     pub alert: &'static str,
     /// One or two sentences.
     pub text: String,
@@ -111,7 +111,9 @@ impl Condition {
         let threshold = self.threshold;
         match self.check {
             Check::Replica(check) => (overview.iter_member_statuses())
-                .filter_map(|it| Some(format!("{} {}", name_replica(it), check(it, threshold)?)))
+                .filter_map(|status| {
+                    Some(format!("{} {}", name_replica(status), check(status, threshold)?))
+                })
                 .collect(),
             Check::Region(check) => (overview.summaries.iter())
                 .filter_map(|(name, summary)| check(name, summary, threshold))

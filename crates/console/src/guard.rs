@@ -48,7 +48,8 @@ pub(crate) async fn guard_request(
 }
 
 fn check_request(request: &Request, token: &str) -> Result<(), (StatusCode, String)> {
-    let get_header = |name| request.headers().get(name).map(|it| it.to_str().unwrap_or_default());
+    let get_header =
+        |name| request.headers().get(name).map(|value| value.to_str().unwrap_or_default());
     let refuse = |name, value| {
         Err((StatusCode::FORBIDDEN, format!("{name} {value:?} is not the console's own")))
     };
@@ -56,16 +57,17 @@ fn check_request(request: &Request, token: &str) -> Result<(), (StatusCode, Stri
     // Any port is accepted, because an SSH tunnel may use another one.
     if !host
         .parse::<Authority>()
-        .is_ok_and(|it| matches!(it.host(), "127.0.0.1" | "localhost" | "[::1]"))
+        .is_ok_and(|authority| matches!(authority.host(), "127.0.0.1" | "localhost" | "[::1]"))
     {
         return refuse("Host", host);
     }
-    if let Some(origin) = get_header("origin").filter(|it| it.strip_prefix("http://") != Some(host))
+    if let Some(origin) =
+        get_header("origin").filter(|header| header.strip_prefix("http://") != Some(host))
     {
         return refuse("Origin", origin);
     }
     if let Some(site) =
-        get_header("sec-fetch-site").filter(|it| !matches!(*it, "same-origin" | "none"))
+        get_header("sec-fetch-site").filter(|header| !matches!(*header, "same-origin" | "none"))
     {
         return refuse("Sec-Fetch-Site", site);
     }
@@ -73,8 +75,9 @@ fn check_request(request: &Request, token: &str) -> Result<(), (StatusCode, Stri
         return Err((StatusCode::METHOD_NOT_ALLOWED, "the console is read-only".into()));
     }
     // The page's own files hold no data, and a browser loads them without the token.
-    let presented = get_header("authorization").and_then(|it| it.strip_prefix("Bearer "));
-    let is_authorized = presented.is_some_and(|it| it.as_bytes().ct_eq(token.as_bytes()).into());
+    let presented = get_header("authorization").and_then(|header| header.strip_prefix("Bearer "));
+    let is_authorized =
+        presented.is_some_and(|presented| presented.as_bytes().ct_eq(token.as_bytes()).into());
     if request.uri().path().starts_with("/api/") && !is_authorized {
         let detail = "the token is missing or wrong; open the URL that `zledger console` printed";
         return Err((StatusCode::UNAUTHORIZED, detail.into()));

@@ -14,8 +14,12 @@ use zledger_client::api::{OutcomeStatus, ProblemCode, Proof, Transfer, Uuid};
 use zledger_client::{Client, Error, Origin};
 use zledger_types::Hash;
 
+use crate::overview::{Overview, Quorum};
+
 /// Another region learns of a new checkpoint within about one round trip.
 const ROOT_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The timeout for a region that was down at the last poll. It allows one round trip.
+const DOWN_REGION_TIMEOUT: Duration = Duration::from_millis(400);
 const MAX_CONCURRENT_READS: usize = 8;
 
 /// The result of a lookup. An id is unique only within its bank and source region.
@@ -58,14 +62,32 @@ enum Verdict {
     },
 }
 
+#[derive(Clone)]
 pub(crate) struct TransferFinder {
     pub client: Client,
     pub regions: Vec<String>,
+    /// The regions that had no quorum, or were unreachable, at the last poll.
+    pub down_regions: Vec<String>,
     /// The id of the trust root.
     pub ledger: Hash,
 }
 
 impl TransferFinder {
+    /// Returns a finder that does not wait for the regions that `overview` shows as down.
+    pub fn adapt_to_overview(&self, overview: &Overview) -> Self {
+        let down_regions = (overview.summaries.iter())
+            .filter(|(_, summary)| matches!(summary.quorum, Quorum::Lost | Quorum::Unreachable));
+        Self { down_regions: down_regions.map(|(name, _)| name.clone()).collect(), ..self.clone() }
+    }
+
+    /// A region that was down is still asked, because it may have recovered since the poll.
+    fn select_client(&self, region: &str) -> Client {
+        match self.down_regions.iter().any(|name| name == region) {
+            true => self.client.with_timeout(DOWN_REGION_TIMEOUT),
+            false => self.client.clone(),
+        }
+    }
+
     /// Searches every bank's ids, and keeps the transfers that `bank` sent or received.
     pub async fn find_transfer(&self, id: Uuid, bank: Option<u16>) -> LookupResult {
         let queries = self.regions.iter().map(|region| self.search_region(region, id));
@@ -80,8 +102,11 @@ impl TransferFinder {
             }
         }
         // The destination's record stands in only if the source did not answer.
-        records.sort_by_key(|Record { transfer: it, .. }| {
-            (it.debit_account.clone(), it.position.region != it.debit_account.get_region())
+        records.sort_by_key(|Record { transfer: record, .. }| {
+            (
+                record.debit_account.clone(),
+                record.position.region != record.debit_account.get_region(),
+            )
         });
         records.dedup_by_key(|record| record.transfer.debit_account.clone());
         let total_count = records.len();
@@ -97,7 +122,7 @@ impl TransferFinder {
 
     /// The id index is keyed by the sending bank, so each bank of the directory is one read.
     async fn search_region(&self, region: &str, id: Uuid) -> Result<Vec<Record<'_>>, Error> {
-        let banks = self.client.get_directory(region).await?.banks;
+        let banks = self.select_client(region).get_directory(region).await?.banks;
         let reads = stream::iter(banks).map(|entry| self.read_records(region, id, entry.bank));
         reads.buffer_unordered(MAX_CONCURRENT_READS).try_concat().await
     }
@@ -119,7 +144,9 @@ impl TransferFinder {
                         && origin.source_region.is_none() =>
                 {
                     let sources = self.regions.iter().map(String::as_str);
-                    origins.extend(sources.map(|it| Origin { source_region: Some(it), ..origin }));
+                    origins.extend(
+                        sources.map(|source| Origin { source_region: Some(source), ..origin }),
+                    );
                 }
                 Err(error) => return Err(error),
             }
@@ -150,10 +177,11 @@ impl TransferFinder {
     }
 
     async fn read_root(&self, region: &str, number: u64) -> Result<String, Error> {
-        let mut reply = self.client.get_checkpoint(region, Some(number)).await;
+        let client = self.select_client(region);
+        let mut reply = client.get_checkpoint(region, Some(number)).await;
         if reply.as_ref().is_err_and(|error| error.has_code(ProblemCode::NotFound)) {
             tokio::time::sleep(ROOT_RETRY_DELAY).await;
-            reply = self.client.get_checkpoint(region, Some(number)).await;
+            reply = client.get_checkpoint(region, Some(number)).await;
         }
         Ok(reply?.root)
     }
@@ -244,7 +272,7 @@ mod tests {
             (verify(&roots, proven.ledger, shown.id, &other_amount), "another transfer"),
             (verify(&roots, proven.ledger, shown.id, &other_status), "proven status"),
         ] {
-            assert!(result.as_ref().is_err_and(|it| it.contains(expected)), "{result:?}");
+            assert!(result.as_ref().is_err_and(|error| error.contains(expected)), "{result:?}");
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use jiff::Timestamp;
-use zledger_client::api::{Link, LinkMode, Status};
+use zledger_client::api::{Link, Status};
 
 use crate::overview::{Drain, Overview, ReplicaReport, Sample};
 
@@ -52,7 +52,7 @@ impl Observer {
         }
         Overview::new(time, regions, |source, destination, link| {
             let meter = self.drains.entry((source.into(), destination.into())).or_default();
-            let link = link.filter(|link| link.mode == LinkMode::Reconciling);
+            let link = link.filter(|link| link.is_draining());
             meter.measure_drain(link.map(|link| DrainSample::new(instant, link)))
         })
     }
@@ -88,7 +88,7 @@ impl ReplicaHistory {
     /// Returns the seconds until the headroom is 0, if it shrinks.
     fn measure_disk(&mut self, now: Instant, status: &Status) -> Option<f64> {
         // A load balancer's URL gives the values of different disks.
-        if self.last_sample.as_ref().is_some_and(|it| it.status.replica != status.replica) {
+        if self.last_sample.as_ref().is_some_and(|sample| sample.status.replica != status.replica) {
             self.headrooms.clear();
         }
         let bytes = status.storage.get_headroom_bytes();
@@ -107,13 +107,17 @@ impl ReplicaHistory {
 #[derive(Clone, Copy)]
 struct DrainSample {
     time: Instant,
-    buffered_count: u64,
+    outbox_count: u64,
     resolved_count: u64,
 }
 
 impl DrainSample {
     fn new(time: Instant, link: &Link) -> Self {
-        Self { time, buffered_count: link.buffered_count, resolved_count: link.resolved_count }
+        Self {
+            time,
+            outbox_count: link.count_outbox_transfers(),
+            resolved_count: link.resolved_count,
+        }
     }
 }
 
@@ -133,13 +137,14 @@ impl DrainMeter {
         }
         self.0.push_back(last);
         let first = self.0[0];
-        let seconds = Some((last.time - first.time).as_secs_f64()).filter(|&it| it > 0.0)?;
-        let decrease = first.buffered_count.saturating_sub(last.buffered_count);
+        let seconds =
+            Some((last.time - first.time).as_secs_f64()).filter(|&seconds| seconds > 0.0)?;
+        let decrease = first.outbox_count.saturating_sub(last.outbox_count);
         let resolved_count = last.resolved_count.saturating_sub(first.resolved_count);
         Some(Drain {
             transfers_per_second: resolved_count as f64 / seconds,
             remaining_seconds: (decrease > 0)
-                .then(|| last.buffered_count as f64 * seconds / decrease as f64),
+                .then(|| last.outbox_count as f64 * seconds / decrease as f64),
         })
     }
 }
@@ -152,11 +157,13 @@ mod tests {
     fn remaining_time_counts_new_holds_and_restarts_with_each_drain() {
         let (start, mut meter) = (Instant::now(), DrainMeter::default());
         let mut measure = |sample: Option<(u64, u64, u64)>| {
-            let sample = sample.map(|(seconds, buffered_count, resolved_count)| {
+            let sample = sample.map(|(seconds, outbox_count, resolved_count)| {
                 let time = start + Duration::from_secs(seconds);
-                DrainSample { time, buffered_count, resolved_count }
+                DrainSample { time, outbox_count, resolved_count }
             });
-            meter.measure_drain(sample).map(|it| (it.transfers_per_second, it.remaining_seconds))
+            meter
+                .measure_drain(sample)
+                .map(|drain| (drain.transfers_per_second, drain.remaining_seconds))
         };
         assert_eq!(measure(Some((0, 1000, 0))), None);
         assert_eq!(measure(Some((2, 800, 300))), Some((150.0, Some(8.0))));

@@ -53,7 +53,10 @@ impl Overview {
         let mut overview = Self {
             time,
             notices: Vec::new(),
-            unchecked: names.iter().filter_map(|it| describe_gap(it, summaries.get(*it))).collect(),
+            unchecked: names
+                .iter()
+                .filter_map(|name| describe_gap(name, summaries.get(*name)))
+                .collect(),
             unknown_links: link::list_unknown_links(&names, &links),
             summaries,
             links,

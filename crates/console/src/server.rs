@@ -80,7 +80,8 @@ impl Console {
         let mut monitor = Monitor::new(config)?;
         let overview = monitor.poll_overview().await;
         if overview.iter_statuses().next().is_none() {
-            let cause = overview.regions.values().flatten().find_map(|it| it.error.as_deref());
+            let cause =
+                overview.regions.values().flatten().find_map(|region| region.error.as_deref());
             bail!("no replica answered: {}", cause.unwrap_or("the cluster file lists none"));
         }
         let regions = config.regions.keys().cloned().collect();
@@ -90,6 +91,7 @@ impl Console {
             finder: TransferFinder {
                 client: Client::new(config)?.with_timeout(config.timeout.min(MAX_READ_TIMEOUT)),
                 regions,
+                down_regions: Vec::new(),
                 ledger,
             },
             lookups: Semaphore::new(MAX_CONCURRENT_LOOKUPS),
@@ -202,5 +204,6 @@ async fn find_transfer(
         let detail = format!("{MAX_CONCURRENT_LOOKUPS} lookups are already running");
         return (StatusCode::TOO_MANY_REQUESTS, detail).into_response();
     };
-    Json(state.finder.find_transfer(id, bank).await).into_response()
+    let finder = state.finder.adapt_to_overview(&state.observations.lock().overview);
+    Json(finder.find_transfer(id, bank).await).into_response()
 }

@@ -15,7 +15,8 @@ use zledger_audit::{
 use zledger_merkle::MemoryTree;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    BlockPage, Event, ExportedBlock, Genesis, Hash, Principal, SignedStatement, Signer, Statement,
+    BlockPage, Event, ExportedBlock, Genesis, Hash, Principal, SignedTreeHead, Signer,
+    TreeHeadClaim,
 };
 
 use crate::cluster::Cluster;
@@ -36,7 +37,7 @@ pub enum ExportPart {
 #[derive(Clone)]
 struct RegionHistory {
     signer: Arc<Signer>,
-    statement: Statement,
+    statement: TreeHeadClaim,
     blocks: Vec<ExportedBlock<'static>>,
 }
 
@@ -47,14 +48,18 @@ pub fn replay_edited_export((selector, part, edits): (u8, ExportPart, Edits)) {
         run_workload(&mut cluster);
         let histories: Vec<_> = (0..2).map(|index| read_history(&mut cluster, index)).collect();
         let report = replay_files(&cluster.genesis, encode_files(&cluster.genesis, &histories));
-        assert!(report.is_some_and(|it| it.findings.is_empty()), "the unedited export is valid");
+        assert!(
+            report.is_some_and(|report| report.findings.is_empty()),
+            "the unedited export is valid"
+        );
         (cluster.genesis.clone(), histories)
     });
     let (genesis, mut histories) = EXPORT.clone();
     let region_index = usize::from(selector) % histories.len();
     if let ExportPart::Event(selector) = part {
         let history = &mut histories[region_index];
-        let mut events: Vec<_> = history.blocks.iter_mut().flat_map(|it| &mut it.events).collect();
+        let mut events: Vec<_> =
+            history.blocks.iter_mut().flat_map(|block| &mut block.events).collect();
         let event = events.swap_remove(usize::from(selector) % events.len());
         let Ok(edited) = Event::decode(&edits.apply(&event.encode())) else { return };
         *event = edited;
@@ -106,7 +111,7 @@ fn read_history(cluster: &mut Cluster, index: usize) -> RegionHistory {
     let reply = read_body(format!("/v1/audit/statement?nonce={}", signer.ledger));
     let reply: Value = serde_json::from_slice(&reply).unwrap();
     let bytes = BASE64_STANDARD.decode(reply["statement"].as_str().unwrap()).unwrap();
-    let statement = SignedStatement::decode(&bytes).unwrap().statement;
+    let statement = SignedTreeHead::decode(&bytes).unwrap().statement;
     let (mut blocks, last) = (Vec::new(), statement.blocks.size);
     while (blocks.len() as u64) < last {
         let page = read_body(format!("/v1/audit/blocks?first={}&last={last}", blocks.len() + 1));
@@ -136,7 +141,7 @@ fn encode_files(genesis: &Genesis, histories: &[RegionHistory]) -> Vec<(String, 
         let records = pages.flat_map(|page| [(page.len() as u32).to_le_bytes().into(), page]);
         let bytes: Vec<u8> = records.flatten().collect();
         let signature = signer.sign(statement.compute_hash());
-        let signed = SignedStatement { statement: *statement, signature };
+        let signed = SignedTreeHead { statement: *statement, signature };
         regions.push(RegionExport {
             region: region.name.clone(),
             statement: BASE64_STANDARD.encode(signed.encode()),
@@ -146,8 +151,9 @@ fn encode_files(genesis: &Genesis, histories: &[RegionHistory]) -> Vec<(String, 
         });
         files.push((format!("{}.blocks", region.name), bytes));
     }
-    let (member_sets, omissions) = Default::default();
-    let manifest = Manifest { version: 1, ledger: genesis.id(), regions, member_sets, omissions };
+    let (member_sets, omissions, start_roots) = Default::default();
+    let manifest =
+        Manifest { version: 1, ledger: genesis.id(), regions, member_sets, omissions, start_roots };
     files.insert(0, ("manifest.json".into(), serde_json::to_vec(&manifest).unwrap()));
     files
 }

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use hyper::service::Service as _;
 use hyper_util::service::TowerToHyperService;
 use zledger_replica::{
-    Actor, DiskOrigin, Effect, GatewayInput, KeyDirectory, PeerMessage, Ports, Replica,
+    ActorKind, DiskOrigin, Effect, GatewayInput, KeyDirectory, PeerMessage, Ports, Replica,
     ReplicaConfig, Settings, WanCommand, WanInput, format_directory,
 };
 use zledger_server::{HostMonitor, ServiceBackend};
@@ -47,7 +47,7 @@ impl Ports for QueuePorts {
         self.effects.lock().unwrap().push_back(effect.into());
     }
 
-    fn store_marker(&self, _marker: &[u8]) -> io::Result<()> {
+    fn store_watermark(&self, _watermark: &[u8]) -> io::Result<()> {
         Ok(())
     }
 
@@ -105,7 +105,7 @@ pub fn configure_replica(
         settings,
         disk,
         key_directory,
-        marker: None,
+        watermark: None,
         recorded_set: None,
         incarnation,
     }
@@ -119,7 +119,9 @@ impl Cluster {
         let regions = (0..region_count).map(|region| Region {
             name: format!("r{region}"),
             banks: vec![BankId(u16::from(region) + 1)],
-            replica_keys: (0..replica_count).map(|it| (&get_key(region, it)).into()).collect(),
+            replica_keys: (0..replica_count)
+                .map(|replica| (&get_key(region, replica)).into())
+                .collect(),
         });
         let banks = (1..=region_count).map(|bank| Principal::Bank(BankId(bank.into())));
         let principals =
@@ -199,7 +201,7 @@ impl Cluster {
     fn send_to_replica(&mut self, index: usize, to: u8, message: &PeerMessage) {
         let (signer, bytes) = (&self.members[index].signer, message.encode());
         let is_recipient =
-            |it: &&Member| (it.signer.region, it.signer.replica) == (signer.region, to);
+            |member: &&Member| (member.signer.region, member.signer.replica) == (signer.region, to);
         let Some(recipient) = self.members.iter().find(is_recipient) else { return };
         for bytes in (self.interceptor)(signer, &bytes).into_iter().chain([bytes]) {
             if let Ok(message) = PeerMessage::decode(&bytes) {
@@ -215,6 +217,7 @@ impl Cluster {
                 self.notify_neighbors(index, &WanInput::Connected);
             }
             WanCommand::Deactivate => self.members[index].is_wan_active = false,
+            WanCommand::SetDetour(..) => {}
             WanCommand::Send(to, _, payload) => {
                 let signer = &self.members[index].signer;
                 let neighbors = list_neighbors(&self.members, signer.region);
@@ -240,7 +243,9 @@ impl Cluster {
 }
 
 fn list_neighbors(members: &[Member], region: RegionId) -> impl Iterator<Item = &Member> {
-    members.iter().filter(move |it| it.is_wan_active && it.signer.region.0.abs_diff(region.0) == 1)
+    members.iter().filter(move |member| {
+        member.is_wan_active && member.signer.region.0.abs_diff(region.0) == 1
+    })
 }
 
 impl Member {
@@ -274,23 +279,10 @@ impl Member {
         let effects = std::mem::take(&mut *ports.effects.lock().unwrap());
         for effect in effects {
             match effect {
-                Effect::Node(input) => replica.node.handle(input, ports)?,
-                Effect::Log(input) => replica.log.handle(input, ports)?,
-                Effect::Executor(input) => replica.executor.handle(input, ports)?,
-                Effect::Gateway(input) => replica.gateway.handle(input, ports)?,
-                Effect::Mirror(input) => replica.mirror.handle(input, ports)?,
-                Effect::Call(input) => replica.calls.handle(input, ports)?,
-                Effect::Snapshot(input) => replica.maintenance.handle(input, ports)?,
                 Effect::Peer(_) | Effect::Wan(_) => outgoing.push(effect),
+                input => replica.handle_input(input, ports)?,
             }
         }
-        replica.node.poll(ports)?;
-        replica.log.poll(ports)?;
-        replica.executor.poll(ports)?;
-        replica.gateway.poll(ports)?;
-        replica.mirror.poll(ports)?;
-        replica.calls.poll(ports)?;
-        replica.host_record.poll(ports)?;
-        replica.maintenance.poll(ports).map(drop)
+        ActorKind::ALL.into_iter().try_for_each(|actor| replica.poll_actor(actor, ports).map(drop))
     }
 }

@@ -41,7 +41,7 @@ enum Operation {
         end: BlockEnd,
     },
     /// Leaves the checksums invalid.
-    Damage(Edits),
+    Corruption(Edits),
     Remove,
 }
 
@@ -99,7 +99,7 @@ impl FileEdit {
                 let start = usize::from(*offset) % length;
                 apply_patch(&mut bytes, start, patch, |offset| end.compute_offset(offset, length));
             }
-            Operation::Damage(edits) => bytes = edits.apply(&bytes),
+            Operation::Corruption(edits) => bytes = edits.apply(&bytes),
             Operation::Remove => return disk.remove(name),
         }
         disk.create(name)?.write_at(0, &bytes)

@@ -128,7 +128,7 @@ fn rebuild_trees(proof: &mut TransferProof) -> Hash {
         head.blocks = tree.head();
         if let Some(outcome) = &mut proof.outcome {
             (outcome.index, outcome.path, outcome.earlier) = (0, Vec::new(), None);
-            let outcomes = TreeHead { size: 1, root: outcome.parcel.compute_hash() };
+            let outcomes = TreeHead { size: 1, root: outcome.channel_batch.compute_hash() };
             head.channels.iter_mut().for_each(|channel| channel.outcomes = outcomes);
         }
         for (step, index) in steps.into_iter().zip(0..) {

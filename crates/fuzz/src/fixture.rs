@@ -47,14 +47,21 @@ impl Fixture {
             genesis: cluster.genesis.clone(),
             signer: member.signer.clone(),
             disk: member.disk.deep_copy(),
-            blocks: entries.into_iter().map(|it| it.payload).filter(|it| !it.is_empty()).collect(),
+            blocks: entries
+                .into_iter()
+                .map(|entry| entry.payload)
+                .filter(|bytes| !bytes.is_empty())
+                .collect(),
             exchanges,
         }
     }
 
     /// Returns the JSON replies that have the field `name`.
     pub fn list_replies(&self, name: &str) -> Vec<Value> {
-        let replies = self.exchanges.iter().filter_map(|it| serde_json::from_slice(&it.reply).ok());
+        let replies = self
+            .exchanges
+            .iter()
+            .filter_map(|exchange| serde_json::from_slice(&exchange.reply).ok());
         replies.filter(|reply: &Value| reply.get(name).is_some()).collect()
     }
 }
@@ -76,7 +83,7 @@ pub fn run_workload(cluster: &mut Cluster) -> Vec<Exchange> {
     {
         cluster.run_for(delay_ms);
         for region in 0..region_count {
-            let is_local = |it: &&Member| it.signer.region.index() <= region;
+            let is_local = |member: &&Member| member.signer.region.index() <= region;
             let index = cluster.members.iter().filter(is_local).count() - 1;
             for (principal, uri, body) in list_requests(region, region_count - 1 - region) {
                 let body = if body.is_null() { Vec::new() } else { body.to_string().into_bytes() };

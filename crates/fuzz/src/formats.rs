@@ -7,8 +7,8 @@ use serde::de::DeserializeOwned;
 use zledger_state::{Execution, Ledger, MemoryOutbox};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Alarm, AlarmKind, AlarmProof, Block, BlockHeader, Checkpoint, CheckpointProposal, Event, Head,
-    HoldParcel, OutcomeParcel, ParcelProof, RegionId, Stream,
+    Alarm, AlarmKind, AlarmProof, Block, BlockHeader, ChannelBatchProof, Checkpoint,
+    CheckpointProposal, Event, Head, HoldBatch, OutcomeBatch, RegionId, Stream,
 };
 
 use crate::edit::{Edits, select_item};
@@ -22,8 +22,8 @@ fn replay_blocks(
     let mut ledger = Ledger::new(FIXTURE.genesis.clone(), RegionId(0));
     let mut outbox = MemoryOutbox::default();
     let blocks = FIXTURE.blocks.iter().enumerate().map(|(index, bytes)| edit_block(index, bytes));
-    let seal = Block { is_sealed: true, ..Block::default() };
-    for block in blocks.filter_map(|bytes| Block::decode(&bytes).ok()).chain([seal]) {
+    let signing_point = Block { is_signing_point: true, ..Block::default() };
+    for block in blocks.filter_map(|bytes| Block::decode(&bytes).ok()).chain([signing_point]) {
         inspect(&block, ledger.execute(&block, &mut outbox).unwrap(), &outbox);
     }
     ledger
@@ -34,7 +34,11 @@ pub fn execute_blocks((selector, edits): (u8, Edits)) {
     let edited_index = usize::from(selector) % FIXTURE.blocks.len();
     let mut ledger = replay_blocks(
         |index, bytes| if index == edited_index { edits.apply(bytes) } else { bytes.to_vec() },
-        |_, execution, _| assert!(execution.seal.is_none_or(|seal| seal.head.is_valid(2))),
+        |_, execution, _| {
+            assert!(
+                execution.signing_point.is_none_or(|signing_point| signing_point.head.is_valid(2))
+            )
+        },
     );
     // Writing a snapshot compares the balances with the totals.
     ledger.create_snapshot().encode_chunks(0);
@@ -60,15 +64,16 @@ pub fn decode_formats((selector, edits): (u16, Edits)) {
     check_round_trip::<Block>(&bytes);
     check_round_trip::<BlockHeader>(&bytes);
     check_round_trip::<Event>(&bytes);
-    check_round_trip::<HoldParcel>(&bytes);
-    check_round_trip::<OutcomeParcel>(&bytes);
+    check_round_trip::<HoldBatch>(&bytes);
+    check_round_trip::<OutcomeBatch>(&bytes);
     if let Some(head) = check_round_trip::<Head>(&bytes) {
         assert!(head.can_precede(&head));
         head.is_valid(2);
     }
     let checkpoint_cut = check_round_trip::<Checkpoint>(&bytes).map(|checkpoint| checkpoint.cut);
-    if let Some(cut) =
-        check_round_trip::<CheckpointProposal>(&bytes).map(|it| it.cut).or(checkpoint_cut)
+    if let Some(cut) = check_round_trip::<CheckpointProposal>(&bytes)
+        .map(|proposal| proposal.cut)
+        .or(checkpoint_cut)
     {
         _ = cut.reconcile();
     }
@@ -90,15 +95,20 @@ fn collect_samples() -> Vec<Vec<u8>> {
         |block, execution, outbox| {
             samples.extend([block.encode(), execution.header.encode()]);
             execution.results.visit_events(block, |event| samples.push(event.encode()));
-            samples.extend(execution.seal.map(|seal| seal.head.encode()));
+            samples
+                .extend(execution.signing_point.map(|signing_point| signing_point.head.encode()));
             for checkpoint in execution.checkpoints {
                 let proposal = CheckpointProposal { time_ms: 1, cut: checkpoint.cut.clone() };
                 samples.extend([checkpoint.encode(), proposal.encode()]);
                 samples.extend(create_alarms(&checkpoint, outbox).iter().map(Alarm::encode));
             }
             for stream in [Stream::Holds, Stream::Outcomes] {
-                samples
-                    .extend(outbox.get_parcels(RegionId(1), stream).iter().map(|it| it.to_vec()));
+                samples.extend(
+                    outbox
+                        .get_channel_batches(RegionId(1), stream)
+                        .iter()
+                        .map(|channel_batch| channel_batch.to_vec()),
+                );
             }
         },
     );
@@ -109,9 +119,14 @@ fn collect_samples() -> Vec<Vec<u8>> {
 fn create_alarms(checkpoint: &Checkpoint, outbox: &MemoryOutbox) -> Vec<Alarm> {
     let (region, peer, stream) = (RegionId(0), RegionId(1), Stream::Holds);
     let heads: Vec<Arc<_>> = checkpoint.cut.0[0].iter().cloned().collect();
-    let parcels = outbox.get_parcels(peer, stream).iter().map(|it| it.to_vec()).collect();
-    let proof = ParcelProof { peer, stream, first_index: 0, parcels, hashes: Vec::new() };
-    let proof = Some(AlarmProof::Parcels(proof));
+    let channel_batches = outbox
+        .get_channel_batches(peer, stream)
+        .iter()
+        .map(|channel_batch| channel_batch.to_vec())
+        .collect();
+    let proof =
+        ChannelBatchProof { peer, stream, first_index: 0, channel_batches, hashes: Vec::new() };
+    let proof = Some(AlarmProof::ChannelBatches(proof));
     vec![
         Alarm { region, kind: AlarmKind::Fork, evidence: [&heads[..]; 2].concat(), proof: None },
         Alarm { region, kind: AlarmKind::InvalidHead, evidence: heads, proof },

@@ -46,8 +46,8 @@ pub fn inject_wan_messages(injections: Injections) {
     }
 }
 
-/// Covers consensus, forwarding, seal, mirror and call messages. A false message of its own region
-/// may stop a replica, but only with an error.
+/// Covers consensus, forwarding, signing point, mirror and call messages. A false message of its
+/// own region may stop a replica, but only with an error.
 pub fn inject_peer_messages(injections: Injections) {
     static CLASSES: LazyLock<MessageClasses> = LazyLock::new(|| classify_messages(2, 3));
     run_with_injections((2, 3), &CLASSES, injections);
@@ -55,7 +55,8 @@ pub fn inject_peer_messages(injections: Injections) {
 
 pub fn reassemble_segments((order, edits): (Vec<u8>, Option<(u8, Edits)>)) {
     let messages = [&b"first"[..], b"", &[7; 40], b"last"];
-    let frames = messages.map(|it| [&(it.len() as u32).to_be_bytes(), it].concat()).concat();
+    let frames =
+        messages.map(|message| [&(message.len() as u32).to_be_bytes(), message].concat()).concat();
     let encode_segment =
         |(chunk, sequence): (&[u8], u64)| [&[0][..], &sequence.to_be_bytes(), chunk].concat();
     let mut segments: Vec<_> = frames.chunks(7).zip(0..).map(encode_segment).collect();

@@ -123,7 +123,8 @@ pub fn read_index(edits: DiskEdits) {
         number.wrapping_mul(0x9e37_79b9_7f4a_7c15)
     }
     fn write_run(index: &Index, height: u64) -> io::Result<()> {
-        let pairs: Vec<_> = (height * 40..height * 40 + 40).map(|it| (get_key(it), it)).collect();
+        let pairs: Vec<_> =
+            (height * 40..height * 40 + 40).map(|number| (get_key(number), number)).collect();
         index.insert(height, &pairs);
         index.request_flush(height);
         let maintainer = index.get_maintainer();
@@ -147,7 +148,9 @@ pub fn read_snapshot_file(edits: DiskEdits) {
     static DISK: LazyLock<MemoryDisk> = LazyLock::new(|| {
         create_disk(|disk| {
             let mut writer = SnapshotWriter::create(disk, 7)?;
-            [&b"summary"[..], b"", b"accounts"].iter().try_for_each(|it| writer.write_chunk(it))?;
+            [&b"summary"[..], b"", b"accounts"]
+                .iter()
+                .try_for_each(|chunk| writer.write_chunk(chunk))?;
             writer.finish()
         })
     });
@@ -156,11 +159,11 @@ pub fn read_snapshot_file(edits: DiskEdits) {
     }
 }
 
-/// Covers the identity, the marker, and the file lengths in a snapshot.
-pub fn open_data_directory((edits, marker): (DiskEdits, Option<Vec<u8>>)) {
+/// Covers the identity, the watermark, and the file lengths in a snapshot.
+pub fn open_data_directory((edits, watermark): (DiskEdits, Option<Vec<u8>>)) {
     let disk = edits.apply(&FIXTURE.disk, "");
     let mut config = configure_replica(&FIXTURE.genesis, &FIXTURE.signer, disk);
-    config.marker = marker.map(|body| [&[21, 1], &body[..]].concat());
+    config.watermark = watermark.map(|body| [&[21, 1], &body[..]].concat());
     _ = Replica::open(config, QueuePorts::default());
 }
 

@@ -1,16 +1,16 @@
 //! Compares amounts with the channel totals in a peer's certified heads.
 //!
-//! Counters alone make a cut consistent only if every region's totals are the sums of its parcels.
-//! One delivery or one recorded head that breaks this would fail every later cut, so both are
-//! checked before they are proposed.
+//! Counters alone make a cut consistent only if every region's totals are the sums of its channel
+//! batches. One delivery or one recorded head that breaks this would fail every later cut, so both
+//! are checked before they are proposed.
 
 use std::collections::BTreeMap;
 use std::io;
 
 use zledger_types::encoding::Format;
+use zledger_types::view::ChannelView;
 use zledger_types::{
-    ChannelSummary, ChannelView, Currency, Flows, HoldParcel, OutcomeParcel, Parcel, RegionId,
-    Stream, Tally,
+    ChannelBatch, ChannelSummary, Currency, Flows, HoldBatch, OutcomeBatch, RegionId, Stream, Tally,
 };
 
 use crate::GatewayStore;
@@ -19,34 +19,37 @@ type FlowTable = BTreeMap<Currency, Flows>;
 
 /// Returns whether `supplier` has sent all that `consumer` decided, and decided all that `consumer`
 /// resolved. They are the two sides of one pair of channels.
-pub(crate) fn are_flows_supplied(consumer: &FlowTable, supplier: &FlowTable) -> bool {
-    consumer.iter().all(|(currency, consumed)| {
+pub(crate) fn are_flows_supplied(consumer: &ChannelSummary, supplier: &FlowTable) -> bool {
+    consumer.flows.iter().all(|(currency, consumed)| {
         let supplied = supplier.get(currency).copied().unwrap_or_default();
         let undecided = supplied.sent.checked_sub(consumed.credited);
-        undecided.and_then(|it| it.checked_sub(consumed.refused)).is_some()
+        undecided.and_then(|tally| tally.checked_sub(consumed.refused)).is_some()
             && supplied.credited.checked_sub(consumed.released).is_some()
-            && supplied.refused.checked_sub(consumed.refunded).is_some()
+            && (consumer.get_resolved_refunds(*currency))
+                .is_some_and(|refunded| supplied.refused.checked_sub(refunded).is_some())
     })
 }
 
-/// The totals that a peer's head must state for the parcels of one stream so far.
+/// The totals that a peer's head must state for the channel batches of one stream so far.
 pub(crate) struct StreamTotals {
     peer: RegionId,
     stream: Stream,
     /// See [`select_tallies`].
     tallies: BTreeMap<Currency, [Tally; 2]>,
-    /// This region's hold parcel that the last outcome decided. Outcomes carry no amounts.
-    holds: HoldParcel,
+    /// This region's hold batch that the last outcome decided. Outcomes carry no amounts.
+    holds: HoldBatch,
     next_hold_index: u64,
 }
 
 impl StreamTotals {
-    /// Starts with the parcels that this region has applied.
+    /// Starts with the channel batches that this region has applied.
     pub fn new(peer: RegionId, stream: Stream, view: &ChannelView) -> Self {
         let tallies = view.flows.iter().map(|(&currency, own)| {
             let count = own.credited.count + own.refused.count;
             let sent = Tally { count, amount: own.credited.amount + own.refused.amount };
-            let (credited, refused) = (own.released, own.refunded);
+            let cancelled = view.cancellations.tallies.get(&currency).copied().unwrap_or_default();
+            let refused = own.refunded.checked_sub(cancelled).expect("a cancellation is a refund");
+            let credited = own.released;
             let flows = Flows { sent, credited, refused, ..Flows::default() };
             (currency, select_tallies(&flows, stream))
         });
@@ -54,19 +57,24 @@ impl StreamTotals {
             peer,
             stream,
             tallies: tallies.collect(),
-            holds: HoldParcel::default(),
+            holds: HoldBatch::default(),
             next_hold_index: view.resolving_index,
         }
     }
 
-    /// Adds the stream's next parcel. An outcome's hold must be sealed. If it was discarded, this
-    /// and every later call fail with [`io::ErrorKind::NotFound`].
-    pub fn add_parcel(&mut self, parcel: &Parcel, store: &impl GatewayStore) -> io::Result<()> {
-        match parcel {
-            Parcel::Holds(holds) => holds.transfers.iter().for_each(|transfer| {
+    /// Adds the stream's next channel batch. An outcome's hold must precede a signing point. If it
+    /// was discarded, this and every later call fail with [`io::ErrorKind::NotFound`]. After
+    /// [`io::ErrorKind::WouldBlock`], the call can be repeated.
+    pub fn add_channel_batch(
+        &mut self,
+        channel_batch: &ChannelBatch,
+        store: &impl GatewayStore,
+    ) -> io::Result<()> {
+        match channel_batch {
+            ChannelBatch::Holds(holds) => holds.transfers.iter().for_each(|transfer| {
                 self.tallies.entry(transfer.currency).or_default()[0].record(transfer.amount);
             }),
-            Parcel::Outcomes(outcomes) => self.add_outcomes(outcomes, store)?,
+            ChannelBatch::Outcomes(outcomes) => self.add_outcomes(outcomes, store)?,
         }
         Ok(())
     }
@@ -81,23 +89,31 @@ impl StreamTotals {
             let stated = select_tallies(&flows, self.stream);
             match is_exact {
                 true => stated == actual,
-                false => {
-                    stated.iter().zip(actual).all(|(it, actual)| it.checked_sub(actual).is_some())
-                }
+                false => stated
+                    .iter()
+                    .zip(actual)
+                    .all(|(tally, actual)| tally.checked_sub(actual).is_some()),
             }
         })
     }
 
     fn add_outcomes(
         &mut self,
-        parcel: &OutcomeParcel,
+        channel_batch: &OutcomeBatch,
         store: &impl GatewayStore,
     ) -> io::Result<()> {
-        let mut refusals = parcel.refusals.iter().peekable();
-        for (offset, sequence) in (0..parcel.count).zip(parcel.first_sequence..) {
-            if sequence >= self.holds.first_sequence + self.holds.transfers.len() as u64 {
-                let bytes = store.read_parcel(self.peer, Stream::Holds, self.next_hold_index)?;
-                self.holds = HoldParcel::decode(&bytes)?;
+        let get_end = |holds: &HoldBatch| holds.first_sequence + holds.transfers.len() as u64;
+        let mut next_holds = Vec::new();
+        while get_end(next_holds.last().unwrap_or(&self.holds)) < channel_batch.get_end() {
+            let index = self.next_hold_index + next_holds.len() as u64;
+            let bytes = store.read_channel_batch(self.peer, Stream::Holds, index)?;
+            next_holds.push(HoldBatch::decode(&bytes)?);
+        }
+        let mut next_holds = next_holds.into_iter();
+        let mut refusals = channel_batch.refusals.iter().peekable();
+        for (offset, sequence) in (0..channel_batch.count).zip(channel_batch.first_sequence..) {
+            if sequence >= get_end(&self.holds) {
+                self.holds = next_holds.next().ok_or(io::ErrorKind::NotFound)?;
                 self.next_hold_index += 1;
             }
             let index = sequence.checked_sub(self.holds.first_sequence);

@@ -10,22 +10,23 @@
 //! Stopped regions record no heads of each other. So a destination that has refused transfers asks
 //! the source whether it has refunded them. `tests/models/closure.rs` checks the rules for holds.
 
-mod answer;
 mod checkpoints;
 mod endings;
+mod response;
 
 use std::io;
 use std::sync::Arc;
 
+use zledger_types::view::RegionView;
 use zledger_types::{
-    AlarmKind, CertifiedHead, Command, Control, Cut, Genesis, HoldParcel, Lane, MAX_PARCEL_SIZE,
-    Now, ProtocolVersion, RegionId, RegionView, RequestKey, Signer, Stream, Transfer,
+    AlarmKind, CertifiedHead, Command, Control, Cut, Genesis, HoldBatch, MAX_CHANNEL_BATCH_SIZE,
+    Now, PriorityClass, ProtocolVersion, RegionId, RequestKey, Signer, Stream, Transfer,
 };
 
-use self::answer::Claim;
-pub(crate) use self::answer::{ClosureAnswer, ClosureQuery};
 use self::checkpoints::CheckpointSearch;
 use self::endings::{Evidence, Verdict, pack_endings};
+use self::response::Claim;
+pub(crate) use self::response::{ClosureAnswer, ClosureQuery};
 use crate::message::Message;
 use crate::output::Outputs;
 use crate::{GatewayOutput, GatewayStore};
@@ -33,7 +34,7 @@ use crate::{GatewayOutput, GatewayStore};
 /// The interval between queries that change nothing.
 const QUERY_INTERVAL_MS: u64 = 2000;
 /// The largest number of keys in one query, each of which costs the destination a lookup.
-const MAX_KEY_COUNT: usize = 8 * MAX_PARCEL_SIZE;
+const MAX_KEY_COUNT: usize = 8 * MAX_CHANNEL_BATCH_SIZE;
 /// A query has this many keys for each undecided transfer in the previous answer.
 const KEY_COUNT_FACTOR: usize = 16;
 
@@ -91,11 +92,11 @@ impl ChannelClosure {
         }
     }
 
-    pub fn handle_answer(&mut self, from: RegionId, answer: Box<ClosureAnswer>) {
+    pub fn handle_response(&mut self, from: RegionId, response: Box<ClosureAnswer>) {
         let exchange = &mut self.exchanges[from.index()];
-        match answer.claim {
-            Claim::Undecided(_) => exchange.decision_answer = Some(answer),
-            Claim::Closed => exchange.refund_answer = Some(answer),
+        match response.claim {
+            Claim::Undecided(_) => exchange.decision_answer = Some(response),
+            Claim::Closed => exchange.refund_answer = Some(response),
         }
     }
 
@@ -151,24 +152,28 @@ impl<S: GatewayStore> Context<'_, S> {
         }
         let claim = (self.peer, Claim::Undecided(undecided));
         let signer = (self.signer, &self.view.membership.history);
-        self.send_answer(ClosureAnswer::new(certified, claim, decisions, signer), outputs);
+        self.send_response(ClosureAnswer::new(certified, claim, decisions, signer), outputs);
         Ok(())
     }
 
     /// A stopped peer's leader can have a key that only a fork of its member sets lists. It then has
     /// the session of a removed replica, which carries only the control lane.
-    fn send_answer(&self, answer: ClosureAnswer, outputs: &mut Outputs) {
-        let lane = if has_alarm(self.view, self.peer) { Lane::Control } else { Lane::Bulk };
-        outputs.send(self.peer, lane, &Message::ClosureAnswer(answer.into()));
+    fn send_response(&self, response: ClosureAnswer, outputs: &mut Outputs) {
+        let priority_class = if has_alarm(self.view, self.peer) {
+            PriorityClass::Control
+        } else {
+            PriorityClass::Bulk
+        };
+        outputs.send(self.peer, priority_class, &Message::ClosureAnswer(response.into()));
     }
 
     /// Returns up to `max_count` holds in closed parcels, from `first_sequence` on.
     fn read_holds(&self, first_sequence: u64, max_count: usize) -> io::Result<Vec<Transfer>> {
         let channel = &self.view.channels[self.peer.index()];
-        HoldParcel::read_holds(
+        HoldBatch::read_holds(
             first_sequence..channel.closed_count.min(first_sequence + max_count as u64),
             channel.resolving_index..channel.closed_parcel_count,
-            |index| self.store.read_parcel(self.peer, Stream::Holds, index),
+            |index| self.store.read_channel_batch_blocking(self.peer, Stream::Holds, index),
         )
     }
 
@@ -186,7 +191,7 @@ impl Exchange {
         outputs: &mut Outputs,
     ) -> io::Result<()> {
         let &Context { now, view, store, peer, .. } = context;
-        let (answer, cursor) = (self.decision_answer.take(), context.get_cursor());
+        let (response, cursor) = (self.decision_answer.take(), context.get_cursor());
         if !can_close(view, peer) || cursor < self.proposed_count {
             return Ok(());
         }
@@ -195,16 +200,16 @@ impl Exchange {
             return Ok(());
         }
         let checkpointed_count = self.search.poll_decided_count(view, peer, store)?;
-        if let Some(answer) = answer {
-            self.apply_answer(context, &answer, checkpointed_count, outputs)?;
+        if let Some(response) = response {
+            self.apply_answer(context, &response, checkpointed_count, outputs)?;
         } else if now.monotonic_ms() >= self.next_query_ms {
             self.next_query_ms = now.monotonic_ms() + QUERY_INTERVAL_MS;
-            let key_count =
-                std::mem::take(&mut self.next_key_count).clamp(MAX_PARCEL_SIZE, MAX_KEY_COUNT);
+            let key_count = std::mem::take(&mut self.next_key_count)
+                .clamp(MAX_CHANNEL_BATCH_SIZE, MAX_KEY_COUNT);
             let holds = context.read_holds(self.judged_count, key_count)?;
             let query = ClosureQuery::Decisions(holds.iter().map(Transfer::get_key).collect());
             // A session with a replica that only a fork of the member sets lists has no other lane.
-            outputs.send(peer, Lane::Control, &Message::ClosureQuery(query));
+            outputs.send(peer, PriorityClass::Control, &Message::ClosureQuery(query));
         }
         Ok(())
     }
@@ -212,19 +217,23 @@ impl Exchange {
     fn apply_answer(
         &mut self,
         context: &Context<impl GatewayStore>,
-        answer: &ClosureAnswer,
+        response: &ClosureAnswer,
         checkpointed_count: Option<u64>,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
         let (&Context { genesis, view, peer, .. }, first_sequence) = (context, self.judged_count);
-        let final_count = answer.verify(genesis, peer, view.membership.region);
-        let (Some(final_count), Claim::Undecided(undecided)) = (final_count, &answer.claim) else {
+        let final_count = response.verify(genesis, peer, view.membership.region);
+        let (Some(final_count), Claim::Undecided(undecided)) = (final_count, &response.claim)
+        else {
             self.log_cause(peer, first_sequence, "the final head does not verify");
             return Ok(());
         };
-        let (head, events) =
-            (&answer.certified.head, answer.decisions.as_ref().map_or(&[][..], |it| &it.events));
-        let hold_count = (undecided.len() + events.len()).min(MAX_KEY_COUNT + MAX_PARCEL_SIZE);
+        let (head, events) = (
+            &response.certified.head,
+            response.decisions.as_ref().map_or(&[][..], |it| &it.events),
+        );
+        let hold_count =
+            (undecided.len() + events.len()).min(MAX_KEY_COUNT + MAX_CHANNEL_BATCH_SIZE);
         let verdicts = Evidence { view, head, final_count, undecided, events, checkpointed_count }
             .judge_holds(first_sequence, &context.read_holds(first_sequence, hold_count)?);
         for (sequence, verdict) in (first_sequence..).zip(&verdicts) {
@@ -232,11 +241,11 @@ impl Exchange {
                 self.log_cause(peer, sequence, cause);
             }
         }
-        for parcel in pack_endings(first_sequence, &verdicts, final_count) {
-            let skipped_count = parcel.first_sequence - self.proposed_count;
-            self.proposed_count = parcel.get_end();
-            let head = answer.certified.clone();
-            let command = Command::DeliverFinalOutcomes(head, parcel, skipped_count);
+        for channel_batch in pack_endings(first_sequence, &verdicts, final_count) {
+            let skipped_count = channel_batch.first_sequence - self.proposed_count;
+            self.proposed_count = channel_batch.get_end();
+            let head = response.certified.clone();
+            let command = Command::DeliverFinalOutcomes(head, channel_batch, skipped_count);
             outputs.push(GatewayOutput::Propose(command));
         }
         if !verdicts.is_empty() {
@@ -268,15 +277,15 @@ impl Exchange {
             && certified.head.channels[peer.index()].count_endings() == counts.resolved_count
         {
             let signer = (signer, &view.membership.history);
-            let answer = ClosureAnswer::new(certified, (peer, Claim::Closed), None, signer);
-            context.send_answer(answer, outputs);
+            let response = ClosureAnswer::new(certified, (peer, Claim::Closed), None, signer);
+            context.send_response(response, outputs);
         }
     }
 
     /// Asks whether the peer has refunded what this region refused, until that is recorded.
     fn poll_refusals(&mut self, context: &Context<impl GatewayStore>, outputs: &mut Outputs) {
         let &Context { now, genesis, view, peer, .. } = context;
-        let (answer, channel) = (self.refund_answer.take(), &view.channels[peer.index()]);
+        let (response, channel) = (self.refund_answer.take(), &view.channels[peer.index()]);
         if !is_closable(view, peer)
             || channel.closure.has_peer_closed
             || channel.flows.values().all(|flows| flows.refused.count == 0)
@@ -284,11 +293,15 @@ impl Exchange {
             return;
         }
         let region = view.membership.region;
-        if let Some(answer) = answer.filter(|it| it.verify(genesis, peer, region).is_some()) {
-            outputs.propose_control(Control::RecordFinalHead(answer.certified));
+        if let Some(response) = response.filter(|it| it.verify(genesis, peer, region).is_some()) {
+            outputs.propose_control(Control::RecordFinalHead(response.certified));
         } else if now.monotonic_ms() >= self.next_refund_query_ms {
             self.next_refund_query_ms = now.monotonic_ms() + QUERY_INTERVAL_MS;
-            outputs.send(peer, Lane::Control, &Message::ClosureQuery(ClosureQuery::Refunds));
+            outputs.send(
+                peer,
+                PriorityClass::Control,
+                &Message::ClosureQuery(ClosureQuery::Refunds),
+            );
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The gateway's inputs and outputs, and their dispatch to its parts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use zledger_merkle::hash_leaf;
 use zledger_types::encoding::Format;
-use zledger_types::{Cut, Genesis, Lane, LinkSettings, Now, RegionId, RegionView, Signer};
+use zledger_types::service::DetourStatus;
+use zledger_types::view::RegionView;
+use zledger_types::{
+    Cut, Genesis, LinkSettings, Now, PriorityClass, ProtocolVersion, RegionId, Signer,
+};
 
 use crate::closure::ChannelClosure;
 use crate::global::GlobalMember;
@@ -33,10 +37,22 @@ pub struct GatewayConfig {
     pub signer: Arc<Signer>,
     /// The thresholds of the link modes.
     pub settings: LinkSettings,
+    /// The regions to which no detour is taken, unless an operator's command allows it.
+    pub disabled_detours: BTreeSet<RegionId>,
     /// Seeds the global election timeouts.
     pub seed: u64,
     /// The height of the first block after the region's last restore from a backup, or 0.
     pub restore_height: u64,
+}
+
+/// What the region's drain pacer needs to know.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DrainDemand {
+    /// A counter whose slope is the rate at which new deliveries become due: the holds that the
+    /// peers create, and an outcome for each hold that this region creates.
+    pub arrival_count: u64,
+    /// Whether holds wait only for the [drain rate](Gateway::set_drain_rate).
+    pub is_send_limited: bool,
 }
 
 /// A region's interface to the other regions, for one term of one regional leader.
@@ -52,6 +68,7 @@ pub struct Gateway<S: GatewayStore> {
     /// This region's newest certified head, and the foreign heads that it depends on.
     cut: Cut,
     peers: BTreeMap<RegionId, Peer>,
+    disabled_detours: BTreeSet<RegionId>,
     heads: HeadReceiver,
     acceptance: HeadAcceptance,
     members: MemberExchange,
@@ -60,6 +77,8 @@ pub struct Gateway<S: GatewayStore> {
     router: Router,
     global: GlobalMember<S>,
     outputs: Outputs,
+    /// See [`Self::set_drain_rate`].
+    drain_rate: u64,
     /// The highest monotonic time so far.
     monotonic_us: u64,
 }
@@ -72,7 +91,8 @@ impl<S: GatewayStore> Gateway<S> {
         view: Arc<RegionView>,
         now: Now,
     ) -> io::Result<Self> {
-        let GatewayConfig { genesis, signer, settings, seed, restore_height } = config;
+        let GatewayConfig { genesis, signer, settings, disabled_detours, seed, restore_height } =
+            config;
         let region = signer.region;
         let genesis = Arc::new(genesis.with_member_history(view.membership.history.clone()));
         let incarnation = derive_incarnation([seed, view.height, now.unix_ms, now.monotonic_us]);
@@ -83,6 +103,7 @@ impl<S: GatewayStore> Gateway<S> {
             restore_height,
             cut: Cut::new(genesis.regions().len()),
             peers: peers.collect(),
+            disabled_detours,
             heads: HeadReceiver::new(&genesis, region, &view, incarnation as Epoch),
             global: GlobalMember::new(
                 region,
@@ -98,20 +119,35 @@ impl<S: GatewayStore> Gateway<S> {
             router: Router::new(genesis.clone(), signer),
             genesis,
             outputs: Outputs::default(),
+            drain_rate: u64::MAX,
             monotonic_us: now.monotonic_us,
             store,
             view,
         })
     }
 
-    /// Takes the state after a block that has a command or a seal.
+    /// Takes the state after a block that has a command or a signing point.
     pub fn handle_view(&mut self, view: Arc<RegionView>) {
         self.global.handle_view(view.clone());
+        self.heads.handle_view(&view);
         if !Arc::ptr_eq(&self.view.membership, &view.membership) {
             self.members.handle_membership(&view.membership, &mut self.heads, &mut self.outputs);
         }
+        for (&id, peer) in &mut self.peers {
+            if self.heads.start_approved_epoch(&view, id) {
+                tracing::warn!(region = %id, "closed the channels until the region's next epoch");
+                peer.start_epoch(&view);
+                self.outputs.push(GatewayOutput::DiscardDeliveries(id));
+            }
+        }
         self.heads.alarms.adopt_recorded(&view);
         self.view = view;
+    }
+
+    /// Limits the holds per second that all links send together. Sending them takes the leader's
+    /// time too, and a faster peer would otherwise set that rate.
+    pub fn set_drain_rate(&mut self, drain_rate: u64) {
+        self.drain_rate = drain_rate;
     }
 
     /// Replaces the key that signs relayed messages.
@@ -120,7 +156,7 @@ impl<S: GatewayStore> Gateway<S> {
     }
 
     /// Takes this region's newest certified head, with [`RegionView::foreign_heads`] as of its
-    /// seal. The view at that height must have come first.
+    /// signing point. The view at that height must have come first.
     pub fn handle_head(&mut self, cut: Cut) {
         if let Some(own_head) = &cut.0[self.region.index()] {
             self.heads.handle_own_head(own_head);
@@ -129,11 +165,11 @@ impl<S: GatewayStore> Gateway<S> {
         self.cut = cut;
     }
 
-    /// Reports a new session with `region`. It replaces any earlier one.
-    pub fn handle_connected(&mut self, now: Now, region: RegionId) {
+    /// Reports a new session with `region`, directly or through `via`. It replaces any earlier one.
+    pub fn handle_connected(&mut self, now: Now, region: RegionId, via: Option<RegionId>) {
         let now = self.advance_clock(now);
         if let Some(peer) = self.peers.get_mut(&region) {
-            peer.open_session(now);
+            peer.open_session(now, via);
             self.heads.open_session(region, false);
             self.members.open_session(region);
         }
@@ -161,12 +197,31 @@ impl<S: GatewayStore> Gateway<S> {
     /// Reports a measurement of the direct link to `region`.
     pub fn handle_probe_reply(&mut self, now: Now, region: RegionId, round_trip: Duration) {
         let now = self.advance_clock(now);
-        if let Some(peer) = self.peers.get_mut(&region).filter(|it| !it.has_retired_session()) {
+        if let Some(peer) = self.peers.get_mut(&region).filter(|peer| !peer.has_retired_session()) {
             peer.link.handle_probe_reply(now, round_trip.as_millis() as u64);
         }
     }
 
-    /// Processes a message from the direct session with `from`. A malformed message is dropped,
+    /// Reports a measurement of the detour to `region` through `via`.
+    pub fn handle_detour_reply(
+        &mut self,
+        now: Now,
+        region: RegionId,
+        via: RegionId,
+        round_trip: Duration,
+    ) {
+        let time_ms = self.advance_clock(now).monotonic_ms();
+        if let Some(Peer { detour, link, .. }) = self.peers.get_mut(&region) {
+            detour.handle_probe_reply(
+                time_ms,
+                via,
+                round_trip.as_millis() as u64,
+                link.get_settings(),
+            );
+        }
+    }
+
+    /// Processes a message from the session with `from`. A malformed message is dropped,
     /// and so is every message of a stopped region, other than an alarm, an admission, the
     /// closure of its channels and the member sets that verify those.
     pub fn handle_message(&mut self, now: Now, from: RegionId, payload: Bytes) {
@@ -174,7 +229,9 @@ impl<S: GatewayStore> Gateway<S> {
         let Some(peer) = self.peers.get_mut(&from) else { return };
         match Message::decode(&payload) {
             Ok(Message::Alarm(alarm)) => self.heads.alarms.handle_alarm(from, alarm),
-            Ok(Message::RollbackAdmission(it)) => self.heads.alarms.handle_admission(it),
+            Ok(Message::RollbackAdmission(admission)) => {
+                self.heads.alarms.handle_admission(admission)
+            }
             Ok(Message::MemberCursors(cursors)) => {
                 self.members.handle_cursors(from, &cursors, &mut self.outputs);
             }
@@ -182,7 +239,7 @@ impl<S: GatewayStore> Gateway<S> {
                 self.members.handle_set(&endorsed, &mut self.heads, &mut self.outputs);
             }
             Ok(Message::ClosureQuery(query)) => self.closure.handle_query(from, query),
-            Ok(Message::ClosureAnswer(answer)) => self.closure.handle_answer(from, answer),
+            Ok(Message::ClosureAnswer(response)) => self.closure.handle_response(from, response),
             _ if self.heads.alarms.is_stopped(from) => {}
             Ok(Message::Status(_) | Message::Range(_)) if peer.has_retired_session() => {}
             Ok(Message::Status(_) | Message::Head(_) | Message::KnownHead(_))
@@ -195,7 +252,7 @@ impl<S: GatewayStore> Gateway<S> {
             }
             Ok(Message::Head(update)) => {
                 if let Some(certified) = self.heads.handle_update(&self.view, from, update) {
-                    peer.handle_proven_head(&certified);
+                    peer.handle_verified_head(&certified);
                 }
             }
             Ok(Message::KnownHead(certified)) if certified.head.region != self.region => {
@@ -222,13 +279,33 @@ impl<S: GatewayStore> Gateway<S> {
 
     /// Sends `payload` to the leader of region `to`, through other regions if necessary. It may be
     /// lost, duplicated or reordered, and is dropped if it exceeds [`MAX_ROUTED_BYTES`].
-    pub fn send_routed(&mut self, to: RegionId, lane: Lane, payload: Bytes) {
+    pub fn send_routed(&mut self, to: RegionId, priority_class: PriorityClass, payload: Bytes) {
         if payload.len() > MAX_ROUTED_BYTES {
             tracing::warn!(%to, length = payload.len(), "dropped an oversized routed payload");
         } else if to == self.region {
             self.outputs.push(GatewayOutput::Routed { from: to, payload });
         } else if self.peers.contains_key(&to) {
-            self.router.send(to, lane, Content::Application(payload), &mut self.outputs);
+            self.router.send(to, priority_class, Content::Application(payload), &mut self.outputs);
+        }
+    }
+
+    /// Like [`Self::send_routed`], for a payload that a third region must not read. It takes the
+    /// session with `to`, which may be a detour, or is dropped. It is routed like any other only
+    /// before protocol version 4, which adds detours, and unless this end has turned them off.
+    pub fn send_confidential(
+        &mut self,
+        to: RegionId,
+        priority_class: PriorityClass,
+        payload: Bytes,
+    ) {
+        let administration = &self.view.administration;
+        let may_be_routed = administration.protocol_version < ProtocolVersion::V4
+            && administration.is_detour_allowed(to, &self.disabled_detours);
+        let uses_session = |peer: &Peer| peer.has_session() || !may_be_routed;
+        if self.peers.get(&to).is_some_and(uses_session) && payload.len() <= MAX_ROUTED_BYTES {
+            self.outputs.send(to, priority_class, &Message::Direct(Content::Application(payload)));
+        } else {
+            self.send_routed(to, priority_class, payload);
         }
     }
 
@@ -250,8 +327,18 @@ impl<S: GatewayStore> Gateway<S> {
         if !self.heads.alarms.is_stopped(self.region) {
             self.rollback.poll_alarm(now, &self.genesis, &self.view, &mut self.outputs);
         }
+        let senders = self.peers.values().filter_map(Peer::get_hold_sender);
+        let sender_count =
+            senders.filter(|sender| sender.has_unsent_channel_batches).count().max(1);
+        let max_holds_per_second = self.drain_rate / sender_count as u64;
         let Self { store, view, cut, peers, heads, router, global, outputs, .. } = self;
         for (&id, peer) in peers {
+            // A leader of release 0.3 would never complete a continuous flush, nor start another.
+            let is_detour_allowed = view.administration.protocol_version >= ProtocolVersion::V4
+                && view.administration.is_detour_allowed(id, &self.disabled_detours)
+                && !heads.alarms.is_stopped(id)
+                && !heads.alarms.is_stopped(self.region);
+            peer.poll_detour(now, view, is_detour_allowed, outputs);
             peer.poll_commands(now, view, cut, store, heads, outputs)?;
             if heads.alarms.is_stopped(id) {
                 peer.close_session();
@@ -262,12 +349,15 @@ impl<S: GatewayStore> Gateway<S> {
                 && let Some(certified) =
                     heads.poll_known_head(now, id).or_else(|| heads.take_disputed_head(id))
             {
-                outputs.send(id, Lane::Control, &Message::KnownHead(certified));
+                outputs.send(id, PriorityClass::Control, &Message::KnownHead(certified));
             }
             peer.poll_status(now, heads, || router.create_advertisement(id), outputs);
             peer.poll_heads(now, cut, store, outputs)?;
             if is_verified {
-                peer.poll_ranges(now, store, outputs)?;
+                peer.poll_ranges(now, max_holds_per_second, view, store, outputs)?;
+            }
+            if self.acceptance.is_accepted_by(id) {
+                peer.poll_confirmation(view, outputs);
             }
         }
         if !heads.alarms.is_stopped(self.region) {
@@ -281,6 +371,7 @@ impl<S: GatewayStore> Gateway<S> {
             !may_have_lost_history && self.acceptance.is_accepted_by(peer)
         });
         heads.poll_records(now, outputs);
+        heads.poll_adoptions(view, outputs);
         heads.alarms.poll_output(now, &router.signer, outputs);
         self.closure.poll_output(now, view, cut, store, &router.signer, outputs)?;
         Ok(outputs.take_all())
@@ -305,19 +396,26 @@ impl<S: GatewayStore> Gateway<S> {
             .all(|&peer| self.acceptance.is_accepted_by(peer) || self.heads.alarms.is_stopped(peer))
     }
 
-    /// Returns a counter whose slope is the rate at which new deliveries become due: the holds that
-    /// the peers create, and an outcome for each hold that this region creates.
-    pub fn count_arrivals(&self) -> u64 {
+    /// Returns the figures for the pacer.
+    pub fn get_drain_demand(&self) -> DrainDemand {
         let counts = self.peers.iter().flat_map(|(id, peer)| {
             [peer.arrivals.get_count(), self.view.peers[id.index()].sent_count]
         });
-        counts.fold(0, u64::saturating_add)
+        let arrival_count = counts.fold(0, u64::saturating_add);
+        let mut senders = self.peers.values().filter_map(Peer::get_hold_sender);
+        DrainDemand { arrival_count, is_send_limited: senders.any(|sender| sender.is_rate_limited) }
     }
 
     /// Returns the recent median round trip to `region`, or `None` if the link is silent.
     pub fn get_rtt_ms(&self, region: RegionId) -> Option<u32> {
         let rtt_ms = self.peers.get(&region)?.link.get_rtt_ms()?;
         Some(rtt_ms.try_into().unwrap_or(u32::MAX))
+    }
+
+    /// Returns the detour of each link whose session takes one.
+    pub fn list_detours(&self) -> BTreeMap<RegionId, DetourStatus> {
+        let peers = self.peers.iter();
+        peers.filter_map(|(&id, peer)| Some((id, peer.detour.get_status()?))).collect()
     }
 
     /// Keeps time from decreasing, since inputs that different threads stamped can be out of order.

@@ -8,8 +8,8 @@
 //! A region that is restored from a backup is the exception: it has forgotten votes and entries. It
 //! [abstains](GlobalMember::must_abstain) until the others have made up for that.
 //!
-//! The global leader proposes its own newest head with the foreign heads recorded at that seal.
-//! Heads already travel with their dependencies, so no region needs to report to it.
+//! The global leader proposes its own newest head with the foreign heads recorded at that signing
+//! point. Heads already travel with their dependencies, so no region needs to report to it.
 
 mod catch_up;
 mod divergence;
@@ -25,9 +25,9 @@ use std::sync::Arc;
 
 use zledger_consensus::{Config, Consensus, Entry, HardState, Message, Recovered, WriteBatch};
 use zledger_types::encoding::Format;
+use zledger_types::view::{GlobalState, RegionView};
 use zledger_types::{
-    CheckpointProposal, Control, Cut, GlobalBase, GlobalEntry, GlobalState, Lane, Now, RegionId,
-    RegionView,
+    CheckpointProposal, Control, Cut, GlobalBase, GlobalEntry, Now, PriorityClass, RegionId,
 };
 
 use self::catch_up::CatchUpPacer;
@@ -227,14 +227,17 @@ impl<S: GatewayStore> GlobalMember<S> {
     fn must_abstain(&self, heads: &HeadReceiver) -> bool {
         let view = self.log.get_view();
         let checkpoint = view.global.latest_checkpoint.as_ref();
-        checkpoint.map_or(0, |it| it.cut.get_height(self.region)) < self.restore_height
+        checkpoint.map_or(0, |checkpoint| checkpoint.cut.get_height(self.region))
+            < self.restore_height
             && 2 * self.list_other_regions(heads).len() > view.peers.len()
     }
 
     /// Omits the stopped regions.
     fn list_other_regions(&self, heads: &HeadReceiver) -> Vec<RegionId> {
         let regions = (0..self.reachability.len() as u8).map(RegionId);
-        regions.filter(|&it| it != self.region && !heads.alarms.is_stopped(it)).collect()
+        regions
+            .filter(|&region| region != self.region && !heads.alarms.is_stopped(region))
+            .collect()
     }
 
     /// An abstaining region withholds every promise, because consensus would add its own to it.
@@ -343,7 +346,10 @@ impl<S: GatewayStore> GlobalMember<S> {
         if cut.0.len() != region_count {
             return Err(Refusal::Invalid);
         }
-        match cut.iter().find(|certified| !heads.admit_relayed(certified)).map(|it| it.head.region)
+        match cut
+            .iter()
+            .find(|certified| !heads.admit_relayed(certified))
+            .map(|certified| certified.head.region)
         {
             None => cut.reconcile().map(drop).map_err(|_| Refusal::Invalid),
             Some(region) if region.index() < region_count && heads.alarms.is_stopped(region) => {
@@ -378,8 +384,16 @@ impl<S: GatewayStore> GlobalMember<S> {
         if !is_due {
             return;
         }
-        let cut = self.log.merge_cut(cut);
-        let Some(time_ms) = compute_checkpoint_time(&cut, now.unix_ms) else { return };
+        let (stored, cut) = (self.log.merge_cut(&Cut::new(cut.0.len())), self.log.merge_cut(cut));
+        // An idle ledger publishes few heads, and the same cut again would only take space.
+        if cut
+            .iter()
+            .all(|certified| certified.head.height() == stored.get_height(certified.head.region))
+        {
+            return;
+        }
+        let previous = (&stored, self.log.get_last_time_ms());
+        let Some(time_ms) = compute_checkpoint_time(&cut, previous, now.unix_ms) else { return };
         self.next_proposal_ms = now.monotonic_ms() + CHECKPOINT_INTERVAL_MS;
         let Some(cut) = self.log.select_mergeable(cut) else { return };
         if let Err(error) = cut.reconcile() {
@@ -440,7 +454,7 @@ impl<S: GatewayStore> GlobalMember<S> {
                 true => Content::ProvisionalPromise(summary, message),
                 false => Content::Consensus(summary, message),
             };
-            router.send(RegionId(member), Lane::Control, content, outputs);
+            router.send(RegionId(member), PriorityClass::Control, content, outputs);
         }
         if let Some(batch) = output.write {
             outputs.propose_control(convert_write(&batch));

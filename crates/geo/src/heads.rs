@@ -10,10 +10,10 @@
 //!
 //! A session is *verified* once the peer has shown a head in it that extends all known ones. Until
 //! then it carries only statuses, heads and alarms, so a region that was rolled back is stopped
-//! before it can vote, lead or receive a parcel.
+//! before it can vote, lead or receive a channel batch.
 //!
 //! Every alarm rests on certified heads that cannot be on one chain. A deposed leader's heads are
-//! on the chain, and a damaged proof shows nothing, so neither can cause one.
+//! on the chain, and a corrupted proof shows nothing, so neither can cause one.
 
 mod acceptance;
 mod alarms;

@@ -8,30 +8,30 @@
 //! ```
 //!
 //! The mode gates nothing but the sending of holds, so no sequence of modes can lose or repeat a
-//! transfer. The monitor is a function of probe replies and outbox counters alone.
+//! transfer. The monitor is a function of probe replies and outbox counters alone. While a usable
+//! detour exists, an autonomous link is flushed continuously.
 
-use std::collections::VecDeque;
+use zledger_types::view::PeerView;
+use zledger_types::{LinkMode, LinkSettings, LinkState, Now};
 
-use zledger_types::{LinkMode, LinkSettings, LinkState, Now, PeerView};
+use crate::detour::DetourCondition;
+use crate::rtt_window::RttWindow;
 
 /// The hold-down is judged on the median of this many samples, so an outlier does not restart it.
 const HOLD_DOWN_SAMPLE_COUNT: usize = 5;
-/// Bounds memory if probes are far more frequent than the window assumes.
-const MAX_SAMPLE_COUNT: usize = 1024;
-/// The interval at which the transport sends probes.
-const PROBE_INTERVAL_MS: u64 = 100;
+/// Detours are measured after this long without a reply, to have one ready at the silence timeout.
+const QUIET_MS: u64 = 1000;
+/// No detour is started for a hold-down that ends within this time.
+const MAX_RECOVERY_MS: u64 = 5000;
 
 /// One end of a link.
 pub(crate) struct LinkMonitor {
     settings: LinkSettings,
     /// Includes the changes that are proposed and not yet committed.
     state: LinkState,
-    /// The probe replies of the last `rtt_window_ms`, oldest first.
-    samples: VecDeque<Sample>,
-    /// The median of `samples`.
-    median_rtt_ms: u64,
-    /// The start of the current run of replies without a silence timeout.
-    sampling_since_ms: u64,
+    /// The probe replies of the last `rtt_window_ms`, since the last silence timeout.
+    window: RttWindow,
+    detour: DetourCondition,
     /// The last probe reply, new session, or the monitor's start.
     last_contact_ms: u64,
     /// The first probe reply of the current hold-down.
@@ -40,10 +40,19 @@ pub(crate) struct LinkMonitor {
     backlog_mark: Option<(u64, u64)>,
 }
 
-#[derive(Clone, Copy)]
-struct Sample {
-    time_ms: u64,
-    rtt_ms: u64,
+/// What the probes of the direct link imply for a detour.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum DirectCondition {
+    /// It answers, and is not autonomous.
+    Working,
+    /// It has stopped answering, and is not yet autonomous.
+    Quiet,
+    /// It is autonomous, and about to carry the holds again.
+    Recovering,
+    /// It is autonomous, and is slow or in a long hold-down.
+    Degraded,
+    /// It is autonomous, and does not answer.
+    Silent,
 }
 
 impl LinkMonitor {
@@ -51,9 +60,8 @@ impl LinkMonitor {
         Self {
             settings,
             state,
-            samples: VecDeque::new(),
-            median_rtt_ms: 0,
-            sampling_since_ms: now.monotonic_ms(),
+            window: RttWindow::default(),
+            detour: DetourCondition::Absent,
             last_contact_ms: now.monotonic_ms(),
             hold_down_start_ms: None,
             backlog_mark: None,
@@ -64,18 +72,45 @@ impl LinkMonitor {
         self.settings = settings;
     }
 
-    /// Returns the median round trip, unless the link is silent.
+    pub fn get_settings(&self) -> &LinkSettings {
+        &self.settings
+    }
+
+    pub fn set_detour(&mut self, detour: DetourCondition) {
+        self.detour = detour;
+    }
+
+    /// Returns whether the direct link or a detour answers probes.
+    pub fn has_path(&self) -> bool {
+        self.get_rtt_ms().is_some() || self.detour != DetourCondition::Absent
+    }
+
+    pub fn get_direct_condition(&self, now: Now, peer: &PeerView) -> DirectCondition {
+        let time_ms = now.monotonic_ms();
+        if self.state.mode != LinkMode::Autonomous {
+            let is_quiet = time_ms - self.last_contact_ms >= QUIET_MS;
+            return if is_quiet { DirectCondition::Quiet } else { DirectCondition::Working };
+        }
+        let is_flushing =
+            self.state.get_send_limit().is_some_and(|send_limit| send_limit > peer.resolved_count);
+        let is_recovering = self.hold_down_start_ms.is_some_and(|start_ms| {
+            is_flushing || self.get_hold_down_ms() <= time_ms - start_ms + MAX_RECOVERY_MS
+        });
+        match self.get_rtt_ms() {
+            None => DirectCondition::Silent,
+            Some(_) if is_recovering => DirectCondition::Recovering,
+            Some(_) => DirectCondition::Degraded,
+        }
+    }
+
+    /// Returns the direct link's median round trip, unless it is silent.
     pub fn get_rtt_ms(&self) -> Option<u64> {
-        (!self.samples.is_empty()).then_some(self.median_rtt_ms)
+        self.window.get_median_ms()
     }
 
     /// Returns the percentage of probes without a reply, between the first and the last sample.
     pub fn compute_loss_percent(&self) -> u64 {
-        let get_send_time_ms = |sample: &Sample| sample.time_ms.saturating_sub(sample.rtt_ms);
-        let [first_ms, last_ms] =
-            [self.samples.front(), self.samples.back()].map(|it| it.map_or(0, get_send_time_ms));
-        let sent_count = last_ms.saturating_sub(first_ms) / PROBE_INTERVAL_MS + 1;
-        100 * sent_count.saturating_sub(self.samples.len() as u64) / sent_count
+        self.window.compute_loss_percent()
     }
 
     /// Includes the changes that are proposed and not yet committed.
@@ -91,16 +126,7 @@ impl LinkMonitor {
     pub fn handle_probe_reply(&mut self, now: Now, rtt_ms: u64) {
         let time_ms = now.monotonic_ms();
         self.record_contact(time_ms);
-        if self.samples.is_empty() {
-            self.sampling_since_ms = time_ms;
-        }
-        let window_ms = self.settings.rtt_window_ms;
-        self.samples.retain(|sample| time_ms - sample.time_ms < window_ms);
-        if self.samples.len() == MAX_SAMPLE_COUNT {
-            self.samples.pop_front();
-        }
-        self.samples.push_back(Sample { time_ms, rtt_ms });
-        self.median_rtt_ms = compute_median(self.samples.iter());
+        self.window.record_reply(time_ms, rtt_ms, self.settings.rtt_window_ms);
         self.update_hold_down(time_ms);
     }
 
@@ -112,9 +138,15 @@ impl LinkMonitor {
         let is_target_final = peer.resolved_count >= self.state.target_count;
         match self.state.mode {
             LinkMode::Autonomous if self.is_hold_down_over() => self.leave_autonomous(now, peer),
+            LinkMode::Autonomous if self.detour == DetourCondition::Usable => {
+                self.state.target_count = LinkState::CONTINUOUS_FLUSH;
+            }
+            LinkMode::Autonomous if self.state.is_flushing_continuously() => {
+                self.state.target_count = 0;
+            }
             LinkMode::Autonomous => {
                 let is_due = backlog_age_ms.is_some_and(|age| age >= self.settings.flush_age_ms);
-                if is_due && is_target_final && !self.samples.is_empty() {
+                if is_due && is_target_final && self.has_path() {
                     self.state.target_count = peer.sent_count;
                 }
             }
@@ -134,7 +166,7 @@ impl LinkMonitor {
     fn expire_samples(&mut self, time_ms: u64) -> bool {
         let is_silent = time_ms - self.last_contact_ms >= self.settings.silence_timeout_ms;
         if is_silent {
-            self.samples.clear();
+            self.window = RttWindow::default();
             self.hold_down_start_ms = None;
         }
         is_silent
@@ -142,17 +174,17 @@ impl LinkMonitor {
 
     fn is_slow(&self, now: Now) -> bool {
         let is_window_full =
-            now.monotonic_ms() - self.sampling_since_ms >= self.settings.rtt_window_ms;
+            self.window.has_run_for(now.monotonic_ms(), self.settings.rtt_window_ms);
         is_window_full && self.get_rtt_ms().is_some_and(|rtt| rtt > self.settings.enter_rtt_ms)
     }
 
     /// Starts the hold-down at a good sample, and cancels it when the samples since then turn bad.
     fn update_hold_down(&mut self, time_ms: u64) {
         let start_ms = self.hold_down_start_ms.unwrap_or(time_ms);
-        let recent = self.samples.iter().rev().take(HOLD_DOWN_SAMPLE_COUNT);
-        let rtt_ms = compute_median(recent.filter(|sample| sample.time_ms >= start_ms));
+        let rtt_ms = self.window.compute_recent_median_ms(HOLD_DOWN_SAMPLE_COUNT, start_ms);
         let is_good = self.state.mode == LinkMode::Autonomous
-            && (rtt_ms < self.settings.leave_rtt_ms || self.is_first_contact());
+            && (rtt_ms.is_some_and(|rtt_ms| rtt_ms < self.settings.leave_rtt_ms)
+                || self.is_first_contact());
         self.hold_down_start_ms = is_good.then_some(start_ms);
     }
 
@@ -164,8 +196,8 @@ impl LinkMonitor {
     /// Elapsed time is measured up to the last reply, so that silence cannot end a hold-down.
     fn is_hold_down_over(&self) -> bool {
         let required_ms = if self.is_first_contact() { 0 } else { self.get_hold_down_ms() };
-        (self.hold_down_start_ms.zip(self.samples.back()))
-            .is_some_and(|(start_ms, last)| last.time_ms - start_ms >= required_ms)
+        (self.hold_down_start_ms.zip(self.window.get_last_reply_ms()))
+            .is_some_and(|(start_ms, last_ms)| last_ms - start_ms >= required_ms)
     }
 
     fn get_hold_down_ms(&self) -> u64 {
@@ -181,7 +213,7 @@ impl LinkMonitor {
             self.state.relapse_count = (self.state.relapse_count.saturating_add(penalty))
                 .saturating_sub(decay.try_into().unwrap_or(u32::MAX));
         }
-        if peer.anchor.is_some() || !self.samples.is_empty() || !self.is_first_contact() {
+        if peer.recorded_head.is_some() || self.get_rtt_ms().is_some() || !self.is_first_contact() {
             self.state.autonomous_entries += 1;
         }
         self.set_mode(now, LinkMode::Autonomous, 0);
@@ -190,9 +222,7 @@ impl LinkMonitor {
     /// Discards the samples from before the hold-down, which could otherwise cause a relapse.
     fn leave_autonomous(&mut self, now: Now, peer: &PeerView) {
         let start_ms = self.hold_down_start_ms.take().expect("the hold-down has started");
-        self.samples.retain(|sample| sample.time_ms >= start_ms);
-        self.median_rtt_ms = compute_median(self.samples.iter());
-        self.sampling_since_ms = start_ms;
+        self.window.restart_at(start_ms);
         self.set_mode(now, LinkMode::Reconciling, peer.sent_count);
     }
 
@@ -208,13 +238,6 @@ impl LinkMonitor {
         let (_, marked_ms) = self.backlog_mark.get_or_insert((peer.sent_count, now.monotonic_ms()));
         Some(recorded_age_ms.max(now.monotonic_ms() - *marked_ms))
     }
-}
-
-/// Returns the lower median round trip of `samples`, which must not be empty.
-fn compute_median<'a>(samples: impl Iterator<Item = &'a Sample>) -> u64 {
-    let mut round_trips: Vec<_> = samples.map(|sample| sample.rtt_ms).collect();
-    let middle = (round_trips.len() - 1) / 2;
-    *round_trips.select_nth_unstable(middle).1
 }
 
 #[cfg(test)]

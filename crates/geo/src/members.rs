@@ -1,15 +1,15 @@
 //! The exchange of member sets, without which a region's newer signatures cannot be verified.
 //!
 //! Every region passes on the sets of all regions, so they cross a dead link by a detour. A set is
-//! sent as soon as it is known, on the lane of the heads and ahead of any that needs it. Each peer
-//! also repeats how far it knows each chain, which repairs losses and reveals a fork.
+//! sent as soon as it is known, on the priority class of the heads and ahead of any that needs it.
+//! Each peer also repeats how far it knows each chain, which repairs losses and reveals a fork.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_types::{
-    Alarm, AlarmKind, AlarmProof, Control, EndorsedMemberSet, Genesis, Hash, Lane, MemberHistory,
-    MemberSetError, Membership, Now, RegionId,
+    Alarm, AlarmKind, AlarmProof, Control, EndorsedMemberSet, Genesis, Hash, MemberHistory,
+    MemberSetError, Membership, Now, PriorityClass, RegionId,
 };
 
 use crate::heads::HeadReceiver;
@@ -127,8 +127,9 @@ impl MemberExchange {
         let regions = self.genesis.region_ids().zip(cursors);
         let attempt = session.cursor_count;
         session.cursor_count += 1;
-        session.unsent =
-            regions.map(|(region, it)| it.list_missing(&history, region, attempt)).collect();
+        session.unsent = regions
+            .map(|(region, cursor)| cursor.list_missing(&history, region, attempt))
+            .collect();
         self.send_sets(outputs);
     }
 
@@ -142,7 +143,11 @@ impl MemberExchange {
                 let latest = self.genesis.region_ids().map(|region| history.get_latest(region));
                 let cursors =
                     latest.map(|set| MemberCursor { number: set.number, link: set.compute_link() });
-                outputs.send(peer, Lane::Control, &Message::MemberCursors(cursors.collect()));
+                outputs.send(
+                    peer,
+                    PriorityClass::Control,
+                    &Message::MemberCursors(cursors.collect()),
+                );
             }
         }
     }
@@ -154,7 +159,11 @@ impl MemberExchange {
             for (region, unsent) in self.genesis.region_ids().zip(&mut session.unsent) {
                 for endorsed in history.get_chain(region).iter().take(unsent.end).skip(unsent.start)
                 {
-                    outputs.send(peer, Lane::Control, &Message::MemberSet(endorsed.clone()));
+                    outputs.send(
+                        peer,
+                        PriorityClass::Control,
+                        &Message::MemberSet(endorsed.clone()),
+                    );
                     unsent.start += 1;
                 }
             }

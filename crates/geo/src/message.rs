@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{
-    Alarm, CertifiedHead, EndorsedMemberSet, GlobalBase, Hash, Head, Lane, PrefixProof,
+    Alarm, CertifiedHead, EndorsedMemberSet, GlobalBase, Hash, Head, PrefixProof, PriorityClass,
     ProtocolVersion, RegionId, ReplicaSignature, Stream, Tree,
 };
 
@@ -36,7 +36,7 @@ pub(crate) enum Message {
     Status(Status),
     Head(HeadUpdate),
     Consistency(ConsistencyProof),
-    Range(ParcelRange),
+    Range(ChannelBatchRange),
     /// An envelope from the sender to the recipient.
     Direct(Content),
     /// An envelope that passes through other regions.
@@ -63,19 +63,22 @@ impl Format for Message {
 
     fn get_version(&self) -> ProtocolVersion {
         match self {
-            // The recipient would take a parcel that it cannot decode for an invalid head.
+            // The recipient would take a channel batch that it cannot decode for an invalid head.
             Self::Range(range) => range.get_version(),
             Self::Direct(content) => content.get_version(),
             Self::Relayed(signed) => signed.envelope.get_version(),
+            Self::Head(update) => {
+                CertifiedHead::find_version(update.dependencies.iter().chain([&update.head]))
+            }
+            Self::Alarm(alarm) => alarm.get_version(),
             Self::Status(_)
-            | Self::Head(_)
             | Self::Consistency(_)
-            | Self::Alarm(_)
             | Self::MemberCursors(_)
             | Self::MemberSet(_) => ProtocolVersion::V1,
-            Self::KnownHead(_) | Self::RollbackAdmission(_) => ProtocolVersion::V2,
+            Self::KnownHead(certified) => certified.head.get_version().max(ProtocolVersion::V2),
+            Self::RollbackAdmission(_) => ProtocolVersion::V2,
             Self::ClosureQuery(_) => ProtocolVersion::V3,
-            Self::ClosureAnswer(answer) => answer.get_version(),
+            Self::ClosureAnswer(response) => response.get_version(),
         }
     }
 }
@@ -103,17 +106,17 @@ pub(crate) struct Report {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct HeadCursor {
     pub epoch: Epoch,
-    /// The sizes in the highest head that was proven consistent, or zeros.
-    pub proven_sizes: TreeSizes,
+    /// The sizes in the highest head that was verified consistent, or zeros.
+    pub verified_sizes: TreeSizes,
     /// Heads that came without a valid proof, and that the recipient must prove consistent.
-    pub unproven_heights: Vec<u64>,
+    pub unverified_heights: Vec<u64>,
 }
 
 /// What the sender has received of one of the recipient's streams.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct StreamCursor {
     pub epoch: Epoch,
-    /// The first parcel that was not received.
+    /// The first channel batch that was not received.
     pub next_index: u64,
     /// The free buffer space for the ranges from `next_index` on.
     pub window_bytes: u64,
@@ -133,7 +136,7 @@ pub(crate) struct Advertisement {
 pub(crate) struct HeadUpdate {
     pub epoch: Epoch,
     pub head: Arc<CertifiedHead>,
-    /// The height that the recipient is expected to have proven.
+    /// The height that the recipient is expected to have verified.
     pub base_height: u64,
     /// For each of [`list_trees`], the proof from the head at `base_height`. It is absent unless
     /// the tree has grown from a size above 0.
@@ -142,7 +145,7 @@ pub(crate) struct HeadUpdate {
     pub dependencies: Vec<Arc<CertifiedHead>>,
 }
 
-/// The answer to one of [`HeadCursor::unproven_heights`].
+/// The answer to one of [`HeadCursor::unverified_heights`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ConsistencyProof {
     pub old_height: u64,
@@ -151,40 +154,41 @@ pub(crate) struct ConsistencyProof {
     pub proof: PrefixProof,
 }
 
-/// Consecutive parcels of one stream. A range without parcels only shows the sender's position,
-/// which reveals the loss of the last range before a pause.
+/// Consecutive channel batches of one stream. A range without channel batches only shows the
+/// sender's position, which reveals the loss of the last range before a pause.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ParcelRange {
+pub(crate) struct ChannelBatchRange {
     pub stream: Stream,
     pub epoch: Epoch,
     pub first_index: u64,
     /// The size of the stream's tree in the head that `proof` refers to.
     pub tree_size: u64,
     pub proof: Vec<Hash>,
-    /// The length of each parcel in `data`.
+    /// The length of each channel batch in `data`.
     pub lengths: Vec<u32>,
     /// The concatenated encodings.
     pub data: Bytes,
 }
 
-impl ParcelRange {
-    /// The charge for each parcel's length, leaf hash and read, which limits ranges of tiny ones.
-    pub const PARCEL_OVERHEAD_BYTES: usize = 32;
+impl ChannelBatchRange {
+    /// The charge for each channel batch's length, leaf hash and read, which limits ranges of tiny
+    /// ones.
+    pub const CHANNEL_BATCH_OVERHEAD_BYTES: usize = 32;
 
     /// Returns the share of the window that the range occupies.
     pub fn get_window_cost(&self) -> u64 {
-        let overhead_bytes = self.lengths.len() * Self::PARCEL_OVERHEAD_BYTES;
+        let overhead_bytes = self.lengths.len() * Self::CHANNEL_BATCH_OVERHEAD_BYTES;
         (size_of::<Self>() + size_of_val(&*self.proof) + overhead_bytes + self.data.len()) as u64
     }
 
-    /// Returns the highest version of the parcels.
+    /// Returns the highest version of the channel batches.
     fn get_version(&self) -> ProtocolVersion {
         let offsets = self
             .lengths
             .iter()
             .scan(0, |end, &length| Some(std::mem::replace(end, *end + length as usize)));
-        let parcels = offsets.filter_map(|offset| self.data.get(offset..));
-        ProtocolVersion::find_highest(parcels.map(ProtocolVersion::of_encoding))
+        let channel_batches = offsets.filter_map(|offset| self.data.get(offset..));
+        ProtocolVersion::find_highest(channel_batches.map(ProtocolVersion::of_encoding))
             .min(ProtocolVersion::LATEST)
     }
 
@@ -192,13 +196,13 @@ impl ParcelRange {
         self.first_index.saturating_add(self.lengths.len() as u64)
     }
 
-    /// Returns each parcel's encoding, or `None` if `lengths` does not partition `data`.
-    pub fn split_parcels(&self) -> Option<Vec<Bytes>> {
+    /// Returns each channel batch's encoding, or `None` if `lengths` does not partition `data`.
+    pub fn split_channel_batches(&self) -> Option<Vec<Bytes>> {
         let mut rest = self.data.clone();
-        let parcels = (self.lengths.iter().map(|&length| length as usize))
+        let channel_batches = (self.lengths.iter().map(|&length| length as usize))
             .map(|length| (length <= rest.len()).then(|| rest.split_to(length)))
             .collect::<Option<_>>()?;
-        rest.is_empty().then_some(parcels)
+        rest.is_empty().then_some(channel_batches)
     }
 }
 
@@ -230,7 +234,13 @@ impl Content {
     /// decode.
     fn get_version(&self) -> ProtocolVersion {
         match self {
-            Self::Consensus(..) | Self::Application(_) => ProtocolVersion::V1,
+            Self::Consensus(_, message) => ProtocolVersion::find_highest(
+                message
+                    .get_entries()
+                    .iter()
+                    .map(|entry| ProtocolVersion::of_encoding(&entry.payload)),
+            ),
+            Self::Application(_) => ProtocolVersion::V1,
             Self::ProvisionalPromise(..) => ProtocolVersion::V2,
         }
     }
@@ -241,7 +251,7 @@ impl Content {
 pub(crate) struct Envelope {
     pub origin: RegionId,
     pub destination: RegionId,
-    pub lane: Lane,
+    pub priority_class: PriorityClass,
     pub content: Content,
 }
 

@@ -2,15 +2,18 @@
 
 use bytes::Bytes;
 use zledger_types::encoding::Format;
-use zledger_types::{Command, Control, Lane, RegionId};
+use zledger_types::service::DetourPolicy;
+use zledger_types::{Command, Control, PriorityClass, RegionId};
 
 use crate::message::Message;
 
 /// One effect. The driver performs effects in order.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum GatewayOutput {
-    /// Sends a message over the direct session with the region.
-    Send(RegionId, Lane, Bytes),
+    /// Sends a message over the session with the region.
+    Send(RegionId, PriorityClass, Bytes),
+    /// Replaces the policy for the detour to the region, which starts as the default.
+    SetDetour(RegionId, DetourPolicy),
     /// Orders a command in the regional log. Within the term, no command may be dropped, none may
     /// overtake a control command, and deliveries of one stream keep their order.
     Propose(Command),
@@ -21,6 +24,9 @@ pub enum GatewayOutput {
         /// The origin's payload.
         payload: Bytes,
     },
+    /// Drops the proposed deliveries from the region that are in no block yet. They are of its lost
+    /// epoch, and a head of the next one could overtake and cover them.
+    DiscardDeliveries(RegionId),
 }
 
 /// The effects since the last poll.
@@ -32,8 +38,8 @@ impl Outputs {
         self.0.push(output);
     }
 
-    pub fn send(&mut self, peer: RegionId, lane: Lane, message: &Message) {
-        self.push(GatewayOutput::Send(peer, lane, message.encode().into()));
+    pub fn send(&mut self, peer: RegionId, priority_class: PriorityClass, message: &Message) {
+        self.push(GatewayOutput::Send(peer, priority_class, message.encode().into()));
     }
 
     pub fn propose_control(&mut self, control: Control) {

@@ -6,21 +6,24 @@
 use std::io;
 use std::sync::Arc;
 
+use zledger_types::view::RegionView;
 use zledger_types::{
-    CertifiedHead, Control, Cut, Lane, LinkSettings, Now, RegionId, RegionView, Stream, get_unix_ms,
+    CertifiedHead, Control, Cut, LinkSettings, Now, PriorityClass, RegionId, Stream, get_unix_ms,
 };
 
-use crate::GatewayStore;
 use crate::arrivals::ArrivalCounter;
+use crate::detour::DetourMonitor;
+use crate::expiry::Expirer;
 use crate::flush::FlushExtent;
 use crate::heads::{HeadReceiver, HeadSender, LinkLoad};
 use crate::lag::LagDetector;
 use crate::link::LinkMonitor;
-use crate::message::{Advertisement, Epoch, Message, ParcelRange, Report, Status};
+use crate::message::{Advertisement, ChannelBatchRange, Epoch, Message, Report, Status};
 use crate::output::Outputs;
 use crate::restart_limiter::RestartLimiter;
 use crate::stream::{StreamReceiver, StreamSender};
 use crate::throttle::DrainThrottle;
+use crate::{GatewayOutput, GatewayStore};
 
 /// The interval between statuses while the report does not change.
 const MAX_STATUS_INTERVAL_MS: u64 = 250;
@@ -60,11 +63,14 @@ pub(crate) struct Peer {
     /// The number of the last status sent.
     status_number: u64,
     pub link: LinkMonitor,
+    pub detour: DetourMonitor,
     pub arrivals: ArrivalCounter,
     holds: StreamReceiver,
     outcomes: StreamReceiver,
     throttle: DrainThrottle,
     flush_extent: FlushExtent,
+    expirer: Expirer,
+    is_confirmation_proposed: bool,
     session: Option<Session>,
 }
 
@@ -102,12 +108,16 @@ impl Peer {
     ) -> Self {
         let create_receiver =
             |stream| StreamReceiver::new((region, id), stream, view, incarnation as Epoch);
+        let state = view.peers[id.index()].link;
         Self {
             region,
             id,
             incarnation,
             status_number: 0,
-            link: LinkMonitor::new(settings, view.peers[id.index()].link, now),
+            link: LinkMonitor::new(settings, state, now),
+            detour: DetourMonitor::new(
+                state.is_flushing_continuously().then(|| now.monotonic_ms()),
+            ),
             arrivals: ArrivalCounter::default(),
             holds: create_receiver(Stream::Holds),
             outcomes: create_receiver(Stream::Outcomes),
@@ -115,15 +125,38 @@ impl Peer {
                 view.administration.get_drain_idle_ms(id, view.peers[id.index()].decided_count),
             ),
             flush_extent: FlushExtent::default(),
+            expirer: Expirer::default(),
+            is_confirmation_proposed: false,
             session: None,
         }
     }
 
-    pub fn open_session(&mut self, now: Now) {
+    /// Starts again from the cursors in `view`, which has approved a new epoch of the peer. The
+    /// replicas of that epoch open a new session.
+    pub fn start_epoch(&mut self, view: &RegionView) {
+        let ends = (self.region, self.id);
+        for (receiver, stream) in
+            [(&mut self.holds, Stream::Holds), (&mut self.outcomes, Stream::Outcomes)]
+        {
+            *receiver = StreamReceiver::new(
+                ends,
+                stream,
+                view,
+                receiver.get_cursor().epoch.wrapping_add(1),
+            );
+        }
+        self.close_session();
+    }
+
+    /// `via` is the relay, if the session takes a detour.
+    pub fn open_session(&mut self, now: Now, via: Option<RegionId>) {
         self.session = Some(Session::default());
         self.holds.open_session();
         self.outcomes.open_session();
-        self.link.handle_connected(now);
+        self.detour.set_session(via);
+        if via.is_none() {
+            self.link.handle_connected(now);
+        }
     }
 
     /// The statuses make a rolled-back region send its heads. The link stays silent.
@@ -150,6 +183,33 @@ impl Peer {
 
     pub fn close_session(&mut self) {
         self.session = None;
+        self.detour.set_session(None);
+    }
+
+    /// Returns the round trip of the path that the session takes, or 0 if it is unknown.
+    fn get_session_rtt_ms(&self) -> u64 {
+        match self.detour.get_status() {
+            Some(detour) => detour.rtt_ms.unwrap_or(0).into(),
+            None => self.link.get_rtt_ms().unwrap_or(0),
+        }
+    }
+
+    /// Tells the transport which detour to have, and the link monitor what that can carry.
+    pub fn poll_detour(
+        &mut self,
+        now: Now,
+        view: &RegionView,
+        is_allowed: bool,
+        outputs: &mut Outputs,
+    ) {
+        let direct = self.link.get_direct_condition(now, &view.peers[self.id.index()]);
+        let settings = self.link.get_settings();
+        if let Some(policy) =
+            self.detour.poll_policy(now.monotonic_ms(), settings, is_allowed, direct)
+        {
+            outputs.push(GatewayOutput::SetDetour(self.id, policy));
+        }
+        self.link.set_detour(self.detour.get_condition());
     }
 
     /// Returns the status's advertisement, unless the status is outdated. A restart that comes too
@@ -184,20 +244,20 @@ impl Peer {
         Some(report.routes)
     }
 
-    pub fn handle_proven_head(&mut self, certified: &Arc<CertifiedHead>) {
+    pub fn handle_verified_head(&mut self, certified: &Arc<CertifiedHead>) {
         self.arrivals.handle_head(&certified.head, self.region);
-        self.holds.handle_proven_head(certified);
-        self.outcomes.handle_proven_head(certified);
+        self.holds.handle_verified_head(certified);
+        self.outcomes.handle_verified_head(certified);
     }
 
-    pub fn handle_range(&mut self, range: ParcelRange) {
+    pub fn handle_range(&mut self, range: ChannelBatchRange) {
         match range.stream {
             Stream::Holds => self.holds.handle_range(range),
             Stream::Outcomes => self.outcomes.handle_range(range),
         }
     }
 
-    /// Proposes the link's new state and the parcels that are ready.
+    /// Proposes the link's new state and the channel batches that are ready.
     pub fn poll_commands(
         &mut self,
         now: Now,
@@ -220,12 +280,27 @@ impl Peer {
             outputs.propose_control(Control::SetLinkState(self.id, state));
         }
         self.flush_extent.handle_state(self.link.state(), region_view, self.id);
-        // The state machine ignores an outcome of a hold whose parcel is open.
+        // The state machine ignores an outcome of a hold that is not in the tree.
         let sealed_count = own_head.map_or(0, |head| head.channels[self.id.index()].sent_count);
-        let closed_count = sealed_count.min(region_view.channels[self.id.index()].closed_count);
-        self.outcomes.poll_deliveries(now, view, closed_count, store, heads, outputs)?;
+        let cancellations = &region_view.channels[self.id.index()].cancellations;
+        let sendable_count = sealed_count.min(cancellations.sendable_count);
+        self.outcomes.poll_deliveries(now, region_view, sendable_count, store, heads, outputs)?;
+        // The next signing points add the holds of a link that sends to the tree, and the peer
+        // decides them.
+        if view.link.get_send_limit().is_some() {
+            self.expirer.poll_commands(now, self.id, cancellations, store, outputs)?;
+        }
         let max_sequence = self.throttle.poll_max_sequence(now, drain_limit, view.decided_count);
-        self.holds.poll_deliveries(now, view, max_sequence, store, heads, outputs)
+        self.holds.poll_deliveries(now, region_view, max_sequence, store, heads, outputs)
+    }
+
+    /// Lets a restored region cancel holds again. The peer must have accepted this gateway's heads.
+    pub fn poll_confirmation(&mut self, view: &RegionView, outputs: &mut Outputs) {
+        if view.channels[self.id.index()].cancellations.needs_confirmation
+            && !std::mem::replace(&mut self.is_confirmation_proposed, true)
+        {
+            outputs.propose_control(Control::SetHeadConfirmed(self.id, true));
+        }
     }
 
     /// Sends this region's head in `cut`.
@@ -236,16 +311,17 @@ impl Peer {
         store: &impl GatewayStore,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
+        let rtt_ms = self.get_session_rtt_ms();
+        let max_lag_ms = 2 * rtt_ms + LAG_MARGIN_MS;
         let Some(Session { senders: Some(senders), lag_detectors, is_lagging, .. }) =
             &mut self.session
         else {
             return Ok(());
         };
         let summary = cut.get_head(self.region).map(|head| &head.channels[self.id.index()]);
-        let outgoing = summary.map_or((0, 0), |it| (it.sent_count, it.resolved_count));
+        let outgoing =
+            summary.map_or((0, 0), |summary| (summary.sent_count, summary.resolved_count));
         let progress = [outgoing, self.holds.get_progress(), senders.heads.get_progress()];
-        let rtt_ms = self.link.get_rtt_ms().unwrap_or(0);
-        let max_lag_ms = 2 * rtt_ms + LAG_MARGIN_MS;
         *is_lagging = false;
         for (detector, counts) in lag_detectors.iter_mut().zip(progress) {
             *is_lagging |= detector.poll_is_lagging(now.monotonic_ms(), counts, max_lag_ms);
@@ -256,27 +332,43 @@ impl Peer {
         senders.heads.poll_messages(now, cut, load, store, outputs)
     }
 
-    /// Sends the parcels that the last head sent covers.
+    /// Sends the channel batches that the last head sent covers.
     pub fn poll_ranges(
         &mut self,
         now: Now,
+        max_holds_per_second: u64,
+        view: &RegionView,
         store: &impl GatewayStore,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
+        let rtt_ms = self.get_session_rtt_ms();
         let Some(Session { senders: Some(senders), .. }) = &mut self.session else { return Ok(()) };
         let Some(head) = senders.heads.get_shared_head() else { return Ok(()) };
         let summary = &head.channels[self.id.index()];
         let outcome_count = summary.outcomes.size;
-        let rtt_ms = self.link.get_rtt_ms().unwrap_or(0);
+        let masks = &view.channels[self.id.index()].cancellations.masks;
         senders.outcomes.poll_ranges(
             now,
             (outcome_count, outcome_count),
-            rtt_ms,
+            masks,
+            (rtt_ms, u64::MAX),
             store,
             outputs,
         )?;
         let end_index = self.flush_extent.poll_end_index(head, self.id);
-        senders.holds.poll_ranges(now, (end_index, summary.holds.size), rtt_ms, store, outputs)
+        senders.holds.poll_ranges(
+            now,
+            (end_index, summary.holds.size),
+            masks,
+            (rtt_ms, max_holds_per_second),
+            store,
+            outputs,
+        )
+    }
+
+    /// Returns the session's sender of holds.
+    pub fn get_hold_sender(&self) -> Option<&StreamSender> {
+        Some(&self.session.as_ref()?.senders.as_ref()?.holds)
     }
 
     /// Sends a status if one is due.
@@ -304,7 +396,7 @@ impl Peer {
             self.status_number += 1;
             let status =
                 Status { incarnation: self.incarnation, number: self.status_number, report };
-            outputs.send(self.id, Lane::Control, &Message::Status(status));
+            outputs.send(self.id, PriorityClass::Control, &Message::Status(status));
         }
     }
 }

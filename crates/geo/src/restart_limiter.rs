@@ -1,28 +1,30 @@
 //! Paces the retransmissions that a peer can ask for.
 //!
 //! A status with another epoch or incarnation makes this region send a head with all its
-//! dependencies, or a whole window of parcels, again. A receiver that keeps rejecting them, or two
-//! leaders whose statuses alternate, would otherwise cause that at the rate of their statuses.
+//! dependencies, or a whole window of channel batches, again. A receiver that keeps rejecting them,
+//! or two leaders whose statuses alternate, would otherwise cause that at the rate of their
+//! statuses.
 
-/// The sustained interval between restarts.
-const INTERVAL_MS: u64 = 250;
+use zledger_flow_control::TokenBucket;
+
+const RESTARTS_PER_SECOND: u64 = 4;
 /// The number of restarts that need no wait, so that an occasional gap costs one round trip.
 const BURST_COUNT: u64 = 8;
 
-/// A token bucket, stored as the time at which it is full again.
-#[derive(Default)]
-pub(crate) struct RestartLimiter {
-    full_at_ms: u64,
+pub(crate) struct RestartLimiter(TokenBucket);
+
+impl Default for RestartLimiter {
+    fn default() -> Self {
+        Self(TokenBucket::new(0, BURST_COUNT))
+    }
 }
 
 impl RestartLimiter {
     /// Returns whether a restart may begin now, and counts it if so.
     pub fn try_acquire(&mut self, now_ms: u64) -> bool {
-        let full_at_ms = self.full_at_ms.max(now_ms) + INTERVAL_MS;
-        let is_allowed = full_at_ms <= now_ms + BURST_COUNT * INTERVAL_MS;
-        if is_allowed {
-            self.full_at_ms = full_at_ms;
-        }
+        self.0.refill(now_ms * 1000, RESTARTS_PER_SECOND, BURST_COUNT);
+        let is_allowed = self.0.count_tokens() > 0;
+        self.0.charge(is_allowed.into());
         is_allowed
     }
 }

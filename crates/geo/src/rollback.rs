@@ -12,8 +12,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::Format;
+use zledger_types::view::RegionView;
 use zledger_types::{
-    Alarm, AlarmKind, Control, Genesis, LATEST_HEIGHT, Membership, Now, RegionId, RegionView,
+    Alarm, AlarmKind, Control, Genesis, Hash, LATEST_HEIGHT, Membership, Now, RegionId,
     ReplicaSignature, Signer,
 };
 
@@ -52,7 +53,7 @@ impl RollbackDetector {
         let Membership { region, history, pending } = &*view.membership;
         let known = genesis.get_member_history();
         let unrecorded = known.get_chain(*region).get(history.get_chain(*region).len());
-        self.has_lost_history |= unrecorded.is_some_and(|it| pending.as_ref() != Some(&it.set));
+        self.has_lost_history |= unrecorded.is_some_and(|set| pending.as_ref() != Some(&set.set));
         if !self.has_lost_history || self.is_alarm_proposed {
             return;
         }
@@ -74,19 +75,27 @@ pub(crate) struct RollbackAdmission {
 
 impl RollbackAdmission {
     /// Returns `None` unless `alarm` is the one that a [`RollbackDetector`] of the signer proposes.
-    pub fn create(alarm: &Alarm, signer: &Signer) -> Option<Self> {
+    pub fn create(alarm: &Alarm, epoch: u32, signer: &Signer) -> Option<Self> {
         let region = signer.region;
         (*alarm == create_alarm(region))
-            .then(|| Self { region, signature: signer.sign(alarm.compute_hash()) })
+            .then(|| Self { region, signature: signer.sign(compute_digest(alarm, epoch)) })
     }
 
     /// Returns the alarm if a voter of the region's latest set signed it. A retired key or a TLS
     /// certificate must not suffice to stop a region.
-    pub fn verify(&self, genesis: &Genesis) -> Option<Alarm> {
+    pub fn verify(&self, genesis: &Genesis, epoch: u32) -> Option<Alarm> {
         let alarm = create_alarm(self.region);
-        let digest = alarm.compute_hash();
+        let digest = compute_digest(&alarm, epoch);
         genesis.verify_signature(self.region, LATEST_HEIGHT, digest, &self.signature).ok()?;
         Some(alarm)
+    }
+}
+
+/// An admission of an earlier epoch must not stop a readmitted region.
+fn compute_digest(alarm: &Alarm, epoch: u32) -> Hash {
+    match epoch {
+        0 => alarm.compute_hash(),
+        _ => zledger_merkle::hash_leaf(&[&alarm.encode()[..], &epoch.to_le_bytes()].concat()),
     }
 }
 

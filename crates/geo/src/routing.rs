@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use zledger_types::encoding::Format;
-use zledger_types::{Genesis, LATEST_HEIGHT, Lane, Now, RegionId, SignatureError, Signer};
+use zledger_types::{Genesis, LATEST_HEIGHT, Now, PriorityClass, RegionId, SignatureError, Signer};
 
 use crate::message::{Advertisement, Content, Envelope, Message, SignedEnvelope};
 use crate::output::Outputs;
@@ -60,7 +60,9 @@ impl Router {
 
     pub fn expire_neighbors(&mut self, now: Now) {
         for neighbor in &mut self.neighbors {
-            neighbor.take_if(|it| now.monotonic_ms() - it.received_at_ms >= NEIGHBOR_TIMEOUT_MS);
+            neighbor.take_if(|neighbor| {
+                now.monotonic_ms() - neighbor.received_at_ms >= NEIGHBOR_TIMEOUT_MS
+            });
         }
     }
 
@@ -86,18 +88,25 @@ impl Router {
 
     /// Sends `content` by the shortest route. Without one it tries the direct session, which may
     /// be too new to have advertised.
-    pub fn send(&self, destination: RegionId, lane: Lane, content: Content, outputs: &mut Outputs) {
+    pub fn send(
+        &self,
+        destination: RegionId,
+        priority_class: PriorityClass,
+        content: Content,
+        outputs: &mut Outputs,
+    ) {
         let next_hop = self.find_route(destination).map_or(destination, |route| route.next_hop);
         let message = if next_hop == destination {
             Message::Direct(content)
         } else {
-            let envelope = Envelope { origin: self.signer.region, destination, lane, content };
+            let envelope =
+                Envelope { origin: self.signer.region, destination, priority_class, content };
             let signature = self.signer.sign(envelope.compute_hash());
             let hop_limit = self.neighbors.len() as u8;
             let member_set = self.find_signing_set_number();
             Message::Relayed(SignedEnvelope { envelope, signature, member_set, hop_limit })
         };
-        outputs.send(next_hop, lane, &message);
+        outputs.send(next_hop, priority_class, &message);
     }
 
     /// Returns the envelope if it is authentic and for this region. Forwards it if it is for
@@ -107,11 +116,15 @@ impl Router {
         signed: SignedEnvelope,
         outputs: &mut Outputs,
     ) -> Option<Envelope> {
-        let Envelope { origin, destination, lane, .. } = signed.envelope;
+        let Envelope { origin, destination, priority_class, .. } = signed.envelope;
         if destination != self.signer.region {
             let hop_limit = signed.hop_limit.checked_sub(1)?;
             let next_hop = self.find_route(destination)?.next_hop;
-            outputs.send(next_hop, lane, &Message::Relayed(SignedEnvelope { hop_limit, ..signed }));
+            outputs.send(
+                next_hop,
+                priority_class,
+                &Message::Relayed(SignedEnvelope { hop_limit, ..signed }),
+            );
             return None;
         }
         let history = self.genesis.get_member_history();

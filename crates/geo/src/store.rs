@@ -10,14 +10,18 @@ use zledger_types::{
 
 /// This region's derived files. They cover every view and head that the gateway has received, and
 /// the gateway asks for nothing beyond those.
+///
+/// A channel batch or a proof that is not in memory may give [`io::ErrorKind::WouldBlock`]. The
+/// store then loads it, and the gateway asks again at a later poll.
 pub trait GatewayStore: Clone {
-    /// Returns the encoding of parcel `index` of the `stream` to `peer`. The parcel's leaf is the
-    /// leaf hash of these bytes. A hold parcel that was resolved and discarded must give
+    /// Returns the encoding of channel batch `index` of the `stream` to `peer`. The channel batch's
+    /// leaf is the leaf hash of these bytes. A hold batch that was resolved and discarded must give
     /// [`io::ErrorKind::NotFound`], which is not fatal.
-    fn read_parcel(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes>;
+    fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes>;
 
-    /// Returns the range proof of the non-empty `range` in the stream's tree of `size` parcels.
-    fn prove_parcels(
+    /// Returns the range proof of the non-empty `range` in the stream's tree of `size` channel
+    /// batches.
+    fn prove_channel_batches(
         &self,
         peer: RegionId,
         stream: Stream,
@@ -29,12 +33,23 @@ pub trait GatewayStore: Clone {
     /// `0 < old_size < new_size`.
     fn prove_prefix(&self, tree: Tree, old_size: u64, new_size: u64) -> io::Result<PrefixProof>;
 
+    /// Like [`Self::read_channel_batch`], but waits for the disk. The closure of a stopped channel
+    /// searches the whole outbox, and cannot resume that search after each load.
+    fn read_channel_batch_blocking(
+        &self,
+        peer: RegionId,
+        stream: Stream,
+        index: u64,
+    ) -> io::Result<Bytes> {
+        self.read_channel_batch(peer, stream, index)
+    }
+
     /// Returns checkpoint `number`, counted from 1.
     fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint>;
 
     /// Proves the decision on the transfer `key` of `source`, against the header tree of `height`.
     /// The proof continues with the adjacent decisions while they are on `next_keys` of that source,
-    /// up to the size of a parcel, so a removed replica learns of no transfer that it cannot name.
+    /// up to the size of a channel batch, so a removed replica learns of no transfer that it cannot name.
     /// Returns `None` only if no block up to `height` has a decision on `key`. A store that cannot
     /// tell yet must give [`io::ErrorKind::WouldBlock`], which is not fatal.
     fn prove_decisions(
@@ -44,4 +59,18 @@ pub trait GatewayStore: Clone {
         next_keys: &[RequestKey],
         height: u64,
     ) -> io::Result<Option<EventRangeProof>>;
+
+    /// Returns whether a read of checkpoint `number` would not wait for a disk. If not, the store
+    /// loads it.
+    fn prepare_checkpoint(&self, _number: u64) -> bool {
+        true
+    }
+}
+
+/// Returns `None` while the store loads what the read of `result` needs.
+pub(crate) fn get_if_loaded<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::WouldBlock => Ok(None),
+        result => result.map(Some),
+    }
 }

@@ -1,10 +1,10 @@
-//! Go-back-N transfer of one stream's parcels.
+//! Go-back-N transfer of one stream's channel batches.
 //!
-//! The sender reads consecutive parcels from its outbox and attaches one range proof against a
-//! head that it has sent. The receiver buffers ranges as raw bytes, and verifies and decodes them
-//! only as fast as its region applies them. Its status reports a cursor and a window that
-//! follows that rate, so the backlog stays on the sender's disk. The sender spreads each window
-//! over a round trip.
+//! The sender reads consecutive channel batches from its outbox and attaches one range proof
+//! against a head that it has sent. The receiver buffers ranges as raw bytes, and verifies and
+//! decodes them only as fast as its region applies them. Its status reports a cursor and a window
+//! that follows that rate, so the backlog stays on the sender's disk. The sender spreads each
+//! window over a round trip.
 //!
 //! The sender has no retransmission timer, which could flood a slow link with copies. It repeats
 //! only what the receiver asks for by changing the epoch.
@@ -15,12 +15,12 @@ mod sender;
 
 pub(crate) use receiver::StreamReceiver;
 pub(crate) use sender::StreamSender;
-use zledger_types::{Lane, Stream};
+use zledger_types::{PriorityClass, Stream};
 
 /// The transport parameters of a stream.
 struct Profile {
-    lane: Lane,
-    /// A range closes once its parcels reach this size.
+    priority_class: PriorityClass,
+    /// A range closes once its channel batches reach this size.
     range_bytes: usize,
     /// The size of the receiver's buffer, and so the largest window.
     window_bytes: u64,
@@ -30,11 +30,15 @@ struct Profile {
 /// are small, and skip the queue of holds so that a drain does not delay the opposite direction.
 fn get_profile(stream: Stream) -> Profile {
     match stream {
-        Stream::Holds => {
-            Profile { lane: Lane::Bulk, range_bytes: 128 << 10, window_bytes: 48 << 20 }
-        }
-        Stream::Outcomes => {
-            Profile { lane: Lane::Control, range_bytes: 32 << 10, window_bytes: 4 << 20 }
-        }
+        Stream::Holds => Profile {
+            priority_class: PriorityClass::Bulk,
+            range_bytes: 128 << 10,
+            window_bytes: 48 << 20,
+        },
+        Stream::Outcomes => Profile {
+            priority_class: PriorityClass::Control,
+            range_bytes: 32 << 10,
+            window_bytes: 4 << 20,
+        },
     }
 }

@@ -3,16 +3,15 @@
 //! Holds beyond the limit are not proposed. They fill the receiver's window, after which the rest
 //! stays in the sender's outbox. Outcomes, heads and global consensus are never limited.
 
-use zledger_types::{DrainLimit, MAX_PARCEL_SIZE, Now};
+use zledger_flow_control::TokenBucket;
+use zledger_types::{DrainLimit, MAX_CHANNEL_BATCH_SIZE, Now};
 
 /// Unused allowance accumulates for this long, which must exceed the commit latency.
-const BURST_US: u64 = 250_000;
-const MICROS_PER_SECOND: u128 = 1_000_000;
+const BURST_MS: u64 = 250;
 
-/// A token bucket whose balance is a sequence number.
 pub(crate) struct DrainThrottle {
-    /// The allowed sequence number in millionths, and the time of its last update.
-    allowance: Option<(u128, u64)>,
+    /// The holds that may follow the decided ones, and the number of those.
+    allowance: Option<(TokenBucket, u64)>,
     /// The time before this term for which the first poll adds allowance.
     initial_idle_ms: u64,
 }
@@ -29,20 +28,22 @@ impl DrainThrottle {
         limit: Option<DrainLimit>,
         decided_count: u64,
     ) -> u64 {
-        let idle_us = u128::from(std::mem::take(&mut self.initial_idle_ms)) * 1000;
-        let Some(rate) = limit.map(|limit| u128::from(limit.transfers_per_second)) else {
+        let idle_ms = std::mem::take(&mut self.initial_idle_ms);
+        let Some(rate) = limit.map(|limit| u64::from(limit.transfers_per_second)) else {
             self.allowance = None;
             return u64::MAX;
         };
-        let decided = u128::from(decided_count) * MICROS_PER_SECOND;
-        let (allowance, updated_at_us) =
-            (self.allowance.filter(|_| rate > 0)).unwrap_or((decided, now.monotonic_us));
-        let refill = rate * (idle_us + u128::from(now.monotonic_us - updated_at_us));
-        // A parcel is indivisible, so the bucket holds a full one at any rate.
-        let capacity = MAX_PARCEL_SIZE as u128 * MICROS_PER_SECOND + rate * u128::from(BURST_US);
-        let allowance = (allowance + refill).clamp(decided, decided + capacity);
-        self.allowance = Some((allowance, now.monotonic_us));
-        (allowance / MICROS_PER_SECOND) as u64
+        // A channel batch is indivisible, so the bucket holds a full one at any rate.
+        let capacity = MAX_CHANNEL_BATCH_SIZE as u64 + rate * BURST_MS / 1000;
+        let initial_count = (rate.saturating_mul(idle_ms) / 1000).min(capacity);
+        let initial = (TokenBucket::new(now.monotonic_us, initial_count), decided_count);
+        let (mut holds, charged_count) = self.allowance.filter(|_| rate > 0).unwrap_or(initial);
+        holds.charge(decided_count.saturating_sub(charged_count));
+        holds.refill(now.monotonic_us, rate, capacity);
+        // Holds that were proposed before the limit do not count against it.
+        holds.clear_debt();
+        self.allowance = Some((holds, decided_count));
+        decided_count + holds.count_tokens()
     }
 }
 
@@ -57,7 +58,7 @@ mod tests {
         for monotonic_us in (0..=100_000_000).step_by(10_000) {
             let now = Now { monotonic_us, unix_ms: 0 };
             let max_sequence = throttle.poll_max_sequence(now, limit, decided_count);
-            decided_count = max_sequence - max_sequence % MAX_PARCEL_SIZE as u64;
+            decided_count = max_sequence - max_sequence % MAX_CHANNEL_BATCH_SIZE as u64;
         }
         decided_count
     }
@@ -73,10 +74,10 @@ mod tests {
     }
 
     #[test]
-    fn deliveries_follow_the_limit_to_within_one_parcel() {
+    fn deliveries_follow_the_limit_to_within_one_channel_batch() {
         for rate in [0, 10, 1000, 200_000] {
             let expected = 100 * u64::from(rate);
-            assert_eq!(count_deliveries(rate), expected - expected % MAX_PARCEL_SIZE as u64);
+            assert_eq!(count_deliveries(rate), expected - expected % MAX_CHANNEL_BATCH_SIZE as u64);
         }
     }
 }

@@ -1,7 +1,8 @@
 //! What each role may do.
 
 use zledger_api::{self as api, Problem, ProblemCode};
-use zledger_types::{AccountId, BankId, Principal, Status, TransferRecord};
+use zledger_types::service::{AuditKind, Status, TransferRecord};
+use zledger_types::{AccountId, BankId, Principal};
 
 use crate::error::{Error, Result};
 
@@ -16,6 +17,7 @@ pub(crate) enum Operation {
     ReadTransfer,
     ReadActivity,
     ReadHeads,
+    ReadSupply,
     ExportBlocks,
     Administer,
     AddBank,
@@ -60,7 +62,12 @@ pub(crate) fn check_role(principal: Principal, operation: Operation) -> Result<(
             !is_bank,
             "a bank may not read a signed head, whose sums include other banks' transfers",
         ),
-        Operation::ExportBlocks => (principal == Auditor, "only the auditor may export blocks"),
+        Operation::ReadSupply => {
+            (!is_bank, "a bank reads issuances only in its feed and statements")
+        }
+        Operation::ExportBlocks => {
+            (principal == Auditor, "only the auditor may export blocks or a state")
+        }
         Operation::ReadActivity => (
             principal != Treasury,
             "only a bank, the operator or the auditor may read a feed or a statement",
@@ -99,6 +106,15 @@ pub(crate) fn can_read_transfer(principal: Principal, record: &TransferRecord) -
     let is_rejected = matches!(record.status, Status::Rejected(_));
     can_access_account(principal, record.transfer.debit_account)
         || (!is_rejected && can_access_account(principal, record.transfer.credit_account))
+}
+
+/// A bank is further limited to its own accounts. A bulk issuance names those of other banks.
+pub(crate) fn can_read_audit_kind(principal: Principal, kind: AuditKind) -> bool {
+    match principal {
+        Principal::Bank(_) => kind == AuditKind::AccountStatus,
+        Principal::Treasury => matches!(kind, AuditKind::Supply | AuditKind::Directory),
+        Principal::Operator | Principal::Auditor => true,
+    }
 }
 
 /// Returns the sender of a transfer that is read without a `bank` parameter.

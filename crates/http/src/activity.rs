@@ -8,13 +8,15 @@ mod render;
 use zledger_api::{self as api, StatementEncoder, StatementLine};
 
 pub(crate) use self::cursor::{
-    FeedCursors, FeedPosition, decode_statement_cursor, encode_statement_cursor,
+    FeedCursors, FeedPosition, ListCursors, ListPosition, decode_statement_cursor,
+    encode_statement_cursor,
 };
 pub(crate) use self::pipeline::{PageSource, stream_pages};
 pub(crate) use self::read_ahead::{JsonPage, PageKey, PageStart, ReadAhead, serve_page};
 use crate::error::{Error, Result};
 use crate::fair_queue::FairQueue;
 use crate::render::append_json_line;
+pub(crate) use render::render_totals;
 
 /// The number of items in each page of a stream: about 2.6 MB.
 const STREAM_PAGE_ITEMS: usize = api::MAX_PAGE_ITEMS;

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, btree_map::Entry};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use zledger_flow_control::fits_fair_share;
 use zledger_types::{CredentialId, Principal};
 
 /// Inactive credentials together get this fraction of the roles' capacity.
@@ -115,8 +116,8 @@ impl<Key: Copy + Ord> Permit<Key> {
         let held = by_client.entry(self.client).or_default();
         let (other_held, other_total) = (*held - self.cost, *total - self.charge);
         let free = capacity.saturating_sub(other_total);
-        if other_held > 0 && other_held + cost > free.saturating_sub(cost).min(self.pool.max_share)
-        {
+        let remaining = free.saturating_sub(cost).min(self.pool.max_share);
+        if !fits_fair_share(other_held as u64, cost as u64, remaining as u64) {
             return false;
         }
         (self.cost, self.charge) = (cost, cost.min(free.div_ceil(2)));

@@ -2,13 +2,17 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
+use zledger_types::service::{
+    Acknowledgement, AuditRecord, BankReport, FeedPage, FlowReport, HoldPeriod, HostStatus,
+    ListPage, ListQuery, PublishedCheckpoint, PublishedProof, ReceiptMode, RegionSettings,
+    RemoteAccount, ReplicaStatus, ServiceError, StatementCursor, StatementPage, StatementQuery,
+    TransferRecord,
+};
 use zledger_types::{
-    Account, AccountId, Acknowledgement, AdminAction, Administration, AuditTree, BankId,
-    BankReport, CertifiedHead, CredentialId, Cut, Enrollment, FeedPage, Hash, HeaderProof,
-    HostStatus, Membership, PaymentLookup, PaymentRecords, Position, Precondition, PrefixProof,
-    PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode, RegionId, RegionSettings,
-    RemoteAccount, ReplicaStatus, Request, ServiceError, SignedStatement, StatementCursor,
-    StatementPage, StatementQuery, Transfer, TransferId, TransferRecord,
+    Account, AccountId, AdminAction, Administration, AuditTree, BankId, CertifiedHead,
+    CredentialId, Cut, Enrollment, Hash, HeaderProof, Membership, PaymentLookup, PaymentRecords,
+    Position, Precondition, PrefixProof, Receipt, RegionId, Request, SignedTreeHead, Transfer,
+    TransferId,
 };
 
 /// The future of a [`Backend`] operation. It ends within a few seconds, and may be dropped.
@@ -92,6 +96,16 @@ pub trait Backend: Send + Sync + 'static {
         is_flagged: bool,
     ) -> impl Reply<Vec<Transfer>>;
 
+    /// Refunds each of the transfers `ids` of `bank` that is held here and never left the region.
+    /// A result is `Recorded` if the hold was cancelled or has expired, now or before.
+    fn cancel_transfers(
+        &self,
+        credential: CredentialId,
+        bank: BankId,
+        ids: Vec<TransferId>,
+        mode: ReceiptMode,
+    ) -> impl Reply<Acknowledgement>;
+
     /// Reads accounts of this region, linearizably and all at one height.
     fn read_accounts(&self, ids: Vec<AccountId>) -> impl Reply<Vec<Option<Account>>>;
 
@@ -106,12 +120,21 @@ pub trait Backend: Send + Sync + 'static {
         ids: Vec<TransferId>,
     ) -> impl Reply<Vec<Vec<TransferRecord>>>;
 
+    /// Reads the time at which each hold was released. [`Self::read_transfers`] or [`Self::submit`]
+    /// returned its position for `bank`.
+    fn read_release_times(
+        &self,
+        bank: BankId,
+        positions: Vec<Position>,
+    ) -> impl Reply<Vec<Option<u64>>>;
+
     /// Creates the receipt of a position that [`Self::read_transfers`] returned for `bank`.
     fn create_receipt(&self, bank: BankId, position: Position) -> impl Reply<Receipt>;
 
     /// Creates receipts that cover exactly `positions`, on behalf of `bank`.
     fn create_receipts(&self, bank: BankId, positions: Vec<Position>) -> impl Reply<Vec<Receipt>> {
-        let receipts = positions.into_iter().map(move |it| self.create_receipt(bank, it));
+        let receipts =
+            positions.into_iter().map(move |position| self.create_receipt(bank, position));
         futures_util::future::try_join_all(receipts)
     }
 
@@ -131,6 +154,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Reads, linearizably, the cross-region transfers from this region of `bank`, or of all banks.
     fn read_bank_report(&self, bank: Option<BankId>) -> impl Reply<BankReport>;
 
+    /// Reads, linearizably, the transfers to and from this region that were held in `period`.
+    fn read_flows(&self, period: HoldPeriod) -> impl Reply<FlowReport>;
+
     /// Returns the members as far as this replica has executed, without waiting.
     fn get_membership(&self) -> Arc<Membership>;
 
@@ -147,11 +173,22 @@ pub trait Backend: Send + Sync + 'static {
     /// Reads, linearizably, the highest head of each other region that this region has recorded.
     fn read_recorded_heads(&self) -> impl Reply<Cut>;
 
+    /// Reads what this region knows of its channels with `region`, whose readmission it approved.
+    fn read_channel_evidence(
+        &self,
+        region: RegionId,
+        query: zledger_types::service::EvidenceQuery,
+    ) -> impl Reply<zledger_types::service::EvidencePage>;
+
+    /// Encodes a state root, or a page of its state.
+    fn read_retained_state(&self, query: zledger_types::service::StateQuery)
+    -> impl Reply<Vec<u8>>;
+
     /// Reads the region's latest certified head.
     fn read_certified_head(&self) -> impl Reply<Arc<CertifiedHead>>;
 
     /// Signs, with `nonce`, the trees of everything that was committed before this call.
-    fn sign_statement(&self, nonce: Hash) -> impl Reply<SignedStatement>;
+    fn sign_statement(&self, nonce: Hash) -> impl Reply<SignedTreeHead>;
 
     /// Proves the headers at `heights`, each from 1 to `size`, in the tree of `size` blocks.
     fn prove_headers(&self, heights: Vec<u64>, size: u64) -> impl Reply<Vec<HeaderProof>>;
@@ -170,6 +207,24 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Reads, linearizably, up to `limit` entries of `bank` after `after_sequence`.
     fn read_feed(&self, bank: BankId, after_sequence: u64, limit: usize) -> impl Reply<FeedPage>;
+
+    /// Reads, linearizably, up to `limit` items that match `query`, from the position `start` on.
+    fn list_items(
+        &self,
+        query: ListQuery,
+        start: Option<Position>,
+        limit: usize,
+    ) -> impl Reply<ListPage>;
+
+    /// Reads, linearizably, the request that the treasury or the operator sent under `id`.
+    fn read_audit_record(&self, id: TransferId) -> impl Reply<Option<AuditRecord>>;
+
+    /// Proves a result of [`Self::read_audit_record`] against `checkpoint`, by default the latest.
+    fn prove_audit_record(
+        &self,
+        position: Position,
+        checkpoint: Option<u64>,
+    ) -> impl Reply<PublishedProof>;
 
     /// Fixes, linearizably, the blocks and the balances of a statement.
     fn open_statement(&self, query: StatementQuery) -> impl Reply<StatementCursor>;

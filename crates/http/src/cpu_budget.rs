@@ -72,7 +72,7 @@ struct Charge {
 struct Usage {
     cpu_time: Duration,
     /// Whether the request has a reply other than a 4xx.
-    is_answered: bool,
+    has_response: bool,
     allowance: Duration,
 }
 
@@ -141,7 +141,7 @@ impl Meter {
             let permit = self.0.budget.threads.acquire().await.expect("it is never closed");
             let poll = poll_fn(|it| Poll::Ready(self.measure_work(|| handler.as_mut().poll(it))));
             if let Poll::Ready(response) = poll.await {
-                self.0.usage.lock().is_answered = !response.status().is_client_error();
+                self.0.usage.lock().has_response = !response.status().is_client_error();
                 return response;
             }
             drop(permit);
@@ -152,9 +152,9 @@ impl Meter {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        let Usage { cpu_time, is_answered, allowance } = *self.usage.get_mut();
+        let Usage { cpu_time, has_response, allowance } = *self.usage.get_mut();
         let mut cost = cpu_time.saturating_sub(allowance);
-        if !is_answered {
+        if !has_response {
             cost += (cost * PENALTY_FACTOR).min(MAX_PENALTY);
         }
         let payoff_time = &mut *self.budget.payoff_time.lock();
@@ -203,7 +203,7 @@ mod tests {
 
     async fn add_debt(budgets: &CpuBudgets, cpu_time: Duration) {
         let meter = budgets.start_request(BANK, 0).await;
-        *meter.0.usage.lock() = Usage { cpu_time, is_answered: true, ..Usage::default() };
+        *meter.0.usage.lock() = Usage { cpu_time, has_response: true, ..Usage::default() };
     }
 
     #[tokio::test(start_paused = true)]

@@ -7,7 +7,8 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use zledger_api::{Problem, ProblemCode};
-use zledger_types::{AccountIdError, LimitRefusal, ServiceError};
+use zledger_types::AccountIdError;
+use zledger_types::service::{LimitRefusal, ServiceError};
 
 use crate::render::encode_json;
 

@@ -23,7 +23,8 @@ use crate::{
     credentials::{CredentialCheck, RouteRule},
     error::{Error, Result},
     fair_queue::run_as_caller,
-    pools::{Pools, RouteClass, get_max_body_bytes, takes_list},
+    pools::{Pools, RouteClass},
+    routes::table::RouteClasses,
     service::Service,
     write_timeout::attach_owner,
 };
@@ -49,7 +50,7 @@ struct Admission<B> {
 }
 
 pub(crate) async fn guard_request<B: Backend>(
-    State(service): State<Arc<Service<B>>>,
+    State((service, classes)): State<(Arc<Service<B>>, Arc<RouteClasses>)>,
     request: Request,
     next: Next,
 ) -> Response {
@@ -57,7 +58,7 @@ pub(crate) async fn guard_request<B: Backend>(
     let route = request.extensions().get::<MatchedPath>().cloned();
     let route = route.as_ref().map_or("unknown", MatchedPath::as_str);
     let (parts, mut body) = request.into_parts();
-    let class = RouteClass::new(&parts.method, route);
+    let class = classes.find_class(route, &parts.method);
     let mut response = match admit_request(&service, route, class, &parts, &mut body).await {
         Ok(Admission { check, rule, share, permit, body }) => {
             let (identity, body_bytes) = (check.identity, body.len());
@@ -68,7 +69,7 @@ pub(crate) async fn guard_request<B: Backend>(
                 run_as_caller(identity.principal, check.run_handler(rule, next.run(request)));
             // The wait follows the body, which would otherwise fill its connection's window.
             let meter = match identity.principal {
-                Principal::Bank(bank) if takes_list(route) => {
+                Principal::Bank(bank) if class.takes_list() => {
                     Some(service.cpu_budgets.start_request(bank, body_bytes).await)
                 }
                 _ => None,
@@ -111,7 +112,7 @@ async fn admit_request<B: Backend>(
     let check = CredentialCheck { backend: service.backend.clone(), identity };
     let rule = check.select_rule(route, &parts.method);
     check.require_access(rule).await?;
-    let limit = get_max_body_bytes(route);
+    let limit = class.get_max_body_bytes();
     let length = body.size_hint().lower();
     if length > limit as u64 {
         let detail = format!("the body exceeds this route's limit of {limit} bytes");
@@ -191,7 +192,7 @@ async fn reserve_read_reply(
 ) -> Response {
     let length = response.body().size_hint().lower();
     if length < MIN_RESERVED_REPLY_BYTES
-        || !matches!(class, RouteClass::Read | RouteClass::LargeRead)
+        || !matches!(class, RouteClass::Read | RouteClass::LargeRead | RouteClass::Lookup)
     {
         return response;
     }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use zledger_api as api;
-use zledger_types::{BankId, BankLimits, Limit, LimitChange, LimitStatus, MemoryStatus};
+use zledger_types::service::{LimitStatus, MemoryStatus};
+use zledger_types::{BankId, BankLimits, Limit, LimitChange};
 
 use crate::error::{Error, Result};
 

@@ -1,5 +1,7 @@
 //! The OpenAPI description, generated from the handlers and documents.
 
+mod generators;
+
 use utoipa::{
     Modify, OpenApi,
     openapi::{
@@ -10,8 +12,9 @@ use utoipa::{
 use zledger_api as api;
 
 use crate::routes::{
-    accounts, admin, audit, backup, checkpoints, credentials, directory, feed, iso20022, members,
-    monitoring, reconciliation, statements, supply, transfers,
+    accounts, admin, audit, backup, cancellations, checkpoints, credentials, directory, feed,
+    flows, iso20022, listings, members, monitoring, readmission, reconciliation, returns,
+    statements, supply, supply_records, transfers,
 };
 
 #[derive(OpenApi)]
@@ -33,11 +36,22 @@ use crate::routes::{
         supply::issue_batch,
         supply::issue_bulk,
         supply::redeem_money,
+        supply_records::get_issuance,
+        supply_records::get_issuance_proof,
+        supply_records::get_redemption,
+        supply_records::get_redemption_proof,
+        listings::list_accounts,
+        listings::list_transfers,
+        listings::list_audit_trail,
         transfers::send_transfer,
         transfers::send_transfers,
         transfers::lookup_transfers,
         transfers::get_transfer,
         transfers::get_proof,
+        cancellations::cancel_transfer,
+        cancellations::cancel_transfers,
+        returns::return_transfer,
+        returns::list_returns,
         feed::get_events,
         statements::get_account_statement,
         iso20022::send_message,
@@ -45,17 +59,22 @@ use crate::routes::{
         checkpoints::get_latest_checkpoint,
         checkpoints::get_checkpoint,
         reconciliation::get_reconciliation,
+        flows::get_flows,
         audit::get_head,
         audit::get_statement,
         audit::get_headers,
         audit::get_consistency,
         audit::export_checkpoints,
         audit::export_blocks,
+        audit::capture_state,
+        audit::export_state,
         admin::send_command,
         admin::get_link_command,
         admin::get_settings,
         backup::read_log,
         backup::list_recorded_heads,
+        readmission::read_channel_evidence,
+        readmission::get_readmissions,
         credentials::list_credentials,
         members::get_member_sets,
         members::enroll_key,
@@ -65,11 +84,18 @@ use crate::routes::{
         monitoring::check_readiness,
         monitoring::get_openapi,
     ),
-    components(schemas(api::Direction, api::FeedFormat, api::Problem, api::StatementFormat, api::StatementLine, api::ReceiptMode, api::TreeName)),
+    components(schemas(api::AuditKind, api::Direction, api::FeedFormat, api::Problem, api::StatementFormat, api::StatementLine, api::ReceiptMode, api::TreeName)),
     security(("mutual_tls" = [])),
     modifiers(&CommonParts)
 )]
-pub(crate) struct Description;
+struct Description;
+
+/// Returns the document at `/openapi.json`.
+pub(crate) fn build_description() -> serde_json::Value {
+    let mut description = serde_json::json!(Description::openapi());
+    generators::adapt_to_generators(&mut description);
+    description
+}
 
 /// Adds what all operations share: the security scheme and the error reply.
 struct CommonParts;

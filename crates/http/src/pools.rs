@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use axum::http::Method;
 use zledger_api::{MAX_BATCH_BODY_BYTES, MAX_PAGE_ITEMS, MAX_SINGLE_BODY_BYTES, ProblemCode};
 use zledger_types::Principal;
 
@@ -30,6 +29,42 @@ const MAX_BUFFERED_ITEMS: usize = 24 * MAX_PAGE_ITEMS;
 const STREAM_PAGE_COUNT: usize = 5;
 /// The capacity for other replies, which can be far larger than their requests.
 const REPLY_CAPACITY_BYTES: usize = 256 << 20;
+
+/// Selects a route's pool and its largest body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RouteClass {
+    /// A write that holds no list of items.
+    Single,
+    /// A write with a list.
+    Batch,
+    /// A read of one item.
+    Read,
+    /// A read that may occupy a thread.
+    LargeRead,
+    /// A large read with a list.
+    Lookup,
+    /// A feed, statement or listing.
+    Activity,
+}
+
+impl RouteClass {
+    pub fn takes_list(self) -> bool {
+        matches!(self, Self::Batch | Self::Lookup)
+    }
+
+    pub fn compute_cost(self, request_bytes: usize) -> usize {
+        match self {
+            Self::Single | Self::Read => 1 + request_bytes / REQUEST_UNIT_BYTES,
+            Self::Batch => request_bytes.max(MIN_BATCH_COST_BYTES),
+            Self::LargeRead | Self::Lookup => request_bytes.max(MIN_LARGE_READ_COST_BYTES),
+            Self::Activity => 1,
+        }
+    }
+
+    pub fn get_max_body_bytes(self) -> usize {
+        if self.takes_list() { MAX_BATCH_BODY_BYTES } else { MAX_SINGLE_BODY_BYTES }
+    }
+}
 
 /// Separate pools, so that a bank's reads and batches cannot starve its own single writes.
 pub(crate) struct Pools {
@@ -99,60 +134,9 @@ impl Pools {
             RouteClass::Single => &self.single,
             RouteClass::Batch => &self.batch,
             RouteClass::Read => &self.read,
-            RouteClass::LargeRead => &self.large_read,
+            RouteClass::LargeRead | RouteClass::Lookup => &self.large_read,
             RouteClass::Activity => &self.activity,
         };
         pool.try_acquire(principal, class.compute_cost(request_bytes))
     }
-}
-
-/// The pool on which a route's requests draw.
-#[derive(Clone, Copy)]
-pub(crate) enum RouteClass {
-    Single,
-    Batch,
-    Read,
-    LargeRead,
-    Activity,
-}
-
-impl RouteClass {
-    pub fn new(method: &Method, route: &str) -> Self {
-        let last_segment = get_last_segment(route);
-        let is_large_read = matches!(last_segment, "lookup" | "proof" | "log" | "reconciliation")
-            || route.starts_with("/v1/audit/");
-        if is_large_read {
-            Self::LargeRead
-        } else if matches!(last_segment, "events" | "statement") {
-            Self::Activity
-        } else if takes_list(route) {
-            Self::Batch
-        } else if method == Method::POST {
-            Self::Single
-        } else {
-            Self::Read
-        }
-    }
-
-    pub fn compute_cost(self, request_bytes: usize) -> usize {
-        match self {
-            Self::Single | Self::Read => 1 + request_bytes / REQUEST_UNIT_BYTES,
-            Self::Batch => request_bytes.max(MIN_BATCH_COST_BYTES),
-            Self::LargeRead => request_bytes.max(MIN_LARGE_READ_COST_BYTES),
-            Self::Activity => 1,
-        }
-    }
-}
-
-/// Returns the size of the largest body that `route` accepts.
-pub(crate) fn get_max_body_bytes(route: &str) -> usize {
-    if takes_list(route) { MAX_BATCH_BODY_BYTES } else { MAX_SINGLE_BODY_BYTES }
-}
-
-pub(crate) fn takes_list(route: &str) -> bool {
-    matches!(get_last_segment(route), "batch" | "bulk" | "lookup" | "iso20022")
-}
-
-fn get_last_segment(route: &str) -> &str {
-    route.rsplit_once('/').map_or(route, |(_, segment)| segment)
 }

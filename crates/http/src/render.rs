@@ -1,5 +1,6 @@
 //! Converts the backend's answers to reply documents.
 
+pub(crate) mod listing;
 mod proof;
 mod status;
 
@@ -13,11 +14,13 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use jiff::Timestamp;
 use serde::Serialize;
 use zledger_api::{self as api, ProblemCode};
-use zledger_iso20022::convert_payment;
+use zledger_iso20022::{convert_payment, convert_return};
+use zledger_types::service::{
+    Acknowledgement, PublishedCheckpoint, ReceiptMode, RequestResult, Status, TransferRecord,
+};
 use zledger_types::{
-    Account, AccountId, AccountStatus, Acknowledgement, CertifiedHead, Currency, Genesis,
-    GlobalTotals, Position, PublishedCheckpoint, Reason, Receipt, ReceiptMode, Reconciliation,
-    RegionId, RequestResult, Status, Transfer, TransferRecord, TreeHead, encoding::Format,
+    Account, AccountId, AccountStatus, CertifiedHead, Currency, Genesis, GlobalTotals, Position,
+    Reason, Receipt, Reconciliation, RegionId, Transfer, TreeHead, encoding::Format,
 };
 
 use crate::error::{Error, Result};
@@ -38,18 +41,28 @@ impl Renderer {
         index: usize,
         mode: ReceiptMode,
     ) -> api::BatchResult<Id> {
-        let RequestResult::Recorded { status, position, receipt_index } =
-            acknowledgement.results[index]
-        else {
-            let detail = "the id was already used for a request with different content";
-            let Error(error) = Error::for_field(ProblemCode::IdConflict, "id", &id, detail);
-            return api::BatchResult::Failed { id, error };
+        let (code, detail) = match acknowledgement.results[index] {
+            RequestResult::Recorded { status, position, receipt_index } => {
+                let (status, reason) = convert_status(status);
+                let position = self.render_position(position);
+                let receipt = (mode == ReceiptMode::Individual)
+                    .then(|| encode_base64(&acknowledgement.receipts[receipt_index]));
+                let outcome = api::Outcome { id, status, reason, position, receipt };
+                return api::BatchResult::Recorded(outcome);
+            }
+            RequestResult::Conflict => (
+                ProblemCode::IdConflict,
+                "the id was already used for a request with different content",
+            ),
+            RequestResult::NotFound => (
+                ProblemCode::NotFound,
+                "the bank has sent no such transfer to this region; cancel it in the debit \
+                 account's region, after its outcome is known",
+            ),
+            RequestResult::TooLate(status) => (ProblemCode::TooLate, describe_lateness(status)),
         };
-        let (status, reason) = convert_status(status);
-        let position = self.render_position(position);
-        let receipt = (mode == ReceiptMode::Individual)
-            .then(|| encode_base64(&acknowledgement.receipts[receipt_index]));
-        api::BatchResult::Recorded(api::Outcome { id, status, reason, position, receipt })
+        let Error(error) = Error::for_field(code, "id", &id, detail);
+        api::BatchResult::Failed { id, error }
     }
 
     pub fn render_batch<Id: Display>(
@@ -97,11 +110,13 @@ impl Renderer {
             amount: content.amount,
             currency: content.currency,
             reference: content.reference,
-            iso20022: record.transfer.get_payment().map(convert_payment),
+            iso20022: convert_payment(record.transfer.id, record.transfer.reference.as_deref()),
+            return_of: convert_return(record.transfer.reference.as_deref()),
             deadline: content.deadline,
             status,
             reason,
             position: self.render_position(record.position),
+            time: Some(convert_time(record.time_ms)),
             receipt: receipt.map(encode_base64),
         }
     }
@@ -133,7 +148,7 @@ impl Renderer {
         }
     }
 
-    fn render_content(&self, transfer: &Transfer) -> api::TransferContent {
+    pub fn render_content(&self, transfer: &Transfer) -> api::TransferContent {
         api::TransferContent {
             id: transfer.id.into(),
             debit_account: self.render_account_id(transfer.debit_account),
@@ -219,10 +234,26 @@ pub(crate) fn render_totals(
             available: render_amount(totals.available),
             held: render_amount(totals.held),
             in_flight: render_amount(totals.in_flight),
+            shortfall: (totals.shortfall > 0).then(|| render_amount(totals.shortfall)),
         };
         (currency.code().into(), totals)
     };
     reconciliation.totals.iter().map(render_currency).collect()
+}
+
+fn describe_lateness(status: Status) -> &'static str {
+    match status {
+        Status::Held => {
+            "the hold may have been sent, so the credit account's region decides it; it stays held \
+             until then. That includes every hold after a restore or a power loss of this region, \
+             until the other region has confirmed that no block was lost"
+        }
+        Status::Settled => "the transfer is settled",
+        Status::Refunded(_) => {
+            "the credit account's region refused the transfer, and it is refunded"
+        }
+        Status::Rejected(_) => "the transfer was rejected, and moved no money",
+    }
 }
 
 fn convert_status(status: Status) -> (api::OutcomeStatus, Option<api::Reason>) {
@@ -251,6 +282,10 @@ pub(crate) fn convert_reason(reason: Reason) -> api::Reason {
         Reason::InvalidCommand => api::Reason::InvalidCommand,
         Reason::CredentialRevoked => api::Reason::CredentialRevoked,
         Reason::SelfRevocation => api::Reason::SelfRevocation,
+        Reason::Cancelled => api::Reason::Cancelled,
+        Reason::TooLate => api::Reason::TooLate,
+        Reason::BankSuspended => api::Reason::BankSuspended,
+        Reason::ExceedsOriginal => api::Reason::ExceedsOriginal,
         Reason::RoleMismatch => api::Reason::RoleMismatch,
     }
 }

@@ -6,15 +6,15 @@ use axum::{http::HeaderValue, response::Response};
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 use zledger_api::{self as api, ProblemCode};
+use zledger_types::service::{Acknowledgement, ReceiptMode, ReplicaStatus};
 use zledger_types::{
-    Acknowledgement, ClientIdentity, CredentialId, Directory, Genesis, Principal, ReceiptMode,
-    RegionId, ReplicaStatus, Request,
+    ClientIdentity, CredentialId, Directory, Genesis, Principal, ProtocolVersion, RegionId, Request,
 };
 
 use crate::{
     Backend,
     activity::{PageQueue, ReadAhead},
-    admission::Share,
+    admission::{Permit, Share},
     cpu_budget::{CpuBudgets, Meter},
     decode::decode_json,
     error::{Error, Result},
@@ -102,7 +102,8 @@ impl<B: Backend> Service<B> {
     pub fn get_status(&self, shows_transfers: bool) -> api::Status {
         let (status, host) = (self.backend.get_status(), self.backend.get_host_status());
         let leader_url = status.leader.and_then(|leader| self.get_api_url(leader));
-        self.renderer.render_status(status, host, leader_url, shows_transfers)
+        let administration = self.backend.get_administration();
+        self.renderer.render_status(status, host, &administration, leader_url, shows_transfers)
     }
 
     pub fn create_validator(&self, principal: Principal) -> Validator {
@@ -179,17 +180,28 @@ impl<B: Backend> Service<B> {
             Ok(items.into_iter().unzip())
         };
         let (ids, requests): (Vec<_>, _) = self.parse_body(principal, body, validate_batch).await?;
-        let (mode, result_bytes) = match mode {
-            api::ReceiptMode::Individual => (ReceiptMode::Individual, RESULT_BYTES),
-            api::ReceiptMode::Shared => (ReceiptMode::Shared, SHARED_RESULT_BYTES),
-        };
-        let permit = self.pools.reserve_reply(Share::Role(principal), ids.len() * result_bytes)?;
+        let (mode, permit) = self.reserve_batch_reply(principal, ids.len(), mode)?;
+        let requests = self.attribute_requests(credential, requests);
         let acknowledgement = self.backend.submit(credential, requests, mode).await?;
         exempt_new_writes(&acknowledgement);
         let reply = self.render_reply(ids.len(), move |renderer| {
             Ok(renderer.render_batch(ids, &acknowledgement, mode))
         });
         Ok(attach_permit(reply.await?, permit).await)
+    }
+
+    /// Reserves the memory of `item_count` results, before the batch has any effect.
+    pub fn reserve_batch_reply(
+        &self,
+        principal: Principal,
+        item_count: usize,
+        mode: api::ReceiptMode,
+    ) -> Result<(ReceiptMode, Permit<Share>)> {
+        let (mode, result_bytes) = match mode {
+            api::ReceiptMode::Individual => (ReceiptMode::Individual, RESULT_BYTES),
+            api::ReceiptMode::Shared => (ReceiptMode::Shared, SHARED_RESULT_BYTES),
+        };
+        Ok((mode, self.pools.reserve_reply(Share::Role(principal), item_count * result_bytes)?))
     }
 
     /// Submits one valid write, and replies with its outcome under `id`.
@@ -200,11 +212,27 @@ impl<B: Backend> Service<B> {
         request: Request,
     ) -> Result<Response> {
         let (item_count, mode) = (request.get_weight(), ReceiptMode::Individual);
-        let acknowledgement = self.backend.submit(credential, vec![request], mode).await?;
+        let requests = self.attribute_requests(credential, vec![request]);
+        let acknowledgement = self.backend.submit(credential, requests, mode).await?;
         self.render_reply(item_count, move |renderer| {
             renderer.render_result(id, &acknowledgement, 0, mode).into_result().map_err(Error)
         })
         .await
+    }
+
+    /// Names `credential` in `requests`, which have one type, if the audit trail lists that type.
+    /// Below protocol version 4, only a request with a reference gets it, and the replica refuses it.
+    fn attribute_requests(&self, credential: CredentialId, requests: Vec<Request>) -> Vec<Request> {
+        if !requests.first().is_some_and(|request| request.get_operation().is_attributable()) {
+            return requests;
+        }
+        let active = self.backend.get_administration().protocol_version;
+        let attribute =
+            |request: Request| match active.max(request.get_version()) < ProtocolVersion::V4 {
+                true => request,
+                false => request.with_credential(credential),
+            };
+        requests.into_iter().map(attribute).collect()
     }
 
     /// Decodes and validates a body of any size.

@@ -69,11 +69,13 @@ impl Validator {
     }
 
     pub fn validate_issuance(&self, document: api::SupplyRequest) -> Result<(Uuid, Request)> {
-        Ok((document.id, Request::Issue(self.validate_supply_change(&document)?)))
+        let request = Request::Issue(self.validate_supply_change(&document)?);
+        Ok((document.id, add_reference(request, document.reference)?))
     }
 
     pub fn validate_redemption(&self, document: api::SupplyRequest) -> Result<(Uuid, Request)> {
-        Ok((document.id, Request::Redeem(self.validate_supply_change(&document)?)))
+        let request = Request::Redeem(self.validate_supply_change(&document)?);
+        Ok((document.id, add_reference(request, document.reference)?))
     }
 
     pub fn validate_bulk_issuance(
@@ -86,7 +88,7 @@ impl Validator {
             Ok((account, parse_amount(&item.amount, currency)?))
         })?;
         let issuance = BulkIssuance { id: document.id.into(), currency, items };
-        Ok((document.id, Request::IssueBulk(issuance)))
+        Ok((document.id, add_reference(Request::IssueBulk(issuance), document.reference)?))
     }
 
     /// Resolves the optional `bank` parameter of a transfer read.
@@ -170,17 +172,21 @@ pub(crate) fn parse_currency(text: &str) -> Result<Currency> {
     text.parse().map_err(|error| Error::for_invalid_field("currency", text, error))
 }
 
-fn parse_amount(text: &str, currency: Currency) -> Result<Amount> {
+pub(crate) fn parse_amount(text: &str, currency: Currency) -> Result<Amount> {
     currency.parse_amount(text).map_err(|error| Error::for_invalid_field("amount", text, error))
 }
 
-fn validate_reference(text: String) -> Result<Box<str>> {
+pub(crate) fn validate_reference(text: String) -> Result<Box<str>> {
     if text.len() > MAX_REFERENCE_BYTES || text.contains(char::is_control) {
         let detail =
             format!("expected at most {MAX_REFERENCE_BYTES} bytes and no control character");
         return Err(Error::for_invalid_field("reference", text, detail));
     }
     Ok(text.into())
+}
+
+fn add_reference(request: Request, reference: Option<String>) -> Result<Request> {
+    Ok(request.with_reference(reference.map(validate_reference).transpose()?))
 }
 
 /// Returns the Unix time in milliseconds.

@@ -9,7 +9,7 @@ use zledger_api::{
     Direction, EntryKind, Iso20022Payment, Position, StatementEncoder, StatementEntry,
     StatementLine,
 };
-use zledger_iso20022::{Camt053Encoder, parse_message};
+use zledger_iso20022::{BusinessCalendar, Camt053Encoder, parse_message, parse_time_zone};
 use zledger_types::MAX_BATCH_SIZE;
 
 const EXAMPLE: &str = include_str!("../../../examples/pacs.008.xml");
@@ -24,11 +24,15 @@ fn main() {
         ("empty elements", format!("<a>{}</a>", "<b/>".repeat(MAX_BODY_BYTES / 4 - 2))),
     ];
     for (name, document) in documents {
-        let is_accepted = parse_message(document.as_bytes()).is_ok_and(|it| it.body.is_ok());
+        let is_accepted =
+            parse_message(document.as_bytes()).is_ok_and(|message| message.body.is_ok());
         let time = measure_median(|| drop(black_box(parse_message(document.as_bytes()))));
         println!("{name}: {} bytes, accepted: {is_accepted}, {time:.1?}", document.len());
     }
-    let (mut encoder, line) = (Camt053Encoder::new(Timestamp::now()), create_entry());
+    let (mut encoder, line) = (
+        Camt053Encoder::new(Timestamp::now()).with_calendar(Some(create_calendar().into())),
+        create_entry(),
+    );
     let mut output = Vec::new();
     let time = measure_median(|| {
         output.clear();
@@ -43,6 +47,14 @@ fn repeat_transaction(count: usize) -> String {
     let mut message = EXAMPLE.to_owned();
     message.replace_range(range.clone(), &EXAMPLE[range].repeat(count));
     message.replace("<NbOfTxs>1<", &format!("<NbOfTxs>{count}<"))
+}
+
+fn create_calendar() -> BusinessCalendar {
+    BusinessCalendar {
+        time_zone: parse_time_zone("Europe/Berlin").unwrap(),
+        bics: [(1, "AAAASGSGXXX".into())].into(),
+        totals: None,
+    }
 }
 
 fn create_entry() -> StatementLine {
@@ -67,6 +79,7 @@ fn create_entry() -> StatementLine {
             uetr: Some(id),
             rejection_code: None,
         })),
+        return_of: None,
         reason: None,
     })
 }

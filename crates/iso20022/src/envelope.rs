@@ -38,7 +38,9 @@ impl<'a> Envelope<'a> {
             }
             "BizPrcgDt" if is_set => self.processing_dates.push(element),
             _ if std::ptr::eq(element, message) => {
-                element.list_children("GrpHdr").for_each(|it| self.visit_element(it, message));
+                element
+                    .list_children("GrpHdr")
+                    .for_each(|element| self.visit_element(element, message));
             }
             _ => element.children.iter().for_each(|child| self.visit_element(child, message)),
         }

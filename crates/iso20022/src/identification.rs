@@ -1,12 +1,8 @@
 //! The ids in a message, and the ledger's transfer id that follows from them.
 
-use std::borrow::Cow;
-
 use uuid::Uuid;
-use zledger_api::Iso20022Payment;
-use zledger_types::{
-    MAX_PAYMENT_ID_LENGTH, PaymentDetails, PaymentType, TransferId, is_placeholder,
-};
+use zledger_api::{Iso20022Payment, ReturnLink};
+use zledger_types::{MAX_PAYMENT_ID_LENGTH, PaymentType, Reference, TransferId, is_placeholder};
 
 use crate::digest::Digester;
 use crate::xml::Element;
@@ -62,17 +58,31 @@ impl PaymentIds {
     }
 }
 
-/// Returns the ids of a recorded payment as the API shows them.
-pub fn convert_payment(payment: Cow<'_, PaymentDetails>) -> Box<Iso20022Payment> {
-    let payment = payment.into_owned();
-    Box::new(Iso20022Payment {
+/// Returns the payment or the pacs.004 in the `reference` of the transfer `id`, as the API shows it.
+pub fn convert_payment(
+    id: TransferId,
+    reference: Option<&Reference>,
+) -> Option<Box<Iso20022Payment>> {
+    let payment = reference?.get_payment_or_return(id)?.into_owned();
+    Some(Box::new(Iso20022Payment {
         message_type: payment.payment_type.as_str().to_owned(),
         end_to_end_id: Some(payment.end_to_end_id).filter(|id| !id.is_empty()),
         instruction_id: payment.instruction_id,
         transaction_id: payment.transaction_id,
         uetr: payment.uetr.map(Uuid::from_bytes),
         rejection_code: payment.rejection_code,
-    })
+    }))
+}
+
+/// Returns the link in the `reference` of a return, as the API shows it.
+pub fn convert_return(reference: Option<&Reference>) -> Option<Box<ReturnLink>> {
+    let details = reference?.get_return()?;
+    Some(Box::new(ReturnLink {
+        original_id: details.original_id.into(),
+        number: details.number,
+        return_id: details.content.return_id.clone(),
+        reason_code: details.content.reason_code.clone(),
+    }))
 }
 
 fn hash_transaction_id(payment_type: PaymentType, id: &str) -> TransferId {
@@ -102,6 +112,13 @@ pub(crate) fn read_id(parent: &Element, path: &str) -> Result<Option<String>, St
 
 fn is_valid_id(id: &str) -> bool {
     (1..=MAX_PAYMENT_ID_LENGTH).contains(&id.chars().count()) && !id.contains(char::is_control)
+}
+
+/// Returns whether the schemas allow `text` in `BICFI`.
+pub(crate) fn is_bic(text: &str) -> bool {
+    matches!(text.len(), 8 | 11)
+        && text.bytes().all(|byte| byte.is_ascii_uppercase() || byte.is_ascii_digit())
+        && text.as_bytes()[4..6].iter().all(u8::is_ascii_uppercase)
 }
 
 pub(crate) fn is_uetr(uuid: &Uuid) -> bool {

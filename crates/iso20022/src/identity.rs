@@ -26,9 +26,10 @@ use zledger_types::PaymentAttribute::{
     Content, InstructionId, MessageContent, MessageWithoutOwnId, SummaryWithUetr, TransactionId,
     UnknownContent,
 };
+use zledger_types::service::ServiceError;
 use zledger_types::{
     Amount, DebitScope, PaymentKey, PaymentLookup, PaymentRecords, PaymentType, ProtocolVersion,
-    RegionId, ServiceError, Transfer, TransferId,
+    RegionId, Transfer, TransferId,
 };
 
 use crate::known_transfers::KnownTransfers;

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use zledger_types::service::{Status, TransferRecord};
 use zledger_types::{
-    Amount, Currency, MAX_BATCH_SIZE, PaymentDetails, PaymentOrigin, Reference, Status, Transfer,
-    TransferId, TransferRecord, is_placeholder,
+    Amount, Currency, MAX_BATCH_SIZE, PaymentDetails, PaymentOrigin, Reference, Transfer,
+    TransferId, is_placeholder,
 };
 
 use crate::digest::{Content, extend_digest};
@@ -122,9 +123,8 @@ impl Instruction {
 
     /// Returns whether the payment's dates and times give one outcome at both Unix times.
     pub fn has_same_schedule_at(&self, times_ms: [u64; 2]) -> bool {
-        let (Ok(terms), true) = (&self.terms, self.has_schedule()) else { return true };
-        let [first, second] = times_ms.map(|time_ms| terms.schedule.get_deadline_ms(time_ms));
-        first == second
+        !self.has_schedule()
+            || self.terms.iter().all(|terms| terms.schedule.has_same_result_at(times_ms))
     }
 
     /// Returns this payment's status, given the transfer that the ledger has under its id.

@@ -2,7 +2,8 @@
 
 use std::collections::{HashMap, HashSet};
 
-use zledger_types::{PaymentKey, PaymentRecords, Transfer, TransferId, TransferRecord};
+use zledger_types::service::TransferRecord;
+use zledger_types::{PaymentKey, PaymentRecords, Transfer, TransferId};
 
 /// A bank's transfers by id and by secondary key. In each list, this region's records come first.
 pub(crate) struct KnownTransfers<'a> {

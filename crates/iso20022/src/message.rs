@@ -2,18 +2,22 @@
 
 use zledger_types::PaymentType;
 
+use crate::cancellation::read_cancellations;
 use crate::envelope::Envelope;
 use crate::identification::read_id;
 use crate::payment::read_payments;
+use crate::payment_return::read_returns;
 use crate::status_query::read_status_queries;
 use crate::xml::{Element, parse_document};
-use crate::{Payment, StatusQuery, StatusReason, XmlError};
+use crate::{Cancellation, Case, Payment, PaymentReturn, StatusQuery, StatusReason, XmlError};
 
-/// A pacs.008, pacs.009 or pacs.028.
+/// A pacs.004, pacs.008, pacs.009, pacs.028 or camt.056.
 #[derive(Debug)]
 pub struct Message {
     /// What identifies the message.
     pub header: MessageHeader,
+    /// Present for a camt.056.
+    pub case: Option<Case>,
     /// The content, or the reason why the whole message is rejected.
     pub body: Result<Body, StatusReason>,
 }
@@ -21,7 +25,7 @@ pub struct Message {
 /// What a report needs to refer to a message.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MessageHeader {
-    /// `MsgId`.
+    /// `MsgId`, or `Assgnmt/Id` of a camt.056.
     pub id: String,
     /// The type and version, such as `pacs.008.001.08`.
     pub name: String,
@@ -32,9 +36,23 @@ pub struct MessageHeader {
 pub enum Body {
     /// From a pacs.008 or pacs.009.
     Payments(Vec<Payment>),
+    /// From a pacs.004.
+    Returns(Vec<PaymentReturn>),
     /// From a pacs.028.
     StatusQueries(Vec<StatusQuery>),
+    /// From a camt.056.
+    Cancellations(Vec<Cancellation>),
 }
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum MessageType {
+    Payment(PaymentType),
+    StatusRequest,
+    CancellationRequest,
+}
+
+/// An element with one of these children is a message.
+const HEADER_NAMES: [&str; 2] = ["GrpHdr", "Assgnmt"];
 
 /// The reason why a document has no message to which a report could refer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -42,9 +60,13 @@ pub enum Body {
 pub enum MessageError {
     #[error(transparent)]
     Xml(#[from] XmlError),
-    #[error("the document has {0} ISO 20022 messages; expected one pacs.008, pacs.009 or pacs.028")]
+    #[error(
+        "the document has {0} ISO 20022 messages; expected one pacs.004, pacs.008, pacs.009, pacs.028 or camt.056"
+    )]
     MessageCount(usize),
-    #[error("{name} in namespace {namespace:?} is not a pacs.008, pacs.009 or pacs.028")]
+    #[error(
+        "{name} in namespace {namespace:?} is not a pacs.004, pacs.008, pacs.009, pacs.028 or camt.056"
+    )]
     Unsupported { name: String, namespace: String },
     #[error("{}", .0.detail)]
     Header(#[from] StatusReason),
@@ -57,27 +79,35 @@ pub fn parse_message(bytes: &[u8]) -> Result<Message, MessageError> {
     collect_messages(&root, &mut messages);
     let [element] = messages[..] else { return Err(MessageError::MessageCount(messages.len())) };
     // Some envelopes put the message's own element in their namespace, but never its content.
-    let namespace = &*element.find_element("GrpHdr")?.unwrap_or(element).namespace;
-    let (payment_type, name) = identify_message(&element.name, namespace).ok_or_else(|| {
+    let header = element.find_element("GrpHdr")?.or(element.find_element("Assgnmt")?);
+    let namespace = &*header.unwrap_or(element).namespace;
+    let (message_type, name) = identify_message(&element.name, namespace).ok_or_else(|| {
         MessageError::Unsupported { name: element.name.to_string(), namespace: namespace.into() }
     })?;
-    let id = read_id(element, "GrpHdr/MsgId")?;
-    let id = id.ok_or_else(|| element.describe_absence("GrpHdr/MsgId"))?;
-    let body = match payment_type {
-        Some(payment_type) => {
-            read_payments(element, &Envelope::read(&root, element), payment_type, &id)
-                .map(Body::Payments)
+    let case = (message_type == MessageType::CancellationRequest).then(|| Case::read(element));
+    let id_path = if case.is_some() { "Assgnmt/Id" } else { "GrpHdr/MsgId" };
+    let id = read_id(element, id_path)?.ok_or_else(|| element.describe_absence(id_path))?;
+    let envelope = Envelope::read(&root, element);
+    let body = match message_type {
+        MessageType::Payment(PaymentType::Return) => {
+            read_returns(element, &envelope).map(Body::Returns)
         }
-        None => read_status_queries(element).map(Body::StatusQueries),
+        MessageType::Payment(payment_type) => {
+            read_payments(element, &envelope, payment_type, &id).map(Body::Payments)
+        }
+        MessageType::StatusRequest => read_status_queries(element).map(Body::StatusQueries),
+        MessageType::CancellationRequest => {
+            read_cancellations(element, &envelope).map(Body::Cancellations)
+        }
     };
-    Ok(Message { header: MessageHeader { id, name }, body })
+    Ok(Message { header: MessageHeader { id, name }, case, body })
 }
 
 /// Collects messages of every type, so that none is silently dropped. It does not search inside
 /// a message or header, where a payment would only be quoted.
 fn collect_messages<'a>(element: &'a Element, messages: &mut Vec<&'a Element>) {
     let is_iso_document = element.name == "Document" && element.namespace.contains(":xsd:");
-    if element.list_children("GrpHdr").next().is_some() {
+    if element.children.iter().any(|child| HEADER_NAMES.contains(&&*child.name)) {
         messages.push(element);
     } else if is_iso_document && element.list_children("AppHdr").next().is_none() {
         messages.extend(&element.children);
@@ -86,16 +116,20 @@ fn collect_messages<'a>(element: &'a Element, messages: &mut Vec<&'a Element>) {
     }
 }
 
-/// Returns the payment type, which a pacs.028 lacks, and the name of a supported message.
-fn identify_message(element_name: &str, namespace: &str) -> Option<(Option<PaymentType>, String)> {
-    let (payment_type, default_name) = match element_name {
-        "FIToFICstmrCdtTrf" => (Some(PaymentType::Customer), "pacs.008.001.08"),
-        "FICdtTrf" | "FinInstnCdtTrf" => (Some(PaymentType::Institution), "pacs.009.001.08"),
-        "FIToFIPmtStsReq" => (None, "pacs.028.001.03"),
+/// Returns the type and the name of a supported message.
+fn identify_message(element_name: &str, namespace: &str) -> Option<(MessageType, String)> {
+    let (message_type, default_name) = match element_name {
+        "FIToFICstmrCdtTrf" => (MessageType::Payment(PaymentType::Customer), "pacs.008.001.08"),
+        "FICdtTrf" | "FinInstnCdtTrf" => {
+            (MessageType::Payment(PaymentType::Institution), "pacs.009.001.08")
+        }
+        "PmtRtr" => (MessageType::Payment(PaymentType::Return), "pacs.004.001.09"),
+        "FIToFIPmtStsReq" => (MessageType::StatusRequest, "pacs.028.001.03"),
+        "FIToFIPmtCxlReq" => (MessageType::CancellationRequest, "camt.056.001.08"),
         _ => return None,
     };
     // National schemes have namespaces of their own, which contain the ISO name.
     let source = if namespace.is_empty() { default_name } else { namespace };
     let start = source.find(&default_name[.."pacs.008.".len()])?;
-    Some((payment_type, source.get(start..start + default_name.len())?.to_owned()))
+    Some((message_type, source.get(start..start + default_name.len())?.to_owned()))
 }

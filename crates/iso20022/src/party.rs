@@ -32,7 +32,7 @@ impl Party {
         transaction: &Element,
         agent: Option<&Element>,
     ) -> Result<Self, StatusReason> {
-        Self::read(transaction, agent, &["DbtrAgt", "Dbtr"], ["DbtrAcct", "DbtrAgtAcct"])
+        Self::read(transaction, agent, &["DbtrAgt", "Dbtr"], &["DbtrAcct", "DbtrAgtAcct"])
     }
 
     pub fn read_creditor(
@@ -40,14 +40,22 @@ impl Party {
         agent: Option<&Element>,
     ) -> Result<Self, StatusReason> {
         let agent_names = ["IntrmyAgt1", "IntrmyAgt2", "IntrmyAgt3", "CdtrAgt", "Cdtr"];
-        Self::read(transaction, agent, &agent_names, ["CdtrAcct", "CdtrAgtAcct"])
+        Self::read(transaction, agent, &agent_names, &["CdtrAcct", "CdtrAgtAcct"])
+    }
+
+    /// Reads a side that only `agent` names.
+    pub fn read_agent(
+        transaction: &Element,
+        agent: Option<&Element>,
+    ) -> Result<Self, StatusReason> {
+        Self::read(transaction, agent, &[], &[])
     }
 
     fn read(
         transaction: &Element,
         first_agent: Option<&Element>,
         agent_names: &[&str],
-        account_names: [&str; 2],
+        account_names: &[&str],
     ) -> Result<Self, StatusReason> {
         let mut party = Self { ledger_account: None, agents: Vec::new() };
         party.add_agent(first_agent)?;
@@ -84,8 +92,9 @@ impl Party {
     pub fn list_members(&self, directory: &Directory) -> Option<Vec<BankId>> {
         let mut members = Vec::new();
         for identifiers in &self.agents {
-            let mut banks =
-                identifiers.iter().filter_map(|it| directory.find_bank(&it.parse().ok()?));
+            let mut banks = identifiers
+                .iter()
+                .filter_map(|identifier| directory.find_bank(&identifier.parse().ok()?));
             let Some(first) = banks.next() else { continue };
             members.push(banks.all(|bank| bank == first).then_some(first)?);
         }

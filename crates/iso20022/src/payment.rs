@@ -30,7 +30,7 @@ pub(crate) fn read_payments(
 ) -> Result<Vec<Payment>, StatusReason> {
     let header = message.require_element("GrpHdr")?;
     let transactions = list_transactions(message, "CdtTrfTxInf")?;
-    check_count(header, transactions.len())?;
+    check_count(header, transactions.len(), "CdtTrfTxInf")?;
     let amounts =
         transactions.iter().map(|transaction| transaction.require_element("IntrBkSttlmAmt"));
     check_totals(header, &amounts.collect::<Result<Vec<_>, _>>()?)?;
@@ -45,10 +45,7 @@ pub(crate) fn read_payments(
     let reader = PaymentReader {
         message: Arc::new(details),
         payment_type,
-        group_agents: [
-            read_group_agent(header, "InstgAgt")?,
-            read_group_agent(header, "InstdAgt")?,
-        ],
+        group_agents: GroupAgents::read(header)?,
         group_date: read_id(header, "IntrBkSttlmDt")?,
         group_terms,
     };
@@ -75,7 +72,7 @@ fn read_payment_ids(transaction: &Element) -> Result<PaymentIds, StatusReason> {
 fn reject_repeats(payments: &mut [Payment]) {
     let mut used_ids = HashSet::new();
     for payment in payments {
-        if payment.instruction.as_ref().is_ok_and(|it| !used_ids.insert(it.id)) {
+        if payment.instruction.as_ref().is_ok_and(|instruction| !used_ids.insert(instruction.id)) {
             let name = if payment.ids.uetr.is_some() { "UETR" } else { "TxId" };
             let detail = format!("an earlier payment of this message has the same {name}");
             payment.instruction = Err(ReasonCode::Duplication.with_detail(detail));
@@ -97,20 +94,22 @@ pub(crate) fn list_transactions<'a>(
     }
 }
 
-fn check_count(header: &Element, count: usize) -> Result<(), StatusReason> {
+pub(crate) fn check_count(header: &Element, count: usize, name: &str) -> Result<(), StatusReason> {
     let stated = header.require_element("NbOfTxs")?.get_value()?;
     if stated.parse() == Ok(count) {
         return Ok(());
     }
-    let detail = format!("the message has {count} CdtTrfTxInf, but NbOfTxs is {stated:?}");
+    let detail = format!("the message has {count} {name}, but NbOfTxs is {stated:?}");
     Err(ReasonCode::InvalidNumberOfTransactions.with_detail(detail))
 }
 
-/// `CtrlSum` adds up the amounts regardless of currency. `TtlIntrBkSttlmAmt` also fixes it.
-fn check_totals(header: &Element, amounts: &[&Element]) -> Result<(), StatusReason> {
+/// `CtrlSum` adds up the amounts regardless of currency. The other totals also fix it.
+pub(crate) fn check_totals(header: &Element, amounts: &[&Element]) -> Result<(), StatusReason> {
     let read_units = |element: &Element| Decimal::parse(element.get_value().ok()?)?.to_sum_units();
     let sum = amounts.iter().try_fold(0_u128, |sum, amount| sum.checked_add(read_units(amount)?));
-    for (name, has_currency) in [("CtrlSum", false), ("TtlIntrBkSttlmAmt", true)] {
+    for (name, has_currency) in
+        [("CtrlSum", false), ("TtlIntrBkSttlmAmt", true), ("TtlRtrdIntrBkSttlmAmt", true)]
+    {
         let Some(total) = header.find_element(name)? else { continue };
         let detail = if sum.is_none() || read_units(total) != sum {
             format!("{name} is not the sum of IntrBkSttlmAmt: {:?}", total.get_text())
@@ -122,6 +121,32 @@ fn check_totals(header: &Element, amounts: &[&Element]) -> Result<(), StatusReas
         return Err(ReasonCode::InvalidControlSum.with_detail(detail));
     }
     Ok(())
+}
+
+/// The instructing and instructed agents of transactions that name none.
+pub(crate) struct GroupAgents<'a>([Option<(&'a Element, EncodedElement)>; 2]);
+
+impl<'a> GroupAgents<'a> {
+    pub fn read(header: &'a Element) -> Result<Self, StatusReason> {
+        Ok(Self([read_group_agent(header, "InstgAgt")?, read_group_agent(header, "InstdAgt")?]))
+    }
+
+    /// Returns `InstgAgt` and `InstdAgt` of `transaction`, and the encodings of the inherited ones.
+    pub fn select_agents(
+        &self,
+        transaction: &'a Element,
+    ) -> Result<([Option<&'a Element>; 2], Vec<EncodedElement>), StatusReason> {
+        let mut agents =
+            [transaction.find_element("InstgAgt")?, transaction.find_element("InstdAgt")?];
+        let mut inherited_agents = Vec::new();
+        for (agent, group_agent) in agents.iter_mut().zip(&self.0) {
+            if let (None, Some((element, encoded))) = (&agent, group_agent) {
+                *agent = Some(element);
+                inherited_agents.push(encoded.clone());
+            }
+        }
+        Ok((agents, inherited_agents))
+    }
 }
 
 /// Every transaction hashes the group's agents, so their size multiplies the work.
@@ -141,8 +166,7 @@ fn read_group_agent<'a>(
 struct PaymentReader<'a> {
     message: Arc<MessageDetails>,
     payment_type: PaymentType,
-    /// The instructing and instructed agents of transactions that name none.
-    group_agents: [Option<(&'a Element, EncodedElement)>; 2],
+    group_agents: GroupAgents<'a>,
     /// The settlement date of transactions that have none.
     group_date: Option<String>,
     group_terms: Result<Terms, StatusReason>,
@@ -158,15 +182,7 @@ impl PaymentReader<'_> {
         index: usize,
     ) -> Result<Payment, StatusReason> {
         let payment_type = self.payment_type;
-        let mut agents =
-            [transaction.find_element("InstgAgt")?, transaction.find_element("InstdAgt")?];
-        let mut inherited_agents = Vec::new();
-        for (agent, group_agent) in agents.iter_mut().zip(&self.group_agents) {
-            if let (None, Some((element, encoded))) = (&agent, group_agent) {
-                *agent = Some(element);
-                inherited_agents.push(encoded.clone());
-            }
-        }
+        let (agents, inherited_agents) = self.group_agents.select_agents(transaction)?;
         let debtor = Party::read_debtor(transaction, agents[0])?;
         let creditor = Party::read_creditor(transaction, agents[1])?;
         let date = transaction.find_text("IntrBkSttlmDt")?.or(self.group_date.as_deref());

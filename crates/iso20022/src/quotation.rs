@@ -1,4 +1,5 @@
-//! What a status query quotes of a payment, and its comparison with a record.
+//! What a status query, a cancellation or a return quotes of a payment, and its comparison with a
+//! record.
 
 use zledger_types::{
     AccountId, Amount, BankId, Currency, Directory, Genesis, PaymentDetails, PaymentType, Transfer,
@@ -22,6 +23,14 @@ pub struct QueryContext<'a> {
     pub bank: BankId,
 }
 
+/// The message whose `TxInf` names a payment.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum QueryType {
+    Status,
+    Cancellation,
+    Return,
+}
+
 /// The elements of a `TxInf` that a record can contradict.
 #[derive(Debug, Default)]
 pub(crate) struct Quotation {
@@ -30,8 +39,8 @@ pub(crate) struct Quotation {
     pub payment_type: Option<PaymentType>,
     /// `ClrSysRef`.
     pub transfer_id: Option<TransferId>,
-    /// The inner value is absent for an amount that no record can have.
-    amount: Option<Option<(Amount, Currency)>>,
+    /// An item is `None` for an amount that no record can have.
+    amounts: Vec<Option<(Amount, Currency)>>,
     settlement_day: Option<u32>,
     debtor: QuotedSide,
     creditor: QuotedSide,
@@ -45,10 +54,19 @@ struct QuotedSide {
 
 impl Quotation {
     /// Reads the `TxInf` `transaction`.
-    pub fn read(transaction: &Element) -> Result<Self, StatusReason> {
-        let id = transaction.find_text("ClrSysRef")?.and_then(|id| id.parse::<uuid::Uuid>().ok());
+    pub fn read(transaction: &Element, query_type: QueryType) -> Result<Self, StatusReason> {
+        let id_name = if query_type == QueryType::Status { "ClrSysRef" } else { "OrgnlClrSysRef" };
+        let id = transaction.find_text(id_name)?.and_then(|id| id.parse::<uuid::Uuid>().ok());
         let (ids, transfer_id) = (PaymentIds::read(transaction, "Orgnl")?, id.map(Into::into));
-        let quotation = Self { ids, transfer_id, ..Self::default() };
+        let mut quotation = Self { ids, transfer_id, ..Self::default() };
+        for path in ["OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"] {
+            let amount = transaction.find_element(path)?.map(|element| read_amount(element).ok());
+            quotation.amounts.extend(amount);
+        }
+        for path in ["OrgnlIntrBkSttlmDt", "OrgnlTxRef/IntrBkSttlmDt"] {
+            let day = transaction.find_text(path)?.and_then(parse_day);
+            quotation.settlement_day = quotation.settlement_day.or(day);
+        }
         let Some(reference) = transaction.find_element("OrgnlTxRef")? else { return Ok(quotation) };
         let read_side = |account_name, agent_names: [&str; 2], nearest_agent_name| {
             let mut agents = Party::default();
@@ -61,11 +79,13 @@ impl Quotation {
             NamedAccount::read(reference, account_name)
                 .map(|it| QuotedSide { accounts: it, agents })
         };
+        let [debtor_agent_name, creditor_agent_name] = match query_type {
+            QueryType::Return => ["InstdAgt", "InstgAgt"],
+            _ => ["InstgAgt", "InstdAgt"],
+        };
         Ok(Self {
-            amount: reference.find_element("IntrBkSttlmAmt")?.map(|it| read_amount(it).ok()),
-            settlement_day: reference.find_text("IntrBkSttlmDt")?.and_then(parse_day),
-            debtor: read_side("DbtrAcct", ["DbtrAgt", "Dbtr/Agt"], "InstgAgt")?,
-            creditor: read_side("CdtrAcct", ["CdtrAgt", "Cdtr/Agt"], "InstdAgt")?,
+            debtor: read_side("DbtrAcct", ["DbtrAgt", "Dbtr/Agt"], debtor_agent_name)?,
+            creditor: read_side("CdtrAcct", ["CdtrAgt", "Cdtr/Agt"], creditor_agent_name)?,
             ..quotation
         })
     }
@@ -77,16 +97,24 @@ impl Quotation {
         transfer: &Transfer,
         context: QueryContext<'_>,
     ) -> Option<&'static str> {
-        let payment = transfer.get_payment();
+        let (payment, link) = (transfer.get_payment_or_return(), transfer.get_return());
         // The id of a transfer that was sent as JSON stands for a UETR.
-        let uetr = payment.as_ref().map_or(Some(transfer.id.0), |payment| payment.uetr);
+        let json_id = link.map_or(transfer.id, |link| link.original_id);
+        let uetr = payment.as_ref().map_or(Some(json_id.0), |payment| payment.uetr);
         let amount = Some((transfer.amount, transfer.currency));
         let mismatch = find_failed_check([
             ("ClrSysRef", self.transfer_id.is_some_and(|id| id != transfer.id)),
             ("OrgnlUETR", self.ids.uetr.is_some_and(|it| Some(it.into_bytes()) != uetr)),
-            ("IntrBkSttlmAmt", self.amount.is_some_and(|quoted| quoted != amount)),
+            ("IntrBkSttlmAmt", self.amounts.iter().any(|&quoted| quoted != amount)),
         ]);
         let mismatch = mismatch.or_else(|| match &payment {
+            // Only its transfer id selects a return, which keeps few of its original's ids.
+            _ if link.is_some() => {
+                let has_other_type =
+                    self.payment_type.is_some_and(|name| name != PaymentType::Return);
+                has_other_type.then_some("OrgnlMsgNmId")
+            }
+            _ if self.payment_type == Some(PaymentType::Return) => Some("OrgnlMsgNmId"),
             Some(payment) => self.find_payment_mismatch(transfer, payment),
             None => self.find_json_mismatch(transfer),
         });

@@ -1,12 +1,11 @@
 //! The payment status report, pacs.002.001.10.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use jiff::Timestamp;
 use uuid::Uuid;
-use zledger_types::{
-    Genesis, ProtocolVersion, RegionId, Status, Transfer, TransferId, TransferRecord,
-};
+use zledger_types::service::{Status, TransferRecord};
+use zledger_types::{Genesis, Position, ProtocolVersion, RegionId, Transfer, TransferId};
 
 use crate::statement::write_account_id;
 use crate::xml::XmlWriter;
@@ -23,6 +22,9 @@ pub struct StatusReport {
     pub original: MessageHeader,
     /// One item per transaction, in order, or the reason why the whole message is rejected.
     pub transactions: Result<Vec<TransactionReport>, StatusReason>,
+    /// The settlement time of each settled record, by its position. It must be empty before protocol
+    /// version 4, because release 0.3 refuses a saved report that has one.
+    pub settlement_times: HashMap<Position, Timestamp>,
     /// The receipts that cover the record of each transaction, in base64.
     pub receipts: Vec<String>,
 }
@@ -82,7 +84,7 @@ impl StatusReport {
             writer.end_line();
             for transaction in self.transactions.iter().flatten() {
                 writer.write_element("TxInfAndSts", |writer| {
-                    write_transaction(writer, transaction, context)
+                    write_transaction(writer, transaction, &self.settlement_times, context)
                 });
                 writer.end_line();
             }
@@ -109,7 +111,7 @@ pub(crate) fn get_group_status<'a>(codes: impl Iterator<Item = &'a str>) -> Opti
     }
 }
 
-fn write_original(writer: &mut XmlWriter<'_>, original: &MessageHeader) {
+pub(crate) fn write_original(writer: &mut XmlWriter<'_>, original: &MessageHeader) {
     writer.write_text("OrgnlMsgId", &original.id);
     writer.write_text("OrgnlMsgNmId", &original.name);
 }
@@ -117,6 +119,7 @@ fn write_original(writer: &mut XmlWriter<'_>, original: &MessageHeader) {
 fn write_transaction(
     writer: &mut XmlWriter<'_>,
     transaction: &TransactionReport,
+    settlement_times: &HashMap<Position, Timestamp>,
     context: ReportContext<'_>,
 ) {
     let TransactionReport { ids, original, transfer_id, status, record, is_received } = transaction;
@@ -137,6 +140,9 @@ fn write_transaction(
         }
         (reason, None) => write_reason(writer, reason),
     }
+    if let Some(time) = record.as_ref().and_then(|record| settlement_times.get(&record.position)) {
+        writer.write_text("FctvIntrBkSttlmDt/DtTm", &format!("{time:.3}"));
+    }
     let transfer_id = transfer_id.map(|id| Uuid::from(id).simple().to_string());
     writer.write_optional_text("ClrSysRef", transfer_id.as_deref());
     if let Some(transfer) = received {
@@ -145,7 +151,9 @@ fn write_transaction(
         });
     }
     if let Some(record) = record {
-        writer.write_supplement("Outcome", |writer| write_outcome(writer, record, context));
+        writer.write_supplement("Outcome", |writer| {
+            write_outcome(writer, record.status, record.position, context)
+        });
     }
 }
 
@@ -161,8 +169,13 @@ fn write_transfer(writer: &mut XmlWriter<'_>, transfer: &Transfer, genesis: &Gen
 }
 
 /// Writes the fields of a JSON outcome, which a receipt proves.
-fn write_outcome(writer: &mut XmlWriter<'_>, record: &TransferRecord, context: ReportContext<'_>) {
-    let (status, reason) = match record.status {
+pub(crate) fn write_outcome(
+    writer: &mut XmlWriter<'_>,
+    status: Status,
+    position: Position,
+    context: ReportContext<'_>,
+) {
+    let (status, reason) = match status {
         Status::Settled => ("settled", None),
         Status::Held => ("held", None),
         Status::Refunded(reason) => ("refunded", Some(reason.as_str())),
@@ -171,8 +184,8 @@ fn write_outcome(writer: &mut XmlWriter<'_>, record: &TransferRecord, context: R
     writer.write_text("Status", status);
     writer.write_optional_text("Reason", reason);
     writer.write_text("Region", context.genesis.get_region_name(context.region));
-    writer.write_text("Height", &record.position.height.to_string());
-    writer.write_text("Index", &record.position.index.to_string());
+    writer.write_text("Height", &position.height.to_string());
+    writer.write_text("Index", &position.index.to_string());
 }
 
 fn write_reason(writer: &mut XmlWriter<'_>, reason: Option<&StatusReason>) {
@@ -182,15 +195,18 @@ fn write_reason(writer: &mut XmlWriter<'_>, reason: Option<&StatusReason>) {
         writer.write_text("StsRsnInf/Rsn/Cd", code.as_str());
         return write_reason(writer, Some(&ReasonCode::Narrative.with_detail(detail)));
     }
-    writer.write_element("StsRsnInf", |writer| {
-        writer.write_text("Rsn/Cd", code.as_str());
-        let mut rest = detail.as_str();
-        while !rest.is_empty() {
-            let limit = rest.char_indices().nth(MAX_INFORMATION_LENGTH).map(|(offset, _)| offset);
-            let end = limit.map(|limit| rest[..limit].rfind(' ').map_or(limit, |space| space + 1));
-            let (line, remainder) = rest.split_at(end.unwrap_or(rest.len()));
-            writer.write_text("AddtlInf", line);
-            rest = remainder;
-        }
-    });
+    writer.write_element("StsRsnInf", |writer| write_information(writer, code.as_str(), detail));
+}
+
+/// Writes a reason code, and its explanation in lines that the schemas allow.
+pub(crate) fn write_information(writer: &mut XmlWriter<'_>, code: &str, detail: &str) {
+    writer.write_text("Rsn/Cd", code);
+    let mut rest = detail;
+    while !rest.is_empty() {
+        let limit = rest.char_indices().nth(MAX_INFORMATION_LENGTH).map(|(offset, _)| offset);
+        let end = limit.map(|limit| rest[..limit].rfind(' ').map_or(limit, |space| space + 1));
+        let (line, remainder) = rest.split_at(end.unwrap_or(rest.len()));
+        writer.write_text("AddtlInf", line);
+        rest = remainder;
+    }
 }

@@ -95,7 +95,7 @@ impl<'a> Router<'a> {
         let [mut debit_names, mut credit_names] = [&terms.debit_accounts, &terms.credit_accounts]
             .map(|names| {
                 Vec::from_iter(
-                    names.iter().filter(|it| it.has_ledger_notation(self.context.genesis)),
+                    names.iter().filter(|name| name.has_ledger_notation(self.context.genesis)),
                 )
             });
         for name in &terms.settlement_accounts {
@@ -170,7 +170,7 @@ impl<'a> Router<'a> {
                 return Err(code.with_detail(detail));
             }
             let expected = instruction.currency.code();
-            if let Some(actual) = currency.as_ref().filter(|&it| it != expected) {
+            if let Some(actual) = currency.as_ref().filter(|&currency| currency != expected) {
                 let detail =
                     format!("{element_name}/Ccy is {actual:?}, but the amount is in {expected}");
                 return Err(ReasonCode::NotAllowedCurrency.with_detail(detail));
@@ -223,7 +223,7 @@ impl Route {
             return Transfer::clone(transfer);
         }
         let credit_account = (self.credit_account.as_ref().map_err(|reason| reason.code))
-            .and_then(|&it| has_debit_account.then_some(it).ok_or(INVALID_DEBIT));
+            .and_then(|&account| has_debit_account.then_some(account).ok_or(INVALID_DEBIT));
         let null_account = create_zero_account(self.debit_account.region(), BankId::TREASURY);
         let reference = instruction.create_reference(credit_account.err());
         Transfer {

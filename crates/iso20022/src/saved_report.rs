@@ -1,13 +1,16 @@
-//! Compares a pacs.002 with the transfers in its receipts, for a reader who lacks the message.
+//! Compares a pacs.002 or camt.029 with the transfers in its receipts, for a reader who lacks the message.
 
+use jiff::Timestamp;
 use serde::Deserialize;
 use serde::de::value::{Error, U32Deserializer};
 use zledger_api::OutcomeStatus;
+use zledger_types::service::Status;
 use zledger_types::{
-    Genesis, PaymentDetails, PaymentType, Reason, Status, Transfer, is_placeholder,
+    Genesis, PaymentDetails, PaymentType, Reason, ReturnDetails, Transfer, is_placeholder,
 };
 
 use crate::report::INCOMING_NOTE_PREFIX;
+use crate::resolution::get_confirmation_code;
 use crate::xml::{Element, parse_document};
 use crate::{
     MessageError, PaymentIds, PaymentStatus, ReasonCode, ReportMismatch, ReportSummary,
@@ -16,8 +19,9 @@ use crate::{
 
 /// [`ReportSummary`] accepts a second `StsRsnInf` only after `DUPL`, which no outcome has.
 const REPEATABLE_NAMES: [&str; 4] = ["TxInfAndSts", "StsRsnInf", "AddtlInf", "Receipt"];
+const SETTLEMENT_TIME_NAME: &str = "FctvIntrBkSttlmDt";
 
-/// A pacs.002 from an untrusted source.
+/// A pacs.002 or camt.029 from an untrusted source.
 #[derive(Debug)]
 pub struct SavedReport {
     /// Its statuses and receipts.
@@ -33,42 +37,49 @@ impl SavedReport {
     }
 
     /// Checks that the report has only elements that a replica writes, and that they agree with
-    /// `transfers`, which has the signed transfer of each outcome. Returns, for each outcome, the
-    /// names of the ids that a replica repeats without comparing them with the record.
+    /// `transfers`, which has the signed transfer of each outcome and the time of its block. Returns,
+    /// for each outcome, the names of the elements that its record cannot confirm.
     pub fn check_transfers<'a>(
         &self,
-        mut transfers: impl Iterator<Item = Option<&'a Transfer>>,
+        mut transfers: impl Iterator<Item = Option<(&'a Transfer, Timestamp)>>,
         genesis: &Genesis,
     ) -> Result<Vec<Vec<&'static str>>, ReportMismatch> {
-        let report = check_structure("", &self.document)
-            .and_then(|()| self.document.require_element("FIToFIPmtStsRpt"))
-            .map_err(|reason| self.summary.group.report_mismatch(&reason.detail))?;
+        let is_resolution = self.summary.is_resolution;
+        let path = if is_resolution { "RsltnOfInvstgtn/CxlDtls" } else { "FIToFIPmtStsRpt" };
+        let get_names = if is_resolution { get_resolution_child_names } else { get_child_names };
+        let report = check_structure("", &self.document, get_names)
+            .and_then(|()| check_confirmation(&self.document, &self.summary))
+            .and_then(|()| self.document.require_element(path))
+            .map_err(|reason| self.summary.group.create_mismatch_error(&reason.detail))?;
         let mut unverified_ids = Vec::new();
         for (element, summary) in
             report.list_children("TxInfAndSts").zip(&self.summary.transactions)
         {
             if summary.outcome.is_none() {
-                if element
-                    .children
-                    .iter()
-                    .any(|it| matches!(&*it.name, "OrgnlTxRef" | "SplmtryData"))
-                {
+                if element.children.iter().any(|it| {
+                    matches!(&*it.name, "OrgnlTxRef" | "SplmtryData" | SETTLEMENT_TIME_NAME)
+                }) {
                     return Err(
-                        summary.report_mismatch("it describes a record, and has no receipt")
+                        summary.create_mismatch_error("it describes a record, and has no receipt")
                     );
                 }
                 continue;
             }
             let transfer = transfers.next().flatten();
-            let transfer = transfer
-                .ok_or_else(|| summary.report_mismatch("its receipt is not of a transfer"))?;
+            let (transfer, block_time) = transfer
+                .ok_or_else(|| summary.create_mismatch_error("its receipt is not of a transfer"))?;
             let result = check_message_name(report, element, transfer).and_then(|name| {
-                check_reason(summary, transfer)?;
+                match is_resolution {
+                    true => require_match("CxlStsRsnInf", summary.detail.is_none())?,
+                    false => check_reason(summary, transfer)?,
+                }
+                let time = check_settlement_time(element, summary, transfer, block_time, genesis)?;
                 check_reference(element, transfer, genesis)?;
                 let ids = check_ids(&PaymentIds::read(element, "Orgnl")?, transfer)?;
-                Ok(ids.into_iter().chain(name).collect())
+                Ok(ids.into_iter().chain(name).chain(time).collect())
             });
-            unverified_ids.push(result.map_err(|reason| summary.report_mismatch(&reason.detail))?);
+            unverified_ids
+                .push(result.map_err(|reason| summary.create_mismatch_error(&reason.detail))?);
         }
         Ok(unverified_ids)
     }
@@ -84,11 +95,12 @@ fn get_child_names(parent_name: &str, name: &str) -> &'static str {
         (_, "OrgnlGrpInfAndSts") => "OrgnlMsgId OrgnlMsgNmId GrpSts",
         (_, "OrgnlGrpInf") => "OrgnlMsgId OrgnlMsgNmId",
         (_, "TxInfAndSts") => {
-            "OrgnlGrpInf OrgnlInstrId OrgnlEndToEndId OrgnlTxId OrgnlUETR TxSts StsRsnInf ClrSysRef \
-             OrgnlTxRef SplmtryData"
+            "OrgnlGrpInf OrgnlInstrId OrgnlEndToEndId OrgnlTxId OrgnlUETR TxSts StsRsnInf \
+             FctvIntrBkSttlmDt ClrSysRef OrgnlTxRef SplmtryData"
         }
         (_, "StsRsnInf") => "Rsn AddtlInf",
         (_, "Rsn") => "Cd",
+        (_, SETTLEMENT_TIME_NAME) => "DtTm",
         (_, "OrgnlTxRef") => "IntrBkSttlmAmt DbtrAcct CdtrAcct",
         (_, "DbtrAcct" | "CdtrAcct") => "Id",
         ("DbtrAcct" | "CdtrAcct", "Id") => "Othr",
@@ -102,9 +114,36 @@ fn get_child_names(parent_name: &str, name: &str) -> &'static str {
     }
 }
 
+/// Returns the same for a [`Resolution`](crate::Resolution).
+fn get_resolution_child_names(parent_name: &str, name: &str) -> &'static str {
+    match name {
+        "Document" => "RsltnOfInvstgtn",
+        "RsltnOfInvstgtn" => "Assgnmt RslvdCase Sts CxlDtls SplmtryData",
+        "Assgnmt" => "Id Assgnr Assgne CreDtTm",
+        "RslvdCase" => "Id Cretr",
+        "Assgnr" | "Assgne" | "Cretr" => "Agt",
+        "Agt" => "FinInstnId",
+        "FinInstnId" => "BICFI Othr",
+        "Sts" => "Conf",
+        "CxlDtls" => "OrgnlGrpInfAndSts TxInfAndSts",
+        "OrgnlGrpInfAndSts" => "OrgnlMsgId OrgnlMsgNmId GrpCxlSts",
+        "TxInfAndSts" => {
+            "CxlStsId RslvdCase OrgnlGrpInf OrgnlInstrId OrgnlEndToEndId OrgnlTxId OrgnlClrSysRef \
+             OrgnlUETR TxCxlSts CxlStsRsnInf"
+        }
+        "CxlStsRsnInf" => "Rsn AddtlInf",
+        "Receipts" => "Outcome Receipt",
+        _ => get_child_names(parent_name, name),
+    }
+}
+
 /// `parent_name` is that of the nearest ancestor other than `SplmtryData`.
-fn check_structure(parent_name: &str, element: &Element) -> Result<(), StatusReason> {
-    let (name, child_names) = (&*element.name, get_child_names(parent_name, &element.name));
+fn check_structure(
+    parent_name: &str,
+    element: &Element,
+    get_names: fn(&str, &str) -> &'static str,
+) -> Result<(), StatusReason> {
+    let (name, child_names) = (&*element.name, get_names(parent_name, &element.name));
     let reject = |part: &str| {
         let detail = format!("{name} contains {part}, which no receipt covers");
         Err(ReasonCode::InvalidFileFormat.with_detail(detail))
@@ -119,10 +158,10 @@ fn check_structure(parent_name: &str, element: &Element) -> Result<(), StatusRea
         if !child_names.split(' ').any(|name| name == child.name) {
             return reject(&child.name);
         }
-        if !REPEATABLE_NAMES.contains(&&*child.name) {
+        if name != "Receipts" && !REPEATABLE_NAMES.contains(&&*child.name) {
             element.find_element(&child.name)?;
         }
-        check_structure(if name == "SplmtryData" { parent_name } else { name }, child)?;
+        check_structure(if name == "SplmtryData" { parent_name } else { name }, child, get_names)?;
     }
     Ok(())
 }
@@ -132,6 +171,39 @@ fn require_match(name: &str, is_match: bool) -> Result<(), StatusReason> {
     is_match.then_some(()).ok_or_else(describe)
 }
 
+/// Checks what a camt.029 states besides its transactions.
+fn check_confirmation(document: &Element, summary: &ReportSummary) -> Result<(), StatusReason> {
+    let Some(resolution) = document.find_element("RsltnOfInvstgtn")? else { return Ok(()) };
+    let expected = get_confirmation_code(&summary.group.status);
+    require_match("Sts/Conf", resolution.find_text("Sts/Conf")? == Some(expected))?;
+    let evidence = resolution.find_element("SplmtryData/Envlp/Receipts")?;
+    let outcome_count = evidence.map_or(0, |element| element.list_children("Outcome").count());
+    let accepted = summary.transactions.iter().filter(|summary| summary.outcome.is_some());
+    require_match("Outcome", outcome_count == accepted.count())
+}
+
+/// Returns the element's name if it has the time of a hold's release, which follows its receipt.
+fn check_settlement_time(
+    transaction: &Element,
+    summary: &TransactionSummary,
+    transfer: &Transfer,
+    block_time: Timestamp,
+    genesis: &Genesis,
+) -> Result<Option<&'static str>, StatusReason> {
+    if transaction.find_element(SETTLEMENT_TIME_NAME)?.is_none() {
+        return Ok(None);
+    }
+    let credit_region = genesis.get_region_name(transfer.credit_account.region());
+    let is_hold =
+        summary.outcome.as_ref().is_some_and(|outcome| outcome.position.region != credit_region);
+    let is_possible = |time| if is_hold { time >= block_time } else { time == block_time };
+    require_match(
+        SETTLEMENT_TIME_NAME,
+        summary.status == "ACSC" && summary.settlement_time.is_some_and(is_possible),
+    )?;
+    Ok(is_hold.then_some(SETTLEMENT_TIME_NAME))
+}
+
 /// Returns the element's name if it repeats a query's type that the record cannot confirm.
 fn check_message_name(
     report: &Element,
@@ -139,15 +211,19 @@ fn check_message_name(
     transfer: &Transfer,
 ) -> Result<Option<&'static str>, StatusReason> {
     const NAME: &str = "OrgnlMsgNmId";
-    let recorded = transfer.get_payment().map(|payment| payment.payment_type);
+    let recorded = transfer.get_payment_or_return().map(|payment| payment.payment_type);
     let is_recorded = |name: &str| recorded.is_some_and(|it| name.starts_with(it.as_str()));
     let answered = report.find_text("OrgnlGrpInfAndSts/OrgnlMsgNmId")?.unwrap_or_default();
-    require_match(NAME, is_recorded(answered) || answered.starts_with("pacs.028."))?;
+    let query_name = if report.name == "CxlDtls" { "camt.056." } else { "pacs.028." };
+    require_match(NAME, is_recorded(answered) || answered.starts_with(query_name))?;
     let quoted = transaction.find_text("OrgnlGrpInf/OrgnlMsgNmId")?;
     let Some(quoted) = quoted.filter(|name| !is_recorded(name)) else { return Ok(None) };
-    // A status query can also find a transfer that was sent as JSON.
+    // A status query can also find a transfer that was sent as JSON. A pacs.004 quotes its original.
     let is_payment_type = PaymentType::ALL.iter().any(|it| quoted.starts_with(it.as_str()));
-    require_match(NAME, recorded.is_none() || !is_payment_type)?;
+    require_match(
+        NAME,
+        recorded.is_none() || !is_payment_type || answered.starts_with("pacs.004."),
+    )?;
     Ok(Some(NAME))
 }
 
@@ -196,8 +272,37 @@ fn check_reference(
     Ok(())
 }
 
+/// Does the same as [`check_ids`] for a return, which keeps some ids of its original.
+fn check_original_ids(
+    ids: &PaymentIds,
+    details: &ReturnDetails,
+) -> Result<Vec<&'static str>, StatusReason> {
+    let payment = details.content.payment.as_ref();
+    let uetr = payment.map_or(Some(details.original_id.0), |payment| payment.uetr);
+    require_match("OrgnlUETR", ids.uetr.is_none_or(|stated| Some(stated.into_bytes()) == uetr))?;
+    let mut unverified_names = Vec::new();
+    for (name, stated, recorded) in [
+        (
+            "OrgnlEndToEndId",
+            &ids.end_to_end_id,
+            payment.and_then(PaymentDetails::get_end_to_end_id),
+        ),
+        ("OrgnlTxId", &ids.transaction_id, payment.and_then(PaymentDetails::get_transaction_id)),
+        ("OrgnlInstrId", &ids.instruction_id, None),
+    ] {
+        match stated.as_deref().filter(|id| !is_placeholder(id)).zip(recorded) {
+            Some((stated, recorded)) => require_match(name, stated == recorded)?,
+            None => unverified_names.extend(stated.as_ref().map(|_| name)),
+        }
+    }
+    Ok(unverified_names)
+}
+
 /// Returns the names of the `ids` that the record neither confirms nor contradicts.
 fn check_ids(ids: &PaymentIds, transfer: &Transfer) -> Result<Vec<&'static str>, StatusReason> {
+    if let Some(details) = transfer.get_return() {
+        return check_original_ids(ids, details);
+    }
     let payment = transfer.get_payment();
     let payment = payment.as_deref();
     // The id of a transfer that was sent as JSON stands for the UETR of a pacs.008.

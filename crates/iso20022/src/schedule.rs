@@ -64,7 +64,8 @@ impl Schedule {
             self.start_dates.extend(self.settlement_date);
         }
         if let Some(request) = parent.find_element("SttlmTmReq")? {
-            let is_known = request.children.iter().all(|it| TIME_NAMES.contains(&it.name.as_str()));
+            let is_known =
+                request.children.iter().all(|element| TIME_NAMES.contains(&element.name.as_str()));
             if !is_known || !request.get_text().is_empty() {
                 let detail = format!("SttlmTmReq may contain only {}", TIME_NAMES.join(", "));
                 return Err(ReasonCode::InvalidFileFormat.with_detail(detail));
@@ -84,6 +85,12 @@ impl Schedule {
 
     pub fn is_empty(&self) -> bool {
         self.start_dates.is_empty() && self.times.is_empty() && self.expiry_times.is_empty()
+    }
+
+    /// Returns whether [`Self::get_deadline_ms`] has one result at both Unix times.
+    pub fn has_same_result_at(&self, times_ms: [u64; 2]) -> bool {
+        let [first, second] = times_ms.map(|time_ms| self.get_deadline_ms(time_ms));
+        first == second
     }
 
     /// Returns the deadline of a payment that may settle at the Unix time `now_ms`.
@@ -187,7 +194,7 @@ fn parse_time(
 fn split_offset(text: &str) -> (&str, Option<i64>) {
     let split_numeric = || {
         let (rest, suffix) = text.split_at_checked(text.len().checked_sub("+HH:MM".len())?)?;
-        let sign = [('+', 1), ('-', -1)].into_iter().find(|it| suffix.starts_with(it.0))?.1;
+        let sign = [('+', 1), ('-', -1)].into_iter().find(|sign| suffix.starts_with(sign.0))?.1;
         let offset_ms = convert_time_of_day(Time::strptime("%H:%M", &suffix[1..]).ok()?);
         (offset_ms <= MAX_OFFSET_MS).then_some((rest, Some(sign * offset_ms)))
     };

@@ -1,9 +1,13 @@
 //! The account statement, camt.053.001.08, written one entry at a time.
 //!
 //! A hold is booked as a debit and its refund as a separate credit, so no entry is pending.
-//! `TxsSummry` would precede the entries, whose totals are known only after them, so the totals are
-//! in `AddtlStmtInf`.
 
+use std::collections::HashMap;
+use std::fmt::Display;
+use std::sync::Arc;
+
+use jiff::civil::{Date, date};
+use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp};
 use uuid::Uuid;
 use zledger_api::{
@@ -12,96 +16,183 @@ use zledger_api::{
 };
 use zledger_types::PaymentDetails;
 
-use crate::identification::{hash_ids, is_uetr};
+use crate::identification::{hash_ids, is_bic, is_uetr};
 use crate::xml::XmlWriter;
-use crate::{CONTENT_TYPE, ReasonCode};
+use crate::{CONTENT_TYPE, ReasonCode, get_day_bounds};
 
 const MAX_ACCOUNT_ID_LENGTH: usize = 34;
 const DAY_NANOSECONDS: i128 = SignedDuration::from_hours(24).as_nanos();
 
+/// The most entries and open holds of a statement that has `TxsSummry`, which precedes the entries
+/// and so costs one more pass over them before the first byte.
+pub const MAX_SUMMARIZED_ITEM_COUNT: usize = 100_000;
+
+/// Selects the form of a camt.053 that has business dates, totals before its entries, and BICs.
+/// Without it, a closed statement is the one that earlier releases wrote.
+pub struct BusinessCalendar {
+    /// Determines every date.
+    pub time_zone: TimeZone,
+    /// See [`select_bics`].
+    pub bics: HashMap<u16, String>,
+    /// Absent above [`MAX_SUMMARIZED_ITEM_COUNT`].
+    pub totals: Option<StatementTotals>,
+}
+
 /// Encodes one statement in constant memory.
 pub struct Camt053Encoder {
     request_time: Timestamp,
+    calendar: Option<Arc<BusinessCalendar>>,
     /// The lines after the summary need these parts of it.
+    account: String,
     currency: String,
     is_closed: bool,
 }
 
+/// Returns one BIC for each bank among the directory's `identifiers`, a head office's if it has one.
+pub fn select_bics(identifiers: impl Iterator<Item = (u16, String)>) -> HashMap<u16, String> {
+    let mut bics = Vec::from_iter(identifiers.filter(|(_, identifier)| is_bic(identifier)));
+    bics.sort_by_cached_key(|(_, bic)| (!bic.ends_with("XXX"), bic.clone()));
+    bics.into_iter().rev().collect()
+}
+
+impl BusinessCalendar {
+    fn get_date(&self, time: Timestamp) -> Date {
+        self.time_zone.to_datetime(time).date()
+    }
+
+    /// Returns the number of days since 1970, if the period is exactly one business day.
+    fn get_day_number(&self, summary: &StatementSummary) -> Option<i32> {
+        let (period, day) = ([summary.from?, summary.to?], self.get_date(summary.from?));
+        let is_whole_day = get_day_bounds(day, &self.time_zone).ok()? == period;
+        is_whole_day.then(|| (day - date(1970, 1, 1)).get_days())
+    }
+
+    fn find_bic(&self, account: &str) -> Option<&str> {
+        self.bics.get(&account.split(':').nth(1)?.parse().ok()?).map(String::as_str)
+    }
+}
+
 impl Camt053Encoder {
-    /// `request_time` dates a statement whose period has not ended. A closed statement is dated by
-    /// the end of its period, so that it is identical whenever it is pulled.
+    /// Starts a statement, or one of its pages. `request_time` dates a statement whose period has
+    /// not ended. A closed statement is dated by the end of its period, so that it is identical
+    /// whenever it is pulled.
     pub fn new(request_time: Timestamp) -> Self {
-        Self { request_time, currency: String::new(), is_closed: false }
+        let (account, currency) = Default::default();
+        Self { request_time, calendar: None, account, currency, is_closed: false }
+    }
+
+    /// Writes the statement in the business dates of `calendar`, if there is one.
+    pub fn with_calendar(self, calendar: Option<Arc<BusinessCalendar>>) -> Self {
+        Self { calendar, ..self }
+    }
+
+    /// Formats `time` in the calendar's zone, or else in UTC. `has_milliseconds` keeps zero ones.
+    fn format_time(&self, time: Timestamp, has_milliseconds: bool) -> String {
+        let offset = self.calendar.as_ref().map(|calendar| calendar.time_zone.to_offset(time));
+        let zoned_time = offset.map(|offset| time.display_with_offset(offset));
+        let time: &dyn Display = zoned_time.as_ref().map_or(&time, |time| time);
+        if has_milliseconds { format!("{time:.3}") } else { time.to_string() }
+    }
+
+    /// Writes the element `name` with the business date of `time`, or else with `time` itself.
+    fn write_date(&self, writer: &mut XmlWriter<'_>, name: &str, time: Timestamp, text: &str) {
+        writer.write_element(name, |writer| match &self.calendar {
+            Some(calendar) => writer.write_text("Dt", &calendar.get_date(time).to_string()),
+            None => writer.write_text("DtTm", text),
+        });
     }
 
     fn write_summary(&mut self, writer: &mut XmlWriter<'_>, summary: &StatementSummary) {
+        self.account = summary.account.to_string();
         (self.currency, self.is_closed) = (summary.currency.to_string(), summary.is_closed);
         let start = summary.from.unwrap_or(Timestamp::UNIX_EPOCH);
         // An importer books a closing balance as final, and reads no free text that says otherwise.
-        let (closing_code, end) = match summary.to.filter(|_| summary.is_closed) {
-            Some(end) => ("CLBD", end.to_string()),
+        let closed_end = summary.to.filter(|_| summary.is_closed);
+        let (closing_code, end) = match closed_end {
+            Some(end) => ("CLBD", end),
             None => {
-                let end =
-                    self.request_time.clamp(start, summary.to.unwrap_or(Timestamp::MAX).max(start));
-                ("ITBD", format!("{end:.3}"))
+                let latest_end = summary.to.unwrap_or(Timestamp::MAX).max(start);
+                ("ITBD", self.request_time.clamp(start, latest_end))
             }
         };
-        let creation_time = match summary.is_closed || start <= self.request_time {
-            true => end.clone(),
-            false => format!("{:.3}", self.request_time),
-        };
+        let is_interim = closed_end.is_none();
+        let creation_time =
+            if summary.is_closed || start <= self.request_time { end } else { self.request_time };
+        let start_text = start.to_string();
+        let end_text = if is_interim { format!("{end:.3}") } else { end.to_string() };
         // The period excludes its end, so one that ends at midnight closes on the day before.
-        let is_midnight = |it: &Timestamp| it.as_nanosecond() % DAY_NANOSECONDS == 0 && *it > start;
-        let midnight = summary.to.filter(|_| summary.is_closed).filter(is_midnight);
-        let last_time = midnight.map(|it| (it - SignedDuration::from_millis(1)).to_string());
-        let start = start.to_string();
+        let last_time =
+            end.saturating_sub(SignedDuration::from_millis(1)).unwrap_or(end).max(start);
+        let is_midnight = !is_interim && end.as_nanosecond() % DAY_NANOSECONDS == 0;
+        let last_text = if is_midnight { last_time.to_string() } else { end_text.clone() };
         let direction = summary.direction.map_or("", get_indicator);
         // An importer that drops repeated ids must still book the closed statement, and its revisions.
         let kind = if summary.is_closed { "camt.053" } else { "camt.053 interim" };
         let kind = summary.revision.map_or(kind.to_owned(), |it| format!("{kind} revision {it}"));
-        let id = hash_ids(&[&kind, &summary.account, &start, &end, direction]);
+        let id = hash_ids(&[&kind, &summary.account, &start_text, &end_text, direction]);
         let id = Uuid::from(id).simple().to_string();
         writer.open_document("camt.053.001.08");
         writer.open("BkToCstmrStmt");
         writer.write_element("GrpHdr", |writer| {
             writer.write_text("MsgId", &id);
-            writer.write_text("CreDtTm", &creation_time);
+            writer.write_text("CreDtTm", &self.format_time(creation_time, is_interim));
         });
         writer.open("Stmt");
         writer.write_text("Id", &id);
+        // An importer would take the day's complete statement for a duplicate of a partial one.
+        let is_complete = summary.is_closed && summary.direction.is_none();
+        let calendar = self.calendar.as_deref();
+        if let Some(number) =
+            calendar.filter(|_| is_complete).and_then(|calendar| calendar.get_day_number(summary))
+        {
+            writer.write_text("ElctrncSeqNb", &number.to_string());
+            writer.write_text("LglSeqNb", &number.to_string());
+        }
         writer.write_element("FrToDt", |writer| {
-            writer.write_text("FrDtTm", &start);
-            writer.write_text("ToDtTm", &end);
+            writer.write_text("FrDtTm", &self.format_time(start, false));
+            writer.write_text("ToDtTm", &self.format_time(end, is_interim));
         });
         writer.write_element("Acct", |writer| {
             write_account_id(writer, &summary.account);
             writer.write_text("Ccy", &self.currency);
         });
-        let opening = ("OPBD", &summary.opening_balance, &start);
-        let closing = (closing_code, &summary.closing_balance, last_time.as_ref().unwrap_or(&end));
-        for (code, amount, time) in [opening, closing] {
+        let opening = ("OPBD", &summary.opening_balance, start, start_text);
+        let closing = (closing_code, &summary.closing_balance, last_time, last_text);
+        for (code, amount, time, text) in [opening, closing] {
             writer.end_line();
             writer.write_element("Bal", |writer| {
                 writer.write_text("Tp/CdOrPrtry/Cd", code);
                 writer.write_amount("Amt", amount, &self.currency);
                 writer.write_text("CdtDbtInd", "CRDT");
-                writer.write_text("Dt/DtTm", time);
+                self.write_date(writer, "Dt", time, &text);
+            });
+        }
+        if let Some(totals) = calendar.and_then(|calendar| calendar.totals.as_ref()) {
+            writer.end_line();
+            writer.write_element("TxsSummry", |writer| {
+                write_tallies(writer, totals, summary.direction)
             });
         }
     }
 
     fn write_entry(&self, writer: &mut XmlWriter<'_>, entry: &StatementEntry) {
-        let (time, position) = (entry.time.to_string(), &entry.position);
+        let (time, calendar) = (entry.time.to_string(), self.calendar.as_deref());
+        let mut reference = format!("{}-{}", entry.position.height, entry.position.index);
+        // The items of a bulk issuance share their event, but each has another account or balance.
+        if calendar.is_some() && entry.kind == EntryKind::Issuance {
+            let digest = Uuid::from(hash_ids(&[&self.account, &entry.balance])).simple();
+            reference = format!("{reference}-{}", &digest.to_string()[..12]);
+        }
         writer.write_text("NtryRef", &entry.number.to_string());
         writer.write_amount("Amt", &entry.amount, &self.currency);
         writer.write_text("CdtDbtInd", get_indicator(entry.direction));
         writer.write_optional_text("RvslInd", (entry.kind == EntryKind::Refund).then_some("true"));
         writer.write_text("Sts/Cd", "BOOK");
-        writer.write_text("BookgDt/DtTm", &time);
-        writer.write_text("ValDt/DtTm", &time);
-        writer.write_text("AcctSvcrRef", &format!("{}-{}", position.height, position.index));
+        self.write_date(writer, "BookgDt", entry.time, &time);
+        self.write_date(writer, "ValDt", entry.time, &time);
+        writer.write_text("AcctSvcrRef", &reference);
         writer.write_text("BkTxCd/Prtry/Cd", get_transaction_code(entry.kind));
-        writer.write_element("NtryDtls/TxDtls", |writer| write_details(writer, entry));
+        writer.write_element("NtryDtls/TxDtls", |writer| write_details(writer, entry, calendar));
     }
 
     fn write_totals(&self, writer: &mut XmlWriter<'_>, totals: &StatementTotals) {
@@ -110,8 +201,9 @@ impl Camt053Encoder {
             ("debits", &totals.debits),
             ("open holds", &totals.open_holds),
         ];
-        let tallies = tallies
-            .map(|(name, it)| format!("{name}: {} for {} {}", it.count, it.amount, self.currency));
+        let tallies = tallies.map(|(name, tally)| {
+            format!("{name}: {} for {} {}", tally.count, tally.amount, self.currency)
+        });
         let period = if self.is_closed { "closed" } else { "not closed" };
         writer
             .write_text("AddtlStmtInf", &format!("{}; the period is {period}", tallies.join("; ")));
@@ -138,7 +230,35 @@ impl StatementEncoder for Camt053Encoder {
     }
 }
 
-fn write_details(writer: &mut XmlWriter<'_>, entry: &StatementEntry) {
+/// Writes the counts and sums of the entries that a statement with the filter `direction` lists.
+fn write_tallies(
+    writer: &mut XmlWriter<'_>,
+    totals: &StatementTotals,
+    direction: Option<Direction>,
+) {
+    let tallies = [
+        (Direction::Credit, "TtlCdtNtries", &totals.credits),
+        (Direction::Debit, "TtlDbtNtries", &totals.debits),
+    ];
+    let tallies =
+        tallies.into_iter().filter(|tally| direction.is_none_or(|listed| listed == tally.0));
+    let count: u64 = tallies.clone().map(|(_, _, tally)| tally.count).sum();
+    writer.write_text("TtlNtries/NbOfNtries", &count.to_string());
+    for (_, name, tally) in tallies {
+        writer.write_element(name, |writer| {
+            writer.write_text("NbOfNtries", &tally.count.to_string());
+            writer.write_text("Sum", &tally.amount);
+        });
+    }
+}
+
+fn write_details(
+    writer: &mut XmlWriter<'_>,
+    entry: &StatementEntry,
+    calendar: Option<&BusinessCalendar>,
+) {
+    let mut buffer = Uuid::encode_buffer();
+    let id = &*entry.id.simple().encode_lower(&mut buffer);
     let text = entry.reference.as_deref().filter(|text| !text.is_empty());
     let payment = entry.iso20022.as_ref();
     writer.write_element("Refs", |writer| {
@@ -150,26 +270,43 @@ fn write_details(writer: &mut XmlWriter<'_>, entry: &StatementEntry) {
             Some(summary.end_to_end_prefix).filter(|id| !id.is_empty())
         });
         writer.write_optional_text("EndToEndId", end_to_end_id.as_deref());
-        let uetr = payment.map_or(entry.counterparty.as_ref().and(Some(entry.id)), |it| it.uetr);
+        let payment_id = entry.return_of.as_ref().map_or(entry.id, |link| link.original_id);
+        let uetr = payment.map_or(entry.counterparty.as_ref().and(Some(payment_id)), |it| it.uetr);
         writer.write_optional_text("UETR", uetr.filter(is_uetr).map(String::from).as_deref());
-        writer.write_optional_text("TxId", payment.and_then(|it| it.transaction_id.as_deref()));
-        writer.write_text("ClrSysRef", entry.id.simple().encode_lower(&mut Uuid::encode_buffer()));
+        let transaction_id = payment.and_then(|payment| payment.transaction_id.as_deref());
+        writer.write_optional_text("TxId", transaction_id.or(calendar.map(|_| id)));
+        writer.write_text("ClrSysRef", id);
     });
     if let Some(account) = &entry.counterparty {
-        let path = match entry.kind {
-            EntryKind::Credit => "RltdPties/DbtrAcct",
-            _ => "RltdPties/CdtrAcct",
+        let (account_path, agent_path) = match entry.kind {
+            EntryKind::Credit => ("RltdPties/DbtrAcct", "RltdAgts/DbtrAgt/FinInstnId/BICFI"),
+            _ => ("RltdPties/CdtrAcct", "RltdAgts/CdtrAgt/FinInstnId/BICFI"),
         };
-        writer.write_element(path, |writer| write_account_id(writer, account));
+        writer.write_element(account_path, |writer| write_account_id(writer, account));
+        writer.write_optional_text(
+            agent_path,
+            calendar.and_then(|calendar| calendar.find_bic(account)),
+        );
     }
     writer.write_optional_text("RmtInf/Ustrd", text);
-    if let Some(time) = entry.original_time {
-        writer.write_text("RltdDts/AccptncDtTm", &time.to_string());
+    let times = [("AccptncDtTm", entry.original_time), ("TxDtTm", calendar.map(|_| entry.time))];
+    if times.iter().any(|(_, time)| time.is_some()) {
+        writer.write_element("RltdDts", |writer| {
+            for (name, time) in times {
+                writer.write_optional_text(name, time.map(|time| time.to_string()).as_deref());
+            }
+        });
     }
     if let Some(reason) = entry.reason {
         writer.write_element("RtrInf", |writer| {
             writer.write_text("Rsn/Cd", get_return_code(reason).as_str());
             writer.write_text("AddtlInf", &reason.to_string());
+        });
+    } else if let Some(link) = &entry.return_of {
+        writer.write_element("RtrInf", |writer| {
+            writer.write_optional_text("Rsn/Cd", link.reason_code.as_deref());
+            let (return_id, original_id) = (&link.return_id, link.original_id.simple());
+            writer.write_text("AddtlInf", &format!("return {return_id} of {original_id}"));
         });
     }
 }
@@ -207,8 +344,9 @@ fn get_return_code(reason: Reason) -> ReasonCode {
     match reason {
         Reason::AccountNotFound => ReasonCode::InvalidCreditorAccountNumber,
         Reason::AccountClosed => ReasonCode::ClosedAccountNumber,
-        Reason::AccountFrozen => ReasonCode::BlockedAccount,
+        Reason::AccountFrozen | Reason::BankSuspended => ReasonCode::BlockedAccount,
         Reason::CurrencyMismatch => ReasonCode::NotAllowedCurrency,
+        Reason::Cancelled => ReasonCode::FollowingCancellationRequest,
         _ => ReasonCode::Narrative,
     }
 }

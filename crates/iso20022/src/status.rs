@@ -2,14 +2,15 @@
 
 use std::fmt;
 
-use zledger_types::{Reason, Status, Transfer};
+use zledger_types::service::Status;
+use zledger_types::{Reason, Transfer};
 
 /// The longest detail in characters, which bounds how much input a report repeats.
 const MAX_DETAIL_LENGTH: usize = 210;
 
 macro_rules! define_reason_codes {
     ($($name:ident = $code:literal,)*) => {
-        /// A code of the external code set `ExternalStatusReason1Code`, under its name in that set.
+        /// A code of `ExternalStatusReason1Code` or `ExternalReturnReason1Code`, under its name there.
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
         #[allow(missing_docs, reason = "the code set defines the variants")]
         pub enum ReasonCode {
@@ -49,14 +50,17 @@ define_reason_codes! {
     NotAllowedCurrency = "AM03",
     InsufficientFunds = "AM04",
     Duplication = "AM05",
+    WrongAmount = "AM09",
     InvalidControlSum = "AM10",
     InvalidTransactionCurrency = "AM11",
     InvalidAmount = "AM12",
     InvalidNumberOfTransactions = "AM18",
+    OrderCancelled = "DS02",
     InvalidDate = "DT01",
     FutureDateNotSupported = "DT04",
     DuplicatePayment = "DUPL",
     InvalidFileFormat = "FF01",
+    FollowingCancellationRequest = "FOCR",
     Narrative = "NARR",
     InvalidDebtorBankIdentifier = "RC03",
     InvalidCreditorBankIdentifier = "RC04",
@@ -75,7 +79,8 @@ impl ReasonCode {
             }
             Self::TransactionForbidden => "the paying bank or account is not the sender's",
             Self::InvalidDebtorAccountNumber => {
-                "the debit account does not exist, or the bank has no default for the currency"
+                "the debit account does not exist or cannot be used, or the bank has no default for \
+                 the currency"
             }
             Self::InvalidCreditorAccountNumber => {
                 "the credit account is malformed, another bank's or the debit account, or the bank \
@@ -96,9 +101,11 @@ impl ReasonCode {
             Reason::InsufficientFunds => Self::InsufficientFunds,
             Reason::AccountNotFound => Self::InvalidCreditorAccountNumber,
             Reason::AccountClosed => Self::ClosedAccountNumber,
-            Reason::AccountFrozen => Self::BlockedAccount,
+            Reason::AccountFrozen | Reason::BankSuspended => Self::BlockedAccount,
             Reason::CurrencyMismatch => Self::NotAllowedCurrency,
             Reason::DeadlineExpired => Self::TimeoutCreditorAgent,
+            Reason::Cancelled => Self::OrderCancelled,
+            Reason::ExceedsOriginal => Self::WrongAmount,
             Reason::SupplyCapExceeded => Self::NotAllowedAmount,
             _ => Self::Narrative,
         }
@@ -144,8 +151,8 @@ impl PaymentStatus {
             Status::Refunded(reason) => (reason, "refunded: "),
             Status::Rejected(reason) => (reason, ""),
         };
-        let payment = transfer.get_payment();
-        if let Some(code) = payment.as_ref().and_then(|it| it.rejection_code.as_deref()) {
+        let payment = transfer.get_payment_or_return();
+        if let Some(code) = payment.as_ref().and_then(|payment| payment.rejection_code.as_deref()) {
             let code = ReasonCode::parse(code).unwrap_or(ReasonCode::Narrative);
             return Self::Rejected(code.with_detail(code.describe_rejection()));
         }

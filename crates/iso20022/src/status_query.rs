@@ -6,22 +6,23 @@
 use std::collections::BTreeMap;
 
 use uuid::Uuid;
+use zledger_types::service::{Status, TransferRecord};
 use zledger_types::{
-    PaymentAttribute, PaymentKey, PaymentRecords, PaymentType, ProtocolVersion, Status, Transfer,
-    TransferId, TransferRecord, is_placeholder,
+    PaymentAttribute, PaymentKey, PaymentRecords, PaymentType, ProtocolVersion, Transfer,
+    TransferId, is_placeholder,
 };
 
 use crate::identification::{derive_fallback_id, read_id};
 use crate::payment::list_transactions;
-use crate::quotation::{QueryContext, Quotation};
+use crate::quotation::{QueryContext, QueryType, Quotation};
 use crate::xml::Element;
 use crate::{MessageHeader, PaymentStatus, ReasonCode, StatusReason, TransactionReport};
 
 /// One `TxInf`.
 #[derive(Debug)]
 pub struct StatusQuery {
-    quotation: Quotation,
-    original: Option<MessageHeader>,
+    pub(crate) quotation: Quotation,
+    pub(crate) original: Option<MessageHeader>,
     /// Whether the query has a UETR, a `TxId` or `ClrSysRef`.
     is_complete: bool,
     is_truncated: bool,
@@ -45,6 +46,11 @@ impl StatusQuery {
     /// Iterates over the ids to look up.
     pub fn list_transfer_ids(&self) -> impl Iterator<Item = TransferId> {
         self.candidate_ids.iter().copied()
+    }
+
+    /// Returns whether `id` is that of a payment that the query can mean.
+    pub(crate) fn can_name(&self, id: TransferId) -> bool {
+        self.candidate_ids.contains(&id)
     }
 
     /// Iterates over the keys to look up.
@@ -87,7 +93,7 @@ impl StatusQuery {
         }
     }
 
-    fn select_record<'a>(
+    pub(crate) fn select_record<'a>(
         &self,
         records: &[&'a TransferRecord],
         context: QueryContext<'_>,
@@ -131,6 +137,12 @@ impl StatusQuery {
             ([], Some(name), _) => &format!("the payment with this id has another {name}"),
             ([], None, Some(id)) => {
                 &format!("the ids identify no payment, but it may be the one with ClrSysRef {id}")
+            }
+            ([], None, None)
+                if !self.is_complete
+                    && self.quotation.payment_type == Some(PaymentType::Return) =>
+            {
+                "only ClrSysRef names a return; give it, or resend the pacs.004"
             }
             ([], None, None) if !self.is_complete => {
                 "a TxInf needs OrgnlUETR, OrgnlTxId or ClrSysRef"
@@ -179,27 +191,39 @@ pub(crate) fn read_status_queries(message: &Element) -> Result<Vec<StatusQuery>,
         return Ok(groups.into_iter().map(create).collect());
     }
     let default_group = groups.first().filter(|_| groups.len() == 1);
-    let transactions = list_transactions(message, "TxInf")?;
-    let read_query = |transaction: &Element| {
-        let group = transaction.find_element("OrgnlGrpInf")?.map(read_group).transpose()?;
-        Ok(create_query(Quotation::read(transaction)?, group.or_else(|| default_group.cloned())))
-    };
-    transactions.into_iter().map(read_query).collect()
+    let transactions = list_transactions(message, "TxInf")?.into_iter();
+    transactions
+        .map(|element| read_query(element, default_group.cloned(), QueryType::Status))
+        .collect()
 }
 
-fn read_group(group: &Element) -> Result<MessageHeader, StatusReason> {
+/// Reads a `TxInf`.
+pub(crate) fn read_query(
+    transaction: &Element,
+    default_group: Option<MessageHeader>,
+    query_type: QueryType,
+) -> Result<StatusQuery, StatusReason> {
+    let group = transaction.find_element("OrgnlGrpInf")?.map(read_group).transpose()?;
+    Ok(create_query(Quotation::read(transaction, query_type)?, group.or(default_group)))
+}
+
+pub(crate) fn read_group(group: &Element) -> Result<MessageHeader, StatusReason> {
     let require_id = |name| read_id(group, name)?.ok_or_else(|| group.describe_absence(name));
     Ok(MessageHeader { id: require_id("OrgnlMsgId")?, name: require_id("OrgnlMsgNmId")? })
 }
 
 fn create_query(mut quotation: Quotation, original: Option<MessageHeader>) -> StatusQuery {
     let name = original.as_ref().map_or("", |original| &original.name);
-    let named_type = PaymentType::ALL.into_iter().find(|it| name.starts_with(it.as_str()));
+    let mut types = PaymentType::ALL.into_iter().chain([PaymentType::Return]);
+    let named_type = types.find(|payment_type| name.starts_with(payment_type.as_str()));
     quotation.payment_type = named_type;
     let Quotation { ids, transfer_id, .. } = &quotation;
     let (mut candidate_ids, mut keys) = (Vec::from_iter(*transfer_id), Vec::new());
     let transaction_id = ids.transaction_id.as_deref().filter(|id| !is_placeholder(id));
-    let is_complete = transfer_id.is_some() || ids.uetr.is_some() || transaction_id.is_some();
+    // The ids in a pacs.004 are its original's, so only `ClrSysRef` names a return.
+    let has_own_id = ids.uetr.is_some() || transaction_id.is_some();
+    let is_complete =
+        transfer_id.is_some() || (has_own_id && named_type != Some(PaymentType::Return));
     let is_searched = |&it: &PaymentType| transfer_id.is_none() && named_type.unwrap_or(it) == it;
     for payment_type in PaymentType::ALL.into_iter().filter(is_searched) {
         candidate_ids.extend(ids.derive_transfer_id(payment_type));

@@ -14,16 +14,36 @@ pub struct MemoryTree {
 impl MemoryTree {
     /// Builds the tree of `leaves`. Reuses their allocation, and allocates once per other level.
     pub fn from_leaves(leaves: Vec<Hash>) -> Self {
+        Self::from_similar_tree(leaves, &Self::default())
+    }
+
+    /// Like [`Self::from_leaves`], but copies each node that has the same children in `similar`.
+    pub fn from_similar_tree(leaves: Vec<Hash>, similar: &Self) -> Self {
         let level_count = usize::BITS - leaves.len().leading_zeros();
         let mut levels = Vec::with_capacity(level_count as usize);
         let mut nodes = leaves;
         while !nodes.is_empty() {
-            let (pairs, _) = nodes.as_chunks();
-            let parents = pairs.iter().map(|[left, right]| hash_children(left, right)).collect();
+            let (pairs, level) = (nodes.as_chunks().0, levels.len());
+            let similar_pairs = similar.get_level(level).as_chunks().0;
+            let similar_parents = similar.get_level(level + 1);
+            let get_parent = |(index, pair): (usize, &[Hash; 2])| match similar_pairs.get(index) {
+                Some(similar_pair) if similar_pair == pair => similar_parents[index],
+                _ => hash_children(&pair[0], &pair[1]),
+            };
+            let parents = pairs.iter().enumerate().map(get_parent).collect();
             levels.push(nodes);
             nodes = parents;
         }
         Self { levels }
+    }
+
+    /// Returns the leaves.
+    pub fn get_leaves(&self) -> &[Hash] {
+        self.get_level(0)
+    }
+
+    fn get_level(&self, level: usize) -> &[Hash] {
+        self.levels.get(level).map_or(&[], Vec::as_slice)
     }
 
     /// Appends `leaf`, at an amortized cost of one [`hash_children`] call.

@@ -1,6 +1,7 @@
 //! Determines when mirrors defer large work to the replay of buffered transfers.
 
-use zledger_types::{DrainTimer, LinkMode, PeerView, RegionId, RegionView};
+use zledger_types::view::{PeerView, RegionView};
+use zledger_types::{DrainTimer, LinkMode, RegionId};
 
 /// A replay of fewer transfers than this ends too soon to need the priority.
 const LARGE_BACKLOG_COUNT: u64 = 50_000;

@@ -46,14 +46,26 @@ pub struct ChangeBuffer {
     deltas_by_height: BTreeMap<u64, Delta>,
     byte_count: usize,
     max_bytes: usize,
+    /// No delta starts below it. The copy of a readmitted region therefore starts with a scan.
+    start_height: u64,
 }
 
 impl ChangeBuffer {
     pub fn new(max_bytes: usize) -> Self {
-        Self { deltas_by_height: BTreeMap::new(), byte_count: 0, max_bytes }
+        Self { deltas_by_height: BTreeMap::new(), byte_count: 0, max_bytes, start_height: 0 }
+    }
+
+    /// Empties the buffer if `start_height` is new.
+    pub fn set_start_height(&mut self, start_height: u64) {
+        if start_height != self.start_height {
+            *self = Self { start_height, ..Self::new(self.max_bytes) };
+        }
     }
 
     pub fn insert(&mut self, delta: Delta) {
+        if delta.since_height < self.start_height {
+            return;
+        }
         self.byte_count += delta.get_byte_count();
         if let Some(duplicate) = self.deltas_by_height.insert(delta.height, delta) {
             self.byte_count -= duplicate.get_byte_count();

@@ -5,7 +5,8 @@
 
 use std::io;
 
-use zledger_types::{AccountId, MAX_REPLICA_COUNT, RegionId, RegionView};
+use zledger_types::view::RegionView;
+use zledger_types::{AccountId, MAX_REPLICA_COUNT, RegionId};
 
 use crate::message::{CopyReply, CopyRequest, Message, Outbox};
 use crate::pacer::Pacer;

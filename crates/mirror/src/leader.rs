@@ -10,7 +10,8 @@ mod send_cursor;
 
 use std::collections::BTreeMap;
 
-use zledger_types::{Lane, MAX_REGION_COUNT, MAX_REPLICA_COUNT, RegionId, RegionView};
+use zledger_types::view::RegionView;
+use zledger_types::{MAX_REGION_COUNT, MAX_REPLICA_COUNT, PriorityClass, RegionId};
 
 use self::coordinator::Coordinator;
 use self::feed::Feed;
@@ -20,13 +21,13 @@ use self::push::PushSender;
 use self::scan_sender::ScanSender;
 use crate::change_buffer::{ChangeBuffer, Delta};
 use crate::message::{
-    HolderStatus, LinkedDelta, Message, Outbox, RegionMessage, RelayScope, ScanChunk, ScanRequest,
-    SessionId,
+    LinkedDelta, Message, MirrorReplicaStatus, Outbox, RegionMessage, RelayScope, ScanChunk,
+    ScanRequest, SessionId,
 };
 use crate::{AccountScan, MirrorConfig, MirrorReader};
 
 /// Changes up to this size use [`Lane::Control`]. Larger ones are only sent when pulled.
-const MAX_CONTROL_LANE_BYTES: usize = 8 << 10;
+const MAX_CONTROL_CLASS_BYTES: usize = 8 << 10;
 const MAX_SCAN_SENDERS: usize = MAX_REGION_COUNT + MAX_REPLICA_COUNT;
 
 /// The parts of the mirror that outlive a term.
@@ -48,7 +49,7 @@ pub struct Context<'a> {
 
 impl Context<'_> {
     /// See [`Prober::poll_is_drained`].
-    fn poll_is_drained(&mut self, region: RegionId, lane: Lane, sent_at_ms: u64) -> bool {
+    fn poll_is_drained(&mut self, region: RegionId, lane: PriorityClass, sent_at_ms: u64) -> bool {
         self.prober.poll_is_drained(self.now_ms, (region, lane), sent_at_ms, self.outbox)
     }
 }
@@ -75,9 +76,14 @@ impl Leader {
         self.source_ids.term
     }
 
-    pub fn handle_status(&mut self, context: &Context, holder: u8, status: HolderStatus) {
+    pub fn handle_status(
+        &mut self,
+        context: &Context,
+        mirror_replica: u8,
+        status: MirrorReplicaStatus,
+    ) {
         if status.origins.len() == context.buffers.len() {
-            self.coordinator.handle_status(context.now_ms, holder, status);
+            self.coordinator.handle_status(context.now_ms, mirror_replica, status);
         }
     }
 
@@ -108,7 +114,7 @@ impl Leader {
                 }
             }
             RegionMessage::Pull { origin, since_height, max_height } => {
-                answer_pull(context, from, origin, since_height, max_height);
+                respond_to_pull(context, from, origin, since_height, max_height);
             }
             RegionMessage::PullReply { origin, since_height, deltas } => {
                 context.prober.handle_pull_reply(from, since_height);
@@ -172,7 +178,7 @@ impl Leader {
         let sender = self.scan_senders.get_mut(&key);
         if !sender.is_some_and(|sender| sender.handle_request(now_ms, request)) {
             let message = RegionMessage::ScanAbort(request.scan);
-            context.outbox.send_to_region(from, Lane::Control, message);
+            context.outbox.send_to_region(from, PriorityClass::Control, message);
         }
     }
 
@@ -204,7 +210,7 @@ impl Leader {
     }
 }
 
-fn answer_pull(
+fn respond_to_pull(
     context: &mut Context,
     requester: RegionId,
     origin: RegionId,
@@ -215,8 +221,8 @@ fn answer_pull(
     let deltas: Vec<_> = buffer.get_chain(since_height, max_height).into_iter().cloned().collect();
     let byte_count: usize = deltas.iter().map(Delta::get_byte_count).sum();
     // An empty reply answers a probe or starts a scan. Neither may overtake queued data.
-    let is_small = (1..=MAX_CONTROL_LANE_BYTES).contains(&byte_count);
-    let lane = if is_small { Lane::Control } else { Lane::Background };
+    let is_small = (1..=MAX_CONTROL_CLASS_BYTES).contains(&byte_count);
+    let lane = if is_small { PriorityClass::Control } else { PriorityClass::Background };
     let message = RegionMessage::PullReply { origin, since_height, deltas };
     context.outbox.send_to_region(requester, lane, message);
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{AccountId, Hash, Lane, ProtocolVersion, RegionId};
+use zledger_types::{AccountId, Hash, PriorityClass, ProtocolVersion, RegionId};
 
 use crate::MirrorOutput;
 use crate::change_buffer::Delta;
@@ -13,8 +13,9 @@ use crate::target::Target;
 /// The wire format.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
-    Status(HolderStatus),
-    Holder(HolderMessage),
+    Status(MirrorReplicaStatus),
+    #[serde(rename = "Holder")]
+    MirrorReplica(MirrorReplicaMessage),
     Region(RegionMessage),
     /// Only releases 0.1 and 0.2 use it.
     Standby,
@@ -42,7 +43,7 @@ impl Format for Message {
             | Self::CopyRequest(_)
             | Self::SharedPushes(..)
             | Self::Fetching
-            | Self::Holder(HolderMessage::CopyReply(_)) => ProtocolVersion::V3,
+            | Self::MirrorReplica(MirrorReplicaMessage::CopyReply(_)) => ProtocolVersion::V3,
             _ => ProtocolVersion::V1,
         }
     }
@@ -65,7 +66,7 @@ impl SessionId {
 
 /// From a holder to its leader, periodically and after each change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HolderStatus {
+pub struct MirrorReplicaStatus {
     /// The number of the last target received, or 0.
     pub target_number: u64,
     /// The checkpoints that the holder has durably.
@@ -85,7 +86,7 @@ pub struct OriginStatus {
 
 /// From a leader to a holder, except that any holder can send a [`CopyReply`].
 #[derive(Debug, Serialize, Deserialize)]
-pub enum HolderMessage {
+pub enum MirrorReplicaMessage {
     Target(Target),
     Delta { origin: RegionId, delta: Delta },
     ScanChunk { origin: RegionId, chunk: ScanChunk },
@@ -192,11 +193,16 @@ impl Outbox {
         self.0.push(MirrorOutput::SendToReplica(replica, message.encode().into()));
     }
 
-    pub fn send_to_holder(&mut self, holder: u8, message: HolderMessage) {
-        self.send_to_replica(holder, &Message::Holder(message));
+    pub fn send_to_mirror_replica(&mut self, mirror_replica: u8, message: MirrorReplicaMessage) {
+        self.send_to_replica(mirror_replica, &Message::MirrorReplica(message));
     }
 
-    pub fn send_to_region(&mut self, region: RegionId, lane: Lane, message: RegionMessage) {
+    pub fn send_to_region(
+        &mut self,
+        region: RegionId,
+        lane: PriorityClass,
+        message: RegionMessage,
+    ) {
         let payload = Message::Region(message).encode().into();
         self.0.push(MirrorOutput::SendToRegion(region, lane, payload));
     }

@@ -7,17 +7,19 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zledger_storage::Disk;
 use zledger_types::encoding::Format;
+use zledger_types::view::RegionView;
 use zledger_types::{
-    Account, AccountChanges, Control, Genesis, Hash, Lane, Now, ProtocolVersion, RegionId,
-    RegionView, TreeHead,
+    Account, AccountChanges, Control, Genesis, Hash, Now, PriorityClass, ProtocolVersion, RegionId,
+    TreeHead,
 };
 
 use crate::MirrorReader;
 use crate::backlog::BacklogMonitor;
 use crate::change_buffer::{ChangeBuffer, Delta};
-use crate::holder::Holder;
+use crate::epochs::find_start_height;
 use crate::leader::{Context, Leader, Prober, PushReceiver};
-use crate::message::{HolderMessage, LinkedDelta, Message, Outbox};
+use crate::message::{LinkedDelta, Message, MirrorReplicaMessage, Outbox};
+use crate::mirror_replica::MirrorReplica;
 use crate::store::Store;
 
 /// The memory for recent changes, which the regions share equally.
@@ -62,7 +64,7 @@ pub enum MirrorOutput {
     /// Send up to 1 MiB to another replica of this region. It may be lost.
     SendToReplica(u8, Bytes),
     /// Send up to 4 MiB to another region's leader, by any route. It may be lost.
-    SendToRegion(RegionId, Lane, Bytes),
+    SendToRegion(RegionId, PriorityClass, Bytes),
     /// Propose a command. Only the leader does.
     Propose(Control),
     /// Call [`Mirror::handle_scan`] once, at the next seal.
@@ -88,7 +90,7 @@ pub struct Mirror {
     prober: Prober,
     leader_replica: Option<u8>,
     leader: Option<Leader>,
-    holder: Option<Holder>,
+    mirror_replica: Option<MirrorReplica>,
     /// Set while the store is not open, unless there is no other region.
     open_store_at_ms: Option<u64>,
     outbox: Outbox,
@@ -98,7 +100,7 @@ impl Mirror {
     /// Opens the files in `disk` whose names start with `mirror-`, and discards damaged ones.
     pub fn open(config: MirrorConfig, disk: Arc<dyn Disk>) -> (Self, MirrorReader) {
         let regions = config.genesis.regions();
-        let is_holder = regions.len() > 1;
+        let is_mirror_replica = regions.len() > 1;
         let buffer_bytes = CHANGE_BUFFER_BYTES / regions.len();
         let mut mirror = Self {
             buffers: regions.iter().map(|_| ChangeBuffer::new(buffer_bytes)).collect(),
@@ -112,11 +114,11 @@ impl Mirror {
             backlog: BacklogMonitor::default(),
             leader_replica: None,
             leader: None,
-            holder: None,
-            open_store_at_ms: is_holder.then_some(0),
+            mirror_replica: None,
+            open_store_at_ms: is_mirror_replica.then_some(0),
             outbox: Outbox::default(),
         };
-        mirror.poll_holder(0);
+        mirror.poll_mirror_replica(0);
         let reader = mirror.reader.clone();
         (mirror, reader)
     }
@@ -124,6 +126,9 @@ impl Mirror {
     /// Call at every seal, and when the latest or the readable checkpoint changes.
     pub fn handle_view(&mut self, now: Now, view: Arc<RegionView>) {
         self.backlog.handle_view(now.monotonic_ms(), self.config.region, &view);
+        for origin in self.config.iter_origins() {
+            self.buffers[origin.index()].set_start_height(find_start_height(&view, origin));
+        }
         self.view = Some(view);
     }
 
@@ -164,14 +169,14 @@ impl Mirror {
                     leader.handle_status(context, from, status);
                 });
             }
-            Ok(Message::Holder(message)) => {
-                if let Some(holder) = &mut self.holder {
-                    holder.handle_message(message);
+            Ok(Message::MirrorReplica(message)) => {
+                if let Some(mirror_replica) = &mut self.mirror_replica {
+                    mirror_replica.handle_message(message);
                 }
             }
             Ok(Message::Fetching) => {
-                if let Some(holder) = &mut self.holder {
-                    holder.handle_fetching(now.monotonic_ms(), from);
+                if let Some(mirror_replica) = &mut self.mirror_replica {
+                    mirror_replica.handle_fetching(now.monotonic_ms(), from);
                 }
             }
             Ok(Message::CopyRequest(request)) => {
@@ -179,7 +184,8 @@ impl Mirror {
                 if self.leader_replica.is_some()
                     && let Some(reply) = self.reader.read_accounts(request)
                 {
-                    self.outbox.send_to_holder(from, HolderMessage::CopyReply(reply));
+                    self.outbox
+                        .send_to_mirror_replica(from, MirrorReplicaMessage::CopyReply(reply));
                 }
             }
             Ok(Message::SharedPushes(origin, pushes)) => {
@@ -208,15 +214,15 @@ impl Mirror {
 
     /// Limits the holder's disk writes, if its store is open.
     pub fn set_write_rate(&mut self, bytes_per_second: u64) {
-        if let Some(holder) = &mut self.holder {
-            holder.set_write_rate(bytes_per_second);
+        if let Some(mirror_replica) = &mut self.mirror_replica {
+            mirror_replica.set_write_rate(bytes_per_second);
         }
     }
 
     /// Does a bounded step of work. Call after inputs, and about every 10 ms. Disk errors are
     /// logged and retried instead of returned, because a mirror can be rebuilt.
     pub fn poll_output(&mut self, now: Now) -> io::Result<Vec<MirrorOutput>> {
-        self.poll_holder(now.monotonic_ms());
+        self.poll_mirror_replica(now.monotonic_ms());
         let mut outputs = Vec::new();
         self.flush_outbox(now, &mut outputs);
         if let Some(view) = self.view.clone() {
@@ -229,20 +235,22 @@ impl Mirror {
 
     /// Returns the error of each layer that was discarded as damaged since the previous call.
     pub fn take_damage(&mut self) -> Vec<String> {
-        self.holder.as_mut().map_or_else(Vec::new, Holder::take_damage)
+        self.mirror_replica.as_mut().map_or_else(Vec::new, MirrorReplica::take_damage)
     }
 
     /// Returns whether a scan or a large merge is in progress or waiting.
     pub fn has_background_work(&self) -> bool {
         self.leader.as_ref().is_some_and(Leader::has_background_work)
-            || self.holder.as_ref().is_some_and(Holder::has_background_work)
+            || self.mirror_replica.as_ref().is_some_and(MirrorReplica::has_background_work)
     }
 
     /// Lists the regions whose accounts this replica has lacked since its start, and may yet copy
     /// from another replica. Replacing that replica's disk could lose them until their region returns.
     pub fn list_uncopied_origins(&self, now: Now) -> Vec<RegionId> {
-        let holder = self.holder.as_ref();
-        holder.map_or_else(Vec::new, |holder| holder.list_uncopied_origins(now.monotonic_ms()))
+        let mirror_replica = self.mirror_replica.as_ref();
+        mirror_replica.map_or_else(Vec::new, |mirror_replica| {
+            mirror_replica.list_uncopied_origins(now.monotonic_ms())
+        })
     }
 
     fn has_origins(&self) -> bool {
@@ -276,32 +284,36 @@ impl Mirror {
         action(leader, &mut context);
     }
 
-    fn poll_holder(&mut self, now_ms: u64) {
-        if let Err(error) = self.run_holder_step(now_ms) {
+    fn poll_mirror_replica(&mut self, now_ms: u64) {
+        if let Err(error) = self.run_mirror_replica_step(now_ms) {
             tracing::warn!(%error, retry_ms = REOPEN_DELAY_MS, "the mirror's disk access failed");
-            self.holder = None;
+            self.mirror_replica = None;
             self.open_store_at_ms = Some(now_ms + REOPEN_DELAY_MS);
         }
     }
 
-    fn run_holder_step(&mut self, now_ms: u64) -> io::Result<()> {
+    fn run_mirror_replica_step(&mut self, now_ms: u64) -> io::Result<()> {
         if self.open_store_at_ms.take_if(|at_ms| now_ms >= *at_ms).is_some() {
             let store = Store::open(&self.config, &self.disk, self.reader.clone())?;
-            self.holder = Some(Holder::new(store, &self.config));
+            self.mirror_replica = Some(MirrorReplica::new(store, &self.config));
         }
-        let Some(holder) = &mut self.holder else { return Ok(()) };
+        let Some(mirror_replica) = &mut self.mirror_replica else { return Ok(()) };
         let (view, should_defer) = (self.view.as_deref(), self.backlog.poll_should_defer(now_ms));
-        holder.run_step(now_ms, view, should_defer)?;
+        for origin in self.config.iter_origins() {
+            let start_height = view.map_or(0, |view| find_start_height(view, origin));
+            mirror_replica.discard_origin_below(origin, start_height);
+        }
+        mirror_replica.run_step(now_ms, view, should_defer)?;
         if let Some(view) = view {
             let has_leader = self.leader_replica.is_some();
-            holder.poll_copies(now_ms, view, has_leader, should_defer, &mut self.outbox);
+            mirror_replica.poll_copies(now_ms, view, has_leader, should_defer, &mut self.outbox);
         }
         if let Some(leader) = self.leader_replica
-            && let Some(status) = holder.poll_status(now_ms)
+            && let Some(status) = mirror_replica.poll_status(now_ms)
         {
             self.outbox.send_to_replica(leader, &Message::Status(status));
             if let Some(view) = view {
-                holder.announce_fetching(view, &mut self.outbox);
+                mirror_replica.announce_fetching(view, &mut self.outbox);
             }
         }
         Ok(())

@@ -2,7 +2,7 @@
 
 use crate::chunk::Chunk;
 
-const INITIAL_BYTES_PER_MS: i64 = 25_000;
+const INITIAL_BYTES_PER_SECOND: i64 = 25_000;
 /// The bucket holds a little more than the time between two steps. Every log on the device waits
 /// for a burst.
 const MAX_BURST_MS: i64 = 16;
@@ -18,7 +18,7 @@ pub struct Pacer {
 
 impl Default for Pacer {
     fn default() -> Self {
-        Self { bytes_per_ms: INITIAL_BYTES_PER_MS, balance_bytes: 0, refilled_at_ms: 0 }
+        Self { bytes_per_ms: INITIAL_BYTES_PER_SECOND, balance_bytes: 0, refilled_at_ms: 0 }
     }
 }
 

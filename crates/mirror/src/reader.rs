@@ -4,7 +4,8 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use zledger_types::{AccountId, RemoteAccount};
+use zledger_types::AccountId;
+use zledger_types::service::RemoteAccount;
 
 use crate::message::{CopyReply, CopyRequest, RelayScope};
 use crate::store::{Contents, LayerScan};
@@ -39,7 +40,7 @@ impl MirrorReader {
         if number == 0 {
             return Ok(Some(RemoteAccount { account: None, checkpoint: 0, as_of_ms: 0 }));
         }
-        Ok(contents.read_account(id, number))
+        contents.read_account(id, number)
     }
 
     /// Verifies one page. Returns its size, or `None` after the last one. A layer that fails is
@@ -54,7 +55,7 @@ impl MirrorReader {
             return Ok(Some(0));
         };
         cursor.page_index += 1;
-        layer.verify_page(page).inspect_err(|error| layer.mark_damaged(error)).map(Some)
+        layer.verify_page(page).inspect_err(|error| layer.mark_corrupted(error)).map(Some)
     }
 
     pub(crate) fn read_accounts(&self, request: CopyRequest) -> Option<CopyReply> {

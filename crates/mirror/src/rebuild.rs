@@ -7,7 +7,8 @@
 
 use std::collections::BTreeMap;
 
-use zledger_types::{LinkMode, ProtocolVersion, RegionView};
+use zledger_types::view::RegionView;
+use zledger_types::{LinkMode, ProtocolVersion};
 
 use crate::MirrorConfig;
 use crate::message::{Message, Outbox};
@@ -40,8 +41,8 @@ impl RebuildSchedule {
         }
     }
 
-    pub fn handle_fetching(&mut self, now_ms: u64, holder: u8) {
-        self.fetching_at_ms.insert(holder, now_ms);
+    pub fn handle_fetching(&mut self, now_ms: u64, mirror_replica: u8) {
+        self.fetching_at_ms.insert(mirror_replica, now_ms);
     }
 
     /// Sends [`Message::Fetching`] unless `store` has reached the readable checkpoint.

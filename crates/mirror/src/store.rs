@@ -46,7 +46,7 @@ pub struct Store {
     merge: Option<Merge>,
     is_dirty: bool,
     /// The error of each layer that was discarded since [`Self::take_damage`].
-    damage: Vec<String>,
+    corruption: Vec<String>,
 }
 
 impl Store {
@@ -67,13 +67,13 @@ impl Store {
             is_legacy: manifest.owner != config.directory_id
                 && config.genesis.protocol_version() < ProtocolVersion::V3,
         };
-        let mut damage = Vec::new();
+        let mut corruption = Vec::new();
         for (origin, descriptors) in manifest.layers.into_iter().enumerate() {
             let layers = descriptors.into_iter().map_while(|descriptor| {
                 Layer::open(&files, descriptor)
                     .inspect_err(|error| {
                         tracing::warn!(%error, origin, "discarding a mirror layer");
-                        damage.extend(is_damage(error).then(|| error.to_string()));
+                        corruption.extend(is_damage(error).then(|| error.to_string()));
                     })
                     .ok()
             });
@@ -93,12 +93,12 @@ impl Store {
             contents,
             merge: None,
             is_dirty: true,
-            damage,
+            corruption,
         })
     }
 
     pub fn take_damage(&mut self) -> Vec<String> {
-        std::mem::take(&mut self.damage)
+        std::mem::take(&mut self.corruption)
     }
 
     /// See [`Contents::is_legacy`].
@@ -270,18 +270,31 @@ impl Store {
     }
 
     /// Discards each layer that failed a read, together with the layers above it.
-    pub fn discard_damaged_layers(&mut self) {
+    pub fn discard_corrupted_layers(&mut self) {
         for origin in 0..self.heights.len() {
-            if let Some(index) = self.contents.layers[origin].iter().position(|l| l.is_damaged()) {
-                self.damage.extend(self.contents.layers[origin][index].get_damage().cloned());
-                self.contents.truncate(origin, index);
-                self.heights[origin] = self.contents.get_top_height(origin);
-                self.merge = None;
-                self.files.close_shared_file();
-                self.is_dirty = true;
-                self.reader.publish(self.contents.clone());
+            if let Some(index) = self.contents.layers[origin].iter().position(|l| l.is_corrupted())
+            {
+                self.corruption.extend(self.contents.layers[origin][index].get_damage().cloned());
+                self.discard_layers(origin, index);
             }
         }
+    }
+
+    /// Discards the copy of `origin` if it is not empty, and its height is below `start_height`.
+    pub fn discard_origin_below(&mut self, origin: usize, start_height: u64) {
+        if (1..start_height).contains(&self.heights[origin]) {
+            self.discard_layers(origin, 0);
+        }
+    }
+
+    /// Discards the layers of `origin` from `index` on.
+    fn discard_layers(&mut self, origin: usize, index: usize) {
+        self.contents.truncate(origin, index);
+        self.heights[origin] = self.contents.get_top_height(origin);
+        self.merge = None;
+        self.files.close_shared_file();
+        self.is_dirty = true;
+        self.reader.publish(self.contents.clone());
     }
 
     /// Merges one chunk. Returns `false` if no merge is due.
@@ -297,7 +310,7 @@ impl Store {
             pacer.charge(&chunk);
             merge.writer.append(&chunk)?;
         }
-        self.discard_damaged_layers();
+        self.discard_corrupted_layers();
         let finished = self.merge.take_if(|merge| merge.is_finished());
         if let Some((plan, writer)) = finished.map(Merge::into_output) {
             let layers = &mut self.contents.layers[plan.origin];

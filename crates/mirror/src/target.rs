@@ -1,7 +1,10 @@
 //! The part of a checkpoint that mirrors need.
 
 use serde::{Deserialize, Serialize};
-use zledger_types::{Checkpoint, RegionView};
+use zledger_types::view::RegionView;
+use zledger_types::{Checkpoint, RegionId};
+
+use crate::epochs::is_epoch_pending;
 
 /// A checkpoint that holders are to reach.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +34,7 @@ impl TargetHead {
 
 impl Target {
     pub fn new(checkpoint: &Checkpoint, view: &RegionView) -> Self {
-        let heads = checkpoint.cut.0.iter().zip(&view.peers).map(|(certified, peer)| {
+        let heads = (0..).map(RegionId).zip(&checkpoint.cut.0).map(|(origin, certified)| {
             let head =
                 certified.as_ref().map_or_else(TargetHead::default, |certified| TargetHead {
                     accounts_height: certified.head.accounts_height,
@@ -39,7 +42,8 @@ impl Target {
                     time_ms: certified.head.time_ms,
                     is_optional: false,
                 });
-            peer.alarm.is_none().then_some(head)
+            let is_stopped = view.peers[origin.index()].alarm.is_some();
+            (!is_stopped && !is_epoch_pending(view, origin)).then_some(head)
         });
         Self { number: checkpoint.number, heads: heads.collect() }
     }

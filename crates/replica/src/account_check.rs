@@ -8,7 +8,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
-use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
 use zledger_types::{Hash, ProtocolVersion};
@@ -135,7 +134,7 @@ impl AccountCheck {
 }
 
 fn is_confirmed(context: &Context) -> bool {
-    context.are_accounts_confirmed.load(Ordering::Relaxed)
+    context.executor.get().are_accounts_confirmed
 }
 
 fn conclude_check(is_equal: bool, height: u64, context: &Context) -> io::Result<()> {
@@ -145,6 +144,6 @@ fn conclude_check(is_equal: bool, height: u64, context: &Context) -> io::Result<
         );
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
-    context.are_accounts_confirmed.store(true, Ordering::Relaxed);
+    context.executor.update(|status| status.are_accounts_confirmed = true);
     Ok(())
 }

@@ -4,11 +4,12 @@ use std::io;
 
 use bytes::Bytes;
 use zledger_consensus::WriteBatch;
-use zledger_types::{Lane, Now, RegionId};
+use zledger_types::service::DetourPolicy;
+use zledger_types::{Now, PriorityClass, RegionId};
 
 use crate::{
-    CallInput, ExecutorInput, GatewayInput, MirrorInput, NodeInput, PeerMessage, Reachability,
-    SnapshotJob,
+    CallInput, ConsensusInput, ExecutorInput, GatewayInput, MaintenanceInput, MirrorInput,
+    PeerMessage, Reachability, ReadClass, ReadJob,
 };
 
 /// A state machine with one input queue. An error from either method stops the replica: the
@@ -50,8 +51,8 @@ pub trait Ports {
     /// has an [`Effect::get_shedding_cost`] may be dropped.
     fn send(&self, effect: impl Into<Effect>);
 
-    /// Replaces the rejoin marker, which must survive a process crash but not a reboot.
-    fn store_marker(&self, marker: &[u8]) -> io::Result<()>;
+    /// Replaces the rejoin watermark, which must survive a process crash but not a reboot.
+    fn store_watermark(&self, watermark: &[u8]) -> io::Result<()>;
 
     /// Tests the path to a region, also on a follower. A driver whose faults always affect whole
     /// regions needs neither this nor [`Self::get_reachability`].
@@ -64,6 +65,12 @@ pub trait Ports {
 
     /// Runs `work`, which may take milliseconds, without delaying other client requests.
     fn run_blocking<T>(&self, work: impl FnOnce() -> T) -> T;
+
+    /// Starts `job` where it may wait for the disk, and sends the effect that it returns. A driver
+    /// without threads leaves it to [`CallActor`](crate::CallActor).
+    fn spawn_read(&self, _class: ReadClass, job: ReadJob) {
+        self.send(CallInput::Run(job));
+    }
 
     /// Returns whether the client of the request that the calling task handles has gone.
     fn is_request_cancelled() -> bool {
@@ -94,7 +101,9 @@ pub enum WanCommand {
     /// Close all sessions.
     Deactivate,
     /// Send a message, or drop it if there is no session.
-    Send(RegionId, Lane, Bytes),
+    Send(RegionId, PriorityClass, Bytes),
+    /// Replace the policy for the detour to the region. An activation resets it to the default.
+    SetDetour(RegionId, DetourPolicy),
 }
 
 macro_rules! define_effect {
@@ -113,20 +122,20 @@ macro_rules! define_effect {
 }
 
 define_effect! {
-    /// For [`Node`](crate::Node).
-    Node(NodeInput),
-    /// For [`LogHost`](crate::LogHost).
+    /// For [`ConsensusActor`](crate::ConsensusActor).
+    ConsensusActor(ConsensusInput),
+    /// For [`LogActor`](crate::LogActor).
     Log(WriteBatch),
     /// For [`Executor`](crate::Executor).
     Executor(ExecutorInput),
-    /// For [`GatewayHost`](crate::GatewayHost).
+    /// For [`GatewayActor`](crate::GatewayActor).
     Gateway(GatewayInput),
-    /// For [`MirrorHost`](crate::MirrorHost).
+    /// For [`MirrorActor`](crate::MirrorActor).
     Mirror(MirrorInput),
-    /// For [`CallHost`](crate::CallHost).
+    /// For [`CallActor`](crate::CallActor).
     Call(CallInput),
     /// For [`Maintenance`](crate::Maintenance).
-    Snapshot(SnapshotJob),
+    Snapshot(MaintenanceInput),
     /// For the replica of this region that has the index. It may be lost.
     Peer((u8, PeerMessage)),
     /// For the transport between regions.

@@ -1,32 +1,34 @@
-//! Reads that another replica must answer: a mirror holder, or the leader of another region.
+//! Reads that another replica must answer: a mirror replica, or the leader of another region.
 //!
-//! The same actor does the work that takes milliseconds, which is proving and loading old blocks.
-//! It does one job at a time, fairly among banks, and handles all other inputs between jobs.
+//! An answer that takes milliseconds, or waits for the disk, is made in the [read
+//! queues](crate::read_queue), so that it delays no other call.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures_channel::oneshot;
 use serde::{Deserialize, Serialize};
-use zledger_storage::LogRepair;
+use zledger_storage::{LogRepair, run_without_waiting};
 use zledger_types::encoding::Format;
+use zledger_types::service::RemoteAccount;
 use zledger_types::{
-    AccountId, BankId, CertifiedHead, EventProof, Lane, PaymentLookup, ProtocolVersion, RegionId,
-    RemoteAccount, RequestKey, Transfer, TransferId,
+    AccountId, BankId, CertifiedHead, EventProof, PaymentLookup, PriorityClass, ProtocolVersion,
+    RegionId, RequestKey, Transfer, TransferId,
 };
 
+use crate::consensus_actor::EXPIRY_INTERVAL_US;
 use crate::context::Context;
-use crate::fair_queue::FairQueue;
-use crate::gateway_host::RoutedMessage;
+use crate::gateway_actor::RoutedMessage;
 use crate::history::{HistoryReader, Side};
-use crate::node::EXPIRY_INTERVAL_US;
 use crate::peer_versions::MemberVersions;
-use crate::repair::{RepairHost, RepairMessage};
-use crate::{Actor, GatewayInput, NodeInput, PeerMessage, Ports};
+use crate::read_queue::{ReadClass, Requester};
+use crate::repair::{RepairActor, RepairMessage};
+use crate::{Actor, ConsensusInput, GatewayInput, PeerMessage, Ports, ReadJob};
 
-/// The capacity of the job queue, of which one bank in one region gets at most half.
-const MAX_JOB_COUNT: usize = 1024;
+/// How many calls may wait for a read barrier.
+const MAX_WAITING_CALL_COUNT: usize = 1024;
 /// How often the read barriers of waiting calls are checked.
 const BARRIER_POLL_INTERVAL_US: u64 = 2_000;
 
@@ -67,6 +69,11 @@ pub enum Call {
     /// Lists the banks whose ISO 20022 payments the callee's region has debited or may debit, once it
     /// has activated version 4.
     ListDebitedBanks,
+    /// Makes the callee publish every head for a while, even if the ledger is idle. Its result is
+    /// always [`CallResult::Unavailable`].
+    RequestHeads,
+    /// Like `ReadCertifiedHead`, with the heads that it depends on.
+    ReadCertifiedCut,
 }
 
 /// The answer to a [`Call`].
@@ -88,17 +95,22 @@ pub enum CallResult {
     Payments(Vec<Transfer>),
     /// See [`Call::ListDebitedBanks`].
     DebitedBanks(Vec<BankId>),
+    /// See [`Call::ReadCertifiedCut`].
+    CertifiedCut(zledger_types::Cut),
 }
 
 impl Call {
     /// Answers from this replica's own data.
-    pub(crate) fn answer(&self, context: &Context) -> io::Result<CallResult> {
+    pub(crate) fn response(&self, context: &Context) -> io::Result<CallResult> {
         Ok(match *self {
             Self::ReadMirror(id, checkpoint) => context
                 .mirror
                 .read(id, checkpoint)?
                 .map_or(CallResult::Unavailable, CallResult::Account),
-            Self::ReadCertifiedHead => (context.certified_head.lock().clone())
+            Self::ReadCertifiedCut => (context.gateway.get().certified_cut.as_deref().cloned())
+                .map_or(CallResult::Unavailable, CallResult::CertifiedCut),
+            Self::ReadCertifiedHead => (context.gateway.get().certified_cut.as_ref())
+                .and_then(|cut| cut.0[context.region().index()].clone())
                 .map_or(CallResult::Unavailable, CallResult::CertifiedHead),
             Self::ReadMemberVersions => CallResult::MemberVersions(
                 context.peer_versions.list_members(context.get_membership().get_current()),
@@ -125,6 +137,10 @@ impl Call {
             Self::ListDebitedBanks => HistoryReader::new(&context.history)
                 .list_debited_banks(context.region())?
                 .map_or(CallResult::Unavailable, CallResult::DebitedBanks),
+            Self::RequestHeads => {
+                context.activity_count.fetch_add(1, Ordering::Relaxed);
+                CallResult::Unavailable
+            }
             Self::ProveSteps { side, source, key, height } => {
                 let mut reader = HistoryReader::new(&context.history);
                 match reader.find_first_event(side, Some(source), key)? {
@@ -154,14 +170,23 @@ pub struct CallMessage {
 }
 
 impl CallMessage {
+    /// Returns whether the message shows a payment to whoever reads it.
+    pub(crate) fn contains_transfer(&self) -> bool {
+        matches!(self.body, Body::Result(CallResult::Steps(_) | CallResult::Payments(_)))
+    }
+
     pub(crate) fn get_version(&self) -> ProtocolVersion {
         match &self.body {
+            Body::Call(Call::ProveSteps { side: Side::Cancellation, .. }) => ProtocolVersion::V4,
             Body::Call(
                 Call::ReadMirror(..) | Call::ReadCertifiedHead | Call::ProveSteps { .. },
             )
-            | Body::Result(
-                CallResult::Unavailable | CallResult::Account(_) | CallResult::CertifiedHead(_),
-            ) => ProtocolVersion::V1,
+            | Body::Result(CallResult::Unavailable | CallResult::Account(_)) => ProtocolVersion::V1,
+            Body::Result(CallResult::CertifiedHead(certified)) => {
+                CertifiedHead::find_version([certified])
+            }
+            Body::Call(Call::RequestHeads | Call::ReadCertifiedCut)
+            | Body::Result(CallResult::CertifiedCut(_)) => ProtocolVersion::V4,
             Body::Result(CallResult::Steps(steps)) => {
                 ProtocolVersion::find_highest(steps.iter().map(|step| step.event.get_version()))
             }
@@ -179,7 +204,7 @@ impl CallMessage {
     }
 }
 
-/// An input of [`CallHost`].
+/// An input of [`CallActor`].
 pub enum CallInput {
     /// Starts a call. The reply is dropped after `timeout_us`.
     Start {
@@ -194,17 +219,12 @@ pub enum CallInput {
     },
     /// A message to answer, complete or pass on.
     Message(Box<CallMessage>),
-    /// A message about a damaged log, from the replica with the index.
+    /// A message about a corrupted log, from the replica with the index.
     Repair(u8, RepairMessage),
-    /// Runs slow work for the bank, or drops it if the bank has too much waiting.
-    Run(BankId, Box<dyn FnOnce() + Send>),
+    /// Runs a job of [`Ports::spawn_read`] for a driver that has no threads.
+    Run(ReadJob),
     /// Asks for a reply, which shows that the actor is not blocked.
     Ping(oneshot::Sender<()>),
-}
-
-enum Job {
-    Answer { caller: Address, id: u64, call: Call },
-    Run(Box<dyn FnOnce() + Send>),
 }
 
 /// A call that is answered once the history includes every block that was committed before it.
@@ -212,7 +232,6 @@ struct WaitingCall {
     caller: Address,
     id: u64,
     call: Call,
-    bank: BankId,
     barrier: oneshot::Receiver<()>,
 }
 
@@ -223,29 +242,26 @@ struct PendingCall {
 }
 
 /// The actor that makes, routes and answers calls.
-pub struct CallHost {
+pub struct CallActor {
     context: Arc<Context>,
     pending: BTreeMap<u64, PendingCall>,
     /// Starts at a random value, so that no result for an earlier process matches a call.
     next_id: u64,
     next_expiry_us: u64,
-    /// By the requesting region and the bank.
-    jobs: FairQueue<(RegionId, BankId), Job>,
-    /// At most [`MAX_JOB_COUNT`].
+    /// At most [`MAX_WAITING_CALL_COUNT`].
     waiting_calls: Vec<WaitingCall>,
-    repair: RepairHost,
+    repair: RepairActor,
 }
 
-impl CallHost {
+impl CallActor {
     pub(crate) fn new(context: Arc<Context>, seed: u64, repair: Option<Box<LogRepair>>) -> Self {
         Self {
             context,
             pending: BTreeMap::new(),
             next_id: seed >> 1,
             next_expiry_us: 0,
-            jobs: FairQueue::new(MAX_JOB_COUNT),
             waiting_calls: Vec::new(),
-            repair: RepairHost::new(repair),
+            repair: RepairActor::new(repair),
         }
     }
 
@@ -260,7 +276,7 @@ impl CallHost {
             None if to.region == own.region => self.deliver_message(*message, ports),
             None => ports.send(GatewayInput::Route(
                 to.region,
-                Lane::Control,
+                PriorityClass::Control,
                 RoutedMessage::Call(message),
             )),
             // A message takes at most one hop within a region, so it cannot loop.
@@ -274,34 +290,39 @@ impl CallHost {
         }
     }
 
-    fn answer_call(&mut self, caller: Address, id: u64, call: Call, ports: &impl Ports) {
-        let result = call.answer(&self.context).unwrap_or_else(|error| {
-            tracing::error!(%error, ?call, "cannot answer a call");
-            self.context.health.record_read_error(&error);
-            CallResult::Unavailable
-        });
-        self.send_result(caller, id, result, ports);
-    }
-
-    fn queue_call(
-        &mut self,
-        caller: Address,
-        id: u64,
-        call: Call,
-        bank: BankId,
-        ports: &impl Ports,
-    ) {
-        if self.jobs.push((caller.region, bank), Job::Answer { caller, id, call }, 1).is_err() {
+    fn respond_to_call(&mut self, caller: Address, id: u64, call: Call, ports: &impl Ports) {
+        let queue = match call {
+            Call::ProveSteps { key: RequestKey { bank, .. }, .. }
+            | Call::FindUsedIds(bank, _)
+            | Call::FindPayments(bank, _) => {
+                (ReadClass::Processor, Requester::Bank(caller.region, bank))
+            }
+            _ => match run_without_waiting(|| call.response(&self.context)) {
+                Ok(result) => return self.send_result(caller, id, result, ports),
+                Err(_) => (ReadClass::Device, Requester::Mirror),
+            },
+        };
+        let (context, from) = (self.context.clone(), self.get_own_address());
+        let job = move || {
+            let result = call.response(&context).unwrap_or_else(|error| {
+                tracing::error!(%error, ?call, "cannot answer a call");
+                context.health.record_read_error(&error);
+                CallResult::Unavailable
+            });
+            let message = CallMessage { from, to: caller, id, body: Body::Result(result) };
+            Some(CallInput::Message(Box::new(message)).into())
+        };
+        if !self.context.reads.try_start(queue, ports, job) {
             self.send_result(caller, id, CallResult::Unavailable, ports);
         }
     }
 
     fn poll_waiting_calls(&mut self, ports: &impl Ports) {
         for mut waiting in std::mem::take(&mut self.waiting_calls) {
-            let WaitingCall { caller, id, bank, .. } = waiting;
+            let WaitingCall { caller, id, .. } = waiting;
             match waiting.barrier.try_recv() {
                 Ok(None) => self.waiting_calls.push(waiting),
-                Ok(Some(())) => self.queue_call(caller, id, waiting.call, bank, ports),
+                Ok(Some(())) => self.respond_to_call(caller, id, waiting.call, ports),
                 Err(oneshot::Canceled) => {
                     self.send_result(caller, id, CallResult::Unavailable, ports)
                 }
@@ -320,24 +341,21 @@ impl CallHost {
         ports: &impl Ports,
     ) {
         match body {
-            Body::Call(call @ Call::ProveSteps { key: RequestKey { bank, .. }, .. }) => {
-                self.queue_call(from, id, call, bank, ports);
-            }
             Body::Call(Call::FindUsedIds(..) | Call::FindPayments(..))
-                if self.waiting_calls.len() >= MAX_JOB_COUNT =>
+                if self.waiting_calls.len() >= MAX_WAITING_CALL_COUNT =>
             {
                 self.send_result(from, id, CallResult::Unavailable, ports);
             }
-            Body::Call(call @ (Call::FindUsedIds(bank, _) | Call::FindPayments(bank, _))) => {
+            Body::Call(call @ (Call::FindUsedIds(..) | Call::FindPayments(..))) => {
                 let (sender, barrier) = oneshot::channel();
                 let timeout_us = self.context.settings.get_request_timeout_us();
-                ports.send(NodeInput::Read {
+                ports.send(ConsensusInput::Read {
                     query: Box::new(move |_| _ = sender.send(())),
                     deadline_us: ports.now().monotonic_us + timeout_us,
                 });
-                self.waiting_calls.push(WaitingCall { caller: from, id, call, bank, barrier });
+                self.waiting_calls.push(WaitingCall { caller: from, id, call, barrier });
             }
-            Body::Call(call) => self.answer_call(from, id, call, ports),
+            Body::Call(call) => self.respond_to_call(from, id, call, ports),
             Body::Result(result) => {
                 let is_callee = |_: &u64, call: &mut PendingCall| call.callee == from.region;
                 if let Some((_, call)) = self.pending.extract_if(id..=id, is_callee).next() {
@@ -348,14 +366,14 @@ impl CallHost {
     }
 }
 
-impl Actor for CallHost {
+impl Actor for CallActor {
     type Input = CallInput;
 
     fn handle(&mut self, input: CallInput, ports: &impl Ports) -> io::Result<()> {
         let message = match input {
             CallInput::Message(message) => message,
-            CallInput::Run(bank, work) => {
-                _ = self.jobs.push((self.context.region(), bank), Job::Run(work), 1);
+            CallInput::Run(job) => {
+                job().into_iter().for_each(|effect| ports.send(effect));
                 return Ok(());
             }
             CallInput::Ping(reply) => {
@@ -383,11 +401,6 @@ impl Actor for CallHost {
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
         self.poll_waiting_calls(ports);
-        match self.jobs.pop() {
-            Some(Job::Answer { caller, id, call }) => self.answer_call(caller, id, call, ports),
-            Some(Job::Run(work)) => work(),
-            None => {}
-        }
         let now_us = ports.now().monotonic_us;
         if now_us >= self.next_expiry_us {
             self.next_expiry_us = now_us + EXPIRY_INTERVAL_US;
@@ -397,7 +410,25 @@ impl Actor for CallHost {
         let barrier_us =
             (!self.waiting_calls.is_empty()).then_some(now_us + BARRIER_POLL_INTERVAL_US);
         let repair_us = self.repair.poll(&self.context, ports)?;
-        let wake_time_us = [repair_us, expiry_us, barrier_us].into_iter().flatten().min();
-        Ok(if self.jobs.is_empty() { wake_time_us } else { Some(now_us) })
+        Ok([repair_us, expiry_us, barrier_us].into_iter().flatten().min())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_results_with_transfers_are_hidden_from_a_relay() {
+        let address = Address { region: RegionId(0), replica: None };
+        let results = [
+            CallResult::Steps(Vec::new()),
+            CallResult::Payments(Vec::new()),
+            CallResult::DebitedBanks(Vec::new()),
+        ];
+        let create_message =
+            |result| CallMessage { from: address, to: address, id: 0, body: Body::Result(result) };
+        let are_hidden = results.map(|result| create_message(result).contains_transfer());
+        assert_eq!(are_hidden, [true, true, false]);
     }
 }

@@ -7,30 +7,33 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::Format;
+use zledger_types::service::DetourStatus;
+use zledger_types::view::RegionView;
 use zledger_types::{
-    CertifiedHead, Cut, Hash, Head, Membership, QuarantineKind, RegionView, ReplicaSignature,
-    Signer,
+    CertifiedHead, Cut, Hash, Head, Membership, QuarantineKind, RegionId, ReplicaSignature, Signer,
 };
 
 use crate::health::create_quarantine_error;
 
-/// The number of uncertified seals to remember: about 15 seconds under load.
-const MAX_PENDING_SEALS: usize = 1024;
+/// The number of uncertified signing points to remember: about 25 seconds under load.
+const MAX_PENDING_SIGNING_POINTS: usize = 1024;
 
-/// A message about a sealed height.
+/// A message about a signing height.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum SealMessage {
+pub enum SignatureMessage {
     /// To the leader.
     Signed(SignedHead),
     /// From the leader.
     Certified {
-        /// The sealed height.
+        /// The signing height.
         height: u64,
         /// The hash of the head that a majority signed.
         digest: Hash,
         /// The leader's round trip to each region, for status reports.
         round_trips_ms: Vec<Option<u32>>,
     },
+    /// From the leader, ahead of each `Certified` while a link takes a detour. For status reports.
+    Detours(BTreeMap<RegionId, DetourStatus>),
 }
 
 /// One replica's signature of a head.
@@ -42,10 +45,11 @@ pub struct SignedHead {
 }
 
 #[derive(Default)]
-struct PendingSeal {
-    /// This replica's head, its hash, and the state after its seal.
+struct PendingSigningPoint {
+    /// This replica's head, its hash, and the state after its signing point.
     own: Option<(Head, Hash, Arc<RegionView>)>,
-    /// Signatures that arrived before this replica executed the seal, and so knew its keys.
+    /// Signatures that arrived before this replica executed the signing point, and so knew its
+    /// keys.
     unverified: BTreeMap<u8, SignedHead>,
     /// Valid signatures by distinct replicas.
     signatures: BTreeMap<u8, SignedHead>,
@@ -53,7 +57,7 @@ struct PendingSeal {
     certified_digest: Option<Hash>,
 }
 
-impl PendingSeal {
+impl PendingSigningPoint {
     fn verify_signatures(&mut self, height: u64, membership: &Membership) {
         let (set, ledger) = (membership.get_signing_set(height), membership.history.ledger());
         for (replica, signed) in std::mem::take(&mut self.unverified) {
@@ -67,7 +71,7 @@ impl PendingSeal {
 
 #[derive(Default)]
 pub(crate) struct Certifier {
-    pending: BTreeMap<u64, PendingSeal>,
+    pending: BTreeMap<u64, PendingSigningPoint>,
     /// The highest height at which this replica's head matched a certified one.
     confirmed_height: u64,
 }
@@ -86,11 +90,12 @@ impl Certifier {
         signer: Option<&Signer>,
     ) -> io::Result<(Option<SignedHead>, Option<Cut>)> {
         let (height, digest) = (head.height(), head.compute_hash());
-        let signed = signer.map(|it| SignedHead { height, digest, signature: it.sign(digest) });
-        let seal = self.pending.entry(height).or_default();
-        seal.own = Some((head, digest, view));
-        seal.signatures.extend(signed.map(|signed| (signed.signature.replica, signed)));
-        Ok((signed, self.evaluate_seal(height)?))
+        let signed =
+            signer.map(|signer| SignedHead { height, digest, signature: signer.sign(digest) });
+        let signing_point = self.pending.entry(height).or_default();
+        signing_point.own = Some((head, digest, view));
+        signing_point.signatures.extend(signed.map(|signed| (signed.signature.replica, signed)));
+        Ok((signed, self.evaluate_signing_point(height)?))
     }
 
     /// Adds another replica's signature. Returns the cut if it completes a majority.
@@ -98,38 +103,39 @@ impl Certifier {
         if signed.height <= self.confirmed_height {
             return Ok(None);
         }
-        let seal = self.pending.entry(signed.height).or_default();
-        seal.unverified.insert(signed.signature.replica, signed);
-        self.evaluate_seal(signed.height)
+        let signing_point = self.pending.entry(signed.height).or_default();
+        signing_point.unverified.insert(signed.signature.replica, signed);
+        self.evaluate_signing_point(signed.height)
     }
 
     /// Compares this replica's head at `height`, now or once it is executed, with a certified one.
     pub fn confirm(&mut self, height: u64, digest: Hash) -> io::Result<()> {
         if height > self.confirmed_height {
             self.pending.entry(height).or_default().certified_digest = Some(digest);
-            self.evaluate_seal(height)?;
+            self.evaluate_signing_point(height)?;
         }
         Ok(())
     }
 
-    fn evaluate_seal(&mut self, height: u64) -> io::Result<Option<Cut>> {
-        let seal = self.pending.entry(height).or_default();
-        let membership = seal.own.as_ref().map(|(_, _, view)| view.membership.clone());
+    fn evaluate_signing_point(&mut self, height: u64) -> io::Result<Option<Cut>> {
+        let signing_point = self.pending.entry(height).or_default();
+        let membership = signing_point.own.as_ref().map(|(_, _, view)| view.membership.clone());
         let majority = membership.map_or(usize::MAX, |membership| {
-            seal.verify_signatures(height, &membership);
+            signing_point.verify_signatures(height, &membership);
             membership.get_signing_set(height).get_majority()
         });
-        let seal = &*seal;
+        let signing_point = &*signing_point;
         let list_signatures = |digest: Hash| {
-            let matching = seal.signatures.values().filter(move |signed| signed.digest == digest);
+            let matching =
+                signing_point.signatures.values().filter(move |signed| signed.digest == digest);
             matching.map(|signed| signed.signature)
         };
-        let mut digests = seal.signatures.values().map(|signed| signed.digest);
+        let mut digests = signing_point.signatures.values().map(|signed| signed.digest);
         let collected = digests.find(|&digest| list_signatures(digest).count() >= majority);
         let (Some((head, own_digest, view)), Some(digest)) =
-            (&seal.own, collected.or(seal.certified_digest))
+            (&signing_point.own, collected.or(signing_point.certified_digest))
         else {
-            if self.pending.len() > MAX_PENDING_SEALS {
+            if self.pending.len() > MAX_PENDING_SIGNING_POINTS {
                 self.pending.pop_first();
             }
             return Ok(None);

@@ -106,9 +106,10 @@ impl ClusterId {
         let (own_time_ms, others) = (self.get_creation_time_ms()?, self.other_times_ms.lock());
         (!others.is_empty()).then(|| {
             format!(
-                "an operator to replace the data directories of another cluster (docs/storage.md, \
-                 Formatting). In Unix milliseconds, this replica's cluster was created at \
-                 {own_time_ms}, and that of these replicas at {:?}",
+                "an operator to replace the data directories of another cluster \
+                 (docs/operators/disk-faults.md, Formatting). In Unix milliseconds, this \
+                 replica's cluster was created at {own_time_ms}, and that of these replicas \
+                 at {:?}",
                 *others
             )
         })

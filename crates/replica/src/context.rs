@@ -1,39 +1,39 @@
 //! What all of a replica's actors can read.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use zledger_consensus::Status;
 use zledger_mirror::MirrorReader;
-use zledger_types::{
-    AlarmKind, CertifiedHead, Genesis, Head, LinkSettings, Membership, Now, RegionId, RegionView,
-    Signer,
-};
+use zledger_types::view::RegionView;
+use zledger_types::{AlarmKind, Genesis, LinkSettings, Membership, Now, RegionId, Signer};
 
+use crate::archive::Archive;
 use crate::cluster_id::ClusterId;
+use crate::consensus_actor::clock::RegionClock;
 use crate::history::History;
 use crate::keys::SigningKeys;
 use crate::limiter::Limiter;
-use crate::node::clock::RegionClock;
-use crate::node::{HeadVerdict, Leadership};
 use crate::peer_versions::PeerVersions;
+use crate::published::{
+    CallStatus, ExecutorStatus, GatewayStatus, MirrorStatus, NodeStatus, Published,
+};
+use crate::read_queue::ReadQueues;
 use crate::sync_monitor::SyncMonitor;
 use crate::{Health, Settings};
 
-/// The replica's identity, its history, and the figures that actors publish for status reports.
+/// The replica's identity, its history, and what its actors publish.
 pub(crate) struct Context {
     pub genesis: Arc<Genesis>,
     /// The replica's identity. What it signs with depends on the height, and is in `keys`.
     pub signer: Arc<Signer>,
     pub keys: SigningKeys,
-    /// While suspended, the replicas that sent consensus messages. Its own state names none.
+    /// While suspended or awaiting an offer, the replicas that sent consensus messages. Its own
+    /// state names none.
     pub heard_replicas: Mutex<BTreeSet<u8>>,
     /// Whether another replica has shown a member set that removes this one.
     pub is_removed: AtomicBool,
-    /// Whether the pending member set has waited for longer than a healthy region needs.
-    pub is_endorsement_overdue: AtomicBool,
     pub peer_versions: PeerVersions,
     pub cluster_id: ClusterId,
     pub settings: Settings,
@@ -44,59 +44,41 @@ pub(crate) struct Context {
     pub suspension_reason: Mutex<Option<String>>,
     /// The stored commit index, if the suspension is for a repair of the log.
     pub repair_commit_index: Option<u64>,
-    /// The replicas that could not fill the gap at which that repair waits.
-    pub peers_lacking_gap: Mutex<BTreeSet<u8>>,
+    /// Whether the consensus actor ignores consensus, because the replica may be about to install a
+    /// snapshot.
+    pub is_awaiting_offer: AtomicBool,
     /// The end of the log at the start.
     pub recovered_height: u64,
-    /// The highest height at which this replica's head matched a certified one.
-    pub confirmed_height: AtomicU64,
-    /// False while the accounts are from a snapshot that the peers have not confirmed.
-    pub are_accounts_confirmed: AtomicBool,
     pub history: History,
+    pub archive: Arc<Archive>,
+    pub reads: ReadQueues,
     pub limiter: Arc<Limiter>,
     pub mirror: MirrorReader,
-    pub consensus_status: Mutex<Status>,
-    /// The commit index when this incarnation first had a leader and no rejoin to wait for.
-    pub joined_commit_index: OnceLock<u64>,
+    pub consensus_actor: Published<NodeStatus>,
+    pub executor: Published<ExecutorStatus>,
+    pub gateway: Published<GatewayStatus>,
+    pub mirror_actor: Published<MirrorStatus>,
+    pub call_actor: Published<CallStatus>,
     pub clock: Mutex<RegionClock>,
-    /// The `time_ms` of the last executed block.
-    pub executed_time_ms: AtomicU64,
-    /// The monotonic time at which the last seal was executed.
-    pub sealed_at_ms: AtomicU64,
     pub log_syncs: SyncMonitor,
-    /// What the other regions say about the heads of a leadership.
-    pub head_verdict: Mutex<Option<(Leadership, HeadVerdict)>>,
-    /// Whether writes wait for that verdict.
-    pub is_waiting_for_regions: AtomicBool,
-    /// Whether this replica, when it last led, held writes until its clocks were confirmed.
-    pub is_waiting_for_time: AtomicBool,
-    /// The leader's median round trip to each region.
-    pub round_trips_ms: Mutex<Vec<Option<u32>>>,
-    /// The holds and outcomes per second that the pacer allowed when this replica last led.
-    pub pacer_rate: AtomicU64,
-    /// The gateway's [`count_arrivals`](zledger_geo::Gateway::count_arrivals) in a leadership.
-    pub arrival_count: Mutex<Option<(Leadership, u64)>>,
-    /// The head of the last executed seal.
-    pub executed_head: Mutex<Option<Head>>,
-    /// The highest head that this replica certified as a leader.
-    pub certified_head: Mutex<Option<Arc<CertifiedHead>>>,
-    /// Whether there has been no request or delivery for about a second.
-    pub is_idle: AtomicBool,
+    /// Grows with each executed block that has anything but the periodic traffic of heads,
+    /// checkpoints and state roots, and with each request for current heads.
+    pub activity_count: AtomicU64,
+    /// The monotonic time before which this replica makes no further such request.
+    pub next_head_request_us: AtomicU64,
+    /// The latencies of the small writes that this replica served while it led, until the pacer
+    /// takes them.
+    pub write_latencies_us: Mutex<Vec<u64>>,
     /// About how many accounts the latest delta snapshot has.
     pub delta_row_count: AtomicU64,
-    /// Whether a snapshot is due, but waits for a burst of work or the previous snapshot to end.
-    pub is_snapshot_postponed: AtomicBool,
     pub is_writing_snapshot: AtomicBool,
     pub is_maintaining_index: AtomicBool,
-    pub is_updating_mirror: AtomicBool,
-    /// See [`Mirror::list_uncopied_origins`](zledger_mirror::Mirror::list_uncopied_origins).
-    pub uncopied_origins: Mutex<Vec<RegionId>>,
 }
 
 impl Context {
     /// Returns the last index that is both committed and durable on this replica.
     pub fn get_durable_commit_index(&self) -> u64 {
-        let status = self.consensus_status.lock();
+        let status = self.consensus_actor.get().consensus;
         status.commit_index.min(status.durable_index)
     }
 
@@ -104,7 +86,7 @@ impl Context {
     pub fn get_background_bytes_per_second(&self) -> u64 {
         /// No client waits for the disk of an idle replica.
         const IDLE_FACTOR: u64 = 16;
-        let factor = if self.is_idle.load(Ordering::Relaxed) { IDLE_FACTOR } else { 1 };
+        let factor = if self.executor.get().is_idle { IDLE_FACTOR } else { 1 };
         factor * self.settings.background_bytes_per_second
     }
 
@@ -114,6 +96,25 @@ impl Context {
 
     pub fn replica(&self) -> u8 {
         self.signer.replica
+    }
+
+    /// Returns the other replicas, as far as a suspended one knows them.
+    pub fn list_known_peers(&self) -> BTreeSet<u8> {
+        let mut peers = self.heard_replicas.lock().clone();
+        peers.extend(self.peer_versions.list_replicas());
+        peers.extend(0..self.replica_count().max(self.replica()));
+        peers.remove(&self.replica());
+        peers
+    }
+
+    /// Returns whether the consensus actor drops the messages of other nodes.
+    pub fn is_ignoring_peers(&self) -> bool {
+        self.is_suspended || self.is_awaiting_offer.load(Ordering::Relaxed)
+    }
+
+    /// Returns the height of the last block that is both executed and durable.
+    pub fn get_stored_height(&self) -> u64 {
+        self.history.get_height().min(self.consensus_actor.get().consensus.durable_index)
     }
 
     /// Returns the members as far as this replica has executed.
@@ -134,8 +135,8 @@ impl Context {
     /// Returns whether a certified head and the peers confirm what the start read from the disk.
     /// Until then the state may come from a rewritten log or snapshot, and answers no client.
     pub fn is_execution_confirmed(&self) -> bool {
-        self.confirmed_height.load(Ordering::Relaxed) >= self.recovered_height
-            && self.are_accounts_confirmed.load(Ordering::Relaxed)
+        self.gateway.get().confirmed_height >= self.recovered_height
+            && self.executor.get().are_accounts_confirmed
     }
 
     /// Returns the kind of the executed alarm that says that this region lost or forked its history.
@@ -150,6 +151,6 @@ impl Context {
     }
 
     pub fn get_leader(&self) -> Option<u8> {
-        self.consensus_status.lock().leader.filter(|_| !self.health.has_failed())
+        self.consensus_actor.get().consensus.leader.filter(|_| !self.health.has_failed())
     }
 }

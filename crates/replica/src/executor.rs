@@ -1,24 +1,32 @@
 //! The execution actor: it owns the state machine, and turns committed entries into history.
 
+mod outbox;
+
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use zledger_consensus::{Entry, LogSource, Resumption};
+use zledger_consensus::{Entry, LogSource};
 use zledger_mirror::AccountScan;
-use zledger_state::{Execution, Ledger, Seal};
+use zledger_state::{BlockResults, Execution, Ledger, SigningPoint};
+use zledger_types::view::RegionView;
 use zledger_types::{
-    Block, CLOCK_TOLERANCE_MS, Command, Control, Outcome, RegionView, get_unix_ms,
+    Block, CLOCK_TOLERANCE_MS, Command, Control, Outcome, ProtocolVersion, Request, get_unix_ms,
 };
 
+use self::outbox::ReadAheadOutbox;
 use crate::account_check::{AccountCheck, AccountMessage, Sample};
 use crate::context::Context;
-use crate::history::{BlockRecord, ExecutedBlock, Files, decode_block};
-use crate::restore::is_restored_between;
+use crate::history::{BlockRecord, ExecutedBlock, decode_block, find_capture};
+use crate::restore::may_follow_loss;
 use crate::settings::TICK_US;
 use crate::snapshot_schedule::{Conditions, SnapshotSchedule, Urgency};
-use crate::{Actor, GatewayInput, MirrorInput, NodeInput, Ports, SnapshotJob};
+use crate::state_root::Capture;
+use crate::{
+    Actor, ConsensusInput, GatewayInput, MaintenanceInput, MirrorInput, Ports, SnapshotJob,
+    StateRootInput,
+};
 
 /// A read of the state, which runs between two blocks.
 pub type Query = Box<dyn FnOnce(&Ledger) + Send>;
@@ -31,12 +39,12 @@ pub enum ExecutorInput {
         entries: Vec<Entry>,
         /// The queries.
         queries: Vec<Query>,
-        /// Whether the node waits for [`NodeInput::Executed`].
+        /// Whether the consensus actor waits for [`ConsensusInput::Executed`].
         needs_reply: bool,
     },
     /// Runs a query that takes about as long as a large block, after the blocks that are waiting.
     LargeQuery(Query),
-    /// Gives the mirror the accounts that changed after this height, as of the next seal.
+    /// Gives the mirror the accounts that changed after this height, as of the next signing point.
     RequestScan(u64),
     /// A message from the replica with the index.
     Accounts(u8, AccountMessage),
@@ -48,24 +56,18 @@ pub struct Executor {
     ledger: Ledger,
     /// The term of the last entry that this incarnation executed.
     executed_term: Option<u64>,
-    outbox: Files,
+    outbox: ReadAheadOutbox,
     scan_requests: Vec<u64>,
-    /// The inputs that wait for the id index. The node's window bounds them.
+    /// The inputs that wait for the id index. The consensus actor's window bounds them.
     deferred: VecDeque<ExecutorInput>,
     large_queries: VecDeque<Query>,
     schedule: SnapshotSchedule,
     account_check: AccountCheck,
 }
 
-/// Returns whether blocks may be missing before `entry`, which follows one of `previous_term`.
-pub(crate) fn may_follow_loss(previous_term: u64, entry: &Entry) -> bool {
-    is_restored_between(previous_term, entry.term)
-        || Resumption::from_entry(entry) == Some(Resumption::Unconfirmed)
-}
-
 impl Executor {
     pub(crate) fn new(context: Arc<Context>, ledger: Ledger) -> Self {
-        let outbox = context.history.files.clone();
+        let outbox = ReadAheadOutbox::new(context.history.files.clone());
         Self {
             context,
             ledger,
@@ -81,17 +83,32 @@ impl Executor {
 
     fn execute(&mut self, entry: &Entry, ports: &impl Ports) -> io::Result<()> {
         assert_eq!(entry.index, self.ledger.height() + 1, "entries are executed in order");
-        let block = decode_block(entry)?;
-        let has_stopped_writes = self.stop_writes_after_possible_loss(entry)?;
-        let Execution { header, header_hash, results, tree, checkpoints, seal } =
-            self.ledger.execute(&block, &mut self.outbox)?;
+        let has_stopped_writes = self.execute_implied_stop(entry)?;
+        let (execution, block) = match self.context.history.preparer.take_block(entry) {
+            Some(prepared) => {
+                (self.ledger.execute_prepared(&prepared, &mut self.outbox)?, prepared.into_block())
+            }
+            None => {
+                let block = decode_block(entry)?;
+                (self.ledger.execute(&block, &mut self.outbox)?, block)
+            }
+        };
+        let Execution { header, header_hash, results, tree, checkpoints, signing_point } =
+            execution;
         self.clear_recorded_attestation(&block)?;
-        self.context.executed_time_ms.store(header.time_ms, Ordering::Relaxed);
+        self.context.executor.update(|status| status.executed_time_ms = header.time_ms);
         let changes_settings = self.ledger.administration().changed_height == entry.index;
         let concerns_gateway = !block.commands.is_empty() || changes_settings;
         // The outbox limit must count every acknowledged hold.
-        let has_holds = results.outcomes.iter().any(|it| matches!(it, Outcome::Held { .. }));
-        let changes_view = block.is_sealed || concerns_gateway || has_holds || has_stopped_writes;
+        let has_holds =
+            results.outcomes.iter().any(|outcome| matches!(outcome, Outcome::Held { .. }));
+        let has_cancellations =
+            block.requests.iter().any(|request| matches!(request, Request::Cancel(_)));
+        let changes_view = block.is_signing_point
+            || concerns_gateway
+            || has_holds
+            || has_cancellations
+            || has_stopped_writes;
         // A lookup that covers the block relies on its accounts being counted.
         let (Context { limiter, health, .. }, now) =
             (&*self.context, self.context.read_time(ports.now()));
@@ -105,28 +122,43 @@ impl Executor {
             // An entry without a payload, such as a leader's first, has no time either.
             limiter.record_block(&self.ledger, events, now.unix_ms, now);
             if entry.index <= self.context.recovered_height
-                || !self.context.consensus_status.lock().is_leader
+                || !self.context.consensus_actor.get().consensus.is_leader
             {
                 limiter.expire_usage();
             }
         }
-        if block.is_sealed {
+        if block.is_signing_point {
             limiter.record_storage(&health.get_status(now.monotonic_us / 1000));
         }
+        let capture = find_capture(&block, &results);
+        self.record_state_roots(&block, &results, ports);
         let block = ExecutedBlock::new(block, BlockRecord::new(header, results, &tree), Some(tree));
         self.record_work(&block, ports);
         let history = &self.context.history;
-        let status = *self.context.consensus_status.lock();
+        let status = self.context.consensus_actor.get().consensus;
         let new_view = changes_view.then(|| Arc::new(self.ledger.get_view()));
         history.append(block, header_hash, &checkpoints, new_view.clone(), status.durable_index)?;
-        if seal.is_some() {
+        if signing_point.is_some() {
             let (height, digest) = (entry.index, self.ledger.compute_state_digest());
             self.account_check
                 .record_sample(Sample { height, header_hash, digest }, &self.context)?;
         }
+        if let Some((SigningPoint { head, .. }, is_retained)) = signing_point.as_ref().zip(capture)
+        {
+            let mut capture = Capture::new(&mut self.ledger, head, entry.term, &history.files);
+            // Nobody waits for a capture that a restart executes again.
+            capture.is_retained =
+                is_retained && entry.index > self.context.recovered_height && status.is_recovered;
+            ports.send(StateRootInput::Capture(capture.into()));
+        }
         if let Some(view) = new_view {
-            match seal {
-                Some(seal) => self.publish_seal(seal, view, entry.term, ports),
+            if signing_point.is_some() || concerns_gateway {
+                self.outbox.read_ahead(&view, &self.context.reads, ports);
+            }
+            match signing_point {
+                Some(signing_point) => {
+                    self.publish_signing_point(signing_point, view, entry.term, ports)
+                }
                 None if status.is_leader && concerns_gateway => {
                     ports.send(GatewayInput::View(view))
                 }
@@ -136,12 +168,14 @@ impl Executor {
         Ok(())
     }
 
-    /// An operator who resumed local writes accepted one loss. No other region compares the heads of
-    /// a stopped one, so no alarm would report the next. The consent therefore ends wherever blocks
-    /// may be missing before `entry`. Returns whether it did.
-    fn stop_writes_after_possible_loss(&mut self, entry: &Entry) -> io::Result<bool> {
+    /// A log of versions 1 to 3 has no [`Control::StopLocalWrites`], and implies one wherever blocks
+    /// may be missing before `entry`. Returns whether that changed the state.
+    fn execute_implied_stop(&mut self, entry: &Entry) -> io::Result<bool> {
         let previous_term = self.executed_term.replace(entry.term);
-        if !self.ledger.administration().has_resumed_local_writes {
+        let administration = self.ledger.administration();
+        if !administration.has_resumed_local_writes
+            || administration.protocol_version >= ProtocolVersion::V4
+        {
             return Ok(false);
         }
         let previous_term =
@@ -154,18 +188,30 @@ impl Executor {
     }
 
     fn record_work(&mut self, executed: &ExecutedBlock, ports: &impl Ports) {
-        let Block { requests, commands, is_sealed, .. } = &executed.block;
+        let Block { requests, commands, is_signing_point, .. } = &executed.block;
         let is_delivery = |command| !matches!(command, &Command::Control(_));
         let has_writes = !requests.is_empty() || commands.iter().any(is_delivery);
+        if has_writes || !commands.iter().all(is_periodic) {
+            self.context.activity_count.fetch_add(1, Ordering::Relaxed);
+        }
         let was_idle = self.schedule.is_idle();
         self.schedule.record_block(executed.get_weight() as u64, has_writes);
-        if *is_sealed {
+        if *is_signing_point {
             let now = ports.now();
-            self.schedule.record_seal(now.monotonic_us);
-            self.context.sealed_at_ms.store(now.monotonic_ms(), Ordering::Relaxed);
+            self.schedule.record_signing_point(now.monotonic_us);
+            self.context.executor.update(|status| status.signing_point_at_ms = now.monotonic_ms());
         }
         if self.schedule.is_idle() != was_idle {
-            self.context.is_idle.store(!was_idle, Ordering::Relaxed);
+            self.context.executor.update(|status| status.is_idle = !was_idle);
+        }
+    }
+
+    fn record_state_roots(&self, block: &Block, results: &BlockResults, ports: &impl Ports) {
+        for control in results.list_applied_controls(block) {
+            if let Control::RecordStateRoot(certified) = control {
+                self.context.history.raise_state_root(certified);
+                ports.send(StateRootInput::Record(certified.clone()));
+            }
         }
     }
 
@@ -182,10 +228,16 @@ impl Executor {
         Ok(())
     }
 
-    fn publish_seal(&mut self, seal: Seal, view: Arc<RegionView>, term: u64, ports: &impl Ports) {
-        let root = seal.head.blocks.root;
-        ports.send(GatewayInput::Head(Box::new(seal.head), view.clone(), term));
-        ports.send(MirrorInput::Seal(Arc::new(seal.changes), root, view.clone()));
+    fn publish_signing_point(
+        &mut self,
+        signing_point: SigningPoint,
+        view: Arc<RegionView>,
+        term: u64,
+        ports: &impl Ports,
+    ) {
+        let root = signing_point.head.blocks.root;
+        ports.send(GatewayInput::Head(Box::new(signing_point.head), view.clone(), term));
+        ports.send(MirrorInput::SigningPoint(Arc::new(signing_point.changes), root, view.clone()));
         for since_height in self.scan_requests.drain(..) {
             let accounts = Box::new(self.ledger.freeze_accounts().into_changed_since(since_height));
             ports.send(MirrorInput::Scan(AccountScan {
@@ -208,10 +260,11 @@ impl Executor {
             self.schedule.record_snapshot();
             urgency = Urgency::NotDue;
             let needs_base = health.needs_snapshot.swap(false, Ordering::Relaxed);
-            ports.send(SnapshotJob::capture(&mut self.ledger, history, term, needs_base));
+            let job = SnapshotJob::capture(&mut self.ledger, history, term, needs_base);
+            ports.send(MaintenanceInput::Snapshot(job));
         }
         let is_postponed = urgency != Urgency::NotDue && !health.is_low_on_space();
-        self.context.is_snapshot_postponed.store(is_postponed, Ordering::Relaxed);
+        self.context.executor.update(|status| status.is_snapshot_postponed = is_postponed);
     }
 
     fn get_snapshot_conditions(&self, view: &RegionView) -> Conditions {
@@ -233,7 +286,8 @@ impl Executor {
                     entries.iter().try_for_each(|entry| self.execute(entry, ports))?;
                     queries.into_iter().for_each(|query| query(&self.ledger));
                     if needs_reply {
-                        ports.send(NodeInput::Executed);
+                        let (height, time_us) = (self.ledger.height(), ports.now().monotonic_us);
+                        ports.send(ConsensusInput::Executed { height, time_us });
                     }
                 }
                 ExecutorInput::Accounts(from, message) => {
@@ -277,6 +331,22 @@ impl Actor for Executor {
     }
 
     fn is_on_write_path(&self) -> bool {
-        self.context.consensus_status.lock().is_leader
+        self.context.consensus_actor.get().consensus.is_leader
     }
+}
+
+/// Returns whether an idle ledger has `command` too.
+fn is_periodic(command: &Command) -> bool {
+    use Control::*;
+    matches!(
+        command,
+        Command::Control(
+            RecordHeads { .. }
+                | WriteGlobalLog { .. }
+                | CommitGlobalLog(_)
+                | SetReadableCheckpoint(_)
+                | CaptureState { .. }
+                | RecordStateRoot(_)
+        )
+    )
 }

@@ -1,11 +1,12 @@
 //! A bounded queue that no client can monopolize, in capacity or in service.
 //!
-//! A client may hold at most as much weight as remains free, so one greedy client gets half of the
-//! capacity. A client that holds nothing is always admitted. Items leave by start-time fair
-//! queueing (Goyal, Vin and Cheng, 1996): backlogged clients are served equal weights, and an item
-//! of an idle client waits for at most one item of each other client.
+//! [`fits_fair_share`] admits the items. They leave by start-time fair queueing (Goyal, Vin and
+//! Cheng, 1996): backlogged clients are served equal weights, and an item of an idle client waits
+//! for at most one item of each other client.
 
 use std::collections::BTreeMap;
+
+use zledger_flow_control::fits_fair_share;
 
 #[derive(Default)]
 struct Share {
@@ -40,7 +41,8 @@ impl<Client: Copy + Ord, T> FairQueue<Client, T> {
     /// Returns `item` as the error if `client` would hold more than is free.
     pub fn push(&mut self, client: Client, item: T, weight: usize) -> Result<(), T> {
         let (share, weight) = (self.shares.entry(client).or_default(), weight.max(1));
-        if share.weight > 0 && share.weight + weight > self.capacity.saturating_sub(self.weight) {
+        let free = self.capacity.saturating_sub(self.weight);
+        if !fits_fair_share(share.weight as u64, weight as u64, free as u64) {
             return Err(item);
         }
         let start_time = share.finish_time.max(self.virtual_time);

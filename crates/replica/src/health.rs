@@ -2,7 +2,7 @@
 //!
 //! A running replica repairs almost nothing in place. It records the finding durably and stops, and
 //! [`Replica::open`](crate::Replica::open) acts on the record. So the start is the only recovery
-//! path, whether an actor, a client's read or the scrub found the damage.
+//! path, whether an actor, a client's read or the scrub found the corruption.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -11,7 +11,8 @@ use std::{fmt, io};
 use parking_lot::Mutex;
 use zledger_consensus::DiskOrigin;
 use zledger_storage::{Disk, Log, is_damage, is_read_error};
-use zledger_types::{DiskAttestation, Quarantine, QuarantineKind, Signer, StorageStatus};
+use zledger_types::service::StorageStatus;
+use zledger_types::{DiskAttestation, Quarantine, QuarantineKind, Signer};
 
 use crate::ReplicaConfig;
 use crate::account_check::Sample;
@@ -87,10 +88,10 @@ pub struct Health {
     pub(crate) is_stopping: AtomicBool,
     min_available_bytes: u64,
     available_bytes: AtomicU64,
-    /// The damage count, and the monotonic time in milliseconds at which it was first seen.
-    latest_damage: Mutex<(u64, u64)>,
+    /// The corruption count, and the monotonic time in milliseconds at which it was first seen.
+    latest_corruption: Mutex<(u64, u64)>,
     pub(crate) scrub_pass_count: AtomicU64,
-    /// Makes the executor take a snapshot at the next seal.
+    /// Makes the executor take a snapshot at the next signing point.
     pub(crate) needs_snapshot: AtomicBool,
     /// A state that rests on a snapshot, and that the scrub must derive again from the log.
     pub(crate) unconfirmed_sample: Mutex<Option<Sample>>,
@@ -129,13 +130,13 @@ impl Health {
             failure: OnceLock::new(),
             min_available_bytes: config.settings.min_available_bytes,
             available_bytes: disk.get_available_bytes()?.into(),
-            latest_damage: Mutex::default(),
+            latest_corruption: Mutex::default(),
             scrub_pass_count: 0.into(),
             needs_snapshot: false.into(),
             unconfirmed_sample: Mutex::default(),
         };
         if let Some(error) = read_error {
-            return health.count_damage(error.to_string()).map(|()| health);
+            return health.count_corruption(error.to_string()).map(|()| health);
         }
         health.repair_identity()?;
         // After a killed process or a failed sync, what was read may be only in the page cache, or
@@ -172,20 +173,21 @@ impl Health {
         Ok(())
     }
 
-    /// Records durably what `error` shows about the data directory, and stops the node. A driver
-    /// must call this with the error of any actor, or the next start may not repair the cause.
+    /// Records durably what `error` shows about the data directory, and stops the consensus actor.
+    /// A driver must call this with the error of any actor, or the next start may not repair the
+    /// cause.
     pub fn record_failure(&self, error: &io::Error) -> Recovery {
         // An actor uses only files that must exist, so a missing or short one is damaged too.
-        let damage = io::Error::new(io::ErrorKind::InvalidData, error.to_string());
+        let corruption = io::Error::new(io::ErrorKind::InvalidData, error.to_string());
         let quarantine = error.get_ref().and_then(|inner| inner.downcast_ref::<QuarantineError>());
-        let error = if is_damage(error) { &damage } else { error };
+        let error = if is_damage(error) { &corruption } else { error };
         let result = match quarantine {
             Some(QuarantineError(quarantine)) => self
                 .update_identity(|identity| {
                     identity.quarantine.get_or_insert_with(|| quarantine.clone());
                 })
                 .and_then(|()| self.store_quarantine_marker()),
-            None if error.kind() == io::ErrorKind::InvalidData => self.mark_damaged(error),
+            None if error.kind() == io::ErrorKind::InvalidData => self.mark_corrupted(error),
             None => Ok(()),
         };
         let error = result.as_ref().err().unwrap_or(error);
@@ -206,7 +208,7 @@ impl Health {
             // Only an operator can repair it, and a restart would fail.
             let cause = truncate_cause(error.to_string());
             if self.get_identity().last_damage.as_ref() != Some(&cause) {
-                _ = self.count_damage(cause);
+                _ = self.count_corruption(cause);
             }
         }
     }
@@ -242,27 +244,27 @@ impl Health {
         Ok(())
     }
 
-    /// Makes the next start locate the damage.
-    pub(crate) fn mark_damaged(&self, error: &io::Error) -> io::Result<()> {
+    /// Makes the next start locate the corruption.
+    pub(crate) fn mark_corrupted(&self, error: &io::Error) -> io::Result<()> {
         self.update_identity(|identity| {
-            if !std::mem::replace(&mut identity.is_damaged, true) {
-                add_damage(identity, error.to_string());
+            if !std::mem::replace(&mut identity.is_corrupted, true) {
+                add_corruption(identity, error.to_string());
             }
         })
     }
 
-    /// Reports damage that the caller repairs without a restart.
-    pub(crate) fn count_damage(&self, cause: String) -> io::Result<()> {
-        self.update_identity(|identity| add_damage(identity, cause))
+    /// Reports corruption that the caller repairs without a restart.
+    pub(crate) fn count_corruption(&self, cause: String) -> io::Result<()> {
+        self.update_identity(|identity| add_corruption(identity, cause))
     }
 
-    /// Rewrites the identity files if one of them is damaged.
+    /// Rewrites the identity files if one of them is corrupted.
     pub(crate) fn repair_identity(&self) -> io::Result<()> {
         let store_guard = self.store_lock.lock();
-        let damaged_name = Identity::find_damaged_copy(&*self.disk)?;
+        let corrupted_name = Identity::find_corrupted_copy(&*self.disk)?;
         drop(store_guard);
-        damaged_name
-            .map_or(Ok(()), |name| self.count_damage(format!("{name} is corrupt or missing")))
+        corrupted_name
+            .map_or(Ok(()), |name| self.count_corruption(format!("{name} is corrupt or missing")))
     }
 
     pub(crate) fn measure_available_bytes(&self) -> io::Result<()> {
@@ -274,10 +276,11 @@ impl Health {
         self.available_bytes.load(Ordering::Relaxed) < self.min_available_bytes
     }
 
-    /// Returns the age of the latest damage. Damage has the time of the first call after it.
-    pub(crate) fn measure_damage_age_ms(&self, monotonic_ms: u64) -> Option<u64> {
+    /// Returns the age of the latest corruption. Corruption has the time of the first call after
+    /// it.
+    pub(crate) fn measure_corruption_age_ms(&self, monotonic_ms: u64) -> Option<u64> {
         let count = self.identity.lock().damage_count;
-        let mut latest = self.latest_damage.lock();
+        let mut latest = self.latest_corruption.lock();
         if latest.0 < count {
             *latest = (count, monotonic_ms);
         }
@@ -285,16 +288,21 @@ impl Health {
     }
 
     pub(crate) fn get_status(&self, monotonic_ms: u64) -> StorageStatus {
-        let damage_age_ms = self.measure_damage_age_ms(monotonic_ms);
+        let damage_age_ms = self.measure_corruption_age_ms(monotonic_ms);
         let identity = self.identity.lock();
         StorageStatus {
             available_bytes: self.available_bytes.load(Ordering::Relaxed),
             min_available_bytes: self.min_available_bytes,
             is_low_on_space: self.is_low_on_space(),
             scrub_pass_count: self.scrub_pass_count.load(Ordering::Relaxed),
+            index_read_count: 0,
             damage_count: identity.damage_count,
             last_damage: identity.last_damage.clone(),
             damage_age_ms,
+            state_root_height: None,
+            first_local_height: 1,
+            archived_height: 0,
+            archive_problems: Vec::new(),
             quarantine: identity.quarantine.clone(),
             is_key_on_data_volume: self.host_record.is_on_data_volume(),
             commit_record_error: self.host_record.get_error(),
@@ -302,7 +310,7 @@ impl Health {
     }
 }
 
-fn add_damage(identity: &mut Identity, cause: String) {
+fn add_corruption(identity: &mut Identity, cause: String) {
     tracing::warn!(cause, "the data directory is damaged");
     identity.damage_count += 1;
     identity.last_damage = Some(truncate_cause(cause));

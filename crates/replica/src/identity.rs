@@ -1,7 +1,7 @@
 //! The record that binds a data directory to one replica of one ledger, and holds what is known
 //! about the directory's condition.
 //!
-//! It is stored twice, so that damage to one copy costs the replica nothing. The copies have a
+//! It is stored twice, so that corruption to one copy costs the replica nothing. The copies have a
 //! fixed size and are overwritten one after the other, which also works on a full disk.
 
 use std::io;
@@ -23,17 +23,17 @@ const FILE_SIZE: usize = 2048;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Identity {
-    ledger: Hash,
+    pub ledger: Hash,
     region: RegionId,
     replica: u8,
     /// Keys the hash of the id index, so that no client can choose colliding ids.
     pub index_secret: [u8; 16],
     /// Whether the directory was formatted for a new cluster, and not opened since.
     pub is_unused: bool,
-    /// Returns to `Existing` when the replica is proven.
+    /// Returns to `Existing` when the replica is recovered.
     pub origin: DiskOrigin,
-    /// Whether damage was detected, and the next start must locate and repair it.
-    pub is_damaged: bool,
+    /// Whether corruption was detected, and the next start must locate and repair it.
+    pub is_corrupted: bool,
     /// Whether the derived files must be discarded, even if they appear intact.
     pub needs_rebuild: bool,
     pub damage_count: u64,
@@ -45,6 +45,10 @@ pub(crate) struct Identity {
     /// version, so that an older release refuses the directory before it reads anything else.
     #[serde(skip)]
     pub version: ProtocolVersion,
+    /// Whether the id index hashes fingerprints, as after an installation. Version 1 lacks it, so it
+    /// is stored in the byte after the encoding.
+    #[serde(skip)]
+    pub is_index_by_fingerprint: bool,
 }
 
 impl Format for Identity {
@@ -93,13 +97,14 @@ impl Identity {
             index_secret,
             is_unused: false,
             origin,
-            is_damaged: false,
+            is_corrupted: false,
             needs_rebuild: false,
             damage_count: 0,
             last_damage: None,
             quarantine: None,
             unrecorded_attestation: None,
             version: ProtocolVersion::V1,
+            is_index_by_fingerprint: false,
         }
     }
 
@@ -134,7 +139,7 @@ impl Identity {
         Self {
             is_unused: self.is_unused && other.is_unused,
             origin: std::cmp::max_by_key(self.origin, other.origin, get_severity),
-            is_damaged: self.is_damaged || other.is_damaged,
+            is_corrupted: self.is_corrupted || other.is_corrupted,
             needs_rebuild: self.needs_rebuild || other.needs_rebuild,
             damage_count,
             last_damage,
@@ -158,7 +163,7 @@ impl Identity {
     }
 
     /// Returns the name of a copy that is corrupt or missing.
-    pub fn find_damaged_copy(disk: &dyn Disk) -> io::Result<Option<&'static str>> {
+    pub fn find_corrupted_copy(disk: &dyn Disk) -> io::Result<Option<&'static str>> {
         for name in FILE_NAMES {
             if read_copy(disk, name)?.is_none() {
                 return Ok(Some(name));
@@ -167,15 +172,16 @@ impl Identity {
         Ok(None)
     }
 
-    /// Writes both copies durably. A damaged one goes first, so that one is always intact.
+    /// Writes both copies durably. A corrupted one goes first, so that one is always intact.
     pub fn store(&self, disk: &dyn Disk) -> io::Result<()> {
         let encoding = self.encode();
         let mut bytes = [&(encoding.len() as u16).to_le_bytes()[..], &encoding].concat();
+        bytes.push(self.is_index_by_fingerprint.into());
         assert!(bytes.len() + size_of::<Hash>() <= FILE_SIZE, "every stored text is bounded");
         bytes.resize(FILE_SIZE - size_of::<Hash>(), 0);
         let bytes = [&hash_leaf(&bytes).0[..], &bytes].concat();
         let mut names = FILE_NAMES;
-        if Self::find_damaged_copy(disk)? == Some(names[1]) {
+        if Self::find_corrupted_copy(disk)? == Some(names[1]) {
             names.reverse();
         }
         for name in names {
@@ -207,7 +213,12 @@ fn try_read_copy(disk: &dyn Disk, name: &str) -> io::Result<Option<Identity>> {
     let encoding = body[2..].get(..length).filter(|_| hash_leaf(body).0 == hash);
     let decode = |encoding| {
         let version = ProtocolVersion::of_encoding(encoding);
-        Identity::decode(encoding).map(|identity| Identity { version, ..identity })
+        let is_index_by_fingerprint = body.get(2 + length) == Some(&1);
+        Identity::decode(encoding).map(|identity| Identity {
+            version,
+            is_index_by_fingerprint,
+            ..identity
+        })
     };
     // An intact copy of another format version is not damage, and must not be replaced.
     encoding.map(decode).transpose().map_err(io::Error::other)
@@ -221,7 +232,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn power_cut_during_an_update_is_not_reported_as_damage() {
+    fn power_cut_during_an_update_is_not_reported_as_corruption() {
         let key = SigningKey::from_bytes(&[1; 32]);
         let signer = Signer { ledger: Hash::default(), region: RegionId(0), replica: 0, key };
         for seed in 0..200 {
@@ -230,7 +241,7 @@ mod tests {
             disk.set_fault(Some(Fault::FailAfter(seed % 5)));
             Identity::new(&signer, DiskOrigin::Existing, [2; 16]).store(&disk).unwrap_err();
             disk.crash(seed);
-            assert_eq!(Identity::find_damaged_copy(&disk).unwrap(), None, "seed {seed}");
+            assert_eq!(Identity::find_corrupted_copy(&disk).unwrap(), None, "seed {seed}");
         }
     }
 
@@ -244,7 +255,7 @@ mod tests {
         for name in FILE_NAMES {
             disk.make_unreadable(name, 0).unwrap();
             identity.store(&disk).unwrap();
-            assert_eq!(Identity::find_damaged_copy(&disk).unwrap(), None);
+            assert_eq!(Identity::find_corrupted_copy(&disk).unwrap(), None);
         }
     }
 }

@@ -57,7 +57,7 @@ impl SigningKeys {
     pub fn find_for_height(&self, membership: &Membership, height: u64) -> Option<Arc<Signer>> {
         [height, LATEST_HEIGHT]
             .into_iter()
-            .find_map(|it| self.find_in_set(membership.get_signing_set(it)))
+            .find_map(|height| self.find_in_set(membership.get_signing_set(height)))
     }
 
     pub fn has_signed(&self, digest: Hash, signature: &ReplicaSignature) -> bool {
@@ -85,7 +85,8 @@ impl SigningKeys {
         let store = self.store.lock();
         let mut keys = self.list_keys();
         let active = self.find_in_set(current);
-        let retired_count = active.and_then(|it| keys.iter().position(|key| *key == it.key));
+        let retired_count =
+            active.and_then(|active| keys.iter().position(|key| *key == active.key));
         if let (Some(store), Some(retired_count @ 1..)) = (&*store, retired_count) {
             keys.drain(..retired_count);
             store.save_keys(&keys)?;

@@ -6,40 +6,49 @@
 //! actor a thread; a simulator can run them all on one.
 //!
 //! ```text
-//! Service -> Node -> LogHost                  ordering and durability
+//! Service -> ConsensusActor -> LogActor       ordering and durability
 //!             |
 //!          Executor -> History -> Service     execution, then the answer
 //!             |
-//!          GatewayHost, MirrorHost            other regions
+//!          GatewayActor, MirrorActor            other regions
 //!          Maintenance                        snapshots, indexes and the scrub
 //! ```
 
 mod account_check;
 mod activity;
 mod actor;
+mod archive;
 mod calls;
 mod certifier;
 mod cluster_id;
 mod commit_record;
+mod consensus_actor;
 mod context;
+mod dispatch;
 mod executor;
 mod fair_queue;
-mod gateway_host;
+mod gateway_actor;
 mod health;
 mod hint_file;
 mod history;
+mod history_loader;
 mod host_record;
 mod host_record_writer;
 mod identity;
+mod installation;
 mod keys;
 mod limiter;
-mod log_host;
+mod log_actor;
+mod log_loader;
 mod maintenance;
 mod message;
-mod mirror_host;
-mod node;
+mod mirror_actor;
+mod peer_copy;
 mod peer_versions;
+mod published;
+mod read_queue;
 mod read_wait;
+pub mod readmission;
 mod recovery;
 mod rejoin_record;
 mod repair;
@@ -51,24 +60,30 @@ mod settings;
 mod shedding;
 mod snapshot_schedule;
 mod snapshots;
+mod state_root;
 mod sync_monitor;
 
 pub use actor::{Actor, Effect, Ports, WanCommand};
-pub use calls::{Address, Call, CallHost, CallInput, CallResult};
+pub use archive::{ArchiveDestination, ArchiveSettings, ArchiveStore, MemoryArchive};
+pub use calls::{Address, Call, CallActor, CallInput, CallResult};
 pub use commit_record::find_recorded_log_end;
+pub use consensus_actor::{
+    ConsensusActor, ConsensusInput, Deferral, Delivery, Leadership, Reachability,
+};
+pub use dispatch::ActorKind;
 pub use executor::{Executor, ExecutorInput};
-pub use gateway_host::{GatewayHost, GatewayInput, WanInput};
+pub use gateway_actor::{GatewayActor, GatewayInput, WanInput};
 pub use health::{Health, Recovery};
 pub use history::decode_block;
 pub use host_record::{KeyDirectory, remove_host_record};
 pub use host_record_writer::HostRecordWriter;
 pub use identity::{format_directory, has_rejoined};
 pub use keys::KeyStore;
-pub use log_host::{LogHost, Preallocation};
-pub use maintenance::Maintenance;
+pub use log_actor::{LogActor, Preallocation};
+pub use maintenance::{Maintenance, MaintenanceInput};
 pub use message::PeerMessage;
-pub use mirror_host::{MirrorHost, MirrorInput};
-pub use node::{Leadership, Node, NodeInput, Reachability};
+pub use mirror_actor::{MirrorActor, MirrorInput};
+pub use read_queue::{ReadClass, ReadJob};
 pub use replica::{Replica, ReplicaConfig};
 pub use restore::{
     LogPage, RestoreScope, create_restore_entry, is_restore_entry, is_restored_between,
@@ -78,4 +93,5 @@ pub use service::Service;
 pub use settings::Settings;
 pub use shedding::SheddingClass;
 pub use snapshots::SnapshotJob;
+pub use state_root::{SnapshotMessage, StateRootInput};
 pub use zledger_consensus::{DiskOrigin, WriteBatch};

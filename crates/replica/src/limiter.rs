@@ -9,13 +9,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use zledger_state::Ledger;
+use zledger_types::service::{LimitRefusal, LimitStatus, LimitUsage, MemoryStatus, StorageStatus};
 use zledger_types::{
-    Administration, BankId, BankLimits, CLOCK_TOLERANCE_MS, IMPORT_MARKER_PREFIX, Limit,
-    LimitRefusal, LimitStatus, LimitUsage, MemoryStatus, Now, Outcome, Reference, Request,
-    StatusChange, StorageStatus, Transfer,
+    Administration, BankId, BankLimits, CLOCK_TOLERANCE_MS, IMPORT_MARKER_PREFIX, Limit, Now,
+    Outcome, Request, StatusChange, Transfer,
 };
 
-use crate::node::Resource;
+use crate::consensus_actor::Resource;
 
 /// The time constant with which a write stops counting as recent.
 const RECENT_SECONDS: f64 = 3600.0;
@@ -32,7 +32,7 @@ const OPERATOR_RETRY_SECONDS: u32 = 60;
 /// Returns whether `request` counts toward its sender's limits. An operator's never does.
 pub(crate) fn is_limited(request: &Request) -> bool {
     !matches!(
-        request,
+        request.get_operation(),
         Request::Administer(_) | Request::ChangeAccount(StatusChange { is_by_operator: true, .. })
     )
 }
@@ -44,15 +44,7 @@ pub(crate) fn count_openings(requests: &[Request]) -> u64 {
 /// Returns the size of the part of `request` whose size its sender chooses.
 pub(crate) fn count_text_bytes(request: &Request) -> usize {
     let Request::Transfer(Transfer { reference: Some(reference), .. }) = request else { return 0 };
-    let other_id_bytes = match &**reference {
-        Reference::Payment(payment) => [&payment.instruction_id, &payment.transaction_id]
-            .into_iter()
-            .flatten()
-            .map(String::len)
-            .sum(),
-        Reference::Text(_) | Reference::Literal(_) => 0,
-    };
-    reference.get_text().len() + other_id_bytes
+    reference.count_text_bytes()
 }
 
 fn estimate_disk_bytes(request: &Request) -> usize {
@@ -210,7 +202,9 @@ impl Limiter {
         let mut outcomes = outcomes.iter();
         for run in requests.chunk_by(|first, second| first.get_sender() == second.get_sender()) {
             let (mut write_count, mut rejection_count, mut disk_bytes) = (0, 0, 0);
-            for (request, outcome) in run.iter().zip(&mut outcomes).filter(|it| is_limited(it.0)) {
+            for (request, outcome) in
+                run.iter().zip(&mut outcomes).filter(|pair| is_limited(pair.0))
+            {
                 let weight = request.get_weight();
                 write_count += weight;
                 if matches!(outcome, Outcome::Rejected(_)) && !is_import_marker(request) {
@@ -316,7 +310,7 @@ impl Limiter {
 
 fn is_import_marker(request: &Request) -> bool {
     matches!(request, Request::Transfer(Transfer { deadline_ms: Some(0), reference: Some(it), .. })
-        if it.get_text().starts_with(IMPORT_MARKER_PREFIX))
+        if it.get_text().is_some_and(|text| text.starts_with(IMPORT_MARKER_PREFIX)))
 }
 
 fn describe_refusal(bank: BankId, usage: LimitUsage, limits: &BankLimits) -> LimitRefusal {

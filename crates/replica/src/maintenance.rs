@@ -1,7 +1,7 @@
 //! The background actor: it syncs the derived files, builds the indexes and writes snapshots, all
 //! within one budget of disk bandwidth, because the log's syncs queue behind these writes.
-//! A snapshot goes first, since it bounds the time of a restart. When there is no such work, the
-//! actor runs the scrub.
+//! A snapshot goes first, since it bounds the time of a restart. The actor also runs the scrub,
+//! which has its own pace.
 
 use std::io;
 use std::sync::Arc;
@@ -11,12 +11,15 @@ use zledger_storage::{Disk, IndexMaintainer};
 use zledger_types::{DrainTimer, ProtocolVersion};
 
 use crate::activity::ActivityMaintainer;
+use crate::archive::{ArchiverActor, is_archive_error};
 use crate::commit_record::store_commit_index;
+use crate::consensus_actor::clock::TimeRecordWriter;
 use crate::context::Context;
-use crate::node::clock::TimeRecordWriter;
-use crate::scrub::Scrub;
+use crate::peer_copy::PeerCopy;
+use crate::scrub::{Scrub, ScrubPace};
 use crate::snapshots::PendingSnapshot;
-use crate::{Actor, DiskOrigin, Ports, SnapshotJob};
+use crate::state_root::StateRootActor;
+use crate::{Actor, DiskOrigin, Effect, Ports, SnapshotJob, SnapshotMessage, StateRootInput};
 
 /// Maintenance resumes when one replay has lasted this long.
 const MAX_DEFERRAL_US: u64 = 600_000_000;
@@ -31,9 +34,24 @@ const MERGE_COST_FACTOR: u64 = 3;
 /// While a snapshot is written, the merges of the id index get one of this many steps.
 const STEPS_PER_MERGE_STEP: u64 = 8;
 /// A file system may pass freed space to the device as a discard, which blocks it for longer than
-/// a write. One step frees this many parcels of each outbox, and their size counts several times.
-const DISCARD_STEP_PARCEL_COUNT: u64 = 16;
+/// a write. One step frees this many channel batches of each outbox, and their size counts several
+/// times.
+const DISCARD_STEP_CHANNEL_BATCH_COUNT: u64 = 16;
 const DISCARD_COST_FACTOR: u64 = 4;
+
+/// An input of [`Maintenance`].
+pub enum MaintenanceInput {
+    /// Stores a snapshot.
+    Snapshot(SnapshotJob),
+    /// Concerns a state root.
+    StateRoot(StateRootInput),
+}
+
+impl From<StateRootInput> for Effect {
+    fn from(input: StateRootInput) -> Self {
+        MaintenanceInput::StateRoot(input).into()
+    }
+}
 
 /// The background actor.
 pub struct Maintenance {
@@ -44,22 +62,34 @@ pub struct Maintenance {
     snapshot: Option<PendingSnapshot>,
     /// The height of the stored base snapshot, or 0.
     base_height: u64,
-    /// For each region, the first hold parcel that the stored snapshot needs.
-    first_needed_parcels: Vec<u64>,
+    /// For each region, the first hold batch that the stored snapshot needs.
+    first_needed_channel_batches: Vec<u64>,
     step_count: u64,
     next_file_sync_us: u64,
     next_commit_sync_us: u64,
     scrub: Scrub,
-    next_scrub_us: u64,
     drain_timer: DrainTimer,
     /// Whether work that can wait yields to the replay of a backlog.
     is_draining: bool,
     stored_commit_index: u64,
     time_record: TimeRecordWriter,
+    scrub_pace: ScrubPace,
+    roots: StateRootActor,
+    archiver: ArchiverActor,
+    peer_copy: Option<PeerCopy>,
+    /// The time until which the budget is spent.
+    spent_until_us: u64,
+    /// Whether a message or a query has caused this poll, which then must not exceed the budget.
+    has_message: bool,
 }
 
 impl Maintenance {
-    pub(crate) fn new(context: Arc<Context>, disk: Arc<dyn Disk>, base_height: u64) -> Self {
+    pub(crate) fn new(
+        context: Arc<Context>,
+        disk: Arc<dyn Disk>,
+        base_height: u64,
+        peer_copy: Option<PeerCopy>,
+    ) -> Self {
         let index = context.history.index.get_maintainer();
         Self {
             scrub: Scrub::new(&*disk, &context.history),
@@ -67,21 +97,26 @@ impl Maintenance {
             is_draining: false,
             stored_commit_index: 0,
             time_record: TimeRecordWriter::default(),
-            next_scrub_us: 0,
+            scrub_pace: ScrubPace::default(),
+            roots: StateRootActor::default(),
+            peer_copy,
+            archiver: ArchiverActor::default(),
+            spent_until_us: 0,
+            has_message: false,
             context,
             disk,
             index,
             activity: ActivityMaintainer::default(),
             snapshot: None,
             base_height,
-            first_needed_parcels: Vec::new(),
+            first_needed_channel_batches: Vec::new(),
             step_count: 0,
             next_file_sync_us: 0,
             next_commit_sync_us: 0,
         }
     }
 
-    /// Returns the cost in bytes. Merges yield to a replay and to a snapshot.
+    /// Returns the cost in bytes. Merges yield to a drain and to a snapshot.
     fn step_id_index(&mut self) -> io::Result<u64> {
         self.step_count += 1;
         let index = &self.context.history.index;
@@ -89,12 +124,16 @@ impl Maintenance {
         if self.is_draining && !is_urgent {
             return Ok(0);
         }
-        if self.snapshot.as_ref().is_some_and(|it| index.get_durable_height() >= it.height())
+        if self
+            .snapshot
+            .as_ref()
+            .is_some_and(|snapshot| index.get_durable_height() >= snapshot.height())
             && !index.is_backlogged()
             && !self.step_count.is_multiple_of(STEPS_PER_MERGE_STEP)
         {
             return Ok(0);
         }
+        let factor = if is_urgent || !self.index.is_merging() { 1 } else { MERGE_COST_FACTOR };
         // A block can be executed before it is durable, but the index is never ahead of the log.
         let durable_height = self.context.get_durable_commit_index();
         let has_work = self.index.run_step(|height| {
@@ -102,13 +141,12 @@ impl Maintenance {
             (height <= durable_height).then(compute).transpose()
         })?;
         let step_bytes = self.context.settings.index.step_entries as u64 * INDEX_BYTES_PER_ENTRY;
-        let factor = if is_urgent { 1 } else { MERGE_COST_FACTOR };
         Ok(if has_work { factor * step_bytes } else { 0 })
     }
 
-    /// Returns the cost in bytes. The activity index yields to a replay, to a snapshot, and to the
+    /// Returns the cost in bytes. The activity index yields to a drain, to a snapshot, and to the
     /// id index, which execution waits for.
-    fn step_indexes(&mut self) -> io::Result<u64> {
+    fn step_indexes(&mut self, ports: &impl Ports) -> io::Result<u64> {
         let Context { history, health, .. } = &*self.context;
         let is_paused = self.is_draining
             || self.snapshot.is_some()
@@ -116,10 +154,30 @@ impl Maintenance {
             || health.is_low_on_space();
         let cost =
             self.step_id_index()? + self.activity.run_step(&self.context.history, is_paused)?;
-        self.context
-            .is_maintaining_index
-            .store(cost > 0 || self.snapshot.is_some(), Ordering::Relaxed);
-        Ok(cost)
+        let root_cost = self.roots.run_step(is_paused, &self.context, ports)?;
+        let is_busy = cost > 0 || self.snapshot.is_some() || self.roots.is_busy();
+        self.context.is_maintaining_index.store(is_busy, Ordering::Relaxed);
+        Ok(cost + root_cost)
+    }
+
+    fn handle_message(
+        &mut self,
+        from: u8,
+        message: SnapshotMessage,
+        ports: &impl Ports,
+    ) -> io::Result<()> {
+        self.has_message = true;
+        match (message, &mut self.peer_copy) {
+            (reply, Some(copy)) if reply.is_reply() => {
+                copy.handle_reply((from, reply), &self.context, ports)?
+            }
+            (message, _) => self.roots.handle_input(
+                StateRootInput::Message(from, message.into()),
+                &self.context,
+                ports,
+            ),
+        }
+        Ok(())
     }
 
     fn observe_view(&mut self, now_us: u64) {
@@ -169,7 +227,8 @@ impl Maintenance {
         let (byte_count, history) = (snapshot.write_chunks()?, &self.context.history);
         if snapshot.can_publish(history)? {
             self.scrub.snapshot_height = snapshot.height();
-            self.first_needed_parcels = snapshot.first_unresolved_parcels().to_vec();
+            self.first_needed_channel_batches =
+                snapshot.first_unresolved_channel_batches().to_vec();
             self.base_height = self.snapshot.take().expect("matched above").publish(history)?;
             self.context.is_writing_snapshot.store(false, Ordering::Relaxed);
         }
@@ -182,53 +241,85 @@ impl Maintenance {
             return Ok(0);
         }
         let files = &self.context.history.files;
-        let byte_count =
-            files.discard_resolved_holds(&self.first_needed_parcels, DISCARD_STEP_PARCEL_COUNT)?;
+        let first_needed_channel_batches =
+            self.roots.limit_discard(&self.first_needed_channel_batches);
+        let byte_count = files.discard_resolved_holds(
+            &first_needed_channel_batches,
+            DISCARD_STEP_CHANNEL_BATCH_COUNT,
+        )?;
         Ok(byte_count * DISCARD_COST_FACTOR)
     }
 
-    /// Returns the time until the next poll. The scrub yields to the replay of a backlog.
-    fn step_scrub(&mut self, now_us: u64) -> io::Result<u64> {
-        let (context, settings) = (&self.context, &self.context.settings);
-        if self.is_draining || context.is_suspended || settings.scrub_bytes_per_second == 0 {
-            return Ok(IDLE_INTERVAL_US);
+    /// The scrub yields to the replay of a backlog.
+    fn step_scrub(&mut self, now_us: u64, has_other_work: bool) -> io::Result<()> {
+        let (context, pace) = (&self.context, &mut self.scrub_pace);
+        pace.refill(context, now_us, has_other_work, self.is_draining);
+        while pace.can_step() {
+            match self.scrub.run_step(context, &self.disk)? {
+                Some(_) if self.scrub.has_failed => pace.pause_until(now_us + IDLE_INTERVAL_US),
+                Some(byte_count) => pace.charge_step(byte_count),
+                None => pace.pause_until(now_us + context.settings.scrub_pause_ms * 1000),
+            }
         }
-        if now_us >= self.next_scrub_us {
-            self.next_scrub_us = now_us
-                + match self.scrub.run_step(context, &self.disk)? {
-                    Some(byte_count) => byte_count * 1_000_000 / settings.scrub_bytes_per_second,
-                    None => settings.scrub_pause_ms * 1000,
-                };
-        }
-        Ok(IDLE_INTERVAL_US.min(self.next_scrub_us - now_us))
+        let corruption = context.history.index.take_summary_corruption();
+        corruption.map_or(Ok(()), |cause| context.health.count_corruption(cause))
     }
 }
 
 impl Actor for Maintenance {
-    type Input = SnapshotJob;
+    type Input = MaintenanceInput;
 
-    fn handle(&mut self, job: SnapshotJob, _ports: &impl Ports) -> io::Result<()> {
-        let disk = self.disk.clone();
-        self.snapshot = Some(PendingSnapshot::start(job, self.base_height, &self.context, disk)?);
+    fn handle(&mut self, input: MaintenanceInput, ports: &impl Ports) -> io::Result<()> {
+        match input {
+            MaintenanceInput::Snapshot(job) => {
+                let (context, disk) = (&self.context, self.disk.clone());
+                self.snapshot = Some(PendingSnapshot::start(job, self.base_height, context, disk)?);
+            }
+            MaintenanceInput::StateRoot(StateRootInput::Message(from, message)) => {
+                self.handle_message(from, *message, ports)?;
+            }
+            MaintenanceInput::StateRoot(input) => {
+                self.has_message |= matches!(input, StateRootInput::Query(..));
+                self.roots.handle_input(input, &self.context, ports)
+            }
+        }
         Ok(())
     }
 
     fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
         let start_us = ports.now().monotonic_us;
+        if let Some(peer_copy) = &mut self.peer_copy
+            && let Some(wake_time_us) = peer_copy.poll(&self.context, ports)?
+        {
+            return Ok(Some(wake_time_us));
+        }
+        if std::mem::take(&mut self.has_message) && start_us < self.spent_until_us {
+            return Ok(Some(self.spent_until_us));
+        }
         self.context.health.measure_available_bytes()?;
-        self.context.health.measure_damage_age_ms(start_us / 1000);
+        self.context.health.measure_corruption_age_ms(start_us / 1000);
         self.context.health.host_record.detect_stall(start_us);
         self.observe_view(start_us);
         self.record_commit_index(ports);
         self.time_record.update_record(&self.context, &*self.disk, ports);
         self.sync_files_if_due(ports)?;
-        let cost = self.step_indexes()? + self.step_snapshot()?;
-        let delay_us = match cost + self.step_discard(cost)? {
-            0 => self.step_scrub(start_us)?,
+        let is_paused = self.is_draining && !self.context.health.is_low_on_space();
+        self.archiver.poll(&self.context, self.scrub.snapshot_height, is_paused, ports);
+        let index_cost = match self.step_indexes(ports) {
+            // Derived files are being built again from archived blocks, which may return.
+            Err(error) if is_archive_error(&error) => 0,
+            result => result?,
+        };
+        let cost = index_cost + self.step_snapshot()?;
+        let cost = cost + self.step_discard(cost)?;
+        self.step_scrub(start_us, cost > 0)?;
+        let delay_us = match cost {
+            0 => return Ok(Some(start_us + IDLE_INTERVAL_US)),
             // Memtables or runs would otherwise accumulate without bound.
             _ if self.context.history.index.is_backlogged() => 0,
             byte_count => byte_count * 1_000_000 / self.context.get_background_bytes_per_second(),
         };
-        Ok(Some(start_us + delay_us))
+        self.spent_until_us = start_us + delay_us;
+        Ok(Some(self.spent_until_us))
     }
 }

@@ -8,26 +8,33 @@ use zledger_types::encoding::{Format, Tag};
 
 use crate::account_check::AccountMessage;
 use crate::calls::CallMessage;
-use crate::certifier::SealMessage;
-use crate::node::NodeMessage;
+use crate::certifier::SignatureMessage;
+use crate::consensus_actor::ConsensusActorMessage;
 use crate::repair::RepairMessage;
-use crate::{CallInput, Effect, ExecutorInput, GatewayInput, MirrorInput, NodeInput};
+use crate::{
+    CallInput, ConsensusInput, Effect, ExecutorInput, GatewayInput, MirrorInput, SnapshotMessage,
+    StateRootInput,
+};
 
 /// A message from an actor to the same actor on another replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum PeerMessage {
     /// Consensus and forwarded requests.
-    Node(NodeMessage),
+    #[serde(rename = "Node")]
+    ConsensusActor(ConsensusActorMessage),
     /// Head signatures.
-    Seal(SealMessage),
+    #[serde(rename = "Seal")]
+    SigningPoint(SignatureMessage),
     /// Mirror deltas.
     Mirror(Bytes),
     /// Reads that another replica must answer.
     Call(Box<CallMessage>),
-    /// Entries for a damaged log.
+    /// Entries for a corrupted log.
     Repair(RepairMessage),
     /// Digests of all accounts.
     Accounts(AccountMessage),
+    /// State roots.
+    Snapshot(Box<SnapshotMessage>),
 }
 
 impl Format for PeerMessage {
@@ -35,12 +42,14 @@ impl Format for PeerMessage {
 
     fn get_version(&self) -> ProtocolVersion {
         match self {
-            Self::Node(message) => message.get_version(),
-            Self::Seal(_) => ProtocolVersion::V1,
+            Self::ConsensusActor(message) => message.get_version(),
+            Self::SigningPoint(SignatureMessage::Detours(_)) => ProtocolVersion::V4,
+            Self::SigningPoint(_) => ProtocolVersion::V1,
             Self::Mirror(payload) => ProtocolVersion::of_encoding(payload),
             Self::Call(message) => message.get_version(),
             Self::Repair(message) => message.get_version(),
             Self::Accounts(_) => ProtocolVersion::V3,
+            Self::Snapshot(_) => ProtocolVersion::V4,
         }
     }
 }
@@ -49,12 +58,13 @@ impl PeerMessage {
     /// Returns the input that the message is for its recipient. `from` is the authenticated sender.
     pub fn into_input(self, from: u8) -> Effect {
         match self {
-            Self::Node(message) => NodeInput::Message(from, message).into(),
-            Self::Seal(message) => GatewayInput::Seal(message).into(),
+            Self::ConsensusActor(message) => ConsensusInput::Message(from, message).into(),
+            Self::SigningPoint(message) => GatewayInput::SigningPoint(message).into(),
             Self::Mirror(payload) => MirrorInput::ReplicaMessage(from, payload).into(),
             Self::Repair(message) => CallInput::Repair(from, message).into(),
             Self::Accounts(message) => ExecutorInput::Accounts(from, message).into(),
             Self::Call(message) => CallInput::Message(message).into(),
+            Self::Snapshot(message) => StateRootInput::Message(from, message).into(),
         }
     }
 }
@@ -75,10 +85,10 @@ mod tests {
     fn released_variants_are_unchanged() {
         FormatSamples::default()
             .add_shared::<PeerMessage>()
-            .add_shared::<crate::gateway_host::RoutedMessage>()
+            .add_shared::<crate::gateway_actor::RoutedMessage>()
             .add_local::<crate::history::BlockRecord>()
             .add_local::<crate::identity::Identity>()
-            .add_local::<crate::node::StoredMarker>()
+            .add_local::<crate::consensus_actor::StoredWatermark>()
             .assert_compatible("replica.txt");
     }
 }

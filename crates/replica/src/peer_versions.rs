@@ -11,7 +11,7 @@ pub(crate) type MemberVersions = BTreeMap<u8, Option<ProtocolVersion>>;
 pub(crate) struct PeerVersions {
     /// By replica index, for the open connections and the replica itself.
     versions: Mutex<BTreeMap<u8, ProtocolVersion>>,
-    /// See [`NodeInput::PeerOutdated`](crate::NodeInput::PeerOutdated).
+    /// See [`ConsensusInput::PeerOutdated`](crate::ConsensusInput::PeerOutdated).
     outdated_replicas: Mutex<BTreeSet<u8>>,
 }
 
@@ -39,6 +39,10 @@ impl PeerVersions {
             Some(version) => self.versions.lock().insert(replica, version),
             None => self.versions.lock().remove(&replica),
         };
+    }
+
+    pub fn is_connected(&self, replica: u8) -> bool {
+        self.versions.lock().contains_key(&replica)
     }
 
     pub fn get_version(&self, replica: u8) -> Option<ProtocolVersion> {

@@ -1,14 +1,15 @@
-//! Opens the stored data, and decides what to do if some of it is damaged.
+//! Opens the stored data, and decides what to do if some of it is corrupted.
 //!
-//! After any damage, the whole log is scanned. If the log is damaged, it is repaired from the other
-//! replicas. Otherwise the damage is in derived data, which is discarded and rebuilt by execution.
+//! After any corruption, the whole log is scanned. If the log is corrupted, it is repaired
+//! from the other replicas. Otherwise the corruption is in derived data, which is discarded and
+//! rebuilt by execution.
 
 use std::io;
 use std::sync::Arc;
 
 use zledger_consensus::{
-    Consensus, DiskOrigin, LogSource, RecordedCommit, RecordedVoters, Recovered, RejoinConfig,
-    Trust,
+    Consensus, DiskOrigin, LogSource, RecordedCommit, RecordedVoters, Recovered, RecoveryState,
+    RejoinConfig,
 };
 use zledger_merkle::hash_leaf;
 use zledger_state::Ledger;
@@ -17,17 +18,22 @@ use zledger_storage::{
     is_snapshot_name, is_unfinished_snapshot_name,
 };
 use zledger_types::encoding::Format;
-use zledger_types::{AdminAction, Outcome, Quarantine, QuarantineKind, Request};
+use zledger_types::{
+    AdminAction, CertifiedStateRoot, Outcome, Quarantine, QuarantineKind, Request,
+};
 
+use crate::archive::Archive;
 use crate::cluster_id::ClusterId;
 use crate::commit_record::load_commit_index;
-use crate::executor::may_follow_loss;
+use crate::consensus_actor::StoredWatermark;
 use crate::history::{
     BlockRecord, ExecutedBlock, Files, INDEX_NAME, IndexRecovery, decode_block, is_derived_name,
 };
 use crate::host_record::CommittedEntry;
-use crate::node::StoredMarker;
+use crate::installation::{Installer, PROGRESS_NAME, Progress, WAIT_REASON};
+use crate::log_loader::LogLoader;
 use crate::rejoin_record::keep_earlier_retained_log;
+use crate::restore::may_follow_loss;
 use crate::settings::TICK_US;
 use crate::snapshots::{LoadedSnapshot, load_latest_snapshot};
 use crate::{Health, ReplicaConfig};
@@ -37,6 +43,7 @@ pub(crate) enum Suspension {
     Quarantine(Quarantine),
     Repair(Box<LogRepair>),
     UnreadableIdentity,
+    Installation(Box<Installer>),
 }
 
 impl Suspension {
@@ -45,6 +52,7 @@ impl Suspension {
         match self {
             Self::Repair(_) => "the repair of its log".to_owned(),
             Self::UnreadableIdentity => "a successful read of its identity".to_owned(),
+            Self::Installation(_) => WAIT_REASON.to_owned(),
             Self::Quarantine(Quarantine { kind: QuarantineKind::RewrittenBlock, cause }) => {
                 format!(
                     "an operator to move its data directory aside, as evidence, and run \
@@ -53,8 +61,9 @@ impl Suspension {
             }
             // The majority may be the side that is wrong, after more rollbacks than it tolerates.
             Self::Quarantine(Quarantine { kind: QuarantineKind::Divergence, cause }) => format!(
-                "an operator to find out which history is right (docs/storage.md, Quarantine). \
-                 Keep its data directory, because {cause}"
+                "an operator to find out which history is right \
+                 (docs/operators/disk-faults.md, Quarantine). Keep its data directory, because \
+                 {cause}"
             ),
         }
     }
@@ -64,14 +73,7 @@ impl Suspension {
         match self {
             Self::Repair(repair) => Some(repair.get_salvage().get_hard_state().commit_index),
             Self::UnreadableIdentity => Some(0),
-            Self::Quarantine(_) => None,
-        }
-    }
-
-    pub fn into_repair(self) -> Option<Box<LogRepair>> {
-        match self {
-            Self::Repair(repair) => Some(repair),
-            Self::Quarantine(_) | Self::UnreadableIdentity => None,
+            Self::Quarantine(_) | Self::Installation(_) => None,
         }
     }
 }
@@ -84,9 +86,14 @@ pub(crate) struct StoredState {
     pub ledger: Ledger,
     /// The height of the base snapshot that `ledger` was loaded from, or 0.
     pub base_height: u64,
+    /// The last root that was recorded up to that snapshot.
+    pub state_root: Option<Arc<CertifiedStateRoot>>,
     pub files: Files,
+    pub archive: Arc<Archive>,
     pub index: Index,
-    pub consensus: Consensus<LogReader>,
+    pub consensus: Consensus<LogLoader>,
+    /// The source of `consensus`.
+    pub log_loader: LogLoader,
 }
 
 /// A suspended replica gets an empty state in memory. Its actors then report its status and reach
@@ -113,14 +120,22 @@ pub(crate) fn recover_state(
     if identity.needs_rebuild {
         remove_derived(&*config.disk, health)?;
     }
-    if !identity.is_damaged {
+    if !identity.is_corrupted
+        && let Some(progress @ (Progress::Started | Progress::History(..))) =
+            Progress::load(&*config.disk)?
+    {
+        match Installer::open(config, health, progress) {
+            Err(error) if is_damage(&error) => health.mark_corrupted(&error)?,
+            result => return suspend(Suspension::Installation(result?.into())),
+        }
+    } else if !identity.is_corrupted {
         match open_intact_state(config, health) {
-            Err(error) if is_damage(&error) => health.mark_damaged(&error)?,
+            Err(error) if is_damage(&error) => health.mark_corrupted(&error)?,
             result => return Ok((result?, None)),
         }
     }
     let salvage = Salvage::scan(config.disk.clone())?;
-    if salvage.is_damaged() {
+    if salvage.is_corrupted() {
         return suspend(begin_repair(config, salvage)?);
     }
     tracing::warn!("the log is intact; rebuilding the derived data from it");
@@ -130,7 +145,7 @@ pub(crate) fn recover_state(
         Err(error) if is_damage(&error) => suspend(begin_repair(config, salvage)?),
         result => {
             let state = result?;
-            health.update_identity(|identity| identity.is_damaged = false)?;
+            health.update_identity(|identity| identity.is_corrupted = false)?;
             Ok((state, None))
         }
     }
@@ -141,9 +156,9 @@ fn begin_repair(config: &ReplicaConfig, salvage: Salvage) -> io::Result<Suspensi
     tracing::warn!(last_index, has_lost_tail, "repairing the log");
     let find_term =
         |index| Ok(salvage.find_intact_entry(index).filter(|it| it.0 == index).map(|it| it.1));
-    // The marker records the last vote and the last entry that the replica has acknowledged.
-    let has_all_acknowledged = match decode_marker(config) {
-        Some(marker) => marker.0.is_covered_by(salvage.get_hard_state(), find_term)?,
+    // The watermark records the last vote and the last entry that the replica has acknowledged.
+    let has_all_acknowledged = match decode_watermark(config) {
+        Some(watermark) => watermark.0.is_covered_by(salvage.get_hard_state(), find_term)?,
         None => false,
     };
     let mut repair = LogRepair::begin(salvage, config.settings.log)?;
@@ -153,7 +168,7 @@ fn begin_repair(config: &ReplicaConfig, salvage: Salvage) -> io::Result<Suspensi
     Ok(Suspension::Repair(Box::new(repair)))
 }
 
-/// Also stores that the replica is behind, because a reboot erases the marker that shows it.
+/// Also stores that the replica is behind, because a reboot erases the watermark that shows it.
 fn open_intact_state(config: &ReplicaConfig, health: &Health) -> io::Result<StoredState> {
     health.update_identity(|identity| {
         // Only the other voters can tell a new cluster from a member that was formatted by mistake.
@@ -164,13 +179,15 @@ fn open_intact_state(config: &ReplicaConfig, health: &Health) -> io::Result<Stor
     // An unfinished snapshot is useless, and may be what filled the disk.
     remove_files(&*config.disk, is_unfinished_snapshot_name)?;
     let (writer, log) = Log::open(config.disk.clone(), config.settings.log)?;
-    if let Some(damage) = writer.get_restored_damage() {
-        health.count_damage(damage.to_owned())?;
+    if let Some(corruption) = writer.get_restored_damage() {
+        health.count_corruption(corruption.to_owned())?;
     }
     let recorded = detect_lost_tail(&log, writer.get_hard_state().commit_index, health)?;
     let origin = health.get_identity().origin;
     let state = open_state(config, health, config.disk.clone(), (writer, log), origin, recorded)?;
-    if state.consensus.get_trust() == Trust::Behind && origin == DiskOrigin::Existing {
+    if state.consensus.get_recovery_state() == RecoveryState::DataLost
+        && origin == DiskOrigin::Existing
+    {
         health.update_identity(|identity| identity.origin = DiskOrigin::RolledBack)?;
     }
     Ok(state)
@@ -210,7 +227,7 @@ fn detect_lost_tail(
         _ => return Ok(None),
     };
     if identity.last_damage.as_ref() != Some(&cause) {
-        health.count_damage(cause)?;
+        health.count_corruption(cause)?;
     }
     if recorded.is_none() {
         health.update_identity(|identity| identity.origin = DiskOrigin::RolledBack)?;
@@ -226,22 +243,39 @@ fn open_state(
     origin: DiskOrigin,
     recorded_commit: Option<RecordedCommit>,
 ) -> io::Result<StoredState> {
-    let (LoadedSnapshot { ledger, base_height, .. }, files, index) =
+    let (LoadedSnapshot { ledger, base_height, layout, .. }, files, index) =
         load_derived(config, &disk, &log, &health.get_identity().index_secret)?;
+    let (settings, region) = (config.settings.archive.clone(), config.signer.region);
+    let archive = Arc::new(Archive::new(settings, &config.genesis, region, files.clone()));
+    log.set_archive(archive.clone());
     let recovered = Recovered {
         hard_state: writer.get_hard_state(),
         last_index: log.get_last_index(),
         applied_index: ledger.height(),
     };
     tracing::info!(recovered.applied_index, recovered.last_index, ?origin, "loaded the state");
+    let log_loader = LogLoader::new(log.clone());
     let consensus_config = configure_consensus(config, origin, recorded_commit);
-    let consensus = Consensus::new(consensus_config, recovered, log.clone())?;
-    Ok(StoredState { disk, writer, log, ledger, base_height, files, index, consensus })
+    let mut consensus = Consensus::new(consensus_config, recovered, log_loader.clone())?;
+    consensus.enable_silence_detection();
+    Ok(StoredState {
+        disk,
+        writer,
+        log,
+        ledger,
+        base_height,
+        state_root: layout.state_root,
+        files,
+        archive,
+        index,
+        consensus,
+        log_loader,
+    })
 }
 
-/// An unreadable marker proves nothing, which is the same as having none.
-fn decode_marker(config: &ReplicaConfig) -> Option<StoredMarker> {
-    StoredMarker::decode(config.marker.as_deref()?).ok()
+/// An unreadable watermark proves nothing, which is the same as having none.
+fn decode_watermark(config: &ReplicaConfig) -> Option<StoredWatermark> {
+    StoredWatermark::decode(config.watermark.as_deref()?).ok()
 }
 
 fn configure_consensus(
@@ -261,7 +295,7 @@ fn configure_consensus(
         seed: config.incarnation,
         rejoin: Some(RejoinConfig {
             incarnation: config.incarnation,
-            marker: decode_marker(config).map(|marker| marker.0),
+            watermark: decode_watermark(config).map(|watermark| watermark.0),
             tolerated_rollbacks: config.settings.tolerated_rollbacks,
             recorded_voters: config.recorded_set.as_ref().map(|set| RecordedVoters {
                 min_index: set.height,
@@ -300,8 +334,7 @@ fn load_derived(
         );
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
-    let owner = hash_leaf(index_secret).0;
-    let owner = u64::from_le_bytes(*owner.first_chunk().expect("a hash has 32 bytes"));
+    let owner = compute_owner(index_secret);
     let mut files = Files::open(disk, genesis.regions().len(), &layout.lengths, owner)?;
     if !snapshot.matches_files(&files)? || !is_last_header_from_log(ledger, &files, log)? {
         let message = format!(
@@ -310,8 +343,9 @@ fn load_derived(
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
     files.verify_roots(ledger)?;
+    files.load_record_hashes(ledger);
     IndexRecovery::new(&index, index_secret, height).check_files(&files)?;
-    files.discard_resolved_holds(&ledger.get_first_unresolved_parcels(), u64::MAX)?;
+    files.discard_resolved_holds(&ledger.get_first_unresolved_channel_batches(), u64::MAX)?;
     let read_block = |height: u64| {
         if !(1..=ledger.height()).contains(&height) {
             return Ok(None);
@@ -327,7 +361,8 @@ fn load_derived(
         tracing::warn!("the activity index is of another history; building it again");
         let lengths = layout.lengths.without_activity();
         files = Files::open(disk, genesis.regions().len(), &lengths, owner)?;
-        files.discard_resolved_holds(&ledger.get_first_unresolved_parcels(), u64::MAX)?;
+        files.load_record_hashes(ledger);
+        files.discard_resolved_holds(&ledger.get_first_unresolved_channel_batches(), u64::MAX)?;
     }
     if !snapshot.has_fingerprint()
         && ledger.administration().has_resumed_local_writes
@@ -336,6 +371,11 @@ fn load_derived(
         snapshot.ledger.stop_local_writes();
     }
     Ok((snapshot, files, index))
+}
+
+/// Returns the tag of the derived files of the directory that has `index_secret`.
+pub(crate) fn compute_owner(index_secret: &[u8; 16]) -> u64 {
+    u64::from_le_bytes(*hash_leaf(index_secret).0.first_chunk().expect("a hash has 32 bytes"))
 }
 
 /// Returns whether execution up to `height` ends the last [`AdminAction::ResumeLocalWrites`]. Release
@@ -381,9 +421,14 @@ fn is_last_header_from_log(ledger: &Ledger, files: &Files, log: &LogReader) -> i
 /// The flag makes a start after a crash remove the rest.
 fn remove_derived(disk: &dyn Disk, health: &Health) -> io::Result<()> {
     health.update_identity(|identity| identity.needs_rebuild = true)?;
-    remove_files(disk, |name| is_derived_name(name) || is_snapshot_name(name))?;
-    disk.sync_directory()?;
+    remove_files(disk, |name| name == PROGRESS_NAME)?;
+    remove_derived_files(disk)?;
     health.update_identity(|identity| identity.needs_rebuild = false)
+}
+
+pub(crate) fn remove_derived_files(disk: &dyn Disk) -> io::Result<()> {
+    remove_files(disk, |name| is_derived_name(name) || is_snapshot_name(name))?;
+    disk.sync_directory()
 }
 
 fn remove_files(disk: &dyn Disk, is_selected: impl Fn(&str) -> bool) -> io::Result<()> {

@@ -52,8 +52,8 @@ pub(crate) fn keep_earlier_retained_log(health: &Health) -> io::Result<()> {
 fn keep_retained_log(health: &Health) -> io::Result<()> {
     LogRepair::keep_retained_segments(&*health.disk)?;
     let cause = "the files retained-* may have blocks that the region lacks, and stay until an \
-                 operator removes them (docs/storage.md, Log repair)";
-    health.count_damage(cause.to_owned())
+                 operator removes them (docs/operators/disk-faults.md, Log repair)";
+    health.count_corruption(cause.to_owned())
 }
 
 /// Returns whether the log has every committed entry of the retained segments, which may be

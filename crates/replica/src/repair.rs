@@ -1,7 +1,7 @@
-//! Fills the gaps of a damaged log with entries from the other replicas.
+//! Fills the gaps of a corrupted log with entries from the other replicas.
 //!
 //! This needs no leader, and a replica under repair also serves its intact entries. So a region in
-//! which every log is damaged recovers, provided that each entry is intact somewhere.
+//! which every log is corrupted recovers, provided that each entry is intact somewhere.
 //!
 //! A peer's entry equals the lost one if both replicas know it to be committed, or if the peer has
 //! the intact entry after the gap, by Raft's log matching property.
@@ -13,6 +13,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
@@ -20,8 +21,10 @@ use zledger_consensus::{DiskOrigin, Entry, LogSource};
 use zledger_storage::{LogRepair, RepairStep, Salvage, TermEnds};
 use zledger_types::ProtocolVersion;
 
+use crate::archive::is_archive_error;
 use crate::context::Context;
 use crate::message::find_entry_version;
+use crate::read_queue::{ReadClass, Requester};
 use crate::read_wait::ReadWait;
 use crate::{PeerMessage, Ports};
 
@@ -77,16 +80,16 @@ pub struct Reply {
     /// Whether the sender leads in `next_term` or later, and so has every entry committed before.
     is_leader: bool,
     /// Whether the sender has all that it ever acknowledged, and knows no leader.
-    is_proven_without_leader: bool,
+    is_recovered_without_leader: bool,
     /// The region's voters, unless the sender is under repair too.
     voters: Vec<u8>,
 }
 
 /// Answers other replicas' requests, and runs this replica's repair if it has one.
-pub(crate) struct RepairHost {
+pub(crate) struct RepairActor {
     repair: Option<Box<LogRepair>>,
     gap: Option<Gap>,
-    /// The proven peers without a leader that could not fill `gap`.
+    /// The recovered peers without a leader that could not fill `gap`.
     lacking_peers: BTreeSet<u8>,
     /// The terms in this log, and in those of the peers that are under repair too.
     known_terms: Vec<TermEnds>,
@@ -96,7 +99,7 @@ pub(crate) struct RepairHost {
     read_wait: Option<ReadWait>,
 }
 
-impl RepairHost {
+impl RepairActor {
     pub fn new(repair: Option<Box<LogRepair>>) -> Self {
         Self {
             known_terms: repair.as_ref().map_or(Vec::new(), |it| it.get_salvage().list_term_ends()),
@@ -113,7 +116,7 @@ impl RepairHost {
         &mut self,
         from: u8,
         message: RepairMessage,
-        context: &Context,
+        context: &Arc<Context>,
         ports: &impl Ports,
     ) -> io::Result<()> {
         match message {
@@ -150,7 +153,7 @@ impl RepairHost {
         &self,
         from: u8,
         gap: Gap,
-        context: &Context,
+        context: &Arc<Context>,
         ports: &impl Ports,
     ) -> io::Result<()> {
         if gap.indexes.start == 0 || gap.indexes.is_empty() {
@@ -162,11 +165,10 @@ impl RepairHost {
                 ports.send((from, PeerMessage::Repair(terms)));
                 read_from_salvage(repair.get_salvage(), &gap)?
             }
-            None => match read_from_log(context, &gap) {
-                // A leader has replaced the entries with fewer ones during the read.
-                Err(error) if error.kind() == io::ErrorKind::InvalidInput => return Ok(()),
-                result => result?,
-            },
+            None => {
+                start_log_read(from, gap, context, ports);
+                return Ok(());
+            }
         };
         ports.send((from, PeerMessage::Repair(RepairMessage::Reply(gap, reply))));
         Ok(())
@@ -225,10 +227,7 @@ impl RepairHost {
         } else {
             return Ok(Some(self.request_timeout_at_us));
         }
-        let mut peers = context.heard_replicas.lock().clone();
-        peers.extend(0..context.replica_count().max(context.replica()));
-        peers.extend(context.peer_versions.list_replicas());
-        peers.remove(&context.replica());
+        let peers = context.list_known_peers();
         if let Some(&peer) = peers.range(self.peer..).next().or(peers.first()) {
             self.peer = peer;
             self.identify_cluster(context)?;
@@ -251,7 +250,10 @@ impl RepairHost {
             ),
             _ => return format!("the repair of its log: entries {:?} from a peer", gap.indexes),
         };
-        format!("{subject}, or a leader that commits without it (docs/storage.md, Read errors)")
+        format!(
+            "{subject}, or a leader that commits without it (docs/operators/disk-faults.md, Read \
+             errors)"
+        )
     }
 
     /// Fails with `Interrupted` if a read that has failed now succeeds.
@@ -281,7 +283,7 @@ impl RepairHost {
             commit_index,
             has_next_entry,
             is_leader,
-            is_proven_without_leader,
+            is_recovered_without_leader,
             voters,
         } = reply;
         let own_commit_index = context.repair_commit_index.unwrap_or(0);
@@ -296,11 +298,11 @@ impl RepairHost {
             && entries.iter().map(|entry| entry.index).eq(expected_indexes)
         {
             (self.gap, self.peer) = (None, from);
-            context.peers_lacking_gap.lock().clear();
+            context.call_actor.update(|status| status.peers_lacking_gap.clear());
             return repair.append_missing(&entries);
         }
         if !has_next_entry {
-            context.peers_lacking_gap.lock().insert(from);
+            context.call_actor.update(|status| _ = status.peers_lacking_gap.insert(from));
         }
         if is_leader && !has_next_entry && gap.indexes.start > own_commit_index {
             // The entries after the gap were not committed when that leader was elected, and may
@@ -312,11 +314,12 @@ impl RepairHost {
         } else if gap.next_term == 0 {
             // `voters` may be outdated, so only a leader's commit shows that unknown data is unneeded.
             Ok(())
-        } else if is_proven_without_leader && !has_next_entry && !is_next_committed {
+        } else if is_recovered_without_leader && !has_next_entry && !is_next_committed {
             // Half of an even region has every committed entry, but cannot elect a leader without
             // this replica. So the replica must give up the entries without one.
             self.lacking_peers.insert(from);
-            let lacking_count = voters.iter().filter(|it| self.lacking_peers.contains(it)).count();
+            let lacking_count =
+                voters.iter().filter(|voter| self.lacking_peers.contains(voter)).count();
             let is_half = 2 * lacking_count >= voters.len().max(1);
             if is_half { self.finish_repair(true, context) } else { Ok(()) }
         } else {
@@ -334,7 +337,7 @@ impl RepairHost {
             context.health.update_identity(|identity| identity.origin = DiskOrigin::RolledBack)?;
         }
         repair.finish()?;
-        context.health.update_identity(|identity| identity.is_damaged = false)?;
+        context.health.update_identity(|identity| identity.is_corrupted = false)?;
         Err(io::Error::new(io::ErrorKind::Interrupted, "the log is repaired"))
     }
 }
@@ -346,13 +349,30 @@ fn read_from_salvage(salvage: &Salvage, gap: &Gap) -> io::Result<Reply> {
         commit_index: salvage.get_hard_state().commit_index,
         has_next_entry: salvage.find_intact_entry(gap.indexes.end) == Some(next_entry),
         is_leader: false,
-        is_proven_without_leader: false,
+        is_recovered_without_leader: false,
         voters: Vec::new(),
     })
 }
 
+/// Answers `peer` from a reader thread. Without an answer, it asks another replica.
+fn start_log_read(peer: u8, gap: Gap, context: &Arc<Context>, ports: &impl Ports) {
+    let class = ReadClass::select_for_log(&context.history.log, gap.indexes.start);
+    let job_context = context.clone();
+    let job = move || match read_from_log(&job_context, &gap) {
+        Ok(reply) => Some((peer, PeerMessage::Repair(RepairMessage::Reply(gap, reply))).into()),
+        // A leader has replaced the entries with fewer ones during the read.
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => None,
+        Err(error) if is_archive_error(&error) => None,
+        Err(error) => {
+            job_context.health.record_failure(&error);
+            None
+        }
+    };
+    context.reads.try_start((class, Requester::Consensus), ports, job);
+}
+
 fn read_from_log(context: &Context, gap: &Gap) -> io::Result<Reply> {
-    let (status, history) = (*context.consensus_status.lock(), &context.history);
+    let (status, history) = (context.consensus_actor.get().consensus, &context.history);
     let Range { start, end } = gap.indexes;
     // The log may change during the read, so the next entry is checked before and after it.
     let had_next_entry = history.is_durable(end, gap.next_term)?;
@@ -364,7 +384,7 @@ fn read_from_log(context: &Context, gap: &Gap) -> io::Result<Reply> {
         is_leader: status.is_leader
             && status.term >= gap.next_term
             && status.durable_index >= status.term_start_index,
-        is_proven_without_leader: status.is_proven && status.leader.is_none(),
+        is_recovered_without_leader: status.is_recovered && status.leader.is_none(),
         voters: context.get_membership().get_current().list_voters().collect(),
     })
 }

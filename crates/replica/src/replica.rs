@@ -1,26 +1,31 @@
 //! The wiring of the actors.
 
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
+use zledger_consensus::LogSource;
 use zledger_merkle::hash_leaf;
 use zledger_mirror::{Mirror, MirrorConfig};
 use zledger_storage::Disk;
 use zledger_types::{Genesis, MemberSet, Now, Signer};
 
 use crate::cluster_id::ClusterId;
+use crate::consensus_actor::clock::RegionClock;
 use crate::context::Context;
-use crate::history::History;
+use crate::history::{History, KeyHasher};
+use crate::installation::Probe;
 use crate::keys::SigningKeys;
 use crate::limiter::Limiter;
-use crate::node::clock::RegionClock;
+use crate::peer_copy::PeerCopy;
 use crate::peer_versions::PeerVersions;
+use crate::published::{ExecutorStatus, MirrorStatus, NodeStatus, Published};
+use crate::read_queue::ReadQueues;
 use crate::recovery::{StoredState, Suspension, recover_state};
 use crate::sync_monitor::SyncMonitor;
 use crate::{
-    CallHost, Executor, GatewayHost, Health, HostRecordWriter, KeyDirectory, LogHost, Maintenance,
-    MirrorHost, Node, Ports, Preallocation, Service, Settings,
+    CallActor, ConsensusActor, Executor, GatewayActor, Health, HostRecordWriter, KeyDirectory,
+    LogActor, Maintenance, MirrorActor, Ports, Preallocation, Service, Settings,
 };
 
 /// What a replica starts from.
@@ -35,8 +40,8 @@ pub struct ReplicaConfig {
     pub disk: Arc<dyn Disk>,
     /// Holds a second commit index, which shows a rollback of `disk`.
     pub key_directory: KeyDirectory,
-    /// The last value passed to [`Ports::store_marker`], if it survived.
-    pub marker: Option<Vec<u8>>,
+    /// The last value passed to [`Ports::store_watermark`], if it survived.
+    pub watermark: Option<Vec<u8>>,
     /// The region's last member set that the host recorded outside the data directory.
     pub recorded_set: Option<MemberSet>,
     /// Random for each start.
@@ -46,13 +51,13 @@ pub struct ReplicaConfig {
 /// The actors of one replica, and the service in front of them.
 #[allow(missing_docs, reason = "each field is described by its type")]
 pub struct Replica<P> {
-    pub node: Node,
-    pub log: LogHost,
+    pub consensus_actor: ConsensusActor,
+    pub log: LogActor,
     pub preallocation: Preallocation,
     pub executor: Executor,
-    pub gateway: GatewayHost,
-    pub mirror: MirrorHost,
-    pub calls: CallHost,
+    pub gateway: GatewayActor,
+    pub mirror: MirrorActor,
+    pub calls: CallActor,
     pub maintenance: Maintenance,
     pub host_record: HostRecordWriter,
     pub service: Service<P>,
@@ -62,16 +67,39 @@ pub struct Replica<P> {
 impl<P: Ports> Replica<P> {
     /// Loads the latest snapshot. The actors then execute the rest of the log.
     ///
-    /// If the log is damaged, the actors only repair it, and one of them then fails with an error
+    /// If the log is corrupted, the actors only repair it, and one of them then fails with an error
     /// whose recovery is [`Recovery::Reopen`](crate::Recovery::Reopen).
     pub fn open(config: ReplicaConfig, ports: P) -> io::Result<Self> {
         let health = Arc::new(Health::open(&config)?);
         let (state, suspension) = recover_state(&config, &health)?;
-        let StoredState { disk, writer, log, ledger, base_height, files, index, consensus } = state;
+        let StoredState {
+            disk,
+            writer,
+            log,
+            ledger,
+            base_height,
+            state_root,
+            files,
+            archive,
+            index,
+            consensus,
+            log_loader,
+        } = state;
         let suspension_reason = suspension.as_ref().map(Suspension::describe_wait);
         let repair_commit_index = suspension.as_ref().and_then(Suspension::get_commit_index);
-        let repair = suspension.and_then(Suspension::into_repair);
+        let executed_term = log.get_term(ledger.height())?;
         let cluster_id = ClusterId::load(&*config.disk);
+        let (repair, peer_copy) = match suspension {
+            Some(Suspension::Repair(repair)) => (Some(repair), None),
+            Some(Suspension::Installation(installer)) => (None, Some(PeerCopy::Install(installer))),
+            Some(Suspension::Quarantine(_) | Suspension::UnreadableIdentity) => (None, None),
+            None if !config.settings.are_state_roots_enabled => (None, None),
+            None => (
+                None,
+                Probe::start(&disk, consensus.get_recovery_state(), ledger.height())?
+                    .map(PeerCopy::Probe),
+            ),
+        };
         let ReplicaConfig { genesis, signer, settings, incarnation, .. } = config;
         let mirror_config = MirrorConfig {
             genesis: genesis.clone(),
@@ -80,73 +108,78 @@ impl<P: Ports> Replica<P> {
             directory_id: hash_leaf(&health.get_identity().index_secret),
         };
         let (mirror, mirror_reader) = Mirror::open(mirror_config, disk.clone());
-        let (secret, cache_weight) =
-            (health.get_identity().index_secret, settings.block_cache_weight);
+        let (hasher, cache_weight) =
+            (KeyHasher::new(&health.get_identity()), settings.block_cache_weight);
         let voters = ledger.get_view().membership.get_current().list_voters().collect();
         let mut clock =
             RegionClock::new(genesis.regions().len(), signer.replica, voters, ports.now());
-        clock.load_record(&*disk, &ports, config.marker.is_some());
+        clock.load_record(&*disk, &ports, config.watermark.is_some());
         let context = Arc::new(Context {
             clock: Mutex::new(clock),
-            executed_time_ms: ledger.time_ms().into(),
-            sealed_at_ms: 0.into(),
+            consensus_actor: Published::new(NodeStatus::new(consensus.get_status())),
+            executor: Published::new(ExecutorStatus {
+                executed_time_ms: ledger.time_ms(),
+                are_accounts_confirmed: ledger.height() == 0,
+                ..Default::default()
+            }),
+            gateway: Published::default(),
+            mirror_actor: Published::new(MirrorStatus {
+                is_updating: false,
+                uncopied_origins: mirror.list_uncopied_origins(Now::default()),
+            }),
+            call_actor: Published::default(),
             log_syncs: SyncMonitor::default(),
+            activity_count: 0.into(),
+            next_head_request_us: 0.into(),
             incarnation,
             health: health.clone(),
             is_suspended: suspension_reason.is_some(),
             repair_commit_index,
-            peers_lacking_gap: Mutex::default(),
             suspension_reason: Mutex::new(suspension_reason),
+            is_awaiting_offer: matches!(peer_copy, Some(PeerCopy::Probe(_))).into(),
             recovered_height: log.get_last_index(),
-            confirmed_height: 0.into(),
-            are_accounts_confirmed: (ledger.height() == 0).into(),
             limiter: Arc::new(Limiter::new(&ledger)),
             history: History::new(
                 genesis.clone(),
                 log,
                 files,
                 index,
-                &secret,
+                hasher,
                 cache_weight,
                 ledger.get_view(),
             ),
+            archive,
+            reads: ReadQueues::default(),
             genesis,
             keys: SigningKeys::new(signer.clone()),
             heard_replicas: Mutex::default(),
             cluster_id,
             is_removed: false.into(),
-            is_endorsement_overdue: false.into(),
             peer_versions: PeerVersions::new(signer.replica),
             signer,
             settings,
             mirror: mirror_reader,
-            consensus_status: Mutex::new(consensus.get_status()),
-            joined_commit_index: OnceLock::new(),
-            head_verdict: Mutex::default(),
-            is_waiting_for_regions: false.into(),
-            is_waiting_for_time: false.into(),
-            round_trips_ms: Mutex::default(),
-            arrival_count: Mutex::default(),
-            executed_head: Mutex::default(),
-            certified_head: Mutex::default(),
-            pacer_rate: 0.into(),
-            is_idle: false.into(),
+            write_latencies_us: Mutex::default(),
             delta_row_count: 0.into(),
-            is_snapshot_postponed: false.into(),
             is_writing_snapshot: false.into(),
             is_maintaining_index: false.into(),
-            is_updating_mirror: false.into(),
-            uncopied_origins: Mutex::new(mirror.list_uncopied_origins(Now::default())),
         });
+        state_root.inspect(|root| context.history.raise_state_root(root));
         Ok(Self {
-            node: Node::new(context.clone(), consensus, incarnation),
-            log: LogHost::new(writer, context.clone()),
+            consensus_actor: ConsensusActor::new(
+                context.clone(),
+                consensus,
+                log_loader,
+                executed_term,
+                incarnation,
+            ),
+            log: LogActor::new(writer, context.clone()),
             preallocation: Preallocation::new(context.clone()),
             executor: Executor::new(context.clone(), ledger),
-            gateway: GatewayHost::new(context.clone(), incarnation),
-            mirror: MirrorHost::new(context.clone(), mirror),
-            calls: CallHost::new(context.clone(), incarnation, repair),
-            maintenance: Maintenance::new(context.clone(), disk, base_height),
+            gateway: GatewayActor::new(context.clone(), incarnation),
+            mirror: MirrorActor::new(context.clone(), mirror),
+            calls: CallActor::new(context.clone(), incarnation, repair),
+            maintenance: Maintenance::new(context.clone(), disk, base_height, peer_copy),
             host_record: HostRecordWriter::new(context.clone()),
             service: Service::new(context, ports),
             health,

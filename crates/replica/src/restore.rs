@@ -10,11 +10,12 @@ use zledger_consensus::{
 };
 use zledger_storage::{Disk, Log, LogOptions};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{Block, ProtocolVersion, RegionView, Request, Signer};
+use zledger_types::view::RegionView;
+use zledger_types::{Block, Command, Control, ProtocolVersion, RegionId, Request, Signer};
 
+use crate::consensus_actor::Leadership;
 use crate::identity::Identity;
 use crate::message::find_entry_version;
-use crate::node::Leadership;
 
 /// Consecutive entries of a region's log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,15 +40,31 @@ pub enum RestoreScope {
 
 /// Returns the entry that follows `last`, the end of a backup, in the log of a restored region.
 /// `serial` must differ between two restores from one backup, and be the same on all hosts.
-pub fn create_restore_entry(last: &Entry, serial: u32, requests: Vec<Request>) -> Entry {
+///
+/// The lost blocks may have sent any hold, so none for `unconfirmed_peers` is cancelled until that
+/// region accepts a new head. They are all other regions, or none below protocol version 4.
+pub fn create_restore_entry(
+    last: &Entry,
+    serial: u32,
+    requests: Vec<Request>,
+    unconfirmed_peers: &[RegionId],
+) -> Entry {
     let term = (last.term / TERMS_PER_RESTORE + 1) * TERMS_PER_RESTORE + u64::from(serial);
-    let payload = Block { requests, ..Block::default() }.encode().into();
+    let create_command = |&peer| Command::Control(Control::SetHeadConfirmed(peer, false));
+    let commands = unconfirmed_peers.iter().map(create_command).collect();
+    let payload = Block { requests, commands, ..Block::default() }.encode().into();
     Entry { index: last.index + 1, term, payload, ..Entry::default() }
 }
 
 /// Returns whether `entry` is one that [`create_restore_entry`] returns for `last`.
 pub fn is_restore_entry(entry: &Entry, last: &Entry) -> bool {
     entry.index == last.index + 1 && is_restored_between(last.term, entry.term)
+}
+
+/// Returns whether blocks may be missing before `entry`, which follows one of `previous_term`.
+pub(crate) fn may_follow_loss(previous_term: u64, entry: &Entry) -> bool {
+    is_restored_between(previous_term, entry.term)
+        || Resumption::from_entry(entry) == Some(Resumption::Unconfirmed)
 }
 
 /// Returns the height of the last entry before which the region may have lost blocks: that of a
@@ -137,7 +154,7 @@ pub fn restore_directory(
             entry.index <= commit_index && Configuration::from_entry(entry).is_some()
         };
         configuration_index =
-            entries.iter().rfind(is_configuration).map_or(configuration_index, |it| it.index);
+            entries.iter().rfind(is_configuration).map_or(configuration_index, |entry| entry.index);
         writer
             .append(&HardState { term, vote: None, commit_index, configuration_index }, &entries)?;
         writer.sync()?;

@@ -1,11 +1,12 @@
 //! The background verification of everything that the replica stores.
 //!
-//! Damage in rarely read history would otherwise accumulate until no replica has an intact copy.
+//! Corruption in rarely read history would otherwise accumulate until no replica has an intact copy.
 //! Checksums cannot show a deliberate rewrite, so every block is also hashed again and compared
 //! with the header chain, whose end the replica has compared with a certified head. The
 //! other derived files are compared with those blocks, or with a root that the head covers.
 
 mod derivation;
+mod pace;
 mod position;
 mod replay;
 
@@ -25,11 +26,13 @@ use zledger_types::Hash;
 use zledger_types::encoding::Format;
 
 use self::derivation::{Derivation, KeyScan};
+pub(crate) use self::pace::ScrubPace;
 use self::position::{load_position, remove_position, store_position};
 use self::replay::Replay;
-use crate::activity::ActivityVerifier;
+use crate::activity::{ActivityVerifier, FlowVerifier, TreeKind};
+use crate::archive::run_without_archive;
 use crate::context::Context;
-use crate::history::{ExecutedBlock, HashedFile, History, report_rewritten_block};
+use crate::history::{BlockRecord, ExecutedBlock, History, create_rewritten_block_error};
 
 /// The least cost of reading one small item, in bytes of the scrub's budget.
 const ITEM_COST_BYTES: u64 = 512;
@@ -40,7 +43,7 @@ const EVENT_COST_BYTES: u64 = 64;
 const STEP_BYTES: u64 = 64 << 10;
 /// One read of the log returns at most this many entries, and about `STEP_BYTES`.
 const MAX_BATCH_ENTRIES: u64 = 1024;
-/// The parcels, checkpoints or resolutions that one read of a file returns.
+/// The channel batches, checkpoints or resolutions that one read of a file returns.
 const BATCH_ITEM_COUNT: u64 = 16;
 
 /// What one pass verifies. [`Scrub::begin_next_stage`] has the order.
@@ -67,13 +70,16 @@ enum Stage {
     Headers,
     Keys(KeyScan),
     Activity(Box<ActivityVerifier>),
+    Search(Box<ActivityVerifier>),
+    Flows(Box<FlowVerifier>),
 }
 
 /// What the log and the derived files hold for one block.
 struct StoredBlock {
-    entry: Entry,
+    /// `None` if it is only in the archive, which the archiver verifies.
+    entry: Option<Entry>,
     record: Bytes,
-    /// The nodes of the header tree that were appended with it, from the leaf upwards.
+    /// The nodes of the header tree that were stored with it, from the lowest upwards.
     nodes: Vec<Hash>,
 }
 
@@ -89,7 +95,7 @@ pub(crate) struct Scrub {
     stage: Stage,
     replay: Option<Replay>,
     /// Whether the last step failed. A file can be renamed or removed during one attempt.
-    has_failed: bool,
+    pub has_failed: bool,
     /// Whether the pass began in an earlier process.
     is_resumed: bool,
     /// The height of the latest snapshot, or 0 if there is no intact one.
@@ -172,7 +178,7 @@ impl Scrub {
                 let last_hash = context.genesis.id();
                 let chain = Chain { headers: Frontier::default(), last_hash, time_ms: 0 };
                 Stage::Blocks {
-                    end_height: get_stored_height(context),
+                    end_height: context.get_stored_height(),
                     chain,
                     derivation: Box::new(Derivation::new(context)),
                     blocks: VecDeque::new(),
@@ -182,7 +188,7 @@ impl Scrub {
                 Stage::Keys(derivation.start_key_scan(chain.headers.size()))
             }
             Stage::Keys(_) => {
-                let hashed = history.files.list_parcel_and_checkpoint_files();
+                let hashed = history.files.list_channel_batch_and_checkpoint_files();
                 let resolutions = history.files.peers.iter().map(|peer| peer.resolutions.len());
                 let lengths = hashed.map(|file| file.records.len()).chain(resolutions);
                 Stage::Items {
@@ -190,8 +196,14 @@ impl Scrub {
                     end_index: lengths.fold(history.files.activity.get_max_item_count(), u64::max),
                 }
             }
-            Stage::Items { .. } => Stage::Activity(Box::new(ActivityVerifier::new(history))),
-            Stage::Activity(_) => Stage::Index(ScrubCursor::default()),
+            Stage::Items { .. } => {
+                Stage::Activity(Box::new(ActivityVerifier::new(history, TreeKind::Balances)))
+            }
+            Stage::Activity(_) => {
+                Stage::Search(Box::new(ActivityVerifier::new(history, TreeKind::Search)))
+            }
+            Stage::Search(_) => Stage::Flows(Box::new(FlowVerifier::new(history))),
+            Stage::Flows(_) => Stage::Index(ScrubCursor::default()),
             Stage::Index(_) => Stage::Snapshot(None),
             Stage::Snapshot(_) => Stage::Mirror(MirrorCursor::default()),
             Stage::Mirror(_) => Stage::Headers,
@@ -209,7 +221,7 @@ impl Scrub {
                 if blocks.is_empty() {
                     // After a restart, the blocks above the snapshot may not be executed again yet.
                     let first = chain.headers.size() + 1;
-                    let end = (*end_height).min(get_stored_height(context)) + 1;
+                    let end = (*end_height).min(context.get_stored_height()) + 1;
                     let end = end.min(first + MAX_BATCH_ENTRIES);
                     *blocks = read_stored_blocks(context, first..end)?;
                 }
@@ -218,8 +230,15 @@ impl Scrub {
                 let result = verify_next_block(history, chain, derivation, &block);
                 result.map(Some).inspect_err(|_| blocks.clear())
             }
+            Stage::Keys(_) | Stage::Activity(_) | Stage::Search(_) | Stage::Flows(_)
+                if !has_all_blocks(history) =>
+            {
+                Ok(None)
+            }
             Stage::Keys(scan) => scan.verify_next(history),
-            Stage::Activity(verifier) => verifier.verify_next(history),
+            Stage::Activity(verifier) => verifier.verify_next(history, TreeKind::Balances),
+            Stage::Search(verifier) => verifier.verify_next(history, TreeKind::Search),
+            Stage::Flows(verifier) => verifier.verify_next(history),
             Stage::Items { item_index, end_index } if *item_index < *end_index => {
                 let indexes = *item_index..(*item_index + BATCH_ITEM_COUNT).min(*end_index);
                 let byte_count = verify_items(context, indexes.clone())?;
@@ -235,7 +254,7 @@ impl Scrub {
                     Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                         self.snapshot_height = 0;
                         context.health.needs_snapshot.store(true, Ordering::Relaxed);
-                        context.health.count_damage(error.to_string()).map(|()| None)
+                        context.health.count_corruption(error.to_string()).map(|()| None)
                     }
                     result => result,
                 }
@@ -251,22 +270,33 @@ impl Scrub {
     }
 }
 
-/// Returns the height of the last block that is both executed and durable.
-fn get_stored_height(context: &Context) -> u64 {
-    context.history.get_height().min(context.consensus_status.lock().durable_index)
+/// Without the archived blocks, the indexes cannot be derived again, and only their checksums are
+/// verified. That is a reason why users cannot select the archive.
+fn has_all_blocks(history: &History) -> bool {
+    history.log.get_first_index() == 1
 }
 
 /// Returns the first blocks of `heights`, with about `STEP_BYTES` of payload, in a few reads.
 fn read_stored_blocks(context: &Context, heights: Range<u64>) -> io::Result<VecDeque<StoredBlock>> {
-    let HashedFile { records, tree, .. } = &context.history.files.blocks;
-    let entries = context.history.log.read_entries(heights.start, heights.end, STEP_BYTES)?;
+    let (records, tree) =
+        (&context.history.files.blocks.records, &context.history.files.blocks.tree);
+    let (log, Range { start, end }) = (&context.history.log, heights);
+    let entries = match end.min(log.get_first_index()).saturating_sub(start) {
+        0 => run_without_archive(|| log.read_entries(start, end, STEP_BYTES))?
+            .into_iter()
+            .map(Some)
+            .collect(),
+        count => vec![None; count as usize],
+    };
     if entries.is_empty() {
         return Ok(VecDeque::new());
     }
-    let indexes = heights.start - 1..heights.start - 1 + entries.len() as u64;
+    let indexes = start - 1..start - 1 + entries.len() as u64;
     let mut nodes = tree.read_nodes(indexes.clone())?.into_iter();
-    let blocks = entries.into_iter().zip(records.read_range(indexes)?).map(|(entry, record)| {
-        let node_count = entry.index.trailing_zeros() as usize + 1;
+    let items = (start..).zip(entries).zip(records.read_range(indexes)?);
+    let blocks = items.map(|((height, entry), record)| {
+        let omitted_count = tree.count_omitted_levels(height - 1);
+        let node_count = (height.trailing_zeros() as usize + 1).saturating_sub(omitted_count);
         StoredBlock { entry, record, nodes: nodes.by_ref().take(node_count).collect() }
     });
     Ok(blocks.collect())
@@ -279,28 +309,42 @@ fn verify_next_block(
     stored_block: &StoredBlock,
 ) -> io::Result<u64> {
     let index = chain.headers.size();
-    let stored = ExecutedBlock::decode(&stored_block.entry, &stored_block.record)?;
-    stored.get_tree()?;
-    stored.verify_time_and_seal(chain.time_ms)?;
-    let header = &stored.record.header;
+    let decode = |entry| ExecutedBlock::decode(entry, &stored_block.record);
+    let stored = stored_block.entry.as_ref().map(decode).transpose()?;
+    let header = match &stored {
+        Some(stored) => {
+            stored.get_tree()?;
+            stored.verify_time_and_seal(chain.time_ms)?;
+            stored.record.header
+        }
+        None => BlockRecord::decode(&stored_block.record)?.header,
+    };
     if header.previous != chain.last_hash {
-        return Err(report_rewritten_block(index + 1, "its header does not continue the chain"));
+        return Err(create_rewritten_block_error(
+            index + 1,
+            "its header does not continue the chain",
+        ));
     }
     let (last_hash, mut headers, mut nodes) =
         (header.compute_hash(), chain.headers.clone(), Vec::new());
     headers.push_with(last_hash, |node| nodes.push(node));
-    if nodes != stored_block.nodes {
-        return Err(report_rewritten_block(index + 1, "its header is not in the header tree"));
+    if !nodes.ends_with(&stored_block.nodes) {
+        return Err(create_rewritten_block_error(
+            index + 1,
+            "its header is not in the header tree",
+        ));
     }
-    *derivation = derivation.add_block(history, &stored)?;
+    if let Some(stored) = stored.as_ref().filter(|_| has_all_blocks(history)) {
+        *derivation = derivation.add_block(history, stored)?;
+    }
     *chain = Chain { headers, last_hash, time_ms: header.time_ms };
-    Ok(BLOCK_COST_BYTES + EVENT_COST_BYTES * stored.get_weight() as u64)
+    Ok(BLOCK_COST_BYTES + EVENT_COST_BYTES * stored.map_or(0, |it| it.get_weight() as u64))
 }
 
 fn verify_items(context: &Context, indexes: Range<u64>) -> io::Result<u64> {
     let (files, mut byte_count) = (&context.history.files, 0);
     let limit_indexes = |length: u64| indexes.start.min(length)..indexes.end.min(length);
-    for file in files.list_parcel_and_checkpoint_files() {
+    for file in files.list_channel_batch_and_checkpoint_files() {
         let Range { start, end } = limit_indexes(file.records.len());
         // Resolved hold parcels are discarded, by the thread that runs the scrub.
         byte_count += ITEM_COST_BYTES * (end - start) + file.verify_items(start..end)?;
@@ -334,7 +378,8 @@ fn verify_next_chunk(
 
 /// Opens the latest snapshot, which must have `height`, and its base.
 fn open_snapshots(height: u64, disk: &Arc<dyn Disk>) -> io::Result<Vec<SnapshotReader>> {
-    let latest = SnapshotReader::open_latest(disk.clone())?.filter(|it| it.height() == height);
+    let latest =
+        SnapshotReader::open_latest(disk.clone())?.filter(|reader| reader.height() == height);
     let latest = latest.ok_or_else(|| {
         let message = format!("the snapshot at height {height} is missing");
         io::Error::new(io::ErrorKind::InvalidData, message)

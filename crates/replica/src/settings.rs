@@ -1,9 +1,11 @@
 //! The tuning parameters of a replica. None of them affects the result of a block.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zledger_storage::{IndexOptions, LogOptions};
-use zledger_types::LinkSettings;
+use zledger_types::{LinkSettings, RegionId};
+
+use crate::ArchiveSettings;
 
 /// The length of one consensus tick.
 pub(crate) const TICK_US: u64 = 10_000;
@@ -16,27 +18,43 @@ pub struct Settings {
     /// about 0.2 ms of a lightly loaded commit. It is off because it takes a quarter more CPU and
     /// syncs; turn it on where both are idle. See `journal/single-region-targets.md`.
     pub overlap_rounds: bool,
-    /// Whether log segments are zero-filled during an outage, which halves the replay's writes. It
+    /// Whether log segments are zero-filled during an outage, which halves the drain's writes. It
     /// is off because only a disk that several replicas share gains from it. See
     /// `journal/replay-pacing.md`.
     pub reserves_log_space: bool,
+    /// A channel batch with this many holds reaches the followers ahead of its block. A smaller one
+    /// is live traffic, which should not wait for that. See `journal/parcel-prefetch.md`.
+    pub min_prefetch_count: usize,
     /// The thresholds of the link modes.
     pub link: LinkSettings,
     /// The provisioned bandwidth of the link to each region, by its name, where it is known.
     pub link_bandwidths_mbit: BTreeMap<String, u32>,
+    /// The regions to which no detour is taken, unless an operator's command allows it.
+    pub disabled_detours: BTreeSet<RegionId>,
     /// How many undetected disk rollbacks a region survives at once.
     pub tolerated_rollbacks: u8,
-    /// How long a region without a proven quorum waits for the other regions.
-    pub unproven_wait_ms: u64,
+    /// How long a region without a recovered quorum waits for the other regions.
+    pub recovery_wait_ms: u64,
     /// The work between snapshots under a steady load, in units of one transfer. Half the number
     /// of accounts in the last delta is added.
     pub snapshot_interval: u64,
+    /// Whether the region computes state roots, from which a replica installs a snapshot instead of
+    /// executing all history, and which the archive needs. It is off because an installed id index
+    /// lacks the keys of ISO 20022 payments, so that replica could pay a resend twice, and because the
+    /// scrub cannot derive the indexes from archived blocks. Turn it on once sections have those keys.
+    /// See `journal/verified-snapshots.md`.
+    pub are_state_roots_enabled: bool,
+    /// The work between state roots, in the same unit. There is also one every hour.
+    pub state_root_interval: u64,
     /// The total weight of the recent blocks that stay decoded in memory.
     pub block_cache_weight: usize,
     /// The disk bandwidth of snapshots and index merges under load.
     pub background_bytes_per_second: u64,
-    /// The read bandwidth of the scrub. 0 turns it off.
+    /// The least read bandwidth of the scrub while there is no other background work. 0 turns it off.
     pub scrub_bytes_per_second: u64,
+    /// The scrub reads as fast as a pass needs to end within this time. The default leaves two days
+    /// of a week for restarts.
+    pub max_scrub_pass_ms: u64,
     /// The time between the end of one pass of the scrub and the start of the next.
     pub scrub_pause_ms: u64,
     /// With less free disk space, new cross-region transfers are refused and snapshots postponed.
@@ -45,6 +63,12 @@ pub struct Settings {
     pub log: LogOptions,
     /// The sizes of the id index's memtables and caches.
     pub index: IndexOptions,
+    /// Whether an operator can approve the readmission of a region that lost every disk. It is off
+    /// because a readmission can credit a hold that the closure of a stopped channel has refunded.
+    /// Turn it on once the rebuild accounts for closures. See `journal/readmission.md`.
+    pub is_readmission_enabled: bool,
+    /// Where old blocks go.
+    pub archive: ArchiveSettings,
 }
 
 impl Default for Settings {
@@ -53,18 +77,25 @@ impl Default for Settings {
             election_timeout_ms: 300,
             overlap_rounds: false,
             reserves_log_space: false,
+            min_prefetch_count: 32,
             link: LinkSettings::default(),
             link_bandwidths_mbit: BTreeMap::new(),
+            disabled_detours: BTreeSet::new(),
             tolerated_rollbacks: 1,
-            unproven_wait_ms: 10_000,
+            recovery_wait_ms: 10_000,
             snapshot_interval: 2_000_000,
+            are_state_roots_enabled: false,
+            state_root_interval: 20_000_000,
             block_cache_weight: 200_000,
             background_bytes_per_second: 8 << 20,
             scrub_bytes_per_second: 2 << 20,
+            max_scrub_pass_ms: 5 * 24 * 3600 * 1000,
             scrub_pause_ms: 10_000,
             min_available_bytes: 1 << 30,
             log: LogOptions::default(),
             index: IndexOptions::default(),
+            is_readmission_enabled: false,
+            archive: ArchiveSettings::default(),
         }
     }
 }

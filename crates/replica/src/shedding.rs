@@ -1,12 +1,13 @@
 //! The inputs that a driver must drop when their actor falls behind.
 //!
-//! Every other input is bounded by its producer; `docs/back-pressure.md` lists how. These have no
-//! such bound, because their producer must not wait: settlement goes on when the mirror or the
-//! gateway is blocked. Each is retransmitted, superseded by the next seal, or ends in a timeout.
+//! Every other input is bounded by its producer; `docs/contributors/back-pressure.md` lists how.
+//! These have no such bound, because their producer must not wait: settlement goes on when the
+//! mirror or the gateway is blocked. Each is retransmitted, superseded by the next signing point,
+//! or ends in a timeout.
 
 use zledger_types::Account;
 
-use crate::gateway_host::RoutedMessage;
+use crate::gateway_actor::RoutedMessage;
 use crate::{CallInput, Effect, ExecutorInput, GatewayInput, MirrorInput};
 
 /// An estimate of the memory of a view, a head or a proof.
@@ -20,7 +21,7 @@ pub enum SheddingClass {
     /// Head signatures, and messages to route to other regions.
     GatewayMessages,
     /// Account changes for the mirror, which covers a gap with a scan.
-    MirrorSeals,
+    MirrorSigningPoints,
     /// Messages from other mirrors.
     MirrorMessages,
     /// Calls from other replicas and regions, and their results.
@@ -34,7 +35,7 @@ impl SheddingClass {
     pub const ALL: [Self; 6] = [
         Self::GatewayViews,
         Self::GatewayMessages,
-        Self::MirrorSeals,
+        Self::MirrorSigningPoints,
         Self::MirrorMessages,
         Self::CallMessages,
         Self::AccountMessages,
@@ -56,11 +57,11 @@ impl Effect {
             Self::Gateway(GatewayInput::Route(_, _, RoutedMessage::Mirror(payload))) => {
                 (GatewayMessages, payload.len())
             }
-            Self::Gateway(GatewayInput::Route(..) | GatewayInput::Seal(_)) => {
+            Self::Gateway(GatewayInput::Route(..) | GatewayInput::SigningPoint(_)) => {
                 (GatewayMessages, RECORD_BYTES)
             }
-            Self::Mirror(MirrorInput::Seal(changes, ..)) => {
-                (MirrorSeals, RECORD_BYTES + changes.accounts.len() * size_of::<Account>())
+            Self::Mirror(MirrorInput::SigningPoint(changes, ..)) => {
+                (MirrorSigningPoints, RECORD_BYTES + changes.accounts.len() * size_of::<Account>())
             }
             Self::Mirror(
                 MirrorInput::ReplicaMessage(_, payload) | MirrorInput::RegionMessage(_, payload),

@@ -2,7 +2,7 @@
 //!
 //! A restart repeats the work since the last snapshot, so that work is bounded. The bound follows
 //! the load: a snapshot is nearly free on an idle replica, and costs the most during a burst such
-//! as the replay of a backlog, when the disk is busy and execution changes every captured page.
+//! as the drain of a backlog, when the disk is busy and execution changes every captured page.
 //! See `journal/restart.md`.
 
 /// A replica is idle after this long without a request or a delivery.
@@ -53,7 +53,7 @@ pub(crate) struct SnapshotSchedule {
     window_start_us: u64,
     /// The time since the last window with a burst, if there was one.
     burst_age_us: Option<u64>,
-    /// The time of the first seal after the last request or delivery.
+    /// The time of the first signing point after the last request or delivery.
     quiet_since_us: Option<u64>,
     is_idle: bool,
 }
@@ -73,7 +73,7 @@ impl SnapshotSchedule {
         }
     }
 
-    pub fn record_seal(&mut self, now_us: u64) {
+    pub fn record_signing_point(&mut self, now_us: u64) {
         self.is_idle = now_us - *self.quiet_since_us.get_or_insert(now_us) >= IDLE_DELAY_US;
         if now_us - self.window_start_us >= BURST_WINDOW_US {
             let age_us = self.burst_age_us.map(|age_us| age_us + now_us - self.window_start_us);
@@ -118,12 +118,12 @@ mod tests {
         is_draining: false,
     };
 
-    /// Seals one block every 250 ms, and returns the urgency after the last one.
+    /// Adds a signing point every 250 ms, and returns the urgency after the last one.
     fn run_blocks(weights: impl IntoIterator<Item = u64>, conditions: Conditions) -> Urgency {
         let mut schedule = SnapshotSchedule::default();
         for (index, weight) in (0..).zip(weights) {
             schedule.record_block(weight, weight > 0);
-            schedule.record_seal(index * 250_000);
+            schedule.record_signing_point(index * 250_000);
         }
         schedule.get_urgency(conditions)
     }

@@ -10,7 +10,6 @@ use std::sync::atomic::Ordering;
 
 use zledger_state::{Ledger, Snapshot};
 use zledger_storage::{Disk, SnapshotReader, SnapshotWriter};
-use zledger_types::encoding::Format;
 use zledger_types::{Genesis, Hash};
 
 use crate::context::Context;
@@ -24,7 +23,7 @@ const STEP_BYTES: u64 = 128 << 10;
 pub struct SnapshotJob {
     position: Position,
     state: Box<Snapshot>,
-    /// Whether the stored base is damaged.
+    /// Whether the stored base is corrupted.
     needs_base: bool,
 }
 
@@ -32,8 +31,8 @@ pub struct SnapshotJob {
 struct Position {
     height: u64,
     layout: SnapshotLayout,
-    /// For each region, the first hold parcel that a restart from this snapshot reads.
-    first_unresolved_parcels: Vec<u64>,
+    /// For each region, the first hold batch that a restart from this snapshot reads.
+    first_unresolved_channel_batches: Vec<u64>,
 }
 
 impl SnapshotJob {
@@ -47,8 +46,12 @@ impl SnapshotJob {
         history.index.request_flush(ledger.height());
         let position = Position {
             height: ledger.height(),
-            layout: SnapshotLayout { term, lengths: history.files.get_lengths() },
-            first_unresolved_parcels: ledger.get_first_unresolved_parcels(),
+            layout: SnapshotLayout {
+                term,
+                lengths: history.files.get_lengths(),
+                state_root: history.get_state_root(),
+            },
+            first_unresolved_channel_batches: ledger.get_first_unresolved_channel_batches(),
         };
         Self { position, state: Box::new(ledger.create_snapshot()), needs_base }
     }
@@ -72,7 +75,7 @@ impl PendingSnapshot {
         disk: Arc<dyn Disk>,
     ) -> io::Result<Self> {
         let SnapshotJob { position, state, needs_base } = job;
-        let is_idle = context.is_idle.load(Ordering::Relaxed);
+        let is_idle = context.executor.get().is_idle;
         let changed_count = state.estimate_changed_count(stored_base_height);
         let is_base = needs_base
             || stored_base_height == 0
@@ -85,7 +88,7 @@ impl PendingSnapshot {
         context.delta_row_count.store(delta_row_count, Ordering::Relaxed);
         let chunks = state.encode_chunks(since_height).into_iter();
         let mut writer = SnapshotWriter::create_delta(disk, height, since_height)?;
-        writer.write_chunk(&position.layout.encode())?;
+        writer.write_chunk(&position.layout.encode_chunk())?;
         tracing::info!(height, base_height, delta_row_count, "encoded a snapshot");
         Ok(Self { position, base_height, chunks, writer })
     }
@@ -95,9 +98,9 @@ impl PendingSnapshot {
         self.position.height
     }
 
-    /// For each region, the first hold parcel that a restart from this snapshot reads.
-    pub fn first_unresolved_parcels(&self) -> &[u64] {
-        &self.position.first_unresolved_parcels
+    /// For each region, the first hold batch that a restart from this snapshot reads.
+    pub fn first_unresolved_channel_batches(&self) -> &[u64] {
+        &self.position.first_unresolved_channel_batches
     }
 
     /// Returns the number of bytes written, which is 0 once all chunks are.
@@ -122,12 +125,11 @@ impl PendingSnapshot {
 
     /// Makes the snapshot the latest one, and returns the height of its base.
     pub fn publish(self, history: &History) -> io::Result<u64> {
-        history.files.sync()?;
-        history.files.activity.sync()?;
-        let Position { layout, first_unresolved_parcels, .. } = &self.position;
+        history.files.sync_all()?;
+        let Position { layout, first_unresolved_channel_batches, .. } = &self.position;
         let trailer = [
             history.files.read_header_hash(self.position.height)?.0,
-            history.files.compute_fingerprint(&layout.lengths, first_unresolved_parcels)?.0,
+            history.files.compute_fingerprint(&layout.lengths, first_unresolved_channel_batches)?.0,
         ];
         self.writer.finish_with_trailer(Some(trailer.as_flattened()))?;
         tracing::info!(height = self.position.height, "wrote a snapshot");
@@ -167,9 +169,9 @@ impl LoadedSnapshot {
             }
         }
         let Some(Some(trailer)) = self.trailers.last() else { return Ok(true) };
-        let first_unresolved_parcels = self.ledger.get_first_unresolved_parcels();
+        let first_unresolved_channel_batches = self.ledger.get_first_unresolved_channel_batches();
         let Hash(fingerprint) =
-            files.compute_fingerprint(&self.layout.lengths, &first_unresolved_parcels)?;
+            files.compute_fingerprint(&self.layout.lengths, &first_unresolved_channel_batches)?;
         Ok(trailer.ends_with(&fingerprint))
     }
 }
@@ -198,5 +200,5 @@ fn list_chunks(reader: &mut SnapshotReader) -> impl Iterator<Item = io::Result<V
 }
 
 fn read_layout(reader: &mut SnapshotReader) -> io::Result<SnapshotLayout> {
-    Ok(SnapshotLayout::decode(&reader.read_chunk()?.ok_or(io::ErrorKind::UnexpectedEof)?)?)
+    Ok(SnapshotLayout::decode_chunk(&reader.read_chunk()?.ok_or(io::ErrorKind::UnexpectedEof)?)?)
 }

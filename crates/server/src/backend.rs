@@ -5,13 +5,17 @@ use std::sync::Arc;
 
 use zledger_http::{Backend, Reply};
 use zledger_replica::{Ports, Service};
+use zledger_types::service::{
+    Acknowledgement, AuditRecord, BankReport, FeedPage, FlowReport, HoldPeriod, HostStatus,
+    ListPage, ListQuery, PublishedCheckpoint, PublishedProof, ReceiptMode, RegionSettings,
+    RemoteAccount, ReplicaStatus, ServiceError, StatementCursor, StatementPage, StatementQuery,
+    TransferRecord,
+};
 use zledger_types::{
-    Account, AccountId, Acknowledgement, AdminAction, Administration, AuditTree, BankId,
-    BankReport, CertifiedHead, CredentialId, Cut, Enrollment, FeedPage, Hash, HeaderProof,
-    HostStatus, Membership, PaymentLookup, PaymentRecords, Position, Precondition, PrefixProof,
-    PublishedCheckpoint, PublishedProof, Receipt, ReceiptMode, RegionId, RegionSettings,
-    RemoteAccount, ReplicaStatus, Request, ServiceError, SignedStatement, StatementCursor,
-    StatementPage, StatementQuery, Transfer, TransferId, TransferRecord,
+    Account, AccountId, AdminAction, Administration, AuditTree, BankId, CertifiedHead,
+    CredentialId, Cut, Enrollment, Hash, HeaderProof, Membership, PaymentLookup, PaymentRecords,
+    Position, Precondition, PrefixProof, Receipt, RegionId, Request, SignedTreeHead, Transfer,
+    TransferId,
 };
 
 use crate::HostMonitor;
@@ -96,6 +100,16 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         self.service.find_remote_payments(bank, lookup, is_flagged)
     }
 
+    fn cancel_transfers(
+        &self,
+        credential: CredentialId,
+        bank: BankId,
+        ids: Vec<TransferId>,
+        mode: ReceiptMode,
+    ) -> impl Reply<Acknowledgement> {
+        self.service.cancel_transfers(credential, bank, ids, mode)
+    }
+
     fn read_accounts(&self, ids: Vec<AccountId>) -> impl Reply<Vec<Option<Account>>> {
         self.service.read_accounts(ids)
     }
@@ -110,6 +124,14 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         ids: Vec<TransferId>,
     ) -> impl Reply<Vec<Vec<TransferRecord>>> {
         self.service.read_transfers(bank, ids)
+    }
+
+    fn read_release_times(
+        &self,
+        bank: BankId,
+        positions: Vec<Position>,
+    ) -> impl Reply<Vec<Option<u64>>> {
+        self.service.read_release_times(bank, positions)
     }
 
     fn create_receipts(&self, bank: BankId, positions: Vec<Position>) -> impl Reply<Vec<Receipt>> {
@@ -138,6 +160,10 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         self.service.read_bank_report(bank)
     }
 
+    fn read_flows(&self, period: HoldPeriod) -> impl Reply<FlowReport> {
+        self.service.read_flows(period)
+    }
+
     fn get_membership(&self) -> Arc<Membership> {
         self.service.get_membership()
     }
@@ -158,11 +184,26 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
         self.service.read_recorded_heads()
     }
 
+    fn read_channel_evidence(
+        &self,
+        region: RegionId,
+        query: zledger_types::service::EvidenceQuery,
+    ) -> impl Reply<zledger_types::service::EvidencePage> {
+        self.service.read_channel_evidence(region, query)
+    }
+
+    fn read_retained_state(
+        &self,
+        query: zledger_types::service::StateQuery,
+    ) -> impl Reply<Vec<u8>> {
+        self.service.read_retained_state(query)
+    }
+
     fn read_certified_head(&self) -> impl Reply<Arc<CertifiedHead>> {
         self.service.read_certified_head()
     }
 
-    fn sign_statement(&self, nonce: Hash) -> impl Reply<SignedStatement> {
+    fn sign_statement(&self, nonce: Hash) -> impl Reply<SignedTreeHead> {
         self.service.sign_statement(nonce)
     }
 
@@ -185,6 +226,27 @@ impl<P: Ports + Send + Sync + 'static> Backend for ServiceBackend<P> {
 
     fn read_feed(&self, bank: BankId, after_sequence: u64, limit: usize) -> impl Reply<FeedPage> {
         self.service.read_feed(bank, after_sequence, limit)
+    }
+
+    fn list_items(
+        &self,
+        query: ListQuery,
+        start: Option<Position>,
+        limit: usize,
+    ) -> impl Reply<ListPage> {
+        self.service.list_items(query, start, limit)
+    }
+
+    fn read_audit_record(&self, id: TransferId) -> impl Reply<Option<AuditRecord>> {
+        self.service.read_audit_record(id)
+    }
+
+    fn prove_audit_record(
+        &self,
+        position: Position,
+        checkpoint: Option<u64>,
+    ) -> impl Reply<PublishedProof> {
+        self.service.prove_audit_record(position, checkpoint)
     }
 
     fn open_statement(&self, query: StatementQuery) -> impl Reply<StatementCursor> {

@@ -5,9 +5,10 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use zledger_config::{ServerConfig, read_certificate_expiry, read_client_identity};
+use zledger_types::service::HostStatus;
 use zledger_types::{
-    Administration, ClientIdentity, CredentialId, Credentials, HostStatus, MAX_CREDENTIAL_COUNT,
-    Principal, RegionId,
+    Administration, ClientIdentity, CredentialId, Credentials, MAX_CREDENTIAL_COUNT, Principal,
+    RegionId,
 };
 use zledger_wan::Wan;
 
@@ -48,12 +49,16 @@ impl HostMonitor {
         if administration.is_listing_enforced() {
             self.credentials.lock_identities().clear();
         }
-        let links = self.wan.iter().flat_map(Wan::get_statistics);
-        let receiving = links.filter(|link| link.session.is_some() || link.is_dialled);
+        let links: Vec<_> = self.wan.iter().flat_map(Wan::get_statistics).collect();
+        let receiving = links.iter().filter(|link| link.session.is_some() || link.is_dialled);
         let mut certificate_expiries = self.certificate_expiries.clone();
         certificate_expiries.extend(self.credentials.list_expiries(&administration.credentials));
         HostStatus {
             receiving_regions: receiving.map(|link| RegionId(link.region)).collect(),
+            relayed_bytes: links
+                .iter()
+                .map(|link| (RegionId(link.region), link.relayed_bytes))
+                .collect(),
             certificate_expiries,
             is_listing_enforced: administration.is_listing_enforced(),
         }
@@ -85,8 +90,11 @@ impl CredentialMonitor {
     ) -> BTreeMap<&'static str, u64> {
         let identities = self.lock_identities();
         let initial = identities.iter().filter(|(id, _)| !issued.contains_key(id));
-        let initial = initial.map(|(id, it)| (id, it.principal, it.expires_at_ms));
-        let recorded = issued.iter().map(|(id, it)| (id, it.principal, it.expires_at_ms));
+        let initial =
+            initial.map(|(id, identity)| (id, identity.principal, identity.expires_at_ms));
+        let recorded = issued
+            .iter()
+            .map(|(id, credential)| (id, credential.principal, credential.expires_at_ms));
         let active = recorded.chain(initial).filter(|(id, ..)| !revoked.contains_key(id));
         let mut expiries = BTreeMap::new();
         for (_, principal, expires_at_ms) in active {

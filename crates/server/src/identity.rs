@@ -12,8 +12,8 @@ pub fn load_identity(config: &ServerConfig) -> anyhow::Result<(Arc<Genesis>, Arc
     let (name, replica) = (&config.region, config.replica);
     let region = genesis.find_region(name).with_context(|| format!("unknown region {name:?}"))?;
     // The replica's own key may be in a later member set, which only its log can tell.
-    let is_of_another_replica = genesis.region_ids().zip(genesis.regions()).any(|(id, it)| {
-        let index = it.replica_keys.iter().position(|listed| *listed == PublicKey::from(&key));
+    let is_of_another_replica = genesis.region_ids().zip(genesis.regions()).any(|(id, config)| {
+        let index = config.replica_keys.iter().position(|listed| *listed == PublicKey::from(&key));
         index.is_some_and(|index| (id, index) != (region, replica.into()))
     });
     ensure!(

@@ -1,28 +1,35 @@
 //! The replica process: threads, sockets and files.
 //!
-//! Each actor of [`zledger_replica`] has its own thread. The node's thread also does the I/O of
-//! the connections between replicas, so that a consensus message crosses no thread boundary. The HTTP
-//! API and the links to other regions have a runtime each, so that a replay delays no request.
+//! Each actor of [`zledger_replica`] has its own thread. The consensus actor's thread also does the
+//! I/O of the connections between replicas, so that a consensus message crosses no thread boundary.
+//! The HTTP API and the links to other regions have a runtime each, so that a drain delays no
+//! request.
 
+mod archive;
 mod attestation;
 mod authenticator;
 mod backend;
+mod consensus_queue;
 mod directory;
 mod disk_failure;
 mod host;
 mod identity;
-mod marker;
+mod issuer_log;
 mod members;
 mod memory;
 mod peers;
 mod ports;
 mod process;
 mod queue;
+mod readers;
+mod resolver;
 mod scheduling;
 mod shutdown;
 mod threads;
 mod wan;
+mod watermark;
 
+pub use archive::check_archive;
 pub use attestation::attest_disk;
 pub use backend::ServiceBackend;
 pub use directory::format_directory;
@@ -31,7 +38,10 @@ pub use disk_failure::{
 };
 pub use host::HostMonitor;
 pub use identity::load_identity;
-pub use marker::get_marker_path;
 pub use peers::read_frame;
 pub use process::{Exit, run_replica};
+pub use watermark::get_watermark_path;
 pub use zledger_replica::{DiskOrigin, RestoreScope};
+
+/// Whether this build has the feature `unfinished`.
+pub const HAS_UNFINISHED_FEATURES: bool = cfg!(feature = "unfinished");

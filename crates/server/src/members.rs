@@ -20,6 +20,8 @@ use zledger_wan::{PeerReplica, RegionDirectory, Wan};
 
 use crate::authenticator::Authenticator;
 use crate::ports::ServerPorts;
+use crate::resolver::Resolver;
+use crate::wan::UNRESOLVED_ADDRESS;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Bounds how long a read delays the next poll.
@@ -35,8 +37,8 @@ pub(crate) struct PeerDirectory {
     membership: Arc<Membership>,
     /// The sets that are stored next to the keys. A replica that repairs its log has executed none.
     recorded_sets: Vec<MemberSet>,
-    /// From the configuration file, by index.
-    configured: Vec<SocketAddr>,
+    /// From the configuration file, by index. `None` for a name that has not resolved.
+    configured: Vec<Option<SocketAddr>>,
     /// The replicas that have connected, and the address that each announced.
     announced: BTreeMap<u8, Option<SocketAddr>>,
     /// The last known announcements, also those that peers relayed and those from before a restart.
@@ -46,7 +48,8 @@ pub(crate) struct PeerDirectory {
 
 impl PeerDirectory {
     pub fn new(config: &ServerConfig, membership: Membership) -> Self {
-        let configured = config.peers.iter().map(|peer| peer.peer_address).collect();
+        let configured =
+            config.peers.iter().map(|peer| peer.peer_address.get_socket_address()).collect();
         Self {
             membership: Arc::new(membership),
             recorded_sets: Vec::new(),
@@ -114,11 +117,8 @@ impl PeerDirectory {
         }
         let learned = self.learned.get(&replica).copied();
         let recorded = || member?.endpoints.as_ref()?.peer_address.parse().ok();
-        self.configured
-            .get(usize::from(replica))
-            .copied()
-            .or_else(|| announced.copied().unwrap_or(learned))
-            .or_else(recorded)
+        let configured = self.configured.get(usize::from(replica)).copied().flatten();
+        configured.or_else(|| announced.copied().unwrap_or(learned)).or_else(recorded)
     }
 }
 
@@ -175,7 +175,7 @@ impl KeyStore for KeyFile {
     }
 }
 
-/// What follows the member sets.
+/// What follows the member sets and the addresses of DNS names.
 pub(crate) struct MemberFollower {
     pub config: ServerConfig,
     pub genesis: Arc<Genesis>,
@@ -183,6 +183,7 @@ pub(crate) struct MemberFollower {
     pub peers: watch::Sender<PeerDirectory>,
     pub wan: Wan,
     pub authenticator: Arc<Authenticator>,
+    pub resolver: Resolver,
 }
 
 impl MemberFollower {
@@ -195,7 +196,7 @@ impl MemberFollower {
     }
 
     /// Polls, so that executing a block wakes nothing for it.
-    async fn run(self) {
+    async fn run(mut self) {
         let (mut applied, mut erase_at, mut applied_sets) = (None, None, None);
         loop {
             if self.drop_lost_sets().await {
@@ -204,7 +205,7 @@ impl MemberFollower {
             let (state, now) = (self.get_state(), tokio::time::Instant::now());
             let is_current =
                 |applied: &(_, _)| Arc::ptr_eq(&applied.0, &state.0) && applied.1 == state.1;
-            if !applied.as_ref().is_some_and(is_current) {
+            if self.resolver.take_change() || !applied.as_ref().is_some_and(is_current) {
                 self.apply_state(&state);
                 (applied, erase_at) = (Some(state), Some(now));
             }
@@ -260,8 +261,11 @@ impl MemberFollower {
     fn apply_state(&self, (membership, is_enforced): &(Arc<Membership>, bool)) {
         self.authenticator.apply_state(membership.clone(), *is_enforced);
         let recorded_sets = self.authenticator.list_recorded_sets();
+        let configured =
+            self.config.peers.iter().map(|peer| self.resolver.get_address(&peer.peer_address));
         self.peers.send_modify(|directory| {
             (directory.membership, directory.recorded_sets) = (membership.clone(), recorded_sets);
+            directory.configured = configured.collect();
         });
         self.apply_announced_sets(&self.authenticator.get_announced_sets());
     }
@@ -276,9 +280,11 @@ impl MemberFollower {
         }
         for remote in &self.config.remote_regions {
             if let Some(region) = self.genesis.find_region(&remote.name) {
+                let addresses: Vec<_> = (remote.wan_addresses.iter())
+                    .map(|host| self.resolver.get_address(host).unwrap_or(UNRESOLVED_ADDRESS))
+                    .collect();
                 let histories = (&membership.history, history);
-                let directory =
-                    build_directory(histories, (region, &remote.name), &remote.wan_addresses);
+                let directory = build_directory(histories, (region, &remote.name), &addresses);
                 self.wan.set_directory(region.0, directory);
             }
         }
@@ -313,6 +319,7 @@ fn build_directory(
 
 #[cfg(test)]
 mod tests {
+    use zledger_state::rules::derive_successor;
     use zledger_types::encoding::Format;
     use zledger_types::{EndorsedMemberSet, Member, MemberChange, Region, Signer};
 
@@ -347,8 +354,8 @@ mod tests {
         let replica_keys = vec![(&key).into()];
         let genesis = Genesis::new(vec![Region { name: "sg".into(), banks: vec![], replica_keys }]);
         let mut history = MemberHistory::clone(&genesis.unwrap().get_member_history());
-        let [old, recorded, relay] =
-            ["10.0.0.1:1", "10.0.0.2:1", "10.0.0.3:1"].map(|it| it.parse::<SocketAddr>().unwrap());
+        let [old, recorded, relay] = ["10.0.0.1:1", "10.0.0.2:1", "10.0.0.3:1"]
+            .map(|text| text.parse::<SocketAddr>().unwrap());
         let (wan_address, peer_address, api_url) = (recorded.to_string(), "".into(), "".into());
         let endpoints = Some(Endpoints { peer_address, wan_address, api_url });
         let members = [(1, Member { key: (&key).into(), is_voter: true, endpoints })].into();
@@ -374,7 +381,7 @@ mod tests {
         let replica_keys = keys.iter().map(Into::into).collect();
         let genesis = Genesis::new(vec![Region { name: "sg".into(), banks: vec![], replica_keys }]);
         let initial = Membership::new(&genesis.unwrap(), region);
-        let set = initial.derive_successor(&MemberChange::Remove(2), 1).unwrap();
+        let set = derive_successor(&initial, &MemberChange::Remove(2), 1).unwrap();
         let (ledger, mut announced) = (initial.history.ledger(), initial.history.clone());
         let signers = (0..).zip(keys).map(|(replica, key)| Signer { ledger, region, replica, key });
         let signatures = signers.map(|it| it.sign(set.compute_hash())).collect();

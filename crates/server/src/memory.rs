@@ -3,13 +3,19 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use mimalloc::sys::mi_option_purge_delay;
 use zledger_replica::{Ports, Service};
-use zledger_types::MemoryStatus;
+use zledger_types::service::MemoryStatus;
 
 const INTERVAL: Duration = Duration::from_millis(200);
 /// With less memory, transparent huge pages are disabled: under load, the allocator's partly used
 /// ones add about 75 MiB. See `journal/bank-limits.md`.
 const MIN_BYTES_FOR_HUGE_PAGES: u64 = 2 << 30;
+/// With this much available memory, the allocator keeps freed pages for minutes instead of seconds.
+/// On a virtual machine, faulting a huge page in again can stall a thread for 8 ms. See
+/// `journal/drain-cost.md`.
+const MIN_BYTES_FOR_RETENTION: u64 = 4 << 30;
+const RETENTION_FACTOR: std::ffi::c_long = 150;
 
 /// The names that differ between the two versions of cgroups.
 struct Hierarchy {
@@ -41,14 +47,20 @@ const HIERARCHIES: [Hierarchy; 2] = [
 
 /// Reports the memory to `service` from a thread of its own, for as long as the process runs.
 pub(crate) fn start_monitor(service: Service<impl Ports + Send + 'static>) -> std::io::Result<()> {
-    if measure_memory(Path::new("/")).is_some_and(|it| it.total_bytes < MIN_BYTES_FOR_HUGE_PAGES)
+    if measure_memory(Path::new("/"))
+        .is_some_and(|memory| memory.total_bytes < MIN_BYTES_FOR_HUGE_PAGES)
         && let Err(error) = rustix::thread::disable_transparent_huge_pages(true)
     {
         tracing::warn!(%error, "cannot disable transparent huge pages");
     }
     let monitor = move || {
+        let purge_delay_ms = mimalloc::option_get(mi_option_purge_delay);
         loop {
             if let Some(memory) = measure_memory(Path::new("/")) {
+                // A shorter delay also applies to the pages that are already waiting.
+                let is_ample = memory.available_bytes >= MIN_BYTES_FOR_RETENTION;
+                let factor = if is_ample { RETENTION_FACTOR } else { 1 };
+                mimalloc::option_set(mi_option_purge_delay, purge_delay_ms.saturating_mul(factor));
                 service.record_memory(memory);
             }
             std::thread::sleep(INTERVAL);
@@ -66,16 +78,20 @@ fn measure_memory(root: &Path) -> Option<MemoryStatus> {
     let memberships = read_file(root.join("proc/self/cgroup")).unwrap_or_default();
     let mut statuses = vec![machine];
     for line in memberships.lines() {
-        let Some((controllers, path)) = line.split_once(':').and_then(|it| it.1.split_once(":/"))
+        let Some((controllers, path)) =
+            line.split_once(':').and_then(|fields| fields.1.split_once(":/"))
         else {
             continue;
         };
-        let is_listed = |it: &&Hierarchy| controllers.split(',').any(|name| name == it.controller);
+        let is_listed = |hierarchy: &&Hierarchy| {
+            controllers.split(',').any(|name| name == hierarchy.controller)
+        };
         for hierarchy in HIERARCHIES.iter().filter(is_listed) {
             // In a container, the mount point may itself be the process's cgroup.
             let directories =
-                Path::new(path).ancestors().map(|it| root.join(hierarchy.mount_point).join(it));
-            statuses.extend(directories.filter_map(|it| hierarchy.measure_cgroup(&it, machine)));
+                Path::new(path).ancestors().map(|path| root.join(hierarchy.mount_point).join(path));
+            statuses
+                .extend(directories.filter_map(|path| hierarchy.measure_cgroup(&path, machine)));
         }
     }
     statuses.into_iter().min_by_key(|status| status.available_bytes)
@@ -88,7 +104,11 @@ impl Hierarchy {
         let total_bytes = self.limit_files.iter().copied().filter_map(read_number).min();
         let total_bytes = total_bytes.filter(|&limit| limit < machine.total_bytes)?;
         let statistics = read_file(directory.join("memory.stat"))?;
-        let cache_bytes = self.cache_fields.iter().flat_map(|it| find_field(&statistics, it)).sum();
+        let cache_bytes = self
+            .cache_fields
+            .iter()
+            .flat_map(|cache_field| find_field(&statistics, cache_field))
+            .sum();
         let used_bytes = read_number(self.usage_file)?.saturating_sub(cache_bytes);
         Some(MemoryStatus { total_bytes, available_bytes: total_bytes.saturating_sub(used_bytes) })
     }

@@ -14,7 +14,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use rustix::net::sockopt;
@@ -28,7 +28,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::{TlsConnector, client};
 use zledger_config::{ServerConfig, get_replica_server_name, identify_replica};
 use zledger_http::{HandshakeListener, PendingConnection};
-use zledger_replica::{Effect, NodeInput, PeerMessage, Ports};
+use zledger_replica::{ConsensusInput, Effect, PeerMessage, Ports};
 use zledger_types::encoding::Format;
 use zledger_types::{Genesis, Listing, ProtocolVersion, RegionId};
 
@@ -40,7 +40,7 @@ use crate::queue::{Budget, Queued};
 const MAX_FRAME_BYTES: usize = 16 << 20;
 /// Messages for a peer that is this far behind are dropped.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
-/// A connection is not read while this much from its peer waits for the node.
+/// A connection is not read while this much from its peer waits for the consensus actor.
 const MAX_UNHANDLED_BYTES: usize = 16 << 20;
 const MAX_PENDING_HANDSHAKES: usize = 256;
 const BUFFER_BYTES: usize = 64 << 10;
@@ -128,17 +128,21 @@ impl PeerIdentity {
     }
 }
 
+/// It is set when the peer's [`Dialer`] starts. Earlier messages are dropped.
+type FrameSender = Arc<OnceLock<mpsc::UnboundedSender<Frame>>>;
+
 /// The messages for one peer.
 pub(crate) struct PeerQueue {
-    frames: mpsc::UnboundedSender<Frame>,
+    frames: FrameSender,
     budget: Budget,
 }
 
 impl PeerQueue {
     pub fn send(&self, message: &PeerMessage) {
+        let Some(frames) = self.frames.get() else { return };
         let frame = message.encode();
         if let Some(charge) = self.budget.try_charge(frame.capacity()) {
-            _ = self.frames.send(Queued::new(frame, Some(charge)));
+            _ = frames.send(Queued::new(frame, Some(charge)));
         }
     }
 }
@@ -153,12 +157,19 @@ struct Dialer {
     server_name: ServerName<'static>,
     connector: TlsConnector,
     frames: mpsc::UnboundedReceiver<Frame>,
-    /// The last value of [`NodeInput::PeerListening`].
+    /// The last value of [`ConsensusInput::PeerListening`].
     is_listening: bool,
-    /// The last value of [`NodeInput::PeerOutdated`].
+    /// The last value of [`ConsensusInput::PeerOutdated`].
     is_outdated: bool,
     /// When a connection last showed that the replica runs.
     last_seen_time: Option<Instant>,
+}
+
+/// The dialler of an index that has had no address, with the two ends that its start connects.
+struct IdleDialer {
+    dialer: Dialer,
+    sender: mpsc::UnboundedSender<Frame>,
+    queue: FrameSender,
 }
 
 #[derive(Clone)]
@@ -174,7 +185,7 @@ struct Acceptor {
 
 /// The connections before they start.
 pub(crate) struct PeerNetwork {
-    dialers: Vec<Dialer>,
+    dialers: Vec<IdleDialer>,
     acceptor: Acceptor,
 }
 
@@ -195,13 +206,14 @@ impl PeerNetwork {
         let connector = TlsConnector::from(Arc::new(client_tls));
         let (mut dialers, mut queues) = (Vec::new(), Vec::new());
         let announcement: Arc<str> =
-            config.advertise.as_ref().map_or("", |it| &it.peer_address).into();
+            config.advertise.as_ref().map_or("", |endpoints| &endpoints.peer_address).into();
         for replica in 0..=u8::MAX {
             let (sender, frames) = mpsc::unbounded_channel();
-            queues.push(PeerQueue { frames: sender, budget: Budget::new(MAX_QUEUED_BYTES) });
+            let queue = FrameSender::default();
+            queues.push(PeerQueue { frames: queue.clone(), budget: Budget::new(MAX_QUEUED_BYTES) });
             if replica != config.replica {
                 let server_name = get_replica_server_name(&config.region, replica).try_into()?;
-                dialers.push(Dialer {
+                let dialer = Dialer {
                     region,
                     authenticator: authenticator.clone(),
                     replica,
@@ -214,7 +226,8 @@ impl PeerNetwork {
                     is_listening: false,
                     is_outdated: false,
                     last_seen_time: None,
-                });
+                };
+                dialers.push(IdleDialer { dialer, sender, queue });
             }
         }
         let budgets = queues.iter().map(|_| Budget::new(MAX_UNHANDLED_BYTES)).collect();
@@ -232,11 +245,25 @@ impl PeerNetwork {
     /// Spawns the connection tasks on the current runtime.
     pub fn start(self, listener: std::net::TcpListener, ports: &ServerPorts) -> io::Result<()> {
         listener.set_nonblocking(true)?;
+        let (mut idle, mut directory) = (self.dialers, self.acceptor.directory.subscribe());
         tokio::spawn(self.acceptor.run(TcpListener::from_std(listener)?, ports.clone()));
-        for dialer in self.dialers {
-            tokio::spawn(dialer.run(ports.clone()));
-        }
+        start_dialers(&mut idle, &directory.borrow_and_update(), ports);
+        let ports = ports.clone();
+        tokio::spawn(async move {
+            while directory.changed().await.is_ok() {
+                start_dialers(&mut idle, &directory.borrow_and_update(), &ports);
+            }
+        });
         Ok(())
+    }
+}
+
+/// Spawns each of `idle` whose replica has an address in `directory`.
+fn start_dialers(idle: &mut Vec<IdleDialer>, directory: &PeerDirectory, ports: &ServerPorts) {
+    let has_address = |idle: &mut IdleDialer| directory.get_address(idle.dialer.replica).is_some();
+    for IdleDialer { dialer, sender, queue } in idle.extract_if(.., has_address) {
+        queue.set(sender).expect("a dialler starts once");
+        tokio::spawn(dialer.run(ports.clone()));
     }
 }
 
@@ -281,13 +308,13 @@ impl Dialer {
 
     fn report_listening(&mut self, is_listening: bool, ports: &ServerPorts) {
         if std::mem::replace(&mut self.is_listening, is_listening) != is_listening {
-            ports.send(NodeInput::PeerListening(self.replica, is_listening));
+            ports.send(ConsensusInput::PeerListening(self.replica, is_listening));
         }
     }
 
     fn report_outdated(&mut self, is_outdated: bool, ports: &ServerPorts) {
         if std::mem::replace(&mut self.is_outdated, is_outdated) != is_outdated {
-            ports.send(NodeInput::PeerOutdated(self.replica, is_outdated));
+            ports.send(ConsensusInput::PeerOutdated(self.replica, is_outdated));
             if is_outdated {
                 let step = ProtocolVersion::OUTDATED_PEER_STEP;
                 tracing::warn!(self.replica, "the replica runs a release before 0.3: {step}");
@@ -327,7 +354,7 @@ impl Dialer {
         peer: &PeerIdentity,
         ports: &ServerPorts,
     ) {
-        ports.send(NodeInput::PeerVersion(self.replica, Some(version)));
+        ports.send(ConsensusInput::PeerVersion(self.replica, Some(version)));
         let (directory, authenticator) = (self.directory.clone(), self.authenticator.clone());
         let Err(error) = tokio::select! {
             biased;
@@ -335,7 +362,7 @@ impl Dialer {
             result = peer.wait_until_refused(directory, &authenticator) => result,
         };
         tracing::info!(self.replica, %error, "the connection to a replica ended");
-        ports.send(NodeInput::PeerVersion(self.replica, None));
+        ports.send(ConsensusInput::PeerVersion(self.replica, None));
         report_disconnection(self.replica, &error, ports);
     }
 
@@ -466,7 +493,7 @@ impl Acceptor {
                     continue;
                 }
                 match PeerMessage::decode(&frame)?.into_input(replica) {
-                    input @ Effect::Node(_) => {
+                    input @ Effect::ConsensusActor(_) => {
                         let charge = self.budgets[usize::from(replica)].charge(frame.len()).await;
                         ports.send_charged(input, Some(charge));
                     }
@@ -507,7 +534,7 @@ fn is_outdated_peer(error: &io::Error) -> bool {
 /// The rotation of the leader's key must not look like its failure.
 fn report_disconnection(replica: u8, cause: &io::Error, ports: &ServerPorts) {
     if cause.kind() != io::ErrorKind::PermissionDenied {
-        ports.send(NodeInput::Disconnected(replica));
+        ports.send(ConsensusInput::Disconnected(replica));
     }
 }
 

@@ -1,7 +1,8 @@
 //! The real clock, and the queues between a replica's threads.
 //!
 //! No send blocks. An input is either bounded by its producer, or charged to a [`Budget`] and
-//! dropped when that is exhausted. `docs/back-pressure.md` lists every queue and its bound.
+//! dropped when that is exhausted. `docs/contributors/back-pressure.md` lists every queue and its
+//! bound.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
@@ -12,43 +13,45 @@ use tokio::sync::mpsc::{
     UnboundedReceiver as Receiver, UnboundedSender as Sender, unbounded_channel,
 };
 use zledger_replica::{
-    CallInput, Effect, ExecutorInput, GatewayInput, MirrorInput, NodeInput, Ports, Reachability,
-    SheddingClass, SnapshotJob, WriteBatch,
+    CallInput, Effect, ExecutorInput, GatewayInput, MaintenanceInput, MirrorInput, Ports,
+    Reachability, ReadClass, ReadJob, SheddingClass, WriteBatch,
 };
 use zledger_types::{Now, RegionId};
 use zledger_wan::Wan;
 
-use crate::marker::MarkerFile;
+use crate::consensus_queue::ConsensusQueue;
 use crate::peers::PeerQueue;
 use crate::queue::{Budget, Charge, Queued};
 use crate::scheduling::ThreadClass;
+use crate::watermark::WatermarkFile;
 
 pub(crate) struct Senders {
-    node: Sender<Queued<NodeInput>>,
+    consensus_actor: Arc<ConsensusQueue>,
     log: Sender<Queued<WriteBatch>>,
     executor: Sender<Queued<ExecutorInput>>,
     pub gateway: Sender<Queued<GatewayInput>>,
     mirror: Sender<Queued<MirrorInput>>,
     calls: Sender<Queued<CallInput>>,
-    snapshots: Sender<Queued<SnapshotJob>>,
+    snapshots: Sender<Queued<MaintenanceInput>>,
 }
 
 pub(crate) struct Receivers {
-    pub node: Receiver<Queued<NodeInput>>,
+    pub consensus_actor: Arc<ConsensusQueue>,
     pub log: Receiver<Queued<WriteBatch>>,
     pub executor: Receiver<Queued<ExecutorInput>>,
     pub gateway: Receiver<Queued<GatewayInput>>,
     pub mirror: Receiver<Queued<MirrorInput>>,
     pub calls: Receiver<Queued<CallInput>>,
-    pub snapshots: Receiver<Queued<SnapshotJob>>,
+    pub snapshots: Receiver<Queued<MaintenanceInput>>,
 }
 
 pub(crate) fn create_queues() -> (Senders, Receivers) {
-    let (node, log, executor) = (unbounded_channel(), unbounded_channel(), unbounded_channel());
+    let (consensus_actor, log, executor) =
+        (Arc::<ConsensusQueue>::default(), unbounded_channel(), unbounded_channel());
     let (gateway, mirror, calls, snapshots) =
         (unbounded_channel(), unbounded_channel(), unbounded_channel(), unbounded_channel());
     let senders = Senders {
-        node: node.0,
+        consensus_actor: consensus_actor.clone(),
         log: log.0,
         executor: executor.0,
         gateway: gateway.0,
@@ -57,7 +60,7 @@ pub(crate) fn create_queues() -> (Senders, Receivers) {
         snapshots: snapshots.0,
     };
     let receivers = Receivers {
-        node: node.1,
+        consensus_actor,
         log: log.1,
         executor: executor.1,
         gateway: gateway.1,
@@ -75,7 +78,7 @@ struct Shared {
     /// By replica index.
     peers: Vec<PeerQueue>,
     wan: Wan,
-    marker: MarkerFile,
+    watermark: WatermarkFile,
     /// By class.
     budgets: [Budget; SheddingClass::ALL.len()],
 }
@@ -84,16 +87,23 @@ struct Shared {
 pub(crate) struct ServerPorts(Arc<Shared>);
 
 impl ServerPorts {
-    pub fn new(senders: Senders, peers: Vec<PeerQueue>, wan: Wan, marker: MarkerFile) -> Self {
+    pub fn new(
+        senders: Senders,
+        peers: Vec<PeerQueue>,
+        wan: Wan,
+        watermark: WatermarkFile,
+    ) -> Self {
         let budgets = SheddingClass::ALL.map(|_| Budget::new(SheddingClass::MAX_QUEUED_BYTES));
-        Self(Arc::new(Shared { start: read_uptime(), senders, peers, wan, marker, budgets }))
+        Self(Arc::new(Shared { start: read_uptime(), senders, peers, wan, watermark, budgets }))
     }
 
     /// A send fails only if the receiving thread has failed, which ends the process.
     pub fn send_charged(&self, effect: Effect, charge: Charge) {
         let Shared { senders, peers, wan, .. } = &*self.0;
         match effect {
-            Effect::Node(input) => _ = senders.node.send(Queued::new(input, charge)),
+            Effect::ConsensusActor(input) => {
+                senders.consensus_actor.send(Queued::new(input, charge))
+            }
             Effect::Log(batch) => _ = senders.log.send(Queued::new(batch, charge)),
             Effect::Executor(input) => _ = senders.executor.send(Queued::new(input, charge)),
             Effect::Gateway(input) => _ = senders.gateway.send(Queued::new(input, charge)),
@@ -135,7 +145,7 @@ impl Ports for ServerPorts {
     }
 
     fn get_boot_id(&self) -> u32 {
-        self.0.marker.get_short_boot_id()
+        self.0.watermark.get_short_boot_id()
     }
 
     fn send(&self, effect: impl Into<Effect>) {
@@ -149,8 +159,8 @@ impl Ports for ServerPorts {
         }
     }
 
-    fn store_marker(&self, marker: &[u8]) -> io::Result<()> {
-        self.0.marker.store(marker)
+    fn store_watermark(&self, watermark: &[u8]) -> io::Result<()> {
+        self.0.watermark.store(watermark)
     }
 
     fn probe_region(&self, region: RegionId) {
@@ -167,6 +177,13 @@ impl Ports for ServerPorts {
 
     fn run_blocking<T>(&self, work: impl FnOnce() -> T) -> T {
         tokio::task::block_in_place(work)
+    }
+
+    fn spawn_read(&self, class: ReadClass, job: ReadJob) {
+        let ports = self.clone();
+        crate::readers::spawn_read(class, move || {
+            job().into_iter().for_each(|effect| ports.send(effect))
+        });
     }
 
     fn is_request_cancelled() -> bool {

@@ -11,21 +11,24 @@ use tokio::runtime::Runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::sync::{oneshot, watch};
-use zledger_config::{ServerConfig, identify_client};
+use zledger_config::{DEFAULT_INDEX_CACHE_BYTES, ServerConfig, identify_client};
 use zledger_http::{ServeOptions, WRITE_TIMEOUT};
 use zledger_replica::{Recovery, Replica, ReplicaConfig, Service, Settings};
-use zledger_storage::{Disk, is_read_error};
+use zledger_storage::{Disk, IndexOptions, is_read_error};
 use zledger_types::{Genesis, MemberSet, Membership, Signer};
 use zledger_wan::Wan;
 
+use crate::archive::build_archive_settings;
 use crate::authenticator::Authenticator;
 use crate::directory::{open_disk, open_key_directory, restrict_directory};
-use crate::marker::MarkerFile;
+use crate::issuer_log::IssuerLog;
 use crate::members::{KeyFile, MemberFollower, PeerDirectory};
 use crate::peers::{PROXY_CLOSE_TIMEOUT, PeerNetwork};
 use crate::ports::{Receivers, ServerPorts, create_queues};
+use crate::resolver::Resolver;
 use crate::shutdown::{ApiServer, shut_down};
 use crate::threads::{Failure, start_actors};
+use crate::watermark::WatermarkFile;
 use crate::{HostMonitor, ServiceBackend, attestation, load_identity, wan};
 
 /// Bounds the rate of restarts if a failure repeats.
@@ -59,17 +62,18 @@ pub fn run_replica(config: &ServerConfig) -> anyhow::Result<Exit> {
     // Opening a replica can take minutes, in which restored peers must not take it to be down.
     let peer_listener = bind_peer_listener(config.peer_address)
         .with_context(|| format!("cannot listen on peer_address {}", config.peer_address))?;
-    let (marker_file, marker) = MarkerFile::open(&config.runtime_directory, &process.signer)?;
+    let (watermark_file, watermark) =
+        WatermarkFile::open(&config.runtime_directory, &process.signer)?;
     crate::scheduling::set_core_split(config.shared_host);
     let runtime = create_runtime(config)?;
     let wan_runtime = wan::create_runtime(config)?;
     let _runtime_guard = wan_runtime.enter();
 
-    let transports = process.create_transports(marker_file)?;
+    let transports = process.create_transports(watermark_file)?;
     let host = HostMonitor::new(config, transports.wan.clone())?;
     let record = zledger_config::ListingRecord::load(config, &process.genesis)?;
     let recorded_set = record.get_surviving_sets().last().map(|it| it.set.clone());
-    let replica = match process.open_replica(marker, recorded_set, transports.ports.clone()) {
+    let replica = match process.open_replica(watermark, recorded_set, transports.ports.clone()) {
         Ok(replica) => replica,
         Err(failure) => return runtime.block_on(process.prepare_restart(failure)),
     };
@@ -102,7 +106,7 @@ struct Transports {
 
 impl Process<'_> {
     /// The transport between regions runs on the current runtime.
-    fn create_transports(&self, marker_file: MarkerFile) -> anyhow::Result<Transports> {
+    fn create_transports(&self, watermark_file: WatermarkFile) -> anyhow::Result<Transports> {
         let Self { config, genesis, signer, .. } = self;
         let (senders, receivers) = create_queues();
         let peers =
@@ -117,34 +121,40 @@ impl Process<'_> {
         )?;
         let wan =
             wan::start(config, genesis, signer, authenticator.clone(), senders.gateway.clone())?;
-        let ports = ServerPorts::new(senders, peer_queues, wan.clone(), marker_file);
+        let ports = ServerPorts::new(senders, peer_queues, wan.clone(), watermark_file);
         Ok(Transports { ports, receivers, peers, peer_network, wan, authenticator })
     }
 
     fn open_replica(
         &self,
-        marker: Option<Vec<u8>>,
+        watermark: Option<Vec<u8>>,
         recorded_set: Option<MemberSet>,
         ports: ServerPorts,
     ) -> Result<Replica<ServerPorts>, Failure> {
+        let archive = build_archive_settings(self.config.archive.as_ref())
+            .map_err(|error| (Recovery::Stop, error))?;
         let config = ReplicaConfig {
             genesis: self.genesis.clone(),
             signer: self.signer.clone(),
-            settings: build_settings(self.config),
+            settings: Settings { archive, ..build_settings(self.config, &self.genesis) },
             disk: self.disk.clone(),
             key_directory: open_key_directory(self.config),
-            marker,
+            watermark,
             recorded_set,
             incarnation: rand::random(),
         };
-        Replica::open(config, ports).map_err(|error| {
+        self.disk.set_listing_cached(true);
+        let result = Replica::open(config, ports);
+        self.disk.set_listing_cached(false);
+        result.map_err(|error| {
             let recovery = match Recovery::choose(&error) {
                 // The device fails reads of what the start has just written, perhaps only for now.
                 Recovery::Reopen if is_read_error(&error) => {
                     std::thread::sleep(READ_ERROR_DELAY);
                     Recovery::Reopen
                 }
-                // A start repairs whatever damage it can, so another one helps only with more space.
+                // A start repairs whatever corruption it can, so another one helps only with more
+                // space.
                 Recovery::Reopen => Recovery::Stop,
                 recovery => recovery,
             };
@@ -172,6 +182,7 @@ impl Process<'_> {
             peers,
             wan,
             authenticator,
+            resolver: Resolver::start(config),
         };
         follower.start(runtime);
         crate::memory::start_monitor(replica.service.clone())?;
@@ -193,12 +204,14 @@ impl Process<'_> {
         mut failures: UnboundedReceiver<Failure>,
     ) -> anyhow::Result<Exit> {
         let config = self.config;
-        let credentials = host.credentials.clone();
+        let (credentials, issuer_log) = (host.credentials.clone(), IssuerLog::new(config)?);
         let options = ServeOptions {
             tls: config.load_server_tls()?,
             identify: Arc::new(move |certificate| {
-                identify_client(certificate)
-                    .inspect(|identity| credentials.handle_identity(identity))
+                identify_client(certificate).inspect(|identity| {
+                    credentials.handle_identity(identity);
+                    issuer_log.record_client(identity, certificate);
+                })
             }),
             genesis: self.genesis.clone(),
             api_urls: config.peers.iter().map(|peer| peer.api_url.clone()).collect(),
@@ -278,23 +291,59 @@ fn create_runtime(config: &ServerConfig) -> io::Result<Runtime> {
         .build()
 }
 
-fn build_settings(config: &ServerConfig) -> Settings {
+/// Returns the default of `background_bytes_per_second`. On a dedicated host it follows
+/// `core_count`, because the work also takes CPU time. See `journal/separate-machines.md`.
+fn compute_background_rate(is_shared_host: bool, core_count: usize) -> u64 {
+    let factor = if is_shared_host { 1 } else { (core_count as u64 / 2).clamp(1, 4) };
+    factor * Settings::default().background_bytes_per_second
+}
+
+fn build_settings(config: &ServerConfig, genesis: &Genesis) -> Settings {
     let defaults = Settings::default();
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let snapshot_interval = config.snapshot_interval.unwrap_or(defaults.snapshot_interval);
     Settings {
         election_timeout_ms: config.election_timeout_ms,
         overlap_rounds: config.overlap_rounds,
         reserves_log_space: config.shared_host,
         background_bytes_per_second: (config.background_bytes_per_second)
-            .unwrap_or(defaults.background_bytes_per_second),
+            .unwrap_or_else(|| compute_background_rate(config.shared_host, core_count)),
         link: config.link,
+        disabled_detours: (config.remote_regions.iter().filter(|region| !region.detour))
+            .filter_map(|region| genesis.find_region(&region.name))
+            .collect(),
         link_bandwidths_mbit: (config.remote_regions.iter())
             .map(|region| (region.name.clone(), region.bandwidth_mbit))
             .collect(),
-        snapshot_interval: config.snapshot_interval.unwrap_or(defaults.snapshot_interval),
+        snapshot_interval,
+        state_root_interval: snapshot_interval
+            .saturating_mul(defaults.state_root_interval / defaults.snapshot_interval),
         min_available_bytes: config.min_available_bytes.unwrap_or(defaults.min_available_bytes),
         scrub_bytes_per_second: config
             .scrub_bytes_per_second
             .unwrap_or(defaults.scrub_bytes_per_second),
+        index: IndexOptions {
+            filter_cache_bytes: config.index_cache_bytes.unwrap_or(DEFAULT_INDEX_CACHE_BYTES),
+            ..defaults.index
+        },
+        // The tests of everything else must run without them, as users do.
+        are_state_roots_enabled: cfg!(feature = "unfinished")
+            && (config.archive.is_some() || std::env::var_os("ZLEDGER_STATE_ROOTS").is_some()),
+        is_readmission_enabled: cfg!(feature = "unfinished"),
         ..defaults
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn background_rate_follows_the_core_count_only_on_a_dedicated_host() {
+        let list_mib = |is_shared_host| {
+            [1, 2, 4, 8, 64].map(|count| compute_background_rate(is_shared_host, count) >> 20)
+        };
+        assert_eq!(list_mib(false), [8, 8, 16, 32, 32]);
+        assert_eq!(list_mib(true), [8; 5]);
     }
 }

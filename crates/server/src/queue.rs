@@ -25,6 +25,10 @@ impl<T> Queued<T> {
         Self { input, _charge: charge }
     }
 
+    pub fn get_input(&self) -> &T {
+        &self.input
+    }
+
     pub fn into_input(self) -> T {
         self.input
     }

@@ -1,9 +1,9 @@
 //! Keeps bulk work off the cores that a local transfer needs, on a host with several replicas.
 //!
 //! Linux often wakes a thread on the core of its waker, or behind a running thread, even while other
-//! cores are idle. A replay's threads run for a millisecond at a time, so each such wake-up delays a
+//! cores are idle. A drain's threads run for a millisecond at a time, so each such wake-up delays a
 //! commit. Bulk threads therefore use the upper half of the process's cores, and the actors of a
-//! commit the lower half. The HTTP threads may need every core, and have no class. All replicas on
+//! commit the lower half. The HTTP pool may need every core, and has no class. All replicas on
 //! a host choose the same halves. See `journal/thread-placement.md`.
 
 use std::sync::LazyLock;
@@ -20,7 +20,7 @@ const BACKGROUND_NICE: i32 = 5;
 pub(crate) enum ThreadClass {
     /// A local transfer waits for it.
     Foreground,
-    /// A replay or a cross-region transfer waits for it.
+    /// A drain or a cross-region transfer waits for it.
     Bulk,
     /// It also yields to bulk threads. A thread cannot leave this class.
     Background,

@@ -10,8 +10,8 @@ use zledger_replica::Service;
 use crate::ports::ServerPorts;
 
 /// A leader without a current follower has no successor, and stops after this time.
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
-const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const LEADERSHIP_TRANSFER_TIMEOUT: Duration = Duration::from_secs(2);
+const LEADERSHIP_TRANSFER_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// The drain lasts this much longer than a request waits for its region, so only streams and long
 /// polls are cut off.
 const DRAIN_MARGIN: Duration = Duration::from_secs(2);
@@ -22,7 +22,7 @@ pub(crate) struct ApiServer {
     pub stop: oneshot::Sender<()>,
 }
 
-/// Hands over the leadership first, so that requests in flight complete at the successor, and their
+/// Transfers the leadership first, so that requests in flight complete at the successor, and their
 /// replies name it.
 pub(crate) async fn shut_down(service: &Service<ServerPorts>, api: ApiServer) {
     let status = service.get_status();
@@ -30,14 +30,16 @@ pub(crate) async fn shut_down(service: &Service<ServerPorts>, api: ApiServer) {
     service.begin_shutdown();
     let has_other_voters = status.quorum_size > 1;
     if has_other_voters && status.leader == Some(status.replica) {
-        let handover = async {
+        let leadership_transfer = async {
             while service.get_leader().is_none_or(|leader| leader == status.replica) {
-                sleep(HANDOVER_POLL_INTERVAL).await;
+                sleep(LEADERSHIP_TRANSFER_POLL_INTERVAL).await;
             }
         };
-        match timeout(HANDOVER_TIMEOUT, handover).await {
+        match timeout(LEADERSHIP_TRANSFER_TIMEOUT, leadership_transfer).await {
             Ok(()) => tracing::info!(leader = service.get_leader(), "handed over the leadership"),
-            Err(_) => tracing::warn!(?HANDOVER_TIMEOUT, "no replica took over the leadership"),
+            Err(_) => {
+                tracing::warn!(?LEADERSHIP_TRANSFER_TIMEOUT, "no replica took over the leadership")
+            }
         }
     }
     _ = api.stop.send(());

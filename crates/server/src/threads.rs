@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
-use zledger_replica::{Actor, Health, Node, NodeInput, Recovery, Replica, Service};
+use zledger_replica::{Actor, ConsensusActor, Health, Recovery, Replica, Service};
 
+use crate::consensus_queue::ConsensusQueue;
 use crate::peers::PeerNetwork;
 use crate::ports::{Receivers, ServerPorts};
 use crate::queue::{BlockingReceiver, Queued};
@@ -48,7 +49,11 @@ pub(crate) fn start_actors(
             peer_network.start(peer_listener, ports)?;
             // Tokio calls `epoll_wait` each time that another task wakes the future of `block_on`,
             // but not when it wakes a task. See `journal/leader-cost.md`.
-            let task = tokio::spawn(run_node(replica.node, receivers.node, ports.clone()));
+            let task = tokio::spawn(run_consensus_actor(
+                replica.consensus_actor,
+                receivers.consensus_actor,
+                ports.clone(),
+            ));
             task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
         })
     })?;
@@ -109,28 +114,28 @@ impl Spawner {
     }
 }
 
-async fn run_node(
-    mut node: Node,
-    mut queue: UnboundedReceiver<Queued<NodeInput>>,
+async fn run_consensus_actor(
+    mut consensus_actor: ConsensusActor,
+    queue: Arc<ConsensusQueue>,
     ports: ServerPorts,
 ) -> io::Result<Infallible> {
     let mut inputs = Vec::new();
     let mut timer = std::pin::pin!(tokio::time::sleep_until(Instant::now().into()));
     loop {
-        let wake_time_us = node.poll(&ports)?.expect("the node always has a next tick");
+        let wake_time_us =
+            consensus_actor.poll(&ports)?.expect("the consensus actor always has a next tick");
         let deadline = ports.to_instant(wake_time_us).into();
         if timer.deadline() != deadline {
             timer.as_mut().reset(deadline);
         }
-        if !queue.is_empty() {
-            // Lets the connection tasks send what the node just queued.
-            tokio::task::yield_now().await;
-        }
         tokio::select! {
             biased;
-            _ = queue.recv_many(&mut inputs, MAX_INPUT_BATCH) => {}
+            () = queue.wait_for_input(consensus_actor.get_deferral()) => {}
             () = &mut timer => {}
         }
-        inputs.drain(..).try_for_each(|input| node.handle(input.into_input(), &ports))?;
+        queue.take_inputs(&mut inputs, MAX_INPUT_BATCH);
+        inputs
+            .drain(..)
+            .try_for_each(|input| consensus_actor.handle(input.into_input(), &ports))?;
     }
 }

@@ -1,5 +1,6 @@
 //! The adapter between the gateway and the QUIC transport.
 
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,18 +9,26 @@ use tokio::runtime::Runtime;
 use tokio::sync::mpsc::UnboundedSender;
 use zledger_config::{ServerConfig, get_replica_server_name, identify_replica};
 use zledger_replica::{GatewayInput, WanCommand, WanInput};
-use zledger_types::{Genesis, Lane, Listing, ProtocolVersion, RegionId, Signer};
+use zledger_types::service::DetourPolicy;
+use zledger_types::{Genesis, Listing, PriorityClass, ProtocolVersion, RegionId, Signer};
 use zledger_wan::{Authenticate, PeerRegion, PeerReplica, Standing, Wan, WanConfig, WanEvent};
 
 use crate::authenticator::Authenticator;
 use crate::queue::Queued;
 use crate::scheduling::ThreadClass;
 
-/// Returns a runtime with a thread for each link, up to `worker_threads`.
+/// The address of a name that has not resolved. QUIC refuses to dial it, and a detour ignores it.
+pub(crate) const UNRESOLVED_ADDRESS: SocketAddr =
+    SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
+
+/// Returns a runtime with a thread for every two links, up to `worker_threads`. One thread carries
+/// a drain, and a second mostly wakes the first. See `journal/leader-cost.md`.
 pub(crate) fn create_runtime(config: &ServerConfig) -> std::io::Result<Runtime> {
     let class = if config.shared_host { ThreadClass::Background } else { ThreadClass::Bulk };
     tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(config.remote_regions.len().clamp(1, config.get_worker_threads()))
+        .worker_threads(
+            config.remote_regions.len().div_ceil(2).clamp(1, config.get_worker_threads()),
+        )
         .thread_name("wan")
         .on_thread_start(move || class.enter())
         .enable_all()
@@ -38,8 +47,8 @@ pub(crate) fn start(
         let name = &remote.name;
         let region =
             genesis.find_region(name).with_context(|| format!("unknown region {name:?}"))?;
-        let replicas = (0..).zip(&remote.wan_addresses).map(|(index, &address)| PeerReplica {
-            address,
+        let replicas = (0..).zip(&remote.wan_addresses).map(|(index, host)| PeerReplica {
+            address: host.get_socket_address().unwrap_or(UNRESOLVED_ADDRESS),
             server_name: get_replica_server_name(name, index),
         });
         Ok(PeerRegion {
@@ -65,6 +74,12 @@ pub(crate) fn start(
         let (region, input) = match event {
             WanEvent::Connected { region } => (region, WanInput::Connected),
             WanEvent::RetiredConnected { region } => (region, WanInput::RetiredConnected),
+            WanEvent::DetourConnected { region, via } => {
+                (region, WanInput::DetourConnected(RegionId(via)))
+            }
+            WanEvent::DetourReply { region, via, round_trip } => {
+                (region, WanInput::DetourReply(RegionId(via), round_trip))
+            }
             WanEvent::Disconnected { region } => (region, WanInput::Disconnected),
             WanEvent::Message { region, payload, .. } => (region, WanInput::Message(payload)),
             WanEvent::ProbeReply { region, round_trip } => {
@@ -111,13 +126,22 @@ pub(crate) fn execute_command(wan: &Wan, command: WanCommand) {
     match command {
         WanCommand::Activate(term) => wan.activate(term),
         WanCommand::Deactivate => wan.deactivate(),
-        WanCommand::Send(region, lane, payload) => {
-            let lane = match lane {
-                Lane::Control => zledger_wan::Lane::Control,
-                Lane::Bulk => zledger_wan::Lane::Bulk,
-                Lane::Background => zledger_wan::Lane::Background,
+        WanCommand::SetDetour(region, policy) => {
+            let policy = match policy {
+                DetourPolicy::Forbidden => zledger_wan::DetourPolicy::Forbidden,
+                DetourPolicy::Accept => zledger_wan::DetourPolicy::Accept,
+                DetourPolicy::Probe => zledger_wan::DetourPolicy::Probe,
+                DetourPolicy::Use(via) => zledger_wan::DetourPolicy::Use(via.0),
             };
-            wan.send_versioned(region.0, lane, ProtocolVersion::of_encoding(&payload).0, payload);
+            wan.set_detour_policy(region.0, policy);
+        }
+        WanCommand::Send(region, priority_class, payload) => {
+            let priority_class = match priority_class {
+                PriorityClass::Control => zledger_wan::PriorityClass::Control,
+                PriorityClass::Bulk => zledger_wan::PriorityClass::Bulk,
+                PriorityClass::Background => zledger_wan::PriorityClass::Background,
+            };
+            wan.send(region.0, priority_class, ProtocolVersion::of_encoding(&payload).0, payload);
         }
     }
 }

@@ -1,10 +1,11 @@
 //! An operator who attests intact disks, in regions that cannot recover without that.
 //!
 //! With a damaged disk and a power loss, 2 or 3 voters are no quorum. Nor is a region of any size
-//! that lacks both a voter and a proven majority. All others must recover by themselves.
+//! that lacks both a voter and a proven majority, or that loses a disk while another voter has missed
+//! its first election. All others must recover by themselves.
 
-use zledger_consensus::Trust;
-use zledger_replica::KeyStore;
+use zledger_consensus::RecoveryState;
+use zledger_replica::{KeyStore, has_rejoined};
 use zledger_types::{DiskAttestation, DiskStatement, RegionId, Signer};
 
 use crate::coverage::Counter;
@@ -19,10 +20,21 @@ impl World {
     pub fn attest_intact_disks(&mut self, region: RegionId) {
         let voters = self.list_voters(region);
         let live = Vec::from_iter(voters.iter().filter(|&&it| !self.machines[it].is_retired));
-        let proven_count =
-            live.iter().filter(|&&&it| self.machines[it].trust == Trust::Proven).count();
-        if live.len() < voters.len() && 2 * proven_count < voters.len() {
+        let recovered_count = live
+            .iter()
+            .filter(|&&&it| self.machines[it].recovery_state == RecoveryState::Recovered)
+            .count();
+        if live.len() < voters.len() && 2 * recovered_count < voters.len() {
             live.into_iter().for_each(|&address| self.attest_intact_disk(address));
+        }
+        let is_lost =
+            |&voter: &Address| self.machines[voter].recovery_state == RecoveryState::DataLost;
+        if !self.scenario.omits_small_region_attestation
+            && voters.iter().any(is_lost)
+            && voters.iter().any(|&it| self.has_missed_creation(it))
+        {
+            let others = voters.iter().filter(|&&it| !self.has_missed_creation(it));
+            others.for_each(|&address| self.attest_intact_disk(address));
         }
         if !self.scenario.changes_members
             || self.scenario.omits_small_region_attestation
@@ -30,21 +42,38 @@ impl World {
         {
             return;
         }
-        if self.list_replicas(region).any(|it| self.machines[it].trust == Trust::Behind) {
+        if self
+            .list_replicas(region)
+            .any(|replica| self.machines[replica].recovery_state == RecoveryState::DataLost)
+        {
             let next_index = self.checker.get_membership(region).history.get_next_index(region);
-            let members =
-                self.list_replicas(region).filter(|it| u16::from(it.replica) < next_index);
+            let members = self
+                .list_replicas(region)
+                .filter(|replica| u16::from(replica.replica) < next_index);
             members.for_each(|address| self.attest_intact_disk(address));
         }
+    }
+
+    /// Returns whether `address` had stored no term when its new region left term 0. Nobody can then
+    /// tell its disk from one that was formatted again, so it is behind although it lost nothing.
+    fn has_missed_creation(&self, address: Address) -> bool {
+        let machine = &self.machines[address];
+        let mut processes =
+            self.list_replicas(address.region).flat_map(|it| &self.machines[it].process);
+        self.checker.get_height(address.region) == 0
+            && machine.recovery_state == RecoveryState::Unverified
+            && machine.disk_fault.is_none()
+            && processes.any(|process| process.replica.service.get_status().term > 0)
+            && has_rejoined(&machine.disk).is_ok_and(|has_rejoined| !has_rejoined)
     }
 
     fn attest_intact_disk(&self, address: Address) {
         let machine = &self.machines[address];
         let Some(service) = machine.process.as_ref().map(|it| &it.replica.service) else { return };
         // A restart before the first commit withdraws an attestation, even of a replica that has led.
-        let may_be_withdrawn =
-            machine.trust == Trust::Proven && machine.attested_height.get().is_some();
-        let is_intact = (machine.trust == Trust::Unverified || may_be_withdrawn)
+        let may_be_withdrawn = machine.recovery_state == RecoveryState::Recovered
+            && machine.attested_height.get().is_some();
+        let is_intact = (machine.recovery_state == RecoveryState::Unverified || may_be_withdrawn)
             && machine.disk_fault.is_none();
         if !is_intact || service.get_leader().is_some() {
             return;
@@ -54,7 +83,7 @@ impl World {
         let signer = Signer { ledger: self.genesis.id(), region, replica, key };
         let (incarnation, reason) = (service.get_incarnation(), "power loss".to_owned());
         let statement = DiskStatement { region, incarnation, time_ms: 0, reason };
-        // A replica that is already proven refuses.
+        // A replica that is already recovered refuses.
         let is_accepted = service.attest_disk(DiskAttestation::new(statement, &signer)).is_ok();
         if is_accepted {
             machine.attested_height.set(Some(service.get_status().height));

@@ -4,11 +4,13 @@
 //! executes that chain with its own accounting code, and sees all regions at once. Whatever any
 //! replica executes, signs or answers afterwards must agree with the model.
 
-mod books;
+mod balances;
+mod cancellations;
 mod chain;
 mod channels;
 mod checkpoints;
 mod members;
+mod readmission;
 mod reads;
 mod restore;
 mod writes;
@@ -21,6 +23,8 @@ use zledger_types::{Checkpoint, Genesis, Hash, Membership, RegionId, Request, Re
 
 use self::chain::Chain;
 use self::channels::Channel;
+pub(crate) use self::readmission::RegionBackup;
+use self::readmission::{LostHistory, Rebuild};
 use crate::client::{Operation, Reply};
 use crate::coverage::Coverage;
 
@@ -116,6 +120,9 @@ pub(crate) struct Checker {
     attempts: BTreeMap<RequestKey, Vec<Request>>,
     /// By region, see [`Invocation::remote_checkpoint`].
     remote_checkpoints: Vec<u64>,
+    lost_histories: Vec<LostHistory>,
+    /// Present while the model executes rebuild blocks.
+    rebuild: Option<Rebuild>,
     coverage: Coverage,
 }
 
@@ -125,10 +132,15 @@ impl Checker {
         Self {
             chains: genesis.region_ids().map(|_| Chain::default()).collect(),
             channels: vec![vec![Channel::default(); region_count]; region_count],
-            memberships: genesis.region_ids().map(|it| Membership::new(&genesis, it)).collect(),
+            memberships: genesis
+                .region_ids()
+                .map(|region| Membership::new(&genesis, region))
+                .collect(),
             checkpoints: Vec::new(),
             attempts: BTreeMap::new(),
             remote_checkpoints: vec![0; region_count],
+            lost_histories: Vec::new(),
+            rebuild: None,
             genesis,
             coverage,
         }
@@ -136,7 +148,7 @@ impl Checker {
 
     /// Returns the highest height that any replica of `region` has committed.
     pub fn get_height(&self, region: RegionId) -> u64 {
-        self.chains[region.index()].books.height
+        self.chains[region.index()].balances.height
     }
 
     /// Lists the `time_ms` of each region's last block, and of the last checkpoint.
@@ -144,6 +156,12 @@ impl Checker {
         let headers = self.chains.iter().filter_map(|chain| chain.headers.last());
         let checkpoint = self.checkpoints.last().map(|(checkpoint, _)| checkpoint.time_ms);
         headers.map(|header| header.time_ms).chain(checkpoint)
+    }
+
+    /// Returns the highest Unix time of any block of `region`.
+    pub fn find_highest_unix_ms(&self, region: RegionId) -> u64 {
+        let headers = self.chains[region.index()].headers.iter();
+        headers.map(|header| zledger_types::get_unix_ms(header.time_ms)).max().unwrap_or(0)
     }
 
     /// Records that a client sends `operation` to a replica of `region`.
@@ -168,6 +186,9 @@ impl Checker {
             (Operation::Submit(requests, _), Reply::Error(error)) => {
                 self.check_write_error(at, requests, error)
             }
+            (Operation::Cancel(keys, _), Reply::Acknowledgement(acknowledgement)) => {
+                self.check_cancellations(at, keys, acknowledgement)
+            }
             (Operation::ReadAccounts(ids), Reply::Accounts(accounts)) => {
                 self.check_accounts(at, ids, accounts)
             }
@@ -184,7 +205,7 @@ impl Checker {
                 self.check_proof(at, *key, published)
             }
             (Operation::Prove(key), Reply::Error(error)) => self.check_proof_error(at, *key, error),
-            (_, Reply::Error(_)) => Ok(()),
+            (_, Reply::Error(_) | Reply::Evidence(_)) => Ok(()),
             _ => unreachable!("{reply:?} is no reply to {operation:?}"),
         }
     }

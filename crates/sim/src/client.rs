@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Wake, Waker};
 
 use zledger_replica::Service;
-use zledger_types::{
-    Account, AccountId, Acknowledgement, CredentialId, PublishedCheckpoint, PublishedProof,
-    ReceiptMode, RegionId, RemoteAccount, Request, RequestKey, ServiceError, TransferRecord,
+use zledger_types::service::{
+    Acknowledgement, EvidencePage, EvidenceQuery, PublishedCheckpoint, PublishedProof, ReceiptMode,
+    RemoteAccount, ServiceError, TransferRecord,
 };
+use zledger_types::{Account, AccountId, CredentialId, RegionId, Request, RequestKey};
 
 use crate::check::Invocation;
 use crate::process::VirtualPorts;
@@ -17,12 +18,16 @@ use crate::process::VirtualPorts;
 #[derive(Clone, Debug)]
 pub(crate) enum Operation {
     Submit(Vec<Request>, ReceiptMode),
+    /// The keys are of one bank.
+    Cancel(Vec<RequestKey>, ReceiptMode),
     ReadAccounts(Vec<AccountId>),
     ReadTransfer(RequestKey),
     /// With the lowest acceptable checkpoint.
     ReadRemote(AccountId, u64),
     ReadCheckpoint,
     Prove(RequestKey),
+    /// With the lost region.
+    ReadEvidence(RegionId, EvidenceQuery),
 }
 
 #[derive(Debug)]
@@ -33,6 +38,7 @@ pub(crate) enum Reply {
     Remote(RemoteAccount),
     Checkpoint(PublishedCheckpoint),
     Proof(Box<PublishedProof>),
+    Evidence(EvidencePage),
     Error(ServiceError),
 }
 
@@ -110,6 +116,11 @@ async fn execute_job(
         Operation::Submit(requests, mode) => {
             Reply::Acknowledgement(service.submit(CredentialId::default(), requests, mode).await?)
         }
+        Operation::Cancel(keys, mode) => {
+            let ids = keys.iter().map(|key| key.id).collect();
+            let reply = service.cancel_transfers(CredentialId::default(), keys[0].bank, ids, mode);
+            Reply::Acknowledgement(reply.await?)
+        }
         Operation::ReadAccounts(ids) => Reply::Accounts(service.read_accounts(ids).await?),
         Operation::ReadTransfer(key) => {
             let records = service.read_transfers(key.bank, vec![key.id]).await?.remove(0);
@@ -119,6 +130,9 @@ async fn execute_job(
             Reply::Remote(service.read_remote_account(id, min_checkpoint).await?)
         }
         Operation::ReadCheckpoint => Reply::Checkpoint(service.read_checkpoint(None).await?),
+        Operation::ReadEvidence(region, query) => {
+            Reply::Evidence(service.read_channel_evidence(region, query).await?)
+        }
         Operation::Prove(key) => {
             Reply::Proof(Box::new(service.prove_transfer(key.bank, key.id, None, None).await?))
         }

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use zledger_consensus::Entry;
 use zledger_replica::decode_block;
+use zledger_types::service::{ClockStatus, ReceiptMode, ReplicaStatus, TimeSource};
 use zledger_types::{
-    AdminAction, AdminRequest, ClockStatus, Command, Control, MemberSet, ProtocolVersion,
-    ReceiptMode, RegionId, ReplicaStatus, Request, TimeSource, TransferId, get_unix_ms,
+    AdminAction, AdminRequest, Command, Control, MemberSet, ProtocolVersion, RegionId, Request,
+    TransferId, get_unix_ms,
 };
 
 use crate::check::{Verdict, require};
@@ -124,12 +125,32 @@ impl World {
         if lead_ms > 0 {
             self.clocks.leads_ms.push((region, lead_ms));
         }
-        self.coverage.count_if(block.time_ms == 0 && block.is_sealed, Counter::LedgerTimePaused);
+        self.coverage
+            .count_if(block.time_ms == 0 && block.is_signing_point, Counter::LedgerTimePaused);
         for command in &block.commands {
             if let Command::Control(Control::WriteGlobalLog { entries, .. }) = command {
                 let mut proposals = entries.iter().filter_map(|entry| entry.proposal.as_ref());
                 proposals.try_for_each(|proposal| self.check_checkpoint_time(proposal.time_ms))?;
             }
+        }
+        Ok(())
+    }
+
+    /// Checks the times of `entries`, which replace the chain of `region`. No replica's clock has a
+    /// part in them, so the bound is the operator's correct time, or that of a lost block.
+    pub fn check_rebuild_times(&mut self, region: RegionId, entries: &[Entry]) -> Verdict {
+        let max_lead_ms = self.measure_lead_ms(self.checker.find_highest_unix_ms(region)).max(0);
+        for entry in entries {
+            self.clocks.checked_entries.insert((region, entry.term, entry.index));
+            let lead_ms =
+                self.measure_lead_ms(decode_block(entry).map_or(0, |block| block.time_ms));
+            require!(
+                lead_ms <= max_lead_ms,
+                Time,
+                "rebuilt block {} of region {region} is {lead_ms} ms ahead, and its lost chain only \
+                 {max_lead_ms} ms",
+                entry.index
+            );
         }
         Ok(())
     }
@@ -157,7 +178,7 @@ impl World {
                 sampled_region_count + 1 == world.scenario.region_count
                     && [skew_ms, region_skew_ms.or(Some(0))]
                         .iter()
-                        .all(|it| it.is_some_and(|it| it.abs() < 10))
+                        .all(|skew| skew.is_some_and(|skew_ms| skew_ms.abs() < 10))
             })
         })?;
         for region in self.genesis.region_ids() {
@@ -197,7 +218,9 @@ impl World {
         self.run_until(self.now_us + SAMPLE_LIFETIME_US)?;
         let (region, is_restarted) = (self.draw_region(), self.random.draw_bool(0.5));
         let addresses: Vec<_> = self.list_replicas(region).collect();
-        addresses.iter().for_each(|&it| self.set_clock_offset(it, (HOUR_US / 1000) as i64));
+        addresses
+            .iter()
+            .for_each(|&address| self.set_clock_offset(address, (HOUR_US / 1000) as i64));
         if is_restarted {
             self.restart_processes(&addresses);
         }
@@ -206,7 +229,11 @@ impl World {
             world.is_true_on(&voters, |status| status.clock.source == TimeSource::OtherRegions)
         })?;
         self.run_until(self.now_us + SECOND_US)?;
-        let lead_ms = self.checker.list_latest_times().map(|it| self.measure_lead_ms(it)).max();
+        let lead_ms = self
+            .checker
+            .list_latest_times()
+            .map(|latest_time| self.measure_lead_ms(latest_time))
+            .max();
         require!(
             lead_ms <= Some(MAX_AGE_MS as i64),
             Time,
@@ -247,7 +274,7 @@ impl World {
             let recent = self.clocks.past_offsets.iter().filter(|(other, _, end_us)| {
                 *other == address && self.now_us <= end_us + SAMPLE_LIFETIME_US
             });
-            recent.map(|it| it.1).fold(self.machines[address].clock_offset_ms, i64::max)
+            recent.map(|lead| lead.1).fold(self.machines[address].clock_offset_ms, i64::max)
         };
         let find_offset_ms = |set: &MemberSet| find_median(set.list_voters().map(get_offset_ms));
         let sets = self.checker.get_membership(region).history.get_chain(region);
@@ -256,8 +283,8 @@ impl World {
 
     fn check_checkpoint_time(&self, time_ms: u64) -> Verdict {
         let get_max_lead_ms = |region| {
-            let leads = self.clocks.leads_ms.iter().filter(|it| it.0 == region);
-            leads.map(|it| it.1).fold(0, i64::max)
+            let leads = self.clocks.leads_ms.iter().filter(|lead_ms| lead_ms.0 == region);
+            leads.map(|lead| lead.1).fold(0, i64::max)
         };
         let majority_ms = find_median(self.genesis.region_ids().map(get_max_lead_ms));
         let lead_ms = self.measure_lead_ms(time_ms);

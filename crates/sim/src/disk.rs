@@ -3,10 +3,11 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 
-use zledger_storage::{Disk, File, MemoryDisk};
+use zledger_storage::{Disk, File, MemoryDisk, check_may_wait};
 
 use crate::coverage::{Counter, Coverage};
 
@@ -16,6 +17,7 @@ const SNAPSHOT_PREFIX: &str = "snapshot";
 const INDEX_RUN_PREFIX: &str = "derived-ids.run-";
 const MIRROR_PREFIX: &str = "mirror-";
 const BLOCK_RECORDS_NAME: &str = "derived-blocks";
+const OUTBOX_PREFIXES: [&str; 2] = ["derived-holds-", "derived-outcomes-"];
 
 /// Returns whether the file `name` can be rebuilt without any lost log entry.
 pub(crate) fn is_derived(name: &str) -> bool {
@@ -29,7 +31,9 @@ type DeferredSync = Arc<Mutex<Option<Arc<dyn File>>>>;
 pub(crate) struct ObservedDisk {
     pub disk: MemoryDisk,
     pub coverage: Coverage,
-    /// See [`PlantedBug::AcknowledgeBeforeSync`](crate::PlantedBug::AcknowledgeBeforeSync).
+    /// The reads of the outbox and its trees that could have waited for a device.
+    pub outbox_wait_count: Arc<AtomicU64>,
+    /// See [`InjectedBug::AcknowledgeBeforeSync`](crate::InjectedBug::AcknowledgeBeforeSync).
     pub deferred_sync: Option<DeferredSync>,
 }
 
@@ -37,7 +41,9 @@ impl ObservedDisk {
     fn wrap_file(&self, name: &str, file: Arc<dyn File>) -> Arc<dyn File> {
         let deferred_sync = self.deferred_sync.clone().filter(|_| name.starts_with(LOG_PREFIX));
         let (coverage, has_block_records) = (self.coverage.clone(), name == BLOCK_RECORDS_NAME);
-        Arc::new(ObservedFile { file, deferred_sync, coverage, has_block_records })
+        let is_outbox = OUTBOX_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
+        let wait_count = is_outbox.then(|| self.outbox_wait_count.clone());
+        Arc::new(ObservedFile { file, deferred_sync, coverage, has_block_records, wait_count })
     }
 }
 
@@ -56,7 +62,11 @@ impl Disk for ObservedDisk {
     }
 
     fn rename(&self, old_name: &str, new_name: &str) -> io::Result<()> {
-        self.coverage.count_if(new_name.starts_with(LOG_PREFIX), Counter::LogSegmentCreated);
+        match new_name.strip_prefix(LOG_PREFIX) {
+            Some("start") => self.coverage.count(Counter::LogSegmentArchived),
+            Some("start.copy") | None => {}
+            Some(_) => self.coverage.count(Counter::LogSegmentCreated),
+        }
         self.coverage.count_if(new_name.starts_with(SNAPSHOT_PREFIX), Counter::SnapshotWritten);
         self.disk.rename(old_name, new_name)
     }
@@ -83,16 +93,20 @@ struct ObservedFile {
     deferred_sync: Option<DeferredSync>,
     coverage: Coverage,
     has_block_records: bool,
+    wait_count: Option<Arc<AtomicU64>>,
 }
 
 impl File for ObservedFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.coverage.count_if(self.has_block_records && offset > 0, Counter::EvictedBlockRead);
+        if let Some(wait_count) = &self.wait_count {
+            wait_count.fetch_add(check_may_wait().is_ok().into(), Ordering::Relaxed);
+        }
         self.file.read_at(offset, buffer)
     }
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
-        if let Some(file) = self.deferred_sync.as_ref().and_then(|it| it.lock().take()) {
+        if let Some(file) = self.deferred_sync.as_ref().and_then(|mutex| mutex.lock().take()) {
             file.sync()?;
         }
         self.file.write_at(offset, data)

@@ -1,13 +1,13 @@
-//! Faults that lose or damage stored data, and the limit on how many a region suffers at once.
+//! Faults that lose or corruption stored data, and the limit on how many a region suffers at once.
 
 use std::io;
 
-use zledger_consensus::{QuorumRule, Tally, Trust};
+use zledger_consensus::{QuorumRule, RecoveryState, Tally};
 use zledger_replica::DiskOrigin;
 use zledger_storage::{Disk, Fault, find_stream_end};
 use zledger_types::RegionId;
 
-use crate::PlantedBug;
+use crate::InjectedBug;
 use crate::coverage::Counter;
 use crate::disk::{LOG_PREFIX, is_derived};
 use crate::faults::FaultStep;
@@ -17,7 +17,7 @@ use crate::world::{Event, World};
 
 impl World {
     /// Promotes the replicas of `region` that have rejoined.
-    pub fn update_trust(&mut self, region: RegionId) {
+    pub fn update_recovery_state(&mut self, region: RegionId) {
         for address in self.list_replicas(region) {
             let is_losing_power = self.is_losing_power(address);
             let machine = &mut self.machines[address];
@@ -28,18 +28,19 @@ impl World {
                 && machine.disk_fault != Some(Fault::FailReads)
             {
                 machine.attested_height.get_mut().take_if(|height| status.height > *height);
-                machine.trust = Trust::Proven;
+                machine.recovery_state = RecoveryState::Recovered;
             }
         }
     }
 
-    /// Returns whether the region, with `targets` lowered to `trust`, has at most as many damaged
+    /// Returns whether the region, with `targets` lowered to `recovery_state`, has at most as many damaged
     /// disks as it could survive if none of them were detected. Unless its members change, it must
     /// also remain a quorum by [`QuorumRule`].
-    pub fn is_tolerable(&self, targets: &[Address], trust: Trust) -> bool {
-        let get_trust = |address| {
-            let limit = if targets.contains(&address) { trust } else { Trust::Proven };
-            self.machines[address].trust.min(limit)
+    pub fn is_tolerable(&self, targets: &[Address], recovery_state: RecoveryState) -> bool {
+        let get_recovery_state = |address| {
+            let limit =
+                if targets.contains(&address) { recovery_state } else { RecoveryState::Recovered };
+            self.machines[address].recovery_state.min(limit)
         };
         let (region, tolerated_rollbacks) =
             (targets[0].region, self.scenario.settings.tolerated_rollbacks);
@@ -47,21 +48,22 @@ impl World {
             if self.scenario.omits_small_region_attestation {
                 // The worst set that may be in effect is the smallest, with the least trusted replicas.
                 let voter_count = self.scenario.min_voter_count;
-                let mut trusts: Vec<_> = self.list_replicas(region).map(get_trust).collect();
+                let mut trusts: Vec<_> =
+                    self.list_replicas(region).map(get_recovery_state).collect();
                 trusts.sort_unstable();
                 let tally: Tally = trusts.into_iter().take(voter_count.into()).collect();
-                return tally.behind_count <= tolerated_rollbacks
+                return tally.data_lost_count <= tolerated_rollbacks
                     && QuorumRule::new(voter_count, tolerated_rollbacks).is_quorum(tally);
             }
             // Any set may be in effect. The smallest needs an intact disk, which can be attested.
-            let tally: Tally = self.list_replicas(region).map(get_trust).collect();
-            return tally.behind_count
+            let tally: Tally = self.list_replicas(region).map(get_recovery_state).collect();
+            return tally.data_lost_count
                 <= tolerated_rollbacks.min(self.scenario.min_voter_count - 1);
         }
         let voters = self.list_voters(region);
-        let live = voters.iter().copied().filter(|&it| !self.machines[it].is_retired);
-        let tally: Tally = live.map(get_trust).collect();
-        tally.behind_count <= tolerated_rollbacks
+        let live = voters.iter().copied().filter(|&voter| !self.machines[voter].is_retired);
+        let tally: Tally = live.map(get_recovery_state).collect();
+        tally.data_lost_count <= tolerated_rollbacks
             && QuorumRule::new(voters.len() as u8, tolerated_rollbacks).is_quorum(tally)
     }
 
@@ -71,13 +73,13 @@ impl World {
 
     /// The power fails at once, or after a few more disk operations, which tears a procedure.
     pub fn begin_power_loss(&mut self, targets: &[Address]) -> bool {
-        if !self.is_tolerable(targets, Trust::Unverified) {
+        if !self.is_tolerable(targets, RecoveryState::Unverified) {
             return false;
         }
         let delay_us = self.random.choose_item(&[0, 20 * MILLISECOND_US, SECOND_US]);
         for &address in targets {
             let machine = &mut self.machines[address];
-            machine.trust = machine.trust.min(Trust::Unverified);
+            machine.recovery_state = machine.recovery_state.min(RecoveryState::Unverified);
             machine
                 .set_disk_fault(Some(Fault::FailAfter(self.random.draw_logarithmic(1..=64) - 1)));
             self.schedule_event(self.now_us + delay_us, Event::Fault(FaultStep::CutPower(address)));
@@ -107,15 +109,16 @@ impl World {
     /// data, so each counts as behind until it is ready again.
     pub fn inject_read_errors(&mut self, targets: &[Address], until_us: u64) {
         let region = targets[0].region;
-        let is_proven = |address| self.machines[address].trust == Trust::Proven;
-        if !self.are_disks_intact(region) || !self.list_replicas(region).all(is_proven) {
+        let is_recovered =
+            |address| self.machines[address].recovery_state == RecoveryState::Recovered;
+        if !self.are_disks_intact(region) || !self.list_replicas(region).all(is_recovered) {
             return;
         }
         self.coverage.count(Counter::ReadErrors);
         for &address in targets {
             let machine = &mut self.machines[address];
             machine.set_disk_fault(Some(Fault::FailReads));
-            (machine.trust, machine.has_reported_fault) = (Trust::Behind, true);
+            (machine.recovery_state, machine.has_reported_fault) = (RecoveryState::DataLost, true);
             self.schedule_event(until_us, Event::Fault(FaultStep::ClearDiskError(address)));
         }
         if self.random.draw_bool(0.5) {
@@ -133,10 +136,12 @@ impl World {
         }
     }
 
-    /// Derived data may be damaged on any number of replicas. Damage to the log or the identity can
-    /// lose entries, and may be found at any later time, so it counts as a rollback from now on.
+    /// Derived data may be corrupted on any number of replicas. Corruption to the log or the
+    /// identity can lose entries, and may be found at any later time, so it counts as a rollback
+    /// from now on.
     fn flip_bits(&mut self, address: Address) -> io::Result<()> {
-        let is_primary = self.random.draw_bool(0.5) && self.is_tolerable(&[address], Trust::Behind);
+        let is_primary =
+            self.random.draw_bool(0.5) && self.is_tolerable(&[address], RecoveryState::DataLost);
         let machine = &mut self.machines[address];
         let mut names = machine.disk.list()?;
         names.retain(|name| is_derived(name) != is_primary);
@@ -161,15 +166,15 @@ impl World {
         self.coverage.count(if is_primary { Counter::LogBitFlip } else { Counter::DerivedBitFlip });
         machine.has_flipped_bit = true;
         if is_primary {
-            (machine.has_corrupt_log, machine.trust) = (true, Trust::Behind);
+            (machine.has_corrupt_log, machine.recovery_state) = (true, RecoveryState::DataLost);
         }
         file.sync()
     }
 
     /// Stops the machine for a change of its disk, with or without a reboot, if that is tolerable.
     fn prepare_disk_change(&mut self, address: Address) -> bool {
-        self.update_trust(address.region);
-        if !self.is_tolerable(&[address], Trust::Behind) {
+        self.update_recovery_state(address.region);
+        if !self.is_tolerable(&[address], RecoveryState::DataLost) {
             return false;
         }
         if self.random.draw_bool(0.5) {
@@ -178,7 +183,7 @@ impl World {
             self.kill_process(address)
         }
         self.machines[address].set_disk_fault(None);
-        self.machines[address].trust = Trust::Behind;
+        self.machines[address].recovery_state = RecoveryState::DataLost;
         self.schedule_restart(address);
         true
     }
@@ -196,19 +201,19 @@ impl World {
             return false;
         };
         tracing::info!(%address, "restored a disk");
-        let restores_marker = self.planted.bug == Some(PlantedBug::VoteWithRestoredDisk);
+        let restores_marker = self.injected.bug == Some(InjectedBug::VoteWithRestoredDisk);
         let restores_key_disk = restores_marker || self.random.draw_bool(0.5);
         let machine = &mut self.machines[address];
         machine.disk = backup.disk;
         if restores_marker {
-            machine.ports.0.marker.replace(backup.marker);
+            machine.ports.0.watermark.replace(backup.watermark);
         }
         match restores_key_disk {
             true => (machine.key_disk, machine.has_key_disk_fault) = (backup.key_disk, true),
             false => machine.has_reported_fault = true,
         }
         self.coverage.count(Counter::DiskRestore);
-        let is_undetected = restores_key_disk && machine.ports.0.marker.borrow().is_none();
+        let is_undetected = restores_key_disk && machine.ports.0.watermark.borrow().is_none();
         self.coverage.count_if(is_undetected, Counter::UndetectedRestore);
         true
     }

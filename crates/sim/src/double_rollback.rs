@@ -3,7 +3,7 @@
 //! Only the wait for all voters protects the region then. The region has no other fault until both
 //! disks have rejoined.
 
-use zledger_consensus::Trust;
+use zledger_consensus::RecoveryState;
 use zledger_storage::MemoryDisk;
 use zledger_types::RegionId;
 
@@ -44,7 +44,7 @@ impl World {
     pub fn restore_two_disks(&mut self, restored: [Address; 2]) {
         let region = restored[0].region;
         let disks = restored.map(|address| self.machines[address].double_rollback_disk.take());
-        self.update_trust(region);
+        self.update_recovery_state(region);
         let ([Some(first), Some(second)], true) = (disks, self.are_disks_intact(region)) else {
             return;
         };
@@ -52,7 +52,7 @@ impl World {
         self.coverage.count(Counter::DoubleRollback);
         let replicas = Vec::from_iter(self.list_replicas(region));
         self.cut_paths(&replicas, &replicas, self.now_us);
-        let long_delay_us = 2 * self.scenario.settings.unproven_wait_ms * MILLISECOND_US;
+        let long_delay_us = 2 * self.scenario.settings.recovery_wait_ms * MILLISECOND_US;
         let max_delay_us = self.random.choose_item(&[100 * MILLISECOND_US, long_delay_us]);
         for address in replicas {
             self.cut_power(address);
@@ -62,7 +62,7 @@ impl World {
         for (address, disk) in restored.into_iter().zip([first, second]) {
             let is_whole_machine = self.random.draw_bool(0.5);
             let machine = &mut self.machines[address];
-            (machine.disk, machine.trust) = (disk, Trust::Behind);
+            (machine.disk, machine.recovery_state) = (disk, RecoveryState::DataLost);
             if is_whole_machine {
                 // No commit index shows the rollback.
                 (machine.key_disk, machine.has_key_disk_fault) = (MemoryDisk::new(), true);
@@ -75,13 +75,15 @@ impl World {
     /// Returns whether more disks of `region` have yet to rejoin than its quorum rule tolerates.
     pub fn has_double_rollback(&self, region: RegionId) -> bool {
         let replicas = self.list_replicas(region);
-        let behind_count = replicas.filter(|&it| self.machines[it].trust == Trust::Behind).count();
-        behind_count > self.scenario.settings.tolerated_rollbacks.into()
+        let data_lost_count = replicas
+            .filter(|&address| self.machines[address].recovery_state == RecoveryState::DataLost)
+            .count();
+        data_lost_count > self.scenario.settings.tolerated_rollbacks.into()
     }
 
     pub fn are_disks_intact(&self, region: RegionId) -> bool {
         self.list_replicas(region).map(|address| &self.machines[address]).all(|machine| {
-            machine.trust != Trust::Behind
+            machine.recovery_state != RecoveryState::DataLost
                 && machine.disk_fault.is_none()
                 && !machine.has_flipped_bit
         })

@@ -28,6 +28,15 @@ impl<T> EventQueue<T> {
         self.heap.push(Reverse((time_us, self.push_count, index)));
     }
 
+    /// Removes the events that satisfy `is_selected`.
+    pub fn remove_all(&mut self, is_selected: impl Fn(&T) -> bool) {
+        self.heap.retain(|&Reverse((.., index))| {
+            let is_removed = self.slots[index].take_if(|event| is_selected(event)).is_some();
+            self.free_indexes.extend(is_removed.then_some(index));
+            !is_removed
+        });
+    }
+
     /// Removes the earliest event, if its time is below `end_us`.
     pub fn pop_before(&mut self, end_us: u64) -> Option<(u64, T)> {
         self.heap.peek().filter(|Reverse((time_us, ..))| *time_us < end_us)?;

@@ -1,10 +1,12 @@
 //! The faults of the safety phase.
 //!
-//! Any number of replicas may be down at once. Only damage to disks is limited, to the fault model
-//! within which a region is safe and can recover: see [`World::is_tolerable`].
+//! Any number of replicas may be down at once. Only corruption to disks is limited, to the fault
+//! model within which a region is safe and can recover: see [`World::is_tolerable`].
 
-use zledger_replica::{Effect, GatewayInput, MirrorInput, NodeInput, SheddingClass, WanCommand};
-use zledger_types::{Command, Control, RegionId};
+use zledger_replica::{
+    ConsensusInput, Effect, GatewayInput, MirrorInput, SheddingClass, WanCommand,
+};
+use zledger_types::{Control, RegionId};
 
 use crate::coverage::Counter;
 use crate::machine::Address;
@@ -37,6 +39,7 @@ pub(crate) enum FaultKind {
     Partition,
     ConnectionReset,
     CutLink,
+    LongCut,
     IsolateRegion,
     Hover,
     SlowDisks,
@@ -67,6 +70,7 @@ impl FaultKind {
         (Self::Partition, 4),
         (Self::ConnectionReset, 2),
         (Self::CutLink, 3),
+        (Self::LongCut, 3),
         (Self::IsolateRegion, 1),
         (Self::Hover, 2),
     ];
@@ -90,6 +94,7 @@ pub(crate) enum FaultStep {
     RemountRegion(RegionId),
     RestoreRegion(RestoreStep),
     BeginOutage,
+    EndArchiveOutage,
     /// Sends an operator's command about members, and schedules the next.
     AdministerMembers,
     /// Takes a step of a rolling upgrade, and schedules the next.
@@ -129,20 +134,21 @@ impl World {
             FaultStep::AdministerMembers => self.administer_members(),
             FaultStep::Upgrade => self.continue_upgrade(),
             FaultStep::RestoreRegion(step) => self.run_restore_step(step),
+            FaultStep::EndArchiveOutage => self.end_archive_outage(),
             FaultStep::BeginOutage => self.begin_outage(),
         }
     }
 
     /// May inject a fault at `address` just after `effect`. Random times rarely hit these windows.
     pub fn trigger_fault(&mut self, address: Address, effect: &Effect) {
+        self.trigger_cancellations(address, effect);
         let weight = match effect {
             Effect::Gateway(GatewayInput::Leadership(Some(_)))
             | Effect::Wan(WanCommand::Activate(_))
             | Effect::Mirror(MirrorInput::Scan(_)) => 10.0,
-            Effect::Node(NodeInput::Propose(_, Command::Control(Control::RecordHeads { .. }))) => {
-                0.0
-            }
-            Effect::Node(NodeInput::Propose(..)) | Effect::Snapshot(_) => 1.0,
+            Effect::ConsensusActor(ConsensusInput::Propose(_, Control::RecordHeads { .. })) => 0.0,
+            Effect::ConsensusActor(ConsensusInput::Propose(..) | ConsensusInput::Deliver(..))
+            | Effect::Snapshot(_) => 1.0,
             _ => 0.0,
         };
         if self.is_safety_phase()
@@ -157,6 +163,7 @@ impl World {
     /// Cuts, pauses and stalls end by themselves at this time. Clocks stay wrong in half the runs.
     pub fn stop_faults(&mut self) {
         tracing::info!("the faults stop");
+        self.end_archive_outage();
         let are_clocks_corrected = self.random.draw_bool(0.5);
         for address in self.list_addresses() {
             if self.is_losing_power(address) {
@@ -172,7 +179,7 @@ impl World {
     fn inject_fault(&mut self, address: Address) {
         let kind = self.random.choose_weighted(&self.scenario.fault_weights);
         let region = address.region;
-        self.update_trust(region);
+        self.update_recovery_state(region);
         if self.has_double_rollback(region) {
             return;
         }
@@ -180,6 +187,7 @@ impl World {
             self.random.draw_logarithmic(64 * MILLISECOND_US..=self.scenario.max_fault_us);
         let until_us = self.scenario.safety_end_us.min(self.now_us + duration_us);
         tracing::info!(?kind, %address, duration_us, "injecting a fault");
+        self.disturb_archive(until_us);
         match kind {
             FaultKind::Kill => self.restart_processes(&[address]),
             FaultKind::KillSeveral => {
@@ -231,7 +239,11 @@ impl World {
                 self.reset_sessions(address)
             }
             FaultKind::ConnectionReset => self.close_connections(address),
-            FaultKind::CutLink => {
+            FaultKind::CutLink | FaultKind::LongCut => {
+                // A detour takes seconds to start, and must then meet other faults.
+                let extension_us =
+                    if matches!(kind, FaultKind::LongCut) { 10 * SECOND_US } else { 0 };
+                let until_us = self.scenario.safety_end_us.min(until_us + extension_us);
                 let (peer, is_one_way) =
                     (self.draw_other_region(region), self.random.draw_bool(0.5));
                 self.cut_link(region, peer, is_one_way, until_us);
@@ -275,7 +287,7 @@ impl World {
         } else {
             self.coverage.count(Counter::ActorStall);
             let thread = self.random.choose_item(&Thread::ALL);
-            process.threads[thread as usize].stalled_until_us = until_us;
+            process.threads[thread.index()].stalled_until_us = until_us;
         }
     }
 

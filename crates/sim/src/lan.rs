@@ -3,7 +3,7 @@
 //! It is weaker than the server's TCP connections: besides losing messages, it duplicates and
 //! reorders them, and delivers them to a later process than the one that they were sent to.
 
-use zledger_replica::{NodeInput, PeerMessage};
+use zledger_replica::{ConsensusInput, PeerMessage};
 use zledger_types::MAX_REPLICA_COUNT;
 use zledger_types::encoding::Format;
 
@@ -37,6 +37,7 @@ impl Lan {
 
 impl World {
     pub fn send_on_lan(&mut self, from: Address, to: u8, mut message: PeerMessage) {
+        self.disturb_installation(Address { replica: to, ..from }, &mut message);
         if self.random.draw_bool(ENCODING_PROBABILITY) {
             let bytes = message.encode();
             self.record_trace(&bytes);
@@ -74,7 +75,7 @@ impl World {
     pub fn close_connections(&mut self, address: Address) {
         for peer in self.list_replicas(address.region).filter(|&peer| peer != address) {
             if let Some(arrival_us) = self.draw_arrival_time(address, peer.replica) {
-                let input = Box::new(NodeInput::Disconnected(address.replica).into());
+                let input = Box::new(ConsensusInput::Disconnected(address.replica).into());
                 self.schedule_event(arrival_us, Event::Input(peer, input));
             }
         }

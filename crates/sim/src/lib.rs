@@ -7,9 +7,11 @@
 //! A run has a safety phase, in which clients and faults are active, and a liveness phase, in
 //! which everything must settle. The checker sees every commit, head and reply in both.
 
+mod archive_faults;
 mod attestation;
 mod batch;
 mod budget;
+mod cancellations;
 mod check;
 mod client;
 mod clocks;
@@ -19,15 +21,17 @@ mod disk_faults;
 mod double_rollback;
 mod event_queue;
 mod faults;
+mod injected;
+mod installation;
 mod lan;
 mod logs;
 mod machine;
 mod members;
 mod permanent_faults;
 mod phases;
-mod planted;
 mod process;
 mod random;
+mod readmission;
 mod region_restore;
 mod region_rollback;
 mod scenario;
@@ -40,8 +44,8 @@ mod world;
 pub use batch::run_seeds;
 pub use check::{Property, Violation};
 pub use coverage::{Counter, Counts};
+pub use injected::InjectedBug;
 pub use logs::describe_current_step;
-pub use planted::PlantedBug;
 pub use scenario::Options;
 
 /// The result of one seed.

@@ -1,19 +1,21 @@
-//! What outlives a process: a machine's disk, marker and clock. Also starts and ends processes.
+//! What outlives a process: a machine's disk, watermark and clock. Also starts and ends processes.
 
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::{fmt, io};
 
-use zledger_consensus::Trust;
+use zledger_consensus::RecoveryState;
 use zledger_replica::{DiskOrigin, KeyDirectory, Recovery, ReplicaConfig, format_directory};
 use zledger_storage::{Disk, Fault, MemoryDisk};
 use zledger_types::{Now, RegionId, Signer};
 
-use crate::PlantedBug;
+use crate::InjectedBug;
 use crate::check::{Verdict, fail};
 use crate::coverage::Counter;
 use crate::disk::ObservedDisk;
 use crate::faults::FaultStep;
+use crate::installation::classify_restart;
 use crate::members::MemoryKeyStore;
 use crate::process::{Process, Thread, VirtualPorts};
 use crate::scenario::{MILLISECOND_US, SECOND_US};
@@ -31,11 +33,11 @@ impl fmt::Display for Address {
     }
 }
 
-/// A copy of a machine's disks, and its marker at that time.
+/// A copy of a machine's disks, and its watermark at that time.
 pub(crate) struct Backup {
     pub disk: MemoryDisk,
     pub key_disk: MemoryDisk,
-    pub marker: Option<Vec<u8>>,
+    pub watermark: Option<Vec<u8>>,
 }
 
 pub(crate) struct Machine {
@@ -46,6 +48,8 @@ pub(crate) struct Machine {
     pub key_disk: MemoryDisk,
     /// Whether that directory has ever failed, or was rolled back.
     pub has_key_disk_fault: bool,
+    /// See [`ObservedDisk::outbox_wait_count`].
+    pub outbox_wait_count: Arc<AtomicU64>,
     /// The injected fault. [`Fault::FailAfter`] ends in a power loss or a kill.
     pub disk_fault: Option<Fault>,
     /// Whether any file, or one that is not derived, has ever had a bit flipped.
@@ -66,7 +70,7 @@ pub(crate) struct Machine {
     /// The current data directory while that copy is mounted.
     pub unmounted_disk: Option<MemoryDisk>,
     /// The true state of the disk, which the replica itself may not know.
-    pub trust: Trust,
+    pub recovery_state: RecoveryState,
     /// Whether the machine stays down until the permanent faults end.
     pub is_retired: bool,
     /// Whether the operator has asked for its removal, which may be committed at any later time.
@@ -85,6 +89,7 @@ impl Machine {
             disk: MemoryDisk::new(),
             key_disk: MemoryDisk::new(),
             has_reported_fault: false,
+            outbox_wait_count: Arc::default(),
             disk_fault: None,
             has_flipped_bit: false,
             has_destroyed_sector: false,
@@ -95,7 +100,7 @@ impl Machine {
             old_disk: None,
             unmounted_disk: None,
             has_key_disk_fault: false,
-            trust: Trust::Unverified,
+            recovery_state: RecoveryState::Unverified,
             is_retired: false,
             may_be_removed: false,
             clock_offset_ms: 0,
@@ -133,11 +138,11 @@ impl Machine {
     }
 
     pub fn save_backup(&mut self) {
-        let marker = self.ports.0.marker.borrow().clone();
+        let watermark = self.ports.0.watermark.borrow().clone();
         self.backup = Some(Backup {
             disk: self.disk.deep_copy(),
             key_disk: self.key_disk.deep_copy(),
-            marker,
+            watermark,
         });
     }
 
@@ -173,6 +178,7 @@ impl World {
         if machine.process.is_some() || machine.is_retired {
             return Ok(());
         }
+        machine.disk.set_cold(self.scenario.has_cold_disks);
         let config = ReplicaConfig {
             genesis: self.genesis.clone(),
             signer: machine.signer.clone(),
@@ -182,15 +188,17 @@ impl World {
             disk: Arc::new(ObservedDisk {
                 disk: machine.disk.clone(),
                 coverage: self.coverage.clone(),
-                deferred_sync: (self.planted.bug == Some(PlantedBug::AcknowledgeBeforeSync))
+                outbox_wait_count: machine.outbox_wait_count.clone(),
+                deferred_sync: (self.injected.bug == Some(InjectedBug::AcknowledgeBeforeSync))
                     .then(Arc::default),
             }),
-            marker: machine.ports.0.marker.borrow().clone(),
+            watermark: machine.ports.0.watermark.borrow().clone(),
             incarnation: self.random.draw_u64(),
         };
         machine.set_clocks(self.now_us);
         let keys = machine.keys.clone();
-        let result = Process::open(config, machine.ports.clone(), self.now_us);
+        self.count_installation_start(address);
+        let result = Process::open(config, self.machines[address].ports.clone(), self.now_us);
         self.check_warnings(address)?;
         let process = match result {
             Ok(process) => self.machines[address].process.insert(process),
@@ -230,10 +238,10 @@ impl World {
         }
         machine.key_disk.crash(seed);
         machine.old_disk = None;
-        machine.ports.0.marker.take();
+        machine.ports.0.watermark.take();
         machine.booted_at_us = self.now_us;
         machine.ports.0.reboot_count.update(|it| it + 1);
-        machine.trust = machine.trust.min(Trust::Unverified);
+        machine.recovery_state = machine.recovery_state.min(RecoveryState::Unverified);
     }
 
     pub fn schedule_restart(&mut self, address: Address) {
@@ -255,7 +263,8 @@ impl World {
     ) -> Verdict {
         tracing::info!(?thread, %error, "the replica failed");
         let machine = &self.machines[address];
-        let recovery = machine.process.as_ref().map(|it| it.replica.health.record_failure(error));
+        let recovery =
+            machine.process.as_ref().map(|process| process.replica.health.record_failure(error));
         self.check_warnings(address)?;
         match machine.disk_fault {
             Some(Fault::FailAfter(_)) => {
@@ -264,8 +273,11 @@ impl World {
             }
             _ if machine.has_failed_process() => {}
             Some(_) => self.coverage.count(Counter::DiskError),
+            None if let Some(counter) = classify_restart(error, recovery) => {
+                self.coverage.count(counter)
+            }
             None if machine.has_damaged_file() && recovery == Some(Recovery::Reopen) => {
-                self.coverage.count(Counter::RestartAfterDamage);
+                self.coverage.count(Counter::RestartAfterCorruption);
             }
             None => fail!(Stability, "replica {address} stopped: {error}"),
         }
@@ -274,7 +286,7 @@ impl World {
             return Ok(());
         };
         // As in the server, the other threads run until the process exits.
-        process.threads[thread as usize].has_failed = true;
+        process.threads[thread.index()].has_failed = true;
         let time_us = self.now_us + self.random.draw_logarithmic(1..=SECOND_US / 2);
         self.schedule_event(time_us, Event::Exit(address));
         Ok(())

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use zledger_sim::{Counter, Counts, Options, PlantedBug, describe_current_step, run_seeds};
+use zledger_sim::{Counter, Counts, InjectedBug, Options, describe_current_step, run_seeds};
 use zledger_types::{MAX_REGION_COUNT, MAX_REPLICA_COUNT};
 
 #[global_allocator]
@@ -37,9 +37,12 @@ struct Arguments {
     /// Whether an operator changes replicas, keys and leaders [default: in every third seed].
     #[arg(long, value_name = "BOOL")]
     change_members: Option<bool>,
+    /// Whether regions lose every disk and are readmitted [default: in every seventh seed].
+    #[arg(long, value_name = "BOOL")]
+    lose_regions: Option<bool>,
     /// Plant a bug that the checker should find.
     #[arg(long)]
-    plant: Option<PlantedBug>,
+    inject: Option<InjectedBug>,
     /// Print the faults, the replicas' logs and each seed's trace hash.
     #[arg(long)]
     verbose: bool,
@@ -54,7 +57,8 @@ impl Arguments {
             max_event_count: self.max_events,
             changes_members: self.change_members,
             omits_small_region_attestation: false,
-            planted_bug: self.plant,
+            loses_regions: self.lose_regions,
+            injected_bug: self.inject,
             is_verbose: self.verbose,
         }
     }

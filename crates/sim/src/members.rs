@@ -6,11 +6,12 @@
 use std::io;
 use std::sync::{Arc, Mutex};
 
-use zledger_consensus::{Tally, Trust};
+use zledger_consensus::{RecoveryState, Tally};
 use zledger_replica::{DiskOrigin, KeyStore};
+use zledger_types::service::ReceiptMode;
 use zledger_types::{
-    AdminAction, AdminRequest, Endpoints, Enrollment, MAX_REPLICA_COUNT, MemberChange, ReceiptMode,
-    RegionId, Request, Signer, SigningKey, TransferId,
+    AdminAction, AdminRequest, Endpoints, Enrollment, MAX_REPLICA_COUNT, MemberChange, RegionId,
+    Request, Signer, SigningKey, TransferId,
 };
 
 use crate::client::{Job, Operation};
@@ -65,9 +66,12 @@ impl World {
         let replica = process.replica.service.get_leader();
         let Some(action) = self.draw_member_action(target) else { return };
         tracing::info!(%region, ?action, "administering the members");
-        let tally: Tally = self.list_replicas(region).map(|it| self.machines[it].trust).collect();
-        let has_both_faults = tally.behind_count > 0 && tally.unverified_count > 0;
-        self.coverage.count_if(has_both_faults, Counter::MemberCommandAfterDamageAndPowerLoss);
+        let tally: Tally = self
+            .list_replicas(region)
+            .map(|replica| self.machines[replica].recovery_state)
+            .collect();
+        let has_both_faults = tally.data_lost_count > 0 && tally.unverified_count > 0;
+        self.coverage.count_if(has_both_faults, Counter::MemberCommandAfterCorruptionAndPowerLoss);
         let has_one_voter = self.list_voters(region).len() == 1;
         self.coverage.count_if(has_one_voter, Counter::MemberCommandToOnlyVoter);
         let id = TransferId(self.random.draw_bytes());
@@ -89,7 +93,8 @@ impl World {
 
     fn draw_member_action(&mut self, target: Address) -> Option<AdminAction> {
         let set = self.checker.get_membership(target.region).get_current();
-        let learner = set.members.iter().find(|(_, it)| !it.is_voter).map(|(replica, _)| *replica);
+        let learner =
+            set.members.iter().find(|(_, member)| !member.is_voter).map(|(replica, _)| *replica);
         let is_staying =
             |voter: &Address| *voter != target && !self.machines[*voter].may_be_removed;
         let can_remove = self.list_voters(target.region).into_iter().filter(is_staying).count()
@@ -124,8 +129,8 @@ impl World {
             let signer = Signer { ledger: self.genesis.id(), region, replica, key };
             let mut machine = Machine::new(signer, self.random.draw_bytes());
             machine.format_disk(DiskOrigin::Replaced, self.random.draw_bytes());
-            // It is counted only after a promotion, which needs it to be proven.
-            machine.trust = Trust::Proven;
+            // It is counted only after a promotion, which needs it to be recovered.
+            machine.recovery_state = RecoveryState::Recovered;
             self.machines.0[region.index()].push(machine);
             self.schedule_event(self.now_us, Event::Start(address));
         }

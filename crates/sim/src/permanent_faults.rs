@@ -1,6 +1,6 @@
 //! Faults that outlast the safety phase, and the progress that is possible in spite of them.
 
-use zledger_consensus::Trust;
+use zledger_consensus::RecoveryState;
 use zledger_types::RegionId;
 
 use crate::coverage::Counter;
@@ -26,9 +26,13 @@ impl World {
             1 | 2 => {
                 self.coverage.count(Counter::PermanentCut);
                 self.cut_link(region, peer, variant == 1, u64::MAX);
+                self.coverage.count_if(
+                    self.has_usable_detour(region, peer),
+                    Counter::PermanentCutWithDetour,
+                );
             }
             3 => {
-                self.coverage.count(Counter::PermanentDetour);
+                self.coverage.count(Counter::PermanentSlowLink);
                 for (from, to) in [(region, peer), (peer, region)] {
                     let path = self.wan.get_path(from, to);
                     // The wave stays in its first, slow half period.
@@ -47,7 +51,7 @@ impl World {
 
     pub fn list_live_addresses(&self) -> Vec<Address> {
         let mut addresses: Vec<_> =
-            self.genesis.region_ids().flat_map(|it| self.list_voters(it)).collect();
+            self.genesis.region_ids().flat_map(|region| self.list_voters(region)).collect();
         addresses.retain(|&address| !self.machines[address].is_retired);
         addresses
     }
@@ -72,13 +76,13 @@ impl World {
 
     /// Kills as many random replicas as the others can do without.
     fn retire_minority(&mut self, region: RegionId) {
-        self.update_trust(region);
+        self.update_recovery_state(region);
         let mut candidates = self.list_voters(region);
         let minority_count = (candidates.len() - 1) / 2;
         self.random.shuffle_items(&mut candidates);
         for address in candidates.into_iter().take(minority_count) {
             self.machines[address].is_retired = true;
-            if self.is_tolerable(&[address], Trust::Proven) {
+            if self.is_tolerable(&[address], RecoveryState::Recovered) {
                 tracing::info!(%address, "retired a replica");
                 self.coverage.count(Counter::PermanentCrash);
                 self.kill_process(address);

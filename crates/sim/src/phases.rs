@@ -3,7 +3,8 @@
 //! Repairing everything at once would hide a system that needs every replica and link. So a third
 //! of the runs must first recover with some [permanent faults](World::begin_permanent_faults).
 
-use zledger_types::{LinkMode, ReceiptMode, RegionId, ReplicaStatus, Request};
+use zledger_types::service::{ReceiptMode, ReplicaStatus};
+use zledger_types::{LinkMode, RegionId, Request};
 
 use crate::check::{Verdict, fail};
 use crate::client::Operation;
@@ -24,11 +25,15 @@ const AUDITED_TRANSFER_COUNT: usize = 8;
 
 impl World {
     pub fn run_phases(&mut self) -> Verdict {
-        let has_restore = self.plan_region_restore();
+        let has_loss = self.plan_region_loss();
+        let has_restore = has_loss || self.plan_region_restore();
         self.run_safety_phase()?;
         let is_upgrading = self.scenario.upgrade_plan == UpgradePlan::Complete;
         if is_upgrading {
             self.finish_upgrade();
+        }
+        if has_loss {
+            self.finish_readmission()?;
         }
         if self.scenario.changes_members {
             self.settle_members()?;
@@ -99,7 +104,10 @@ impl World {
         }
         self.wait_for_replies("every region accepts a write")?;
         self.wait_until("every member set is endorsed", |world| {
-            world.genesis.region_ids().all(|it| world.checker.get_membership(it).pending.is_none())
+            world
+                .genesis
+                .region_ids()
+                .all(|region| world.checker.get_membership(region).pending.is_none())
         })
     }
 
@@ -118,14 +126,15 @@ impl World {
             self.require_operation(region, Some(replica), operation);
         }
         self.wait_for_replies("every replica accepts a write")?;
-        self.wait_until("every hold on a working link is resolved", |world| {
+        self.wait_until("every hold on a working link or detour is resolved", |world| {
             let is_due =
-                |from, to| world.is_link_up(from, to) && !world.is_waiting_for_time(from, to);
+                |from, to| world.has_path(from, to) && !world.is_waiting_for_time(from, to);
             world.checker.count_open_holds(is_due) == 0
         })?;
+        self.wait_until("every unsent hold expires", |world| !world.checker.has_overdue_hold())?;
         let regions = self.list_connected_regions();
         let members: Vec<_> =
-            addresses.iter().copied().filter(|it| regions.contains(&it.region)).collect();
+            addresses.iter().copied().filter(|address| regions.contains(&address.region)).collect();
         self.wait_until("every replica has a checkpoint of everything", |world| {
             let number = world.checker.find_covering_checkpoint(&regions).unwrap_or(u64::MAX);
             world.is_true_on(&members, |status| status.checkpoint >= number)
@@ -166,7 +175,12 @@ impl World {
         }
     }
 
-    fn list_processes(&self) -> impl Iterator<Item = &Process> {
+    /// Returns whether the holds of `from` must reach `to`.
+    pub fn has_path(&self, from: RegionId, to: RegionId) -> bool {
+        self.is_link_up(from, to) || self.has_usable_detour(from, to)
+    }
+
+    pub fn list_processes(&self) -> impl Iterator<Item = &Process> {
         self.machines.0.iter().flatten().filter_map(|machine| machine.process.as_ref())
     }
 
@@ -217,12 +231,17 @@ impl World {
 fn describe_process(process: &Process) -> String {
     let status = &process.replica.service.get_status();
     let ReplicaStatus { region, replica, leader, term, height, checkpoint, .. } = status;
-    let links = status.links.iter().map(|it| (it.state.mode, it.sent_count - it.resolved_count));
+    let links =
+        status.links.iter().map(|link| (link.state.mode, link.sent_count - link.resolved_count));
     format!(
         "\n  {region}/{replica}: leader {leader:?}, term {term}, height {height}, checkpoint \
-         {checkpoint}, readable {}, open holds {:?}, waiting for {:?}",
+         {checkpoint}, readable {}, open holds {:?}, waiting for {:?}, head age {:?} ms, \
+         checkpoint age {:?} ms, {:?}",
         status.readable_checkpoint,
         links.collect::<Vec<(LinkMode, u64)>>(),
-        status.waiting_for
+        status.waiting_for,
+        status.head_age_ms,
+        status.checkpoint_age_ms,
+        status.clock
     )
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::rc::Rc;
 
-use zledger_replica::{Actor, Effect, Ports, Replica, ReplicaConfig, SheddingClass};
+use zledger_replica::{ActorKind, Effect, Ports, Replica, ReplicaConfig, SheddingClass};
 use zledger_types::Now;
 
 use crate::client::Clients;
@@ -13,31 +13,32 @@ use crate::client::Clients;
 /// What is a thread in the server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Thread {
-    Node,
-    Log,
-    Preallocation,
-    Executor,
-    Gateway,
-    Mirror,
-    Calls,
-    /// Also runs the writer of the commit index beside the key.
-    Maintenance,
+    /// That of [`ActorKind::Maintenance`] also runs [`ActorKind::HostRecord`], which has no other.
+    Actor(ActorKind),
     /// Polls the futures of client requests.
     Service,
 }
 
 impl Thread {
-    pub const ALL: [Self; 9] = [
-        Self::Node,
-        Self::Log,
-        Self::Preallocation,
-        Self::Executor,
-        Self::Gateway,
-        Self::Mirror,
-        Self::Calls,
-        Self::Maintenance,
-        Self::Service,
-    ];
+    /// [`ActorKind::HostRecord`] is the last actor.
+    const ACTOR_COUNT: usize = ActorKind::ALL.len() - 1;
+
+    pub const ALL: [Self; Self::ACTOR_COUNT + 1] = {
+        let (mut threads, mut index) = ([Self::Service; _], 0);
+        while index < Self::ACTOR_COUNT {
+            threads[index] = Self::Actor(ActorKind::ALL[index]);
+            index += 1;
+        }
+        threads
+    };
+
+    /// The position in [`Self::ALL`].
+    pub fn index(self) -> usize {
+        match self {
+            Self::Actor(actor) => actor as usize,
+            Self::Service => Self::ACTOR_COUNT,
+        }
+    }
 }
 
 /// What a machine provides to each of its processes.
@@ -48,7 +49,7 @@ pub(crate) struct Environment {
     pub reboot_count: Cell<u32>,
     /// The effects of the current step.
     pub effects: RefCell<Vec<Effect>>,
-    pub marker: RefCell<Option<Vec<u8>>>,
+    pub watermark: RefCell<Option<Vec<u8>>>,
 }
 
 #[derive(Clone, Default)]
@@ -71,8 +72,8 @@ impl Ports for VirtualPorts {
         self.0.effects.borrow_mut().push(effect.into());
     }
 
-    fn store_marker(&self, marker: &[u8]) -> io::Result<()> {
-        self.0.marker.replace(Some(marker.to_vec()));
+    fn store_watermark(&self, watermark: &[u8]) -> io::Result<()> {
+        self.0.watermark.replace(Some(watermark.to_vec()));
         Ok(())
     }
 
@@ -95,7 +96,7 @@ pub(crate) struct ThreadState {
 pub(crate) struct Process {
     pub replica: Replica<VirtualPorts>,
     pub clients: Clients,
-    /// Indexed by [`Thread`].
+    /// Indexed by [`Thread::index`].
     pub threads: [ThreadState; Thread::ALL.len()],
     /// The origin of the process's monotonic clock.
     pub started_at_us: u64,
@@ -127,30 +128,15 @@ impl Process {
         ports: &VirtualPorts,
     ) -> io::Result<Option<u64>> {
         let replica = &mut self.replica;
-        for input in self.threads[thread as usize].inputs.drain(..input_count) {
-            match input {
-                Effect::Node(input) => replica.node.handle(input, ports),
-                Effect::Log(input) => replica.log.handle(input, ports),
-                Effect::Executor(input) => replica.executor.handle(input, ports),
-                Effect::Gateway(input) => replica.gateway.handle(input, ports),
-                Effect::Mirror(input) => replica.mirror.handle(input, ports),
-                Effect::Call(input) => replica.calls.handle(input, ports),
-                Effect::Snapshot(input) => replica.maintenance.handle(input, ports),
-                Effect::Peer(_) | Effect::Wan(_) => unreachable!("the networks take these"),
-            }?;
+        for input in self.threads[thread.index()].inputs.drain(..input_count) {
+            replica.handle_input(input, ports)?;
         }
         match thread {
-            Thread::Node => replica.node.poll(ports),
-            Thread::Log => replica.log.poll(ports),
-            Thread::Preallocation => replica.preallocation.poll(ports),
-            Thread::Executor => replica.executor.poll(ports),
-            Thread::Gateway => replica.gateway.poll(ports),
-            Thread::Mirror => replica.mirror.poll(ports),
-            Thread::Calls => replica.calls.poll(ports),
-            Thread::Maintenance => {
-                replica.host_record.poll(ports)?;
-                replica.maintenance.poll(ports)
+            Thread::Actor(ActorKind::Maintenance) => {
+                replica.poll_actor(ActorKind::HostRecord, ports)?;
+                replica.poll_actor(ActorKind::Maintenance, ports)
             }
+            Thread::Actor(actor) => replica.poll_actor(actor, ports),
             Thread::Service => {
                 self.clients.poll_requests();
                 Ok(None)

@@ -1,20 +1,21 @@
 //! A region that loses every disk, and is restored from a backup that `backup check` would clear.
 //!
-//! The backup ends at the region's last seal, which covers every head that has left it. The lost
-//! blocks have global votes and entries, but no request, whose loss no restore can prevent. Another
-//! region is cut off before the loss, and is usually the first that the restored one meets.
+//! The backup ends at the region's last signing point, which covers every head that has left it.
+//! The lost blocks have global votes and entries, but no request, whose loss no restore can
+//! prevent. Another region is cut off before the loss, and is usually the first that the restored
+//! one meets.
 
 use std::sync::Arc;
 
-use zledger_consensus::{Entry, Trust};
+use zledger_consensus::{Entry, RecoveryState};
 use zledger_replica::{RestoreScope, create_restore_entry, remove_host_record, restore_directory};
 use zledger_storage::{Disk, MemoryDisk};
 use zledger_types::{Control, RegionId};
 
-use crate::PlantedBug;
+use crate::InjectedBug;
 use crate::coverage::Counter;
 use crate::faults::FaultStep;
-use crate::planted::HIDDEN_RESTORE_TERM_COUNT;
+use crate::injected::HIDDEN_RESTORE_TERM_COUNT;
 use crate::scenario::{MILLISECOND_US, SECOND_US};
 use crate::world::{Event, World};
 
@@ -79,8 +80,11 @@ impl World {
 
     /// Returns whether the time was suitable, and the region's disks now hold its backup.
     fn try_lose_disks(&mut self, region: RegionId, needs_global_write: bool) -> bool {
-        let Some(controls) = self.checker.list_unsealed_controls(region) else { return false };
-        let has_write = controls.iter().any(|it| matches!(it, Control::WriteGlobalLog { .. }));
+        let Some(controls) = self.checker.list_controls_after_signing_point(region) else {
+            return false;
+        };
+        let has_write =
+            controls.iter().any(|control| matches!(control, Control::WriteGlobalLog { .. }));
         let can_restart = self.now_us + DOWNTIME_US < self.scenario.safety_end_us;
         // The draw leaves time for the reply that waits for the write.
         if !can_restart || (needs_global_write && !has_write) || !self.random.draw_bool(0.3) {
@@ -88,10 +92,12 @@ impl World {
         }
         self.coverage.count(Counter::RegionRestore);
         self.coverage.count_if(has_write, Counter::GlobalWriteLost);
-        let mut entries = self.checker.truncate_to_last_seal(region);
-        let last = entries.last().expect("the backup has a seal");
-        let (commit_index, mut entry) = (last.index, create_restore_entry(last, 0, Vec::new()));
-        if self.planted.bug == Some(PlantedBug::VoteWithRestoredRegion) {
+        let mut entries = self.checker.truncate_to_last_signing_point(region);
+        let last = entries.last().expect("the backup has a signing point");
+        let peers = self.checker.list_unconfirmed_peers(region);
+        let (commit_index, mut entry) =
+            (last.index, create_restore_entry(last, 0, Vec::new(), &peers));
+        if self.injected.bug == Some(InjectedBug::VoteWithRestoredRegion) {
             entry.term = last.term + HIDDEN_RESTORE_TERM_COUNT;
         }
         tracing::info!(%region, commit_index, "restored a region");
@@ -100,16 +106,28 @@ impl World {
         true
     }
 
-    fn write_disks(&mut self, region: RegionId, entries: &[Entry], commit_index: u64) {
+    /// Empties every disk of `region`, whose machines stay down until [`Self::start_region`].
+    ///
+    /// No connection outlives the region, so no message of the lost chain reaches the restored one.
+    pub fn erase_disks(&mut self, region: RegionId) {
+        self.drop_lan_messages(region);
         for address in self.list_replicas(region) {
             self.cut_power(address);
             let machine = &mut self.machines[address];
-            (machine.disk, machine.trust) = (MemoryDisk::new(), Trust::Unverified);
+            (machine.disk, machine.recovery_state) = (MemoryDisk::new(), RecoveryState::Unverified);
             (machine.backup, machine.double_rollback_disk) = (None, None);
             machine.unmounted_disk = None;
             (machine.has_corrupt_log, machine.is_retired) = (false, true);
             remove_host_record(&machine.key_disk, &machine.signer)
                 .expect("a power cut ends faults");
+        }
+    }
+
+    pub fn write_disks(&mut self, region: RegionId, entries: &[Entry], commit_index: u64) {
+        self.erase_disks(region);
+        for address in self.list_replicas(region) {
+            self.install_release_for(address, entries);
+            let machine = &self.machines[address];
             let disk: Arc<dyn Disk> = Arc::new(machine.disk.clone());
             let (pages, secret) = (std::iter::once(Ok(entries.to_vec())), self.random.draw_bytes());
             restore_directory(
@@ -124,15 +142,22 @@ impl World {
         }
     }
 
-    fn restart_region(&mut self, region: RegionId, lagging: RegionId) {
+    pub fn start_region(&mut self, region: RegionId) {
         for address in self.list_replicas(region) {
             self.machines[address].is_retired = false;
             self.schedule_event(self.now_us, Event::Start(address));
         }
+    }
+
+    fn restart_region(&mut self, region: RegionId, lagging: RegionId) {
+        self.start_region(region);
         self.wan.repair_paths();
         if self.random.draw_bool(0.75) {
             // Every majority that remains then needs both the restored region and the lagging one.
-            let others = self.genesis.region_ids().filter(|it| ![region, lagging].contains(it));
+            let others = self
+                .genesis
+                .region_ids()
+                .filter(|region_id| ![region, lagging].contains(region_id));
             for other in others.take(usize::from(self.scenario.region_count - 1) / 2) {
                 self.isolate_region(other, self.scenario.safety_end_us);
             }

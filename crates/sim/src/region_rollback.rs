@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use zledger_consensus::Trust;
+use zledger_consensus::RecoveryState;
 use zledger_replica::find_recorded_log_end;
 use zledger_storage::{MemoryDisk, Salvage};
 use zledger_types::RegionId;
@@ -33,13 +33,13 @@ impl World {
 
     /// Does nothing unless every replica has stored a commit index that its copy lacks.
     pub fn roll_back_region(&mut self, region: RegionId) {
-        self.update_trust(region);
+        self.update_recovery_state(region);
         let end_us = self.now_us + ROLLBACK_DURATION_US;
         let is_detectable = self.are_disks_intact(region)
             && self.list_replicas(region).map(|address| &self.machines[address]).all(|machine| {
                 let is_older = |disk| is_older_copy(disk, &machine.disk);
                 !machine.has_key_disk_fault
-                    && machine.trust == Trust::Proven
+                    && machine.recovery_state == RecoveryState::Recovered
                     && machine.old_disk.as_ref().is_some_and(is_older)
             });
         if !is_detectable || end_us + SECOND_US >= self.scenario.safety_end_us {
@@ -55,7 +55,7 @@ impl World {
             let machine = &mut self.machines[address];
             let old_disk = old_disk.expect("every replica has a copy");
             machine.unmounted_disk = Some(std::mem::replace(&mut machine.disk, old_disk));
-            (machine.key_disk, machine.trust) = (key_disk, Trust::Behind);
+            (machine.key_disk, machine.recovery_state) = (key_disk, RecoveryState::DataLost);
             machine.has_reported_fault = true;
             self.schedule_event(self.now_us, Event::Start(address));
         }
@@ -68,7 +68,8 @@ impl World {
             let Some(disk) = self.machines[address].unmounted_disk.take() else { continue };
             self.cut_power(address);
             let machine = &mut self.machines[address];
-            (machine.disk, machine.trust, machine.backup) = (disk, Trust::Unverified, None);
+            (machine.disk, machine.recovery_state, machine.backup) =
+                (disk, RecoveryState::Unverified, None);
             self.schedule_restart(address);
         }
     }

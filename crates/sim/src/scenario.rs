@@ -1,12 +1,13 @@
 //! The parameters that stay fixed during a run, drawn from its seed.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use zledger_replica::Settings;
+use zledger_replica::{ArchiveDestination, ArchiveSettings, MemoryArchive, Settings};
 use zledger_storage::{IndexOptions, LogOptions};
-use zledger_types::{LinkSettings, ProtocolVersion};
+use zledger_types::{LinkSettings, ProtocolVersion, RegionId};
 
-use crate::PlantedBug;
+use crate::InjectedBug;
 use crate::faults::FaultKind;
 use crate::random::Random;
 use crate::upgrade::{UpgradePlan, choose_initial_version};
@@ -52,8 +53,10 @@ pub struct Options {
     pub changes_members: Option<bool>,
     /// Limits the disk faults of small regions to those that need no attestation, and gives none.
     pub omits_small_region_attestation: bool,
+    /// Whether regions lose every disk and are readmitted. By default, every seventh seed does so.
+    pub loses_regions: Option<bool>,
     /// A bug that the checker is expected to find.
-    pub planted_bug: Option<PlantedBug>,
+    pub injected_bug: Option<InjectedBug>,
     /// Prints the faults and the replicas' logs.
     pub is_verbose: bool,
 }
@@ -64,6 +67,10 @@ pub(crate) struct Scenario {
     pub replica_count: u8,
     /// Whether an operator changes replicas, keys and leaders.
     pub changes_members: bool,
+    /// Whether no file is ever in the page cache.
+    pub has_cold_disks: bool,
+    /// Whether regions lose every disk and are readmitted.
+    pub loses_regions: bool,
     /// The operator never shrinks a region below this. Larger regions tolerate more disk faults.
     pub min_voter_count: u8,
     pub omits_small_region_attestation: bool,
@@ -71,6 +78,8 @@ pub(crate) struct Scenario {
     /// The version of the trust root.
     pub initial_version: ProtocolVersion,
     pub settings: Settings,
+    /// The destinations in `settings`. Every fifth seed has some.
+    pub archives: Vec<Arc<MemoryArchive>>,
     /// The end of the safety phase.
     pub safety_end_us: u64,
     /// When links are cut for hours.
@@ -114,16 +123,28 @@ impl Scenario {
             .collect();
         fault_weights.push((FaultKind::Stall, 1));
         fault_weights.extend(crate::slow_replicas::list_fault_weights(seed));
+        let (archives, archive) = create_archives(seed);
+        let loses_regions = options.loses_regions.unwrap_or(seed % 7 == 6 && seed % 5 != 4);
+        // The other seeds run as a release does. The modulus is independent of every other choice.
+        let are_state_roots_enabled = !archives.is_empty() || seed % 13 < 6;
 
         Self {
             region_count,
             replica_count,
             changes_members: options.changes_members.unwrap_or(seed % 3 == 2),
+            has_cold_disks: seed % 11 < 3,
+            loses_regions,
             min_voter_count: choose_min_voter_count(seed, replica_count),
             omits_small_region_attestation: options.omits_small_region_attestation,
             upgrade_plan: UpgradePlan::choose(seed),
             initial_version: choose_initial_version(seed),
-            settings: generate_settings(random),
+            settings: Settings {
+                archive,
+                are_state_roots_enabled,
+                is_readmission_enabled: loses_regions,
+                ..generate_settings(random)
+            },
+            archives,
             safety_end_us: active_us + outage_length_us,
             outage_us: (!outage_us.is_empty()).then_some(outage_us),
             timer_slack_us: outage_length_us / OUTAGE_PERIOD_COUNT,
@@ -160,7 +181,9 @@ impl Scenario {
 
     /// Returns when timers are late. Links become autonomous, and later recover, with exact timers.
     pub fn get_slack_range(&self) -> Range<u64> {
-        self.outage_us.as_ref().map_or(0..0, |it| it.start + 5 * SECOND_US..it.end - SECOND_US)
+        self.outage_us
+            .as_ref()
+            .map_or(0..0, |outage_us| outage_us.start + 5 * SECOND_US..outage_us.end - SECOND_US)
     }
 }
 
@@ -184,6 +207,7 @@ fn generate_settings(random: &mut Random) -> Settings {
         election_timeout_ms,
         link,
         snapshot_interval: random.draw_logarithmic(200..=4000),
+        state_root_interval: random.draw_logarithmic(200..=20_000),
         block_cache_weight: random.draw_logarithmic(1..=2000) as usize,
         background_bytes_per_second: random.draw_logarithmic(64 << 10..=16 << 20),
         scrub_bytes_per_second: random.choose_item(&[0, 1 << 20]),
@@ -198,15 +222,44 @@ fn generate_settings(random: &mut Random) -> Settings {
             merge_fanout: random.choose_item(&[2, 3, 4]),
             filter_cache_bytes: random.choose_item(&[0, 8 << 10, 1 << 20]),
             step_entries: random.draw_logarithmic(16..=1024) as usize,
+            summary_shard_count: 2,
+            // Derived from another draw, so that old seeds keep their scenarios.
+            max_single_layer_factor: initial_segment_bytes % 2 * 600,
         },
         // The default can take most of the safety phase after each power loss.
-        unproven_wait_ms: random.choose_item(&[2000, 2000, 10_000]),
+        recovery_wait_ms: random.choose_item(&[2000, 2000, 10_000]),
+        // An eighth of the seeds turn off the detours to one region, at the other end only.
+        disabled_detours: (initial_segment_bytes / 2)
+            .is_multiple_of(8)
+            .then_some(RegionId(0))
+            .into_iter()
+            .collect(),
         overlap_rounds: random.draw_bool(0.5),
+        min_prefetch_count: random.choose_item(&[1, 1, 32]),
         ..Settings::default()
     }
 }
 
-/// One voter tolerates no damaged disk, and 2 tolerate one. Together with a power loss, they need
+/// Returns two independent stores, a replicated one, or none. No old block stays local.
+fn create_archives(seed: u64) -> (Vec<Arc<MemoryArchive>>, ArchiveSettings) {
+    let count = if seed % 5 == 3 { 1 + seed / 5 % 2 } else { 0 };
+    let create_store =
+        |index| Arc::new(MemoryArchive { name: format!("store {index}"), ..Default::default() });
+    let stores = Vec::from_iter((0..count).map(create_store));
+    let describe_store = |store: &Arc<MemoryArchive>| ArchiveDestination {
+        store: store.clone(),
+        is_replicated: count == 1,
+    };
+    let settings = ArchiveSettings {
+        destinations: stores.iter().map(describe_store).collect(),
+        local_log_bytes: 0,
+        object_section_count: 1 + seed / 10 % 2,
+        verification_interval_ms: 1000,
+    };
+    (stores, settings)
+}
+
+/// One voter tolerates no corrupted disk, and 2 tolerate one. Together with a power loss, they need
 /// an attestation, and 4 do not.
 fn choose_min_voter_count(seed: u64, replica_count: u8) -> u8 {
     [1, 2, 4, 4][(seed / 3 % 4) as usize].min(replica_count)

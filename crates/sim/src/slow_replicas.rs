@@ -3,7 +3,8 @@
 
 use std::collections::HashMap;
 
-use zledger_types::{RegionId, ReplicaStatus};
+use zledger_types::RegionId;
+use zledger_types::service::ReplicaStatus;
 
 use crate::Violation;
 use crate::check::{Verdict, require};

@@ -7,10 +7,11 @@
 use std::collections::BTreeMap;
 
 use zledger_consensus::Entry;
-use zledger_replica::{Effect, ExecutorInput, NodeInput};
+use zledger_replica::{ConsensusInput, Effect, ExecutorInput};
 use zledger_types::encoding::Format;
+use zledger_types::service::ReceiptMode;
 use zledger_types::{
-    AdminAction, AdminRequest, Block, Command, ProtocolVersion, ReceiptMode, RegionId, Request,
+    AdminAction, AdminRequest, Block, Command, Control, Head, ProtocolVersion, RegionId, Request,
     TransferId,
 };
 
@@ -89,11 +90,12 @@ impl World {
     /// Reports the handshakes of the process at `address`, which has just started or ended.
     pub fn report_handshakes(&mut self, address: Address) {
         for peer in self.list_replicas(address.region) {
-            let is_open = [address, peer].iter().all(|&it| self.machines[it].process.is_some());
+            let is_open =
+                [address, peer].iter().all(|&address| self.machines[address].process.is_some());
             let version = is_open.then(|| self.get_common_version(address, peer));
             for (local, remote) in [(address, peer.replica), (peer, address.replica)] {
-                self.route_effect(local, NodeInput::PeerVersion(remote, version).into());
-                self.route_effect(local, NodeInput::PeerListening(remote, is_open).into());
+                self.route_effect(local, ConsensusInput::PeerVersion(remote, version).into());
+                self.route_effect(local, ConsensusInput::PeerListening(remote, is_open).into());
             }
         }
     }
@@ -105,7 +107,7 @@ impl World {
         let target = self.draw_target();
         let key = (target.region, target.replica);
         match self.random.draw_index(20) {
-            0 if self.upgrade.upgraded.get(&key).is_some_and(|it| !it.has_new_entry) => {
+            0 if self.upgrade.upgraded.get(&key).is_some_and(|machine| !machine.has_new_entry) => {
                 self.coverage.count(Counter::Downgrade);
                 self.upgrade.upgraded.remove(&key);
                 self.restart_with_other_release(target);
@@ -132,6 +134,15 @@ impl World {
         let addresses = self.list_old_machines();
         self.upgrade.is_finished = true;
         addresses.into_iter().for_each(|address| self.restart_with_other_release(address));
+    }
+
+    /// Upgrades `address` for good if its restore has `entries` that the older release cannot read.
+    /// That release would refuse both the backup and the restored directory.
+    pub fn install_release_for(&mut self, address: Address, entries: &[Entry]) {
+        if entries.iter().any(is_new_entry) {
+            let machine = UpgradedMachine { has_new_entry: true };
+            self.upgrade.upgraded.insert((address.region, address.replica), machine);
+        }
     }
 
     /// Sends the activation to every region until it succeeds.
@@ -173,9 +184,15 @@ impl World {
         Ok(())
     }
 
-    /// Before its activation, a region may record only another region's holds in a later version.
+    /// Before its activation, a region may record in a later version only other regions' holds,
+    /// and heads that follow their own region's activation.
     fn check_new_entry(&mut self, region: RegionId, entry: &Entry) -> Verdict {
-        if self.upgrade.activation_heights.get(&region).is_some_and(|&it| it <= entry.index) {
+        if self
+            .upgrade
+            .activation_heights
+            .get(&region)
+            .is_some_and(|&activation_height| activation_height <= entry.index)
+        {
             return Ok(());
         }
         let block = Block::decode(&entry.payload).expect("the checker has decoded the entry");
@@ -191,8 +208,29 @@ impl World {
             self.upgrade.activation_heights.insert(region, entry.index);
             return Ok(());
         }
-        let is_allowed = |command: &Command| {
-            matches!(command, Command::DeliverHolds(..)) || command.get_version() <= initial_version
+        let is_activated = |head: &Head| {
+            let activation_height = self.upgrade.activation_heights.get(&head.region);
+            head.get_version() <= initial_version
+                || activation_height
+                    .is_some_and(|&activation_height| activation_height <= head.blocks.size)
+        };
+        let is_allowed = |command: &Command| match command {
+            Command::DeliverHolds(..) => true,
+            Command::Control(Control::RecordHeads { head, dependencies }) => {
+                dependencies.iter().chain([head]).all(|certified| is_activated(&certified.head))
+            }
+            Command::Control(Control::WriteGlobalLog { entries, .. }) => {
+                entries.iter().flat_map(|entry| &entry.proposal).all(|proposal| {
+                    let regions = self.genesis.region_ids();
+                    let heads =
+                        Vec::from_iter(regions.filter_map(|region| proposal.cut.get_head(region)));
+                    let has_new_head =
+                        heads.iter().any(|head| head.get_version() > initial_version);
+                    heads.iter().all(|head| is_activated(head))
+                        && (has_new_head || proposal.get_version() <= initial_version)
+                })
+            }
+            _ => command.get_version() <= initial_version,
         };
         require!(
             first_new_request.is_none() && block.commands.iter().all(is_allowed),
@@ -222,4 +260,8 @@ impl World {
         let request = AdminRequest { id, operator: Default::default(), action };
         Operation::Submit(vec![Request::Administer(Box::new(request))], ReceiptMode::Individual)
     }
+}
+
+fn is_new_entry(entry: &Entry) -> bool {
+    ProtocolVersion::of_encoding(&entry.payload) > OLD_VERSION
 }

@@ -1,8 +1,9 @@
 //! What the clients send, and when they send it again.
 
+use zledger_types::service::{ReceiptMode, ServiceError};
 use zledger_types::{
-    AccountAction, AccountId, Amount, BankId, BulkIssuance, Currency, MAX_PARCEL_SIZE, ReceiptMode,
-    RegionId, Request, ServiceError, StatusChange, SupplyChange, Transfer, TransferId,
+    AccountAction, AccountId, Amount, BankId, BulkIssuance, Currency, MAX_CHANNEL_BATCH_SIZE,
+    RegionId, Request, StatusChange, SupplyChange, Transfer, TransferId,
 };
 
 use crate::check::{Invocation, Verdict};
@@ -117,6 +118,7 @@ impl World {
         self.checker.check_reply(invocation, &job.operation, reply)?;
         self.record_trace(std::mem::discriminant(reply));
         match reply {
+            Reply::Evidence(page) => self.add_evidence(job.region, page.clone())?,
             Reply::Remote(remote) => self.workload.remote_checkpoint = remote.checkpoint,
             Reply::Error(ServiceError::Overloaded(_))
                 if job.is_required && self.is_outbox_stuck(&job.operation) => {}
@@ -125,7 +127,12 @@ impl World {
                 self.retry_job(job);
                 return Ok(());
             }
-            Reply::Proof(proof) if !proof.unavailable_regions.is_empty() => {
+            Reply::Proof(proof)
+                if proof
+                    .unavailable_regions
+                    .iter()
+                    .any(|&region| self.can_supply_event(region, job.region)) =>
+            {
                 self.retry_job(job);
                 return Ok(());
             }
@@ -133,6 +140,15 @@ impl World {
         }
         self.workload.required_count -= usize::from(job.is_required);
         Ok(())
+    }
+
+    /// Returns whether `source` must eventually get an event from `destination`. Under protocol
+    /// version 2 it takes only a session, so that no relay reads it.
+    fn can_supply_event(&self, destination: RegionId, source: RegionId) -> bool {
+        self.is_link_up(source, destination)
+            || [source, destination]
+                .iter()
+                .all(|end| !self.scenario.settings.disabled_detours.contains(end))
     }
 
     /// Returns whether `operation` is a transfer over a dead link whose outbox, according to the
@@ -148,7 +164,7 @@ impl World {
     }
 
     pub fn retry_job(&mut self, job: Job) {
-        let is_write = matches!(job.operation, Operation::Submit(..));
+        let is_write = matches!(job.operation, Operation::Submit(..) | Operation::Cancel(..));
         if job.is_required || is_write && self.random.draw_bool(0.6) {
             let delay_us = self.random.draw_uniform(MILLISECOND_US..=SECOND_US / 2);
             self.schedule_timer(delay_us, Event::Retry(Box::new(job)));
@@ -171,6 +187,21 @@ impl World {
         }
     }
 
+    /// Issues more than an opening balance, and sends all of it to another region. If `source` loses
+    /// that block, its rebuild has a shortfall.
+    pub fn send_issued_money(&mut self, source: RegionId) {
+        let (destination, amount) =
+            (self.draw_other_region(source), create_amount(3 * OPENING_BALANCE));
+        let credit_account = self.draw_account(destination);
+        let transfer = Transfer { credit_account, amount, ..self.draw_transfer(source) };
+        let Transfer { debit_account: account, currency, .. } = transfer;
+        let id = TransferId(self.random.draw_bytes());
+        let issuance = Request::Issue(SupplyChange { id, account, amount, currency });
+        let operation =
+            Operation::Submit(vec![issuance, Request::Transfer(transfer)], ReceiptMode::Shared);
+        self.start_job(Job { region: source, replica: None, operation, is_required: false });
+    }
+
     /// Returns an operation on an earlier transfer, with a preference for recent ones.
     fn draw_repeated_operation(&mut self) -> Option<(RegionId, Operation)> {
         let count = self.workload.transfers.len();
@@ -182,7 +213,8 @@ impl World {
         let (source, key) = (transfer.debit_account.region(), transfer.get_key());
         let either = self.random.choose_item(&[source, source, transfer.credit_account.region()]);
         Some(match self.random.draw_index(10) {
-            0..4 => (either, Operation::ReadTransfer(key)),
+            0 => (source, Operation::Cancel(vec![key], ReceiptMode::Individual)),
+            1..4 => (either, Operation::ReadTransfer(key)),
             // Only these proofs can need the other region.
             6 if let Some(held) = self.checker.find_undelivered_outcome(source) => {
                 (source, Operation::Prove(held.get_key()))
@@ -214,6 +246,9 @@ impl World {
                 let min_checkpoint = self.random.choose_item(&[0, self.workload.remote_checkpoint]);
                 return Operation::ReadRemote(self.draw_account(remote_region), min_checkpoint);
             }
+            500..520 if let Some(operation) = self.draw_cancellation(region, remote_region) => {
+                return operation;
+            }
             350..370 => return Operation::ReadCheckpoint,
             370..372 => self.draw_large_batch(region),
             372..500 => {
@@ -222,14 +257,14 @@ impl World {
             _ => vec![self.draw_request(region)],
         };
         let mode = self.random.choose_item(&[ReceiptMode::Individual, ReceiptMode::Shared]);
-        let is_small = requests.len() < MAX_PARCEL_SIZE;
+        let is_small = requests.len() < MAX_CHANNEL_BATCH_SIZE;
         Operation::Submit(requests, if is_small { mode } else { ReceiptMode::Shared })
     }
 
-    /// Returns more than one parcel of transfers on one channel.
+    /// Returns more than one channel batch of transfers on one channel.
     fn draw_large_batch(&mut self, region: RegionId) -> Vec<Request> {
         let template = Transfer { amount: create_amount(1), ..self.draw_transfer(region) };
-        let ids = (0..MAX_PARCEL_SIZE + 20).map(|_| TransferId(self.random.draw_bytes()));
+        let ids = (0..MAX_CHANNEL_BATCH_SIZE + 20).map(|_| TransferId(self.random.draw_bytes()));
         ids.map(|id| Request::Transfer(Transfer { id, ..template.clone() })).collect()
     }
 

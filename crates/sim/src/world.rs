@@ -3,14 +3,14 @@
 use std::hash::{BuildHasher, Hash};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use foldhash::quality::FixedState;
 use zledger_replica::{
-    Effect, ExecutorInput, GatewayInput, MirrorInput, NodeInput, PeerMessage, WanCommand, WanInput,
+    ActorKind, ConsensusInput, Effect, ExecutorInput, GatewayInput, MirrorInput, PeerMessage,
+    WanCommand, WanInput,
 };
-use zledger_types::{
-    Command, Control, Genesis, LinkMode, PublicKey, Region, RegionId, Signer, SigningKey,
-};
+use zledger_types::{Control, Genesis, LinkMode, PublicKey, Region, RegionId, Signer, SigningKey};
 
 use crate::budget::Budget;
 use crate::check::{Checker, Verdict, fail};
@@ -19,11 +19,12 @@ use crate::clocks::ClockHistory;
 use crate::coverage::{Counter, Coverage};
 use crate::event_queue::EventQueue;
 use crate::faults::FaultStep;
+use crate::injected::Injected;
 use crate::lan::Lan;
 use crate::machine::{Address, Machine, Machines};
-use crate::planted::Planted;
 use crate::process::Thread;
 use crate::random::Random;
+use crate::readmission::Readmission;
 use crate::scenario::{MILLISECOND_US, Scenario};
 use crate::slow_replicas::Throttles;
 use crate::upgrade::UpgradeState;
@@ -36,6 +37,8 @@ pub(crate) const START_UNIX_MS: u64 = 1_800_000_000_000;
 
 /// A warning with one of these words reports bad data, which needs a disk fault.
 const DISTRUST_WORDS: [&str; 5] = ["dropp", "damaged", "discard", "cannot", "skipped"];
+/// What a replica logs about a head of an epoch whose approval it has not executed.
+const EARLY_EPOCH_WARNINGS: [&str; 2] = ["an epoch that is not approved", "with an invalid cut"];
 
 pub(crate) enum Event {
     Step(Address, Thread),
@@ -50,6 +53,8 @@ pub(crate) enum Event {
     Operation,
     Retry(Box<Job>),
     Fault(FaultStep),
+    /// The next step of a region's loss and readmission.
+    Readmission,
 }
 
 pub(crate) struct World {
@@ -64,10 +69,11 @@ pub(crate) struct World {
     pub workload: Workload,
     pub checker: Checker,
     pub coverage: Coverage,
-    pub planted: Planted,
+    pub injected: Injected,
     pub clocks: ClockHistory,
     pub upgrade: UpgradeState,
     pub throttles: Throttles,
+    pub readmission: Readmission,
     budget: Budget,
     events: EventQueue<Event>,
     trace_hash: u64,
@@ -88,9 +94,10 @@ impl World {
             workload: Workload::default(),
             checker: Checker::new(Arc::new(Genesis::clone(&genesis)), coverage.clone()),
             clocks: ClockHistory::default(),
-            planted: Planted::new(options.planted_bug),
+            injected: Injected::new(options.injected_bug),
             upgrade: UpgradeState::default(),
             throttles: Throttles::default(),
+            readmission: Readmission::default(),
             budget: Budget::new(&scenario, options.max_event_count),
             events: EventQueue::default(),
             trace_hash: 0,
@@ -134,6 +141,12 @@ impl World {
         self.events.push(time_us, event);
     }
 
+    /// Drops the messages that are on their way between the replicas of `region`.
+    pub fn drop_lan_messages(&mut self, region: RegionId) {
+        self.events
+            .remove_all(|event| matches!(event, Event::Message(from, ..) if from.region == region));
+    }
+
     /// Schedules a recurring event, which a long outage delays.
     pub fn schedule_timer(&mut self, delay_us: u64, event: Event) {
         let time_us = self.scenario.add_timer_slack(&mut self.random, self.now_us + delay_us);
@@ -173,7 +186,7 @@ impl World {
     pub fn wake_thread(&mut self, address: Address, thread: Thread) {
         let max_delay_us = match thread {
             _ if self.random.draw_bool(self.scenario.preemption_probability) => 50 * MILLISECOND_US,
-            Thread::Log => self.scenario.sync_delay_us,
+            Thread::Actor(ActorKind::Log) => self.scenario.sync_delay_us,
             _ => self.scenario.actor_delay_us,
         };
         let time_us = self.now_us + self.random.draw_uniform(1..=max_delay_us);
@@ -187,13 +200,7 @@ impl World {
                 return self.send_on_lan(address, replica, message);
             }
             Effect::Wan(command) => return self.execute_wan_command(address, command),
-            Effect::Node(_) => Thread::Node,
-            Effect::Log(_) => Thread::Log,
-            Effect::Executor(_) => Thread::Executor,
-            Effect::Gateway(_) => Thread::Gateway,
-            Effect::Mirror(_) => Thread::Mirror,
-            Effect::Call(_) => Thread::Calls,
-            Effect::Snapshot(_) => Thread::Maintenance,
+            _ => Thread::Actor(effect.get_recipient().expect("it is no message to a network")),
         };
         let Some(process) = &mut self.machines[address].process else { return };
         if let Some((class, _)) = effect.get_shedding_cost()
@@ -201,7 +208,7 @@ impl World {
         {
             return self.coverage.count(Counter::InputShed);
         }
-        let inputs = &mut process.threads[thread as usize].inputs;
+        let inputs = &mut process.threads[thread.index()].inputs;
         inputs.push_back(effect);
         if inputs.len() == 1 {
             self.wake_thread(address, thread);
@@ -217,13 +224,35 @@ impl World {
         let is_expected = machine.disk_fault.is_some()
             || machine.has_damaged_file()
             || machine.has_failed_process();
-        let is_distrust = |line: &String| DISTRUST_WORDS.iter().any(|word| line.contains(word));
+        // Reads of archived blocks fail during an outage of the archive, and until they retry it.
+        let is_archive_outage = |line: &str| {
+            line.contains(" is archived: ") && self.coverage.has_reached(Counter::ArchiveOutage)
+        };
+        // A deposed leader whose consensus actor is stalled can meet a readmitted region before the
+        // approval.
+        let is_early_epoch = |line: &str| {
+            EARLY_EPOCH_WARNINGS.iter().any(|warning| line.contains(warning))
+                && self.lacks_approval(address)
+        };
+        let is_distrust = |line: &String| {
+            DISTRUST_WORDS.iter().any(|word| line.contains(word))
+                && !is_archive_outage(line)
+                && !is_early_epoch(line)
+        };
         match logs::take_warnings().into_iter().find(is_distrust) {
             Some(line) if !is_expected => {
                 fail!(Stability, "replica {address} logged {line}")
             }
             _ => Ok(()),
         }
+    }
+
+    /// Returns whether the replica has yet to execute an approval that its region has committed.
+    fn lacks_approval(&self, address: Address) -> bool {
+        let Some(process) = &self.machines[address].process else { return false };
+        let readmissions = &process.replica.service.get_administration().readmissions;
+        let mut peers = self.genesis.region_ids().filter(|&peer| peer != address.region);
+        peers.any(|peer| readmissions.get_epoch(peer) < self.checker.get_approved_epoch(peer))
     }
 
     fn handle_event(&mut self, event: Event) -> Verdict {
@@ -238,6 +267,7 @@ impl World {
             Event::Input(address, input) => self.route_effect(address, *input),
             Event::Wan(event) => self.handle_wan_event(event),
             Event::Start(address) => self.start_process(address)?,
+            Event::Readmission => self.continue_readmission()?,
             Event::Exit(address) => self.exit_failed_process(address),
             Event::Retry(job) if job.is_required || self.is_safety_phase() => self.start_job(*job),
             Event::Operation if self.is_safety_phase() => self.generate_operation(),
@@ -249,7 +279,7 @@ impl World {
 
     fn schedule_step(&mut self, address: Address, thread: Thread, time_us: u64) {
         let Some(process) = &mut self.machines[address].process else { return };
-        let due_us = &mut process.threads[thread as usize].due_us;
+        let due_us = &mut process.threads[thread.index()].due_us;
         if due_us.is_none_or(|due_us| time_us < due_us) {
             *due_us = Some(time_us);
             self.schedule_event(time_us, Event::Step(address, thread));
@@ -260,7 +290,7 @@ impl World {
         let (now_us, machine) = (self.now_us, &mut self.machines[address]);
         machine.set_clocks(now_us);
         let Some(process) = &mut machine.process else { return Ok(()) };
-        let state = &mut process.threads[thread as usize];
+        let state = &mut process.threads[thread.index()];
         if state.due_us.take_if(|due_us| *due_us == now_us).is_none() || state.has_failed {
             return Ok(());
         }
@@ -280,17 +310,23 @@ impl World {
         let is_partial = queued_count > 1 && self.random.draw_bool(0.2);
         let count = if is_partial { self.random.draw_index(queued_count) } else { queued_count };
         let previous_sync_count = self.coverage.get_count(Counter::FileSync);
+        machine.outbox_wait_count.store(0, Ordering::Relaxed);
         let result = process.run_step(thread, count, &machine.ports);
         let sync_count = self.coverage.get_count(Counter::FileSync) - previous_sync_count;
+        if thread == Thread::Actor(ActorKind::Gateway)
+            && machine.outbox_wait_count.load(Ordering::Relaxed) > 0
+        {
+            fail!(Stability, "the gateway of replica {address} waited for a read of the outbox");
+        }
 
-        let wake_us = result.map(|time_us| time_us.map(|it| process.started_at_us + it));
+        let wake_us = result.map(|time_us| time_us.map(|time_us| process.started_at_us + time_us));
         let replies = std::mem::take(&mut process.clients.completed);
         let is_client_woken = process.clients.take_wake_flag();
         let mut effects = machine.ports.0.effects.take();
         let sync_end_us = self.throttles.get_sync_end_us(address, sync_count, now_us);
         // In the server, a request's sync blocks only that request.
         if sync_end_us > now_us && thread != Thread::Service && wake_us.is_ok() {
-            let state = &mut process.threads[thread as usize];
+            let state = &mut process.threads[thread.index()];
             state.stalled_until_us = sync_end_us;
             state.effects_after_sync = Some(std::mem::take(&mut effects));
             self.schedule_step(address, thread, sync_end_us);
@@ -336,7 +372,10 @@ impl World {
     /// Shows an effect to the checker and the coverage.
     fn observe_effect(&mut self, address: Address, effect: &Effect) -> Verdict {
         if let Effect::Log(batch) = effect {
-            batch.entries.iter().try_for_each(|it| self.check_entry_times(address.region, it))?;
+            batch
+                .entries
+                .iter()
+                .try_for_each(|entry| self.check_entry_times(address.region, entry))?;
         }
         let (checker, coverage, region) = (&mut self.checker, &self.coverage, address.region);
         match effect {
@@ -347,10 +386,15 @@ impl World {
                 self.budget.charge_message(self.now_us, region, *to)?;
             }
             Effect::Gateway(GatewayInput::Head(head, ..)) => checker.check_head(head)?,
-            Effect::Mirror(MirrorInput::Seal(changes, ..)) => {
+            Effect::Mirror(MirrorInput::SigningPoint(changes, ..)) => {
                 checker.check_changes(region, changes)?;
             }
             Effect::Peer((_, PeerMessage::Repair(_))) => coverage.count(Counter::LogRepairMessage),
+            Effect::Peer((_, PeerMessage::ConsensusActor(message)))
+                if message.is_compact_append() =>
+            {
+                coverage.count(Counter::CompactAppend);
+            }
             Effect::Mirror(MirrorInput::Scan(_)) => coverage.count(Counter::MirrorScan),
             Effect::Gateway(GatewayInput::Leadership(Some(leadership))) if leadership.term > 1 => {
                 coverage.count(Counter::LeaderChange);
@@ -359,10 +403,7 @@ impl World {
                     Counter::LeaderChangeWithOpenHolds,
                 );
             }
-            Effect::Node(NodeInput::Propose(
-                _,
-                Command::Control(Control::SetLinkState(_, link)),
-            )) => {
+            Effect::ConsensusActor(ConsensusInput::Propose(_, Control::SetLinkState(_, link))) => {
                 let is_flush =
                     link.changed_at_ms != self.machines[address].ports.0.now.get().unix_ms;
                 match link.mode {

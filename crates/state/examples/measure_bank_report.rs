@@ -34,7 +34,7 @@ fn main() {
         let requests = (0..BLOCK_SIZE).map(&mut draw_request).collect();
         source.execute(Block { requests, ..Block::default() });
     }
-    source.seal();
+    source.add_signing_point();
     println!(
         "snapshot summary: {} bytes",
         source.ledger.create_snapshot().encode_chunks(0)[0].len()

@@ -5,13 +5,15 @@ use std::sync::Arc;
 use siphasher::sip128::SipHasher13;
 use zledger_types::{Account, AccountId, AccountStatus, BankId, Currency};
 
-use crate::index::{AccountIndex, RowIndex, prefetch_words};
+use crate::index::{AccountIndex, RowIndex, prefetch_word};
 use crate::pages::{FrozenPage, Page};
 
 /// A page is 32 KiB: few enough to freeze in under a millisecond, and quick to copy.
 pub(crate) const PAGE_SIZE: usize = 1024;
 /// A scan keeps a copy of at most this many changed rows instead of their page.
 const MAX_COMPACTED_ROWS: usize = PAGE_SIZE / 3;
+/// The rows that a drain changed have left the CPU cache by the next signing point.
+const SIGNING_POINT_PREFETCH_COUNT: usize = 256;
 
 const CURRENCY_BITS: u32 = 10;
 const ATTRIBUTE_BITS: u32 = CURRENCY_BITS + 2;
@@ -96,8 +98,8 @@ pub(crate) struct Accounts {
     bank_row_counts: Vec<u64>,
     /// The height of the block in execution, with which changed rows are stamped.
     height: u64,
-    sealed_height: u64,
-    /// The rows whose stamp is above `sealed_height`.
+    signing_point_height: u64,
+    /// The rows whose stamp is above `signing_point_height`.
     changed: Vec<RowIndex>,
     /// The wrapping sum of the digests of all rows but the `changed` ones.
     digest: u128,
@@ -105,7 +107,7 @@ pub(crate) struct Accounts {
 
 impl Accounts {
     /// Returns the table with the rows of `pages`, all but the last of which are full.
-    pub fn from_pages(sealed_height: u64, pages: Vec<Vec<Row>>) -> Self {
+    pub fn from_pages(signing_point_height: u64, pages: Vec<Vec<Row>>) -> Self {
         let row_count = pages.iter().map(Vec::len).sum();
         let mut bank_row_counts = vec![0; usize::from(BankId::MAX.0) + 1];
         for run in pages.iter().flat_map(|page| page.chunk_by(|a, b| a.id.bank() == b.id.bank())) {
@@ -117,8 +119,8 @@ impl Accounts {
             index: AccountIndex::build(row_count, pages.iter().flatten().map(|row| row.id)),
             pages: pages.into_iter().map(Page::Owned).collect(),
             row_count,
-            height: sealed_height,
-            sealed_height,
+            height: signing_point_height,
+            signing_point_height,
             changed: Vec::new(),
         }
     }
@@ -138,10 +140,10 @@ impl Accounts {
     /// Loads the slots and then the rows of `ids` into the CPU cache, and returns the first row with
     /// each id's fingerprint. The misses of each pass overlap, whereas one lookup takes two in series.
     pub fn prefetch(&self, ids: impl Iterator<Item = AccountId>) -> Vec<Option<RowIndex>> {
-        let hashes: Vec<_> = ids.map(|id| self.index.hash_id(id)).collect();
-        prefetch_words(hashes.iter().map(|&hash| self.index.get_home_slot(hash)));
-        let rows: Vec<_> = hashes.iter().map(|&hash| self.index.find(hash, |_| true)).collect();
-        prefetch_words(rows.iter().flatten().map(|&index| &self.get(index).available));
+        let hashes = ids.map(|id| self.index.hash_id(id));
+        let hashes = Vec::from_iter(hashes.inspect(|&hash| self.index.prefetch_slots(hash)));
+        let rows = Vec::from_iter(hashes.iter().map(|&hash| self.index.find(hash, |_| true)));
+        rows.iter().flatten().for_each(|&index| prefetch_word(&self.get(index).available));
         rows
     }
 
@@ -157,16 +159,18 @@ impl Accounts {
         rows
     }
 
+    #[inline]
     pub fn get(&self, index: RowIndex) -> &Row {
         let position = index.0 as usize;
         self.pages[position / PAGE_SIZE].get_row(position % PAGE_SIZE)
     }
 
     /// Returns the row for writing, and records that it changed.
+    #[inline]
     pub fn modify(&mut self, index: RowIndex) -> &mut Row {
         let position = index.0 as usize;
         let row = self.pages[position / PAGE_SIZE].modify_row(position % PAGE_SIZE);
-        if row.changed_height() <= self.sealed_height {
+        if row.changed_height() <= self.signing_point_height {
             self.changed.push(index);
             self.digest = self.digest.wrapping_sub(row.compute_digest());
         }
@@ -188,13 +192,18 @@ impl Accounts {
         self.changed.push(index);
     }
 
-    /// Returns the accounts that changed since the previous seal.
-    pub fn seal(&mut self) -> Vec<Account> {
-        self.sealed_height = self.height;
+    /// Returns the accounts that changed since the previous signing point.
+    pub fn add_signing_point(&mut self) -> Vec<Account> {
+        self.signing_point_height = self.height;
         let changed = std::mem::take(&mut self.changed);
-        let digests = changed.iter().map(|&index| self.get(index).compute_digest());
-        self.digest = digests.fold(self.digest, u128::wrapping_add);
-        changed.into_iter().map(|index| self.get(index).to_account()).collect()
+        let mut accounts = Vec::with_capacity(changed.len());
+        for indexes in changed.chunks(SIGNING_POINT_PREFETCH_COUNT) {
+            indexes.iter().for_each(|&index| prefetch_word(&self.get(index).available));
+            let digests = indexes.iter().map(|&index| self.get(index).compute_digest());
+            self.digest = digests.fold(self.digest, u128::wrapping_add);
+            accounts.extend(indexes.iter().map(|&index| self.get(index).to_account()));
+        }
+        accounts
     }
 
     /// Shares every page. Later writes do not change the result.
@@ -207,17 +216,17 @@ impl crate::Ledger {
     /// Returns a digest of every account's id, balances, currency and status. It covers all
     /// accounts only after a sealed block.
     pub fn get_accounts_digest(&self) -> u128 {
-        self.books.accounts.digest
+        self.balances.accounts.digest
     }
 
     /// Returns the number of `bank`'s accounts, closed ones included.
     pub fn get_bank_account_count(&self, bank: BankId) -> u64 {
-        self.books.accounts.bank_row_counts[usize::from(bank.0)]
+        self.balances.accounts.bank_row_counts[usize::from(bank.0)]
     }
 
     /// Iterates over the banks that have accounts, with the number of those.
     pub fn list_account_counts(&self) -> impl Iterator<Item = (BankId, u64)> {
-        let counts = self.books.accounts.bank_row_counts.iter().copied();
+        let counts = self.balances.accounts.bank_row_counts.iter().copied();
         (0..).map(BankId).zip(counts).filter(|&(_, count)| count > 0)
     }
 }
@@ -282,7 +291,8 @@ mod tests {
         changed.clone().for_each(|index| _ = accounts.modify(RowIndex(index)));
         let frozen = accounts.freeze();
         let pages = Vec::from_iter(frozen.pages.iter().cloned().map(FrozenPage::into_rows));
-        let mut scan = frozen.into_changed_since(1).map(|it| it.id.to_bits() as u32).peekable();
+        let mut scan =
+            frozen.into_changed_since(1).map(|account| account.id.to_bits() as u32).peekable();
         scan.peek();
         // The table and this test hold each page.
         assert_eq!(Vec::from_iter(pages.iter().map(Arc::strong_count)), [2, 3, 2]);

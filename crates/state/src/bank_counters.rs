@@ -3,8 +3,8 @@
 //! A hold, release or refund updates one row. The holds themselves stay in the outbox. To find a
 //! row's oldest open hold without reading the whole backlog, the row keeps a bounded list of
 //! *spans*: ranges of sequence numbers that start and end with one of its holds, and that together
-//! contain all of them. Holds end in order, so the oldest open one is in the first span that does
-//! not end below the channel's cursor. Behind a skipped hold, it can be in a later span.
+//! contain all of them. Holds are resolved in order, so the oldest open one is in the first span
+//! that does not end below the channel's cursor, or after it behind a cancelled or skipped hold.
 
 use std::collections::VecDeque;
 
@@ -33,18 +33,18 @@ pub(crate) struct CounterRow {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Span {
     pub first_sequence: u64,
-    /// The index of the hold parcel that contains `first_sequence`.
-    pub parcel_index: u64,
+    /// The index of the hold batch that contains `first_sequence`.
+    pub channel_batch_index: u64,
     pub last_sequence: u64,
 }
 
 impl BankCounters {
-    /// Counts the hold `sequence`, which is in the parcel at `parcel_index`.
+    /// Counts the hold `sequence`, which is in the channel batch at `channel_batch_index`.
     pub fn record_hold(
         &mut self,
         transfer: &Transfer,
         sequence: u64,
-        parcel_index: u64,
+        channel_batch_index: u64,
         resolved_count: u64,
     ) {
         let row = self.get_or_insert_row(transfer);
@@ -54,7 +54,11 @@ impl BankCounters {
             // The backlog has shrunk, so later spans can be narrow again.
             row.span_width = 0;
         }
-        row.append_span(Span { first_sequence: sequence, parcel_index, last_sequence: sequence });
+        row.append_span(Span {
+            first_sequence: sequence,
+            channel_batch_index,
+            last_sequence: sequence,
+        });
         while row.spans.len() > MAX_SPAN_COUNT {
             row.widen_spans();
         }
@@ -66,8 +70,18 @@ impl BankCounters {
         let row = self.get_or_insert_row(transfer);
         let Some(reason) = refusal else { return row.released.record(transfer.amount) };
         let create_refund = || (reason, Tally::default());
-        let (_, tally) = find_or_push(&mut row.refunds, |it| it.0 == reason, create_refund);
+        let (_, tally) = find_or_push(&mut row.refunds, |refund| refund.0 == reason, create_refund);
         tally.record(transfer.amount);
+    }
+
+    /// Returns whether the open holds of the bank and currency of `transfer` can include it.
+    pub fn has_open_hold(&self, transfer: &Transfer) -> bool {
+        let rows = self.0.get(usize::from(transfer.debit_account.bank().0));
+        rows.into_iter().flatten().filter(|row| row.currency == transfer.currency).any(|row| {
+            let hold = Tally { count: 1, amount: transfer.amount.into() };
+            let mut ended = row.refunds.iter().map(|refund| refund.1).chain([row.released, hold]);
+            ended.try_fold(row.sent, Tally::checked_sub).is_some()
+        })
     }
 
     /// Iterates over the rows of `bank`, or of all banks.
@@ -78,14 +92,14 @@ impl BankCounters {
             .flat_map(|(id, rows)| rows.iter().map(move |row| (id, row)))
     }
 
-    /// Iterates over the banks that have open holds, with the number of those.
+    /// Iterates over the banks, with the number of their open holds.
     pub fn list_open_counts(&self) -> impl Iterator<Item = (BankId, u64)> {
         let counts =
             self.0.iter().map(|rows| rows.iter().flat_map(CounterRow::count_open_holds).sum());
-        (0..).map(BankId).zip(counts).filter(|&(_, count)| count > 0)
+        (0..).map(BankId).zip(counts)
     }
 
-    /// Returns whether the rows, which may come from a damaged snapshot, have `open_count` open
+    /// Returns whether the rows, which may come from a corrupted snapshot, have `open_count` open
     /// holds in all.
     pub fn has_open_count(&self, open_count: u64) -> bool {
         let mut counts = self.0.iter().flatten().map(CounterRow::count_open_holds);
@@ -115,7 +129,7 @@ impl BankCounters {
 }
 
 impl CounterRow {
-    /// Returns the first span that can contain the row's oldest open hold, if it has one.
+    /// Returns the span at which the search for the row's oldest open hold starts, if it has one.
     pub fn find_open_span(&self, resolved_count: u64) -> Option<Span> {
         self.count_open_holds().filter(|&count| count > 0)?;
         let index = self.spans.partition_point(|span| span.last_sequence < resolved_count);

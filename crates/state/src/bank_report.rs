@@ -5,10 +5,9 @@ use std::collections::BTreeMap;
 use std::io;
 
 use zledger_types::encoding::Format;
-use zledger_types::{
-    BankFlows, BankId, BankReport, ClosureState, Currency, HoldParcel, OldestHold, OutgoingCursors,
-    RegionId, Stream,
-};
+use zledger_types::service::{BankFlows, BankReport, OldestHold, OutgoingCursors};
+use zledger_types::view::ClosureState;
+use zledger_types::{BankId, Currency, HoldBatch, MaskTable, RegionId, Stream};
 
 use crate::bank_counters::BankCounters;
 use crate::{Ledger, Outbox};
@@ -27,10 +26,11 @@ pub(crate) struct ChannelState<'a> {
     pub counters: &'a BankCounters,
     pub cursors: OutgoingCursors,
     pub closure: &'a ClosureState,
-    /// The index of the parcel that contains the oldest open hold.
+    /// The index of the channel batch that contains the oldest open hold.
     pub resolving_index: u64,
-    /// The parcel that is not in the outbox yet, and its index.
-    pub open_parcel: (u64, &'a HoldParcel),
+    /// The channel batch that is not in the outbox yet, and its index.
+    pub open_channel_batch: (u64, &'a HoldBatch),
+    pub masks: &'a MaskTable,
 }
 
 #[derive(Debug)]
@@ -39,19 +39,22 @@ struct ChannelDraft {
     cursors: OutgoingCursors,
     closure: ClosureState,
     rows: BTreeMap<(BankId, Currency), BankFlows>,
-    /// For each row with an open hold, the index of a parcel at or before the oldest.
+    /// For each row with an open hold, the index of a channel batch at or before the oldest.
     searches: Vec<(u64, (BankId, Currency))>,
-    open_parcel: (u64, HoldParcel),
+    open_channel_batch: (u64, HoldBatch),
+    masks: MaskTable,
 }
 
 impl Ledger {
     /// Starts the report of `bank`, or of all banks. Its cost depends on the number of rows alone.
     pub fn draft_bank_report(&self, bank: Option<BankId>) -> BankReportDraft {
-        let channels = self.relations.channels.iter();
+        let channels = self.cross_region.channels.iter();
         BankReportDraft {
             height: self.height(),
             time_ms: self.chain.time_ms,
-            channels: channels.map(|it| ChannelDraft::new(&it.get_report_state(), bank)).collect(),
+            channels: channels
+                .map(|channel| ChannelDraft::new(&channel.get_report_state(), bank))
+                .collect(),
         }
     }
 }
@@ -62,7 +65,7 @@ impl BankReportDraft {
         self.channels.iter().map(|channel| channel.cursors.resolved_count).sum()
     }
 
-    /// Finds the oldest open holds in `outbox`, which must still have the parcels that were
+    /// Finds the oldest open holds in `outbox`, which must still have the channel batches that were
     /// unresolved when the draft was made.
     pub fn complete(self, outbox: &impl Outbox) -> io::Result<BankReport> {
         let Self { height, time_ms, channels } = self;
@@ -78,7 +81,12 @@ impl BankReportDraft {
 
 impl ChannelDraft {
     fn new(state: &ChannelState<'_>, bank: Option<BankId>) -> Self {
-        let &ChannelState { destination, cursors, open_parcel: (open_index, parcel), .. } = state;
+        let &ChannelState {
+            destination,
+            cursors,
+            open_channel_batch: (open_index, channel_batch),
+            ..
+        } = state;
         let (mut rows, mut searches) = (BTreeMap::new(), Vec::new());
         let closure = state.closure.clone();
         let resolved_prefix = closure.get_resolved_prefix(cursors.resolved_count);
@@ -89,15 +97,17 @@ impl ChannelDraft {
                 BankFlows { destination, bank, currency, sent, released, refunds, oldest_hold };
             rows.insert((bank, currency), flows);
             if let Some(span) = row.find_open_span(resolved_prefix) {
-                searches.push((span.parcel_index.max(state.resolving_index), (bank, currency)));
+                searches
+                    .push((span.channel_batch_index.max(state.resolving_index), (bank, currency)));
             }
         }
-        let open_parcel = (open_index, parcel.clone());
-        Self { destination, cursors, closure, rows, searches, open_parcel }
+        let (open_channel_batch, masks) =
+            ((open_index, channel_batch.clone()), state.masks.clone());
+        Self { destination, cursors, closure, rows, searches, open_channel_batch, masks }
     }
 
-    /// Reads each parcel at most once. Every skipped parcel precedes the search of each row that
-    /// lacks its hold, so the first open hold that is read for a row is its oldest.
+    /// Reads each channel batch at most once. Every skipped channel batch precedes the search of
+    /// each row that lacks its hold, so the first open hold that is read for a row is its oldest.
     fn find_oldest_holds(&mut self, outbox: &impl Outbox) -> io::Result<()> {
         let mut searches = std::mem::take(&mut self.searches);
         searches.sort_unstable();
@@ -105,31 +115,37 @@ impl ChannelDraft {
         for (first_index, key) in searches {
             next_index = next_index.max(first_index);
             while self.rows[&key].oldest_hold.is_none() {
-                let parcel = self.read_parcel(next_index, outbox)?;
-                self.assign_holds(&parcel);
+                let channel_batch = self.read_channel_batch(next_index, outbox)?;
+                self.assign_holds(&channel_batch);
                 next_index += 1;
             }
         }
         Ok(())
     }
 
-    fn read_parcel(&self, index: u64, outbox: &impl Outbox) -> io::Result<HoldParcel> {
-        if index == self.open_parcel.0 {
-            return Ok(self.open_parcel.1.clone());
+    fn read_channel_batch(&self, index: u64, outbox: &impl Outbox) -> io::Result<HoldBatch> {
+        if index == self.open_channel_batch.0 {
+            return Ok(self.open_channel_batch.1.clone());
         }
-        Ok(HoldParcel::decode(&outbox.read_parcel(self.destination, Stream::Holds, index)?)?)
+        Ok(HoldBatch::decode(&outbox.read_channel_batch(
+            self.destination,
+            Stream::Holds,
+            index,
+        )?)?)
     }
 
-    fn assign_holds(&mut self, parcel: &HoldParcel) {
-        for (index, transfer) in parcel.transfers.iter().enumerate() {
-            let sequence = parcel.first_sequence + index as u64;
+    fn assign_holds(&mut self, channel_batch: &HoldBatch) {
+        let mask = self.masks.get_mask(channel_batch.first_sequence).copied().unwrap_or_default();
+        for (index, transfer) in channel_batch.transfers.iter().enumerate() {
+            let sequence = channel_batch.first_sequence + index as u64;
             let key = (transfer.debit_account.bank(), transfer.currency);
             if !self.closure.is_resolved(sequence, self.cursors.resolved_count)
+                && mask.get_reason(index as u64).is_none()
                 && let Some(row) = self.rows.get_mut(&key)
             {
                 row.oldest_hold.get_or_insert_with(|| OldestHold {
                     transfer: transfer.clone(),
-                    time_ms: parcel.get_time_ms(index),
+                    time_ms: channel_batch.get_time_ms(index),
                 });
             }
         }

@@ -3,25 +3,37 @@
 //! A delivery takes effect only if it starts exactly at the cursor. A duplicate is below the
 //! cursor and a gap is above it, so no retry, old leader or mode change applies anything twice.
 
+mod audit_state;
+mod cancellation;
+mod invariants;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use zledger_merkle::{Frontier, hash_leaf};
 use zledger_types::encoding::Format;
+use zledger_types::service::OutgoingCursors;
+use zledger_types::view::{ChannelView, ClosureState, PeerView};
 use zledger_types::{
-    CertifiedHead, ChannelSummary, ChannelView, ClosureState, Currency, Flows, HoldParcel,
-    MAX_PARCEL_SIZE, OutcomeParcel, OutgoingCursors, PeerView, ProtocolVersion, Reason, Refusal,
-    RegionId, Stream, Transfer,
+    CertifiedHead, ChannelSummary, Currency, Extended, Flows, Hash, HoldBatch,
+    MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, ProtocolVersion, Reason, Refusal, RegionId, Stream,
+    Transfer,
 };
 
+use crate::balances::Balances;
 use crate::bank_counters::BankCounters;
 use crate::bank_report::ChannelState;
-use crate::books::Books;
+use crate::unsent::UnsentHolds;
 use crate::{CommandResult, Outbox};
 
+/// A signing point adds at most this many channel batches to the tree of holds, in about a
+/// millisecond. They last longer than the interval to the next signing point.
+const MAX_CHANNEL_BATCHES_PER_SIGNING_POINT: usize = 4096;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct Channel {
     region: RegionId,
     peer: RegionId,
@@ -30,16 +42,42 @@ pub(crate) struct Channel {
     banks: BankCounters,
     hold_tree: Frontier,
     outcome_tree: Frontier,
-    open_holds: HoldParcel,
-    open_outcomes: OutcomeParcel,
-    /// The index of the hold parcel that contains the oldest open hold.
-    resolving_index: u64,
-    /// That parcel, once it is closed and has been read back.
+    open_holds: HoldBatch,
+    open_outcomes: OutcomeBatch,
+    /// The index of the hold batch that contains the oldest unresolved hold.
     #[serde(skip)]
-    resolving: Option<HoldParcel>,
+    resolving_index: u64,
+    #[serde(skip)]
+    pub unsent: UnsentHolds,
+    /// That channel batch, once it is closed and has been read back.
+    #[serde(skip)]
+    resolving: Option<HoldBatch>,
     /// A snapshot stores it separately, since the layout of earlier releases lacks it.
     #[serde(skip)]
     pub closure: ClosureState,
+}
+
+/// The fields of a [`Channel`] before `resolving_index`.
+#[derive(Deserialize)]
+struct LeadingFields(#[serde(with = "Channel")] Channel);
+
+#[derive(Serialize)]
+struct BorrowedLeadingFields<'a>(#[serde(with = "Channel")] &'a Channel);
+
+/// While `unsent` is empty, this is the layout of release 0.1.
+impl Serialize for Channel {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let unsent = Some(&self.unsent).filter(|unsent| **unsent != UnsentHolds::default());
+        (BorrowedLeadingFields(self), Extended(self.resolving_index, unsent)).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Channel {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (LeadingFields(channel), Extended(resolving_index, unsent)) =
+            Deserialize::deserialize(deserializer)?;
+        Ok(Self { resolving_index, unsent: unsent.unwrap_or_default(), ..channel })
+    }
 }
 
 impl Channel {
@@ -52,9 +90,10 @@ impl Channel {
             banks: BankCounters::default(),
             hold_tree: Frontier::default(),
             outcome_tree: Frontier::default(),
-            open_holds: HoldParcel::default(),
-            open_outcomes: OutcomeParcel::default(),
+            open_holds: HoldBatch::default(),
+            open_outcomes: OutcomeBatch::default(),
             resolving_index: 0,
+            unsent: UnsentHolds::default(),
             resolving: None,
             closure: ClosureState::default(),
         }
@@ -62,7 +101,8 @@ impl Channel {
 
     /// Returns whether the banks' counters agree with the channel's.
     pub fn has_consistent_counters(&self) -> bool {
-        let open_count = self.view.sent_count.checked_sub(self.view.resolved_count);
+        let ended_count = self.view.resolved_count.saturating_add(self.unsent.count_cancelled());
+        let open_count = self.view.sent_count.checked_sub(ended_count);
         open_count.is_some_and(|count| self.banks.has_open_count(count))
             && self.closure.skipped.iter().all(|it| !it.is_empty() && it.end < self.view.sent_count)
     }
@@ -71,26 +111,32 @@ impl Channel {
         self.resolving_index
     }
 
-    pub fn get_view(&self) -> ChannelView {
+    /// `can_cancel` is the region's part of the condition, and `time_ms` that of the last block.
+    pub fn get_view(&self, can_cancel: bool, time_ms: u64) -> ChannelView {
+        let buffered_counts = self.banks.list_open_counts().map(|(bank, open_count)| {
+            (bank, open_count + self.unsent.bank_counts.get(&bank).unwrap_or(&0))
+        });
         ChannelView {
             flows: self.flows.clone(),
             resolving_index: self.resolving_index,
-            closed_count: self.open_holds.first_sequence,
+            closed_count: self.get_sendable_count(),
             closed_parcel_count: self.hold_tree.size(),
-            buffered_counts: self.banks.list_open_counts().collect(),
             closure: self.closure.clone(),
+            cancellations: self.get_cancellation_view(can_cancel, time_ms),
+            buffered_counts: buffered_counts.filter(|&(_, count)| count > 0).collect(),
         }
     }
 
     pub fn get_report_state(&self) -> ChannelState<'_> {
-        let PeerView { sent_count, resolved_count, .. } = self.view;
+        let PeerView { sent_count, resolved_count, refunded_count, .. } = self.view;
         ChannelState {
             destination: self.peer,
             counters: &self.banks,
-            cursors: OutgoingCursors { sent_count, resolved_count },
+            cursors: OutgoingCursors { sent_count, resolved_count, refunded_count },
             closure: &self.closure,
             resolving_index: self.resolving_index,
-            open_parcel: (self.hold_tree.size(), &self.open_holds),
+            open_channel_batch: (self.count_closed_channel_batches(), &self.open_holds),
+            masks: &self.unsent.masks,
         }
     }
 
@@ -99,10 +145,11 @@ impl Channel {
             holds: self.hold_tree.head(),
             outcomes: self.outcome_tree.head(),
             sent_count: self.view.sent_count,
-            resolved_count: self.closure.get_resolved_prefix(self.view.resolved_count),
+            resolved_count: self.get_resolved_prefix(),
             decided_count: self.view.decided_count,
             flows: self.flows.clone(),
             is_stopped: self.view.alarm.is_some(),
+            cancelled: self.unsent.tallies.clone(),
         }
     }
 
@@ -117,39 +164,60 @@ impl Channel {
         let sequence = self.view.sent_count;
         self.view.sent_count += 1;
         self.flows.entry(transfer.currency).or_default().sent.record(transfer.amount);
-        let resolved_count = self.closure.get_resolved_prefix(self.view.resolved_count);
-        self.banks.record_hold(transfer, sequence, self.hold_tree.size(), resolved_count);
+        let (index, resolved_count) =
+            (self.count_closed_channel_batches(), self.get_resolved_prefix());
+        self.banks.record_hold(transfer, sequence, index, resolved_count);
+        if transfer.deadline_ms.is_some() && version >= ProtocolVersion::V4 {
+            self.unsent.last_deadline_sequence = Some(sequence);
+        }
         self.view.oldest_held_time_ms.get_or_insert(time_ms);
         self.open_holds.push_hold(transfer, time_ms, version);
-        if self.open_holds.transfers.len() == MAX_PARCEL_SIZE {
-            self.close_holds(outbox)?;
+        if self.open_holds.transfers.len() == MAX_CHANNEL_BATCH_SIZE {
+            self.close_holds(version, outbox)?;
         }
         Ok(sequence)
     }
 
-    /// Credits or refuses each transfer of the peer's `parcel`.
+    /// Credits or refuses each transfer of the peer's `channel_batch`.
     pub fn deliver_holds(
         &mut self,
-        parcel: &HoldParcel,
+        channel_batch: &HoldBatch,
         time_ms: u64,
-        books: &mut Books,
+        balances: &mut Balances,
         outbox: &mut impl Outbox,
     ) -> io::Result<CommandResult> {
-        let is_next = parcel.first_sequence == self.view.decided_count
+        let get_cancellation = |offset: u32| channel_batch.mask.as_ref()?.get_reason(offset.into());
+        self.decide_holds(channel_batch, time_ms, get_cancellation, balances, outbox)
+    }
+
+    /// Like [`Self::deliver_holds`]. It refuses each offset for which `get_refusal` has a reason.
+    #[inline]
+    pub fn decide_holds(
+        &mut self,
+        channel_batch: &HoldBatch,
+        time_ms: u64,
+        get_refusal: impl Fn(u32) -> Option<Reason>,
+        balances: &mut Balances,
+        outbox: &mut impl Outbox,
+    ) -> io::Result<CommandResult> {
+        let is_next = channel_batch.first_sequence == self.view.decided_count
             && self.is_covered(
                 |peer| peer.sent_count,
-                parcel.first_sequence,
-                parcel.transfers.len(),
+                channel_batch.first_sequence,
+                channel_batch.transfers.len(),
             )
-            && parcel.is_valid(self.peer, self.region);
+            && channel_batch.is_valid(self.peer, self.region);
         if !is_next {
             return Ok(CommandResult::Ignored);
         }
-        let payees = books.accounts.find_all(parcel.transfers.iter().map(|it| it.credit_account));
+        let payees = balances
+            .accounts
+            .find_all(channel_batch.transfers.iter().map(|transfer| transfer.credit_account));
         let mut refusals = Vec::new();
-        for ((offset, transfer), payee) in (0..).zip(&parcel.transfers).zip(payees) {
+        for ((offset, transfer), payee) in (0..).zip(&channel_batch.transfers).zip(payees) {
             let flows = self.flows.entry(transfer.currency).or_default();
-            match books.credit(payee, transfer, time_ms) {
+            match get_refusal(offset).map_or_else(|| balances.credit(payee, transfer, time_ms), Err)
+            {
                 Ok(()) => flows.credited.record(transfer.amount),
                 Err(reason) => {
                     flows.refused.record(transfer.amount);
@@ -160,109 +228,138 @@ impl Channel {
             }
             self.view.decided_count += 1;
             self.open_outcomes.count += 1;
-            if self.open_outcomes.count as usize == MAX_PARCEL_SIZE {
+            if self.open_outcomes.count as usize == MAX_CHANNEL_BATCH_SIZE {
                 self.close_outcomes(outbox)?;
             }
         }
-        self.view.delivered_hold_parcels += 1;
+        self.view.delivered_hold_batches += 1;
         Ok(CommandResult::Decided(refusals))
     }
 
-    /// Releases or refunds each hold that the peer's `parcel` decides.
+    /// Releases or refunds each hold that the peer's `channel_batch` decides, unless it was
+    /// cancelled.
     pub fn deliver_outcomes(
         &mut self,
-        parcel: &OutcomeParcel,
-        books: &mut Books,
+        channel_batch: &OutcomeBatch,
+        balances: &mut Balances,
         outbox: &impl Outbox,
     ) -> io::Result<CommandResult> {
-        let is_next = parcel.first_sequence == self.view.resolved_count
-            && self.is_covered(|peer| peer.decided_count, parcel.first_sequence, parcel.count as _)
-            && parcel.first_sequence + u64::from(parcel.count) <= self.open_holds.first_sequence
-            && parcel.is_valid();
-        if !is_next {
+        let is_next = channel_batch.first_sequence == self.view.resolved_count
+            && self.is_covered(
+                |peer| peer.decided_count,
+                channel_batch.first_sequence,
+                channel_batch.count as _,
+            )
+            && channel_batch.first_sequence + u64::from(channel_batch.count)
+                <= self.get_sendable_count()
+            && channel_batch.is_valid();
+        let Some(skips) = is_next.then(|| self.list_skips(channel_batch)).flatten() else {
             return Ok(CommandResult::Ignored);
-        }
-        self.view.delivered_outcome_parcels += 1;
-        self.resolve_holds(parcel, books, outbox)
+        };
+        self.view.delivered_outcome_batches += 1;
+        self.resolve_holds(channel_batch, skips, balances, outbox)
     }
 
     /// Like [`Self::deliver_outcomes`], for a stopped channel, after `skipped_count` holds that stay
-    /// open. With a `final_count` of the destination's decisions, `parcel` has only holds below
-    /// it, or refunds only later ones as undecided.
+    /// open. With a `final_count` of the destination's decisions, `channel_batch` has only holds
+    /// below it, or refunds only later ones as undecided. Its holds must be in the tree, so that no
+    /// cancellation can follow.
     pub fn deliver_final_outcomes(
         &mut self,
-        (final_head, parcel, skipped_count): (&Arc<CertifiedHead>, &OutcomeParcel, u64),
+        (final_head, channel_batch, skipped_count): (&Arc<CertifiedHead>, &OutcomeBatch, u64),
         final_count: Option<u64>,
-        books: &mut Books,
+        balances: &mut Balances,
         outbox: &impl Outbox,
     ) -> io::Result<CommandResult> {
         let cursor = self.closure.get_cursor(self.view.resolved_count);
-        let is_next = Some(parcel.first_sequence) == cursor.checked_add(skipped_count)
-            && parcel.get_end() <= self.open_holds.first_sequence
-            && parcel.is_valid()
-            && final_count.is_none_or(|count| match parcel.first_sequence < count {
-                true => parcel.get_end() <= count,
+        let is_next = Some(channel_batch.first_sequence) == cursor.checked_add(skipped_count)
+            && channel_batch.get_end() <= self.get_sendable_count()
+            && channel_batch.is_valid()
+            && final_count.is_none_or(|count| match channel_batch.first_sequence < count {
+                true => channel_batch.get_end() <= count,
                 false => {
-                    *parcel == OutcomeParcel::refuse_undecided(parcel.first_sequence, parcel.count)
+                    *channel_batch
+                        == OutcomeBatch::refuse_undecided(
+                            channel_batch.first_sequence,
+                            channel_batch.count,
+                        )
                 }
             });
-        if !is_next {
+        let Some(skips) = is_next.then(|| self.list_final_skips(channel_batch)).flatten() else {
             return Ok(CommandResult::Ignored);
-        }
+        };
         self.closure.final_head = Some(final_head.clone());
-        self.closure.skipped.extend((skipped_count > 0).then_some(cursor..parcel.first_sequence));
+        self.closure
+            .skipped
+            .extend((skipped_count > 0).then_some(cursor..channel_batch.first_sequence));
         match self.closure.skipped.is_empty() {
-            true => self.resolve_holds(parcel, books, outbox),
-            false => self.resolve_later_holds(parcel, books, outbox),
+            true => self.resolve_holds(channel_batch, skips, balances, outbox),
+            false => self.resolve_later_holds(channel_batch, skips, balances, outbox),
         }
     }
 
-    /// Ends holds behind the oldest open one, whose parcel and time stay those of the channel.
+    /// Ends holds behind the oldest open one, whose channel batch and time stay those of the channel.
     fn resolve_later_holds(
         &mut self,
-        parcel: &OutcomeParcel,
-        books: &mut Books,
+        channel_batch: &OutcomeBatch,
+        skips: Vec<u32>,
+        balances: &mut Balances,
         outbox: &impl Outbox,
     ) -> io::Result<CommandResult> {
-        let sequences = parcel.first_sequence..parcel.get_end();
+        let sequences = channel_batch.first_sequence..channel_batch.get_end();
         let indexes = self.resolving_index..self.hold_tree.size();
-        let read_parcel = |index| outbox.read_parcel(self.peer, Stream::Holds, index);
-        let holds = HoldParcel::read_holds(sequences.clone(), indexes, read_parcel)?;
+        let read_channel_batch = |index| outbox.read_channel_batch(self.peer, Stream::Holds, index);
+        let holds = HoldBatch::read_holds(sequences.clone(), indexes, read_channel_batch)?;
         let mut refunded = Vec::new();
-        for (sequence, transfer) in sequences.zip(&holds) {
-            let payer = books.accounts.find(transfer.debit_account).expect("a hold has an account");
-            let reason = parcel.find_refusal(sequence);
-            books.resolve(payer, transfer, reason.is_some());
+        for ((offset, sequence), transfer) in (0..).zip(sequences).zip(&holds) {
+            if skips.binary_search(&offset).is_ok() {
+                self.unsent.record_skip(transfer);
+                continue;
+            }
+            let payer =
+                balances.accounts.find(transfer.debit_account).expect("a hold has an account");
+            let reason = channel_batch.find_refusal(sequence);
+            balances.resolve(payer, transfer, reason.is_some());
             record_ending((&mut self.banks, &mut self.flows), transfer, reason, &mut refunded);
         }
-        self.view.resolved_count += u64::from(parcel.count);
-        self.view.refunded_count += refunded.len() as u64;
-        Ok(CommandResult::Resolved(refunded))
+        self.view.resolved_count += u64::from(channel_batch.count);
+        Ok(self.complete_resolution(refunded, skips))
     }
 
+    /// Ends the next holds. Those at the offsets in `skips` were refunded by their cancellation.
     fn resolve_holds(
         &mut self,
-        parcel: &OutcomeParcel,
-        books: &mut Books,
+        channel_batch: &OutcomeBatch,
+        skips: Vec<u32>,
+        balances: &mut Balances,
         outbox: &impl Outbox,
     ) -> io::Result<CommandResult> {
-        let mut refunded = Vec::with_capacity(parcel.refusals.len());
+        let mut refunded = Vec::with_capacity(channel_batch.refusals.len() - skips.len());
+        let (mut refusals, mut skipped) =
+            (channel_batch.refusals.iter().peekable(), skips.iter().peekable());
         let mut payers = Vec::new().into_iter();
-        for offset in 0..parcel.count {
+        for offset in 0..channel_batch.count {
             self.load_resolving(outbox)?;
-            let holds = self.resolving.as_ref().expect("the hold is in a closed parcel");
+            let holds = self.resolving.as_ref().expect("the hold is in a closed channel batch");
             let index = (self.view.resolved_count - holds.first_sequence) as usize;
             if payers.len() == 0 {
                 let upcoming =
-                    holds.transfers[index..].iter().take((parcel.count - offset) as usize);
-                payers = books.accounts.find_all(upcoming.map(|it| it.debit_account)).into_iter();
+                    holds.transfers[index..].iter().take((channel_batch.count - offset) as usize);
+                payers = balances
+                    .accounts
+                    .find_all(upcoming.map(|upcoming| upcoming.debit_account))
+                    .into_iter();
             }
             let transfer = &holds.transfers[index];
-            let refusal = parcel.refusals.get(refunded.len()).filter(|it| it.offset == offset);
-            let reason = refusal.map(|refusal| refusal.reason);
             let payer = payers.next().flatten().expect("a hold has an account");
-            books.resolve(payer, transfer, reason.is_some());
-            record_ending((&mut self.banks, &mut self.flows), transfer, reason, &mut refunded);
+            let refusal =
+                refusals.next_if(|refusal| refusal.offset == offset).map(|refusal| refusal.reason);
+            if refusal.is_some() && skipped.next_if_eq(&&offset).is_some() {
+                self.unsent.record_skip(transfer);
+            } else {
+                balances.resolve(payer, transfer, refusal.is_some());
+                record_ending((&mut self.banks, &mut self.flows), transfer, refusal, &mut refunded);
+            }
             self.view.resolved_count += 1;
             if index + 1 == holds.transfers.len() {
                 (self.resolving, self.resolving_index) = (None, self.resolving_index + 1);
@@ -273,22 +370,59 @@ impl Channel {
         let index = (self.view.resolved_count - oldest.first_sequence) as usize;
         self.view.oldest_held_time_ms =
             (!oldest.transfers.is_empty()).then(|| oldest.get_time_ms(index));
-        self.view.refunded_count += refunded.len() as u64;
-        Ok(CommandResult::Resolved(refunded))
+        let first_sequence = oldest.first_sequence;
+        let result = self.complete_resolution(refunded, skips);
+        self.unsent.clear_masks_before(first_sequence);
+        Ok(result)
     }
 
-    /// Closes the open parcels, so that the trees cover everything that may be sent. With
-    /// `keeps_unsendable`, holds that are all beyond the link's send limit stay open.
-    pub fn seal(&mut self, keeps_unsendable: bool, outbox: &mut impl Outbox) -> io::Result<()> {
-        let send_limit = self.view.link.get_send_limit().filter(|_| keeps_unsendable);
-        let can_be_sent = send_limit.is_none_or(|limit| self.open_holds.first_sequence < limit);
-        if can_be_sent && !self.open_holds.transfers.is_empty() {
-            self.close_holds(outbox)?;
+    fn complete_resolution(&mut self, refunded: Vec<Transfer>, skips: Vec<u32>) -> CommandResult {
+        self.view.refunded_count += refunded.len() as u64;
+        if skips.is_empty() {
+            return CommandResult::Resolved(refunded);
         }
+        self.unsent.remove_resolved(self.get_resolved_prefix());
+        CommandResult::ResolvedWithSkips(refunded, skips)
+    }
+
+    /// Closes the open channel batches, and adds to the trees what may be sent. With
+    /// `keeps_unsendable`, holds that are all beyond the link's send limit stay out of the tree.
+    pub fn add_signing_point(
+        &mut self,
+        version: ProtocolVersion,
+        keeps_unsendable: bool,
+        outbox: &mut impl Outbox,
+    ) -> io::Result<()> {
+        let send_limit = self.view.link.get_send_limit().filter(|_| keeps_unsendable);
+        let send_limit = send_limit.unwrap_or(u64::MAX);
+        if self.open_holds.first_sequence < send_limit && !self.open_holds.transfers.is_empty() {
+            self.close_holds(version, outbox)?;
+        }
+        for _ in 0..MAX_CHANNEL_BATCHES_PER_SIGNING_POINT {
+            let Some(leaf) = self.unsent.pop_leaf(send_limit) else { break };
+            self.append_leaf(Stream::Holds, leaf, outbox)?;
+        }
+        let sendable_count = self.get_sendable_count();
+        self.unsent.last_deadline_sequence.take_if(|sequence| *sequence < sendable_count);
         if self.open_outcomes.count > 0 {
             self.close_outcomes(outbox)?;
         }
         Ok(())
+    }
+
+    /// Closes the open channel batch of `stream`, unless it is empty, by the rules of version 4.
+    pub fn close_channel_batch(
+        &mut self,
+        stream: Stream,
+        outbox: &mut impl Outbox,
+    ) -> io::Result<()> {
+        match stream {
+            Stream::Holds if !self.open_holds.transfers.is_empty() => {
+                self.close_holds(ProtocolVersion::V4, outbox)
+            }
+            Stream::Outcomes if self.open_outcomes.count > 0 => self.close_outcomes(outbox),
+            _ => Ok(()),
+        }
     }
 
     /// Returns whether the peer's recorded head vouches for `count` records from `first_sequence`.
@@ -299,44 +433,64 @@ impl Channel {
         first_sequence: u64,
         count: usize,
     ) -> bool {
-        let anchor = self.view.anchor.as_ref().filter(|_| self.view.alarm.is_none());
-        let summary = anchor.and_then(|anchor| anchor.head.channels.get(self.region.index()));
+        let recorded_head = self.view.recorded_head.as_ref().filter(|_| self.view.alarm.is_none());
+        let summary = recorded_head
+            .and_then(|recorded_head| recorded_head.head.channels.get(self.region.index()));
         summary.is_some_and(|summary| first_sequence + count as u64 <= get_counter(summary))
+    }
+
+    /// Returns the number of holds before the first unresolved one.
+    fn get_resolved_prefix(&self) -> u64 {
+        self.closure.get_resolved_prefix(self.view.resolved_count)
+    }
+
+    fn count_closed_channel_batches(&self) -> u64 {
+        self.hold_tree.size() + self.unsent.channel_batches.len() as u64
     }
 
     #[inline]
     fn load_resolving(&mut self, outbox: &impl Outbox) -> io::Result<()> {
-        if self.resolving.is_none() && self.resolving_index < self.hold_tree.size() {
-            let bytes = outbox.read_parcel(self.peer, Stream::Holds, self.resolving_index)?;
-            self.resolving = Some(HoldParcel::decode(&bytes)?);
+        if self.resolving.is_none() && self.resolving_index < self.count_closed_channel_batches() {
+            let bytes =
+                outbox.read_channel_batch(self.peer, Stream::Holds, self.resolving_index)?;
+            self.resolving = Some(HoldBatch::decode(&bytes)?);
         }
         Ok(())
     }
 
-    fn close_holds(&mut self, outbox: &mut impl Outbox) -> io::Result<()> {
-        let bytes = self.open_holds.encode();
+    fn close_holds(
+        &mut self,
+        version: ProtocolVersion,
+        outbox: &mut impl Outbox,
+    ) -> io::Result<()> {
+        let (first_sequence, bytes) = (self.open_holds.first_sequence, self.open_holds.encode());
         self.open_holds.start_next();
-        self.append_parcel(Stream::Holds, &bytes, outbox)
+        outbox.append_channel_batch(self.peer, Stream::Holds, &bytes)?;
+        if version < ProtocolVersion::V4 {
+            return self.append_leaf(Stream::Holds, hash_leaf(&bytes), outbox);
+        }
+        self.unsent.channel_batches.push_back((first_sequence, hash_leaf(&bytes)));
+        Ok(())
     }
 
     fn close_outcomes(&mut self, outbox: &mut impl Outbox) -> io::Result<()> {
-        let next = OutcomeParcel { first_sequence: self.view.decided_count, ..Default::default() };
+        let next = OutcomeBatch { first_sequence: self.view.decided_count, ..Default::default() };
         let bytes = std::mem::replace(&mut self.open_outcomes, next).encode();
-        self.append_parcel(Stream::Outcomes, &bytes, outbox)
+        outbox.append_channel_batch(self.peer, Stream::Outcomes, &bytes)?;
+        self.append_leaf(Stream::Outcomes, hash_leaf(&bytes), outbox)
     }
 
-    fn append_parcel(
+    fn append_leaf(
         &mut self,
         stream: Stream,
-        parcel: &[u8],
+        leaf: Hash,
         outbox: &mut impl Outbox,
     ) -> io::Result<()> {
-        let leaf = hash_leaf(parcel);
         match stream {
             Stream::Holds => self.hold_tree.push(leaf),
             Stream::Outcomes => self.outcome_tree.push(leaf),
         }
-        outbox.append_parcel(self.peer, stream, parcel, leaf)
+        outbox.append_leaf(self.peer, stream, leaf)
     }
 }
 

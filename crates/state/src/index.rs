@@ -5,7 +5,6 @@
 
 use std::convert::Infallible;
 use std::hash::BuildHasher;
-use std::hint::black_box;
 use std::ops::Range;
 
 use zledger_types::AccountId;
@@ -15,6 +14,7 @@ use crate::parallel::{choose_thread_count, map_in_parallel};
 /// The index grows one shard at a time, so that a rehash stalls execution only briefly.
 const SHARD_COUNT: usize = 1024;
 const MIN_SHARD_SLOTS: usize = 8;
+const SHORT_PROBE_LENGTH: usize = 3;
 const EMPTY: u64 = u64::MAX;
 /// The number of inserts whose cache misses overlap while an index is built.
 const BUILD_BATCH_SIZE: usize = 256;
@@ -59,11 +59,16 @@ impl Shard {
         ((u64::from(fingerprint) * self.slots.len() as u64) >> 32) as usize
     }
 
-    fn get_home_slot(&self, hash: IdHash) -> &u64 {
-        &self.slots[self.get_home(hash.fingerprint())]
+    /// Starts to load the home slot, and the next cache line if a short probe would reach it.
+    #[inline]
+    fn prefetch_slots(&self, hash: IdHash) {
+        let home = self.get_home(hash.fingerprint());
+        prefetch_word(&self.slots[home]);
+        prefetch_word(&self.slots[(home + SHORT_PROBE_LENGTH).min(self.slots.len() - 1)]);
     }
 
     /// Returns the position of the first slot from the home on that is empty or `is_match`.
+    #[inline]
     fn probe(&self, fingerprint: u32, mut is_match: impl FnMut(u64) -> bool) -> usize {
         let mut position = self.get_home(fingerprint);
         while self.slots[position] != EMPTY && !is_match(self.slots[position]) {
@@ -106,16 +111,19 @@ impl AccountIndex {
         Self { shards: parts.into_iter().flatten().collect(), ..empty }
     }
 
+    #[inline]
     pub fn hash_id(&self, id: AccountId) -> IdHash {
         IdHash(self.hasher.hash_one(id.to_bits()))
     }
 
-    /// Returns the first slot that a lookup of `hash` reads.
-    pub fn get_home_slot(&self, hash: IdHash) -> &u64 {
-        self.shards[hash.shard_index()].get_home_slot(hash)
+    /// Starts to load the slots that a lookup of `hash` reads first.
+    #[inline]
+    pub fn prefetch_slots(&self, hash: IdHash) {
+        self.shards[hash.shard_index()].prefetch_slots(hash);
     }
 
     /// Returns the first row with the fingerprint of `hash` that `is_match`.
+    #[inline]
     pub fn find(&self, hash: IdHash, is_match: impl Fn(RowIndex) -> bool) -> Option<RowIndex> {
         let (shard, fingerprint) = (&self.shards[hash.shard_index()], hash.fingerprint());
         let position = shard.probe(fingerprint, |slot| {
@@ -129,10 +137,18 @@ impl AccountIndex {
     }
 }
 
-/// Loads `words` into the CPU cache. All addresses are computed first, which leaves a loop so short
-/// that many of its loads are in flight at once.
-pub(crate) fn prefetch_words<'a>(words: impl Iterator<Item = &'a u64>) {
-    black_box(black_box(Vec::from_iter(words)).into_iter().fold(0, |sum, word| sum ^ word));
+/// Starts to load `word` into the CPU cache, without waiting for it.
+#[inline]
+pub(crate) fn prefetch_word(word: &u64) {
+    #[cfg(target_arch = "x86_64")]
+    #[allow(unsafe_code, reason = "the standard library has no safe prefetch")]
+    // SAFETY: every x86-64 CPU has SSE, and the instruction changes no memory.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(word).cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    std::hint::black_box(*word);
 }
 
 /// Returns the shards in `range` of an index whose `row_count` rows have `hashes`.
@@ -144,7 +160,7 @@ fn build_shards(
     let mut shards = vec![Shard::new(row_count / SHARD_COUNT); range.len()];
     let mut insert_batch = |batch: &[(IdHash, RowIndex)]| {
         let get_offset = |hash: IdHash| hash.shard_index() - range.start;
-        prefetch_words(batch.iter().map(|&(hash, _)| shards[get_offset(hash)].get_home_slot(hash)));
+        batch.iter().for_each(|&(hash, _)| shards[get_offset(hash)].prefetch_slots(hash));
         batch.iter().for_each(|&(hash, row)| shards[get_offset(hash)].insert(hash.to_slot(row)));
     };
     let (mut batch, mut length) = ([(IdHash(0), RowIndex(0)); BUILD_BATCH_SIZE], 0);

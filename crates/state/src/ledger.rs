@@ -1,23 +1,25 @@
-//! Block execution, the hash chain, and seals.
+//! Block execution, the hash chain, and signing points.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_merkle::{Frontier, MemoryTree};
 use zledger_types::encoding::Format;
+use zledger_types::view::RegionView;
 use zledger_types::{
-    Account, AccountChanges, AccountId, AdminContext, AdminRequest, Administration, Block,
-    BlockHeader, Checkpoint, Command, Genesis, Hash, Head, Outcome, ProtocolVersion, Reason,
-    RegionId, RegionView, Request, Transfer,
+    Account, AccountChanges, AccountId, AdminRequest, Administration, Block, BlockHeader,
+    Checkpoint, Command, Concealment, Genesis, Hash, Head, NumberedHold, Outcome, ProtocolVersion,
+    Reason, RegionId, Request, Transfer,
 };
 
 use crate::accounts::Accounts;
-use crate::books::Books;
+use crate::balances::Balances;
 use crate::channel::Channel;
-use crate::relations::Relations;
-use crate::{BlockResults, CommandResult, FrozenAccounts, Outbox};
+use crate::cross_region::CrossRegionState;
+use crate::rules::{AdminContext, apply_command, execute_member_action, refine_rejection};
+use crate::{BlockResults, CommandResult, FrozenAccounts, Outbox, PreparedBlock};
 
 /// The accounts of this many requests fit in the first-level cache.
 const PREFETCH_REQUEST_COUNT: usize = 128;
@@ -26,8 +28,8 @@ const PREFETCH_REQUEST_COUNT: usize = 128;
 pub struct Ledger {
     pub(crate) genesis: Arc<Genesis>,
     pub(crate) chain: Chain,
-    pub(crate) books: Books,
-    pub(crate) relations: Relations,
+    pub(crate) balances: Balances,
+    pub(crate) cross_region: CrossRegionState,
 }
 
 /// The tip of the hash chain.
@@ -36,7 +38,7 @@ pub(crate) struct Chain {
     pub headers: Frontier,
     pub last_hash: Hash,
     pub time_ms: u64,
-    pub sealed_height: u64,
+    pub signing_point_height: u64,
     /// See [`Head::accounts_height`].
     pub accounts_height: u64,
 }
@@ -61,16 +63,16 @@ pub struct Execution {
     pub tree: MemoryTree,
     /// The checkpoints that it committed.
     pub checkpoints: Vec<Arc<Checkpoint>>,
-    /// Present if the block is sealed.
-    pub seal: Option<Seal>,
+    /// Present if the block is a signing point.
+    pub signing_point: Option<SigningPoint>,
 }
 
-/// The summary of a region after a sealed block.
+/// The summary of a region after a signing point.
 #[derive(Debug)]
-pub struct Seal {
+pub struct SigningPoint {
     /// The head that each replica signs.
     pub head: Head,
-    /// The accounts that changed since the previous seal.
+    /// The accounts that changed since the previous signing point.
     pub changes: AccountChanges,
 }
 
@@ -81,12 +83,16 @@ impl Ledger {
             headers: Frontier::default(),
             last_hash: genesis.id(),
             time_ms: 0,
-            sealed_height: 0,
+            signing_point_height: 0,
             accounts_height: 0,
         };
-        let books =
-            Books { accounts: Accounts::from_pages(0, Vec::new()), totals: BTreeMap::new() };
-        Self { chain, books, relations: Relations::new(&genesis, region), genesis }
+        let balances = Balances {
+            accounts: Accounts::from_pages(0, Vec::new()),
+            totals: BTreeMap::new(),
+            suspended_banks: BTreeSet::new(),
+            ignores_restrictions: false,
+        };
+        Self { chain, balances, cross_region: CrossRegionState::new(&genesis, region), genesis }
     }
 
     /// The height of the last executed block.
@@ -101,79 +107,116 @@ impl Ledger {
 
     /// The number of accounts, closed ones included.
     pub fn account_count(&self) -> usize {
-        self.books.accounts.row_count()
+        self.balances.accounts.row_count()
     }
 
     /// Returns the account `id` of this region.
     pub fn get_account(&self, id: AccountId) -> Option<Account> {
-        let accounts = &self.books.accounts;
+        let accounts = &self.balances.accounts;
         accounts.find(id).map(|index| accounts.get(index).to_account())
     }
 
     /// Returns a copy of the cross-region state.
     pub fn get_view(&self) -> RegionView {
+        let (can_cancel, time_ms) = (self.cross_region.can_cancel(), self.chain.time_ms);
         RegionView {
             height: self.height(),
-            peers: self.relations.channels.iter().map(|channel| channel.view.clone()).collect(),
-            channels: self.relations.channels.iter().map(Channel::get_view).collect(),
-            foreign_heads: self.relations.foreign_heads.clone(),
-            global: self.relations.global.clone(),
-            readable_checkpoint: self.relations.readable_checkpoint,
-            administration: self.relations.administration.clone(),
-            membership: self.relations.membership.clone(),
+            peers: self.cross_region.channels.iter().map(|channel| channel.view.clone()).collect(),
+            channels: self
+                .cross_region
+                .channels
+                .iter()
+                .map(|channel| channel.get_view(can_cancel, time_ms))
+                .collect(),
+            foreign_heads: self.cross_region.foreign_heads.clone(),
+            global: self.cross_region.global.clone(),
+            readable_checkpoint: self.cross_region.readable_checkpoint,
+            administration: self.cross_region.administration.clone(),
+            membership: self.cross_region.membership.clone(),
         }
     }
 
     /// The settings that operators have changed.
     pub fn administration(&self) -> &Arc<Administration> {
-        &self.relations.administration
+        &self.cross_region.administration
     }
 
-    /// Clears [`Administration::has_resumed_local_writes`].
+    /// Clears [`Administration::has_resumed_local_writes`] where a log of versions 1 to 3 implies a
+    /// [`Control::StopLocalWrites`](zledger_types::Control::StopLocalWrites). From version 4 on it
+    /// does nothing, so that only [`Self::execute`] changes the state.
     pub fn stop_local_writes(&mut self) {
-        Arc::make_mut(&mut self.relations.administration).has_resumed_local_writes = false;
+        let administration = &mut self.cross_region.administration;
+        if administration.protocol_version < ProtocolVersion::V4 {
+            Arc::make_mut(administration).has_resumed_local_writes = false;
+        }
     }
 
-    /// Returns, for each region, the index of the first hold parcel that is still needed.
-    pub fn get_first_unresolved_parcels(&self) -> Vec<u64> {
-        self.relations.channels.iter().map(Channel::resolving_index).collect()
+    /// Returns, for each region, the index of the first hold batch that is still needed.
+    pub fn get_first_unresolved_channel_batches(&self) -> Vec<u64> {
+        self.cross_region.channels.iter().map(Channel::resolving_index).collect()
+    }
+
+    /// Iterates over the hashes of the closed hold batches for `peer` that have no leaf yet.
+    pub fn list_unsent_hashes(&self, peer: RegionId) -> impl Iterator<Item = Hash> {
+        self.cross_region.channels[peer.index()].unsent.channel_batches.iter().map(|it| it.1)
     }
 
     /// Returns the accounts at this height, without copying them.
     pub fn freeze_accounts(&mut self) -> FrozenAccounts {
-        self.books.accounts.freeze()
+        self.balances.accounts.freeze()
     }
 
     /// Executes the next block. After an error from `outbox`, the state must be discarded.
     pub fn execute(&mut self, block: &Block, outbox: &mut impl Outbox) -> io::Result<Execution> {
+        self.execute_block(block, |results| results.build_tree(block), outbox)
+    }
+
+    /// Like [`Self::execute`], with less hashing.
+    pub fn execute_prepared(
+        &mut self,
+        prepared: &PreparedBlock,
+        outbox: &mut impl Outbox,
+    ) -> io::Result<Execution> {
+        self.execute_block(prepared.get_block(), |results| prepared.build_tree(results), outbox)
+    }
+
+    fn execute_block(
+        &mut self,
+        block: &Block,
+        build_tree: impl FnOnce(&BlockResults) -> MemoryTree,
+        outbox: &mut impl Outbox,
+    ) -> io::Result<Execution> {
         let height = self.height() + 1;
         self.chain.time_ms = self.chain.time_ms.max(block.time_ms);
-        self.books.accounts.begin_block(height);
+        self.balances.accounts.begin_block(height);
         let (mut results, mut checkpoints) = (BlockResults::default(), Vec::new());
         results.outcomes.reserve_exact(block.requests.len());
+        self.balances.ignores_restrictions = self.is_rebuilding();
         for requests in block.requests.chunks(PREFETCH_REQUEST_COUNT) {
-            self.books.accounts.prefetch(requests.iter().flat_map(list_accounts).flatten());
+            self.balances.accounts.prefetch(requests.iter().flat_map(list_accounts).flatten());
             for request in requests {
                 results.outcomes.push(self.execute_request(request, outbox)?);
             }
         }
+        self.balances.ignores_restrictions = false;
         for command in &block.commands {
             results.commands.push(self.execute_command(command, outbox, &mut checkpoints)?);
         }
-        let tree = results.build_tree(block);
+        let tree = build_tree(&results);
         let header = BlockHeader {
-            region: self.relations.region,
+            region: self.cross_region.region,
             height,
             previous: self.chain.last_hash,
             time_ms: self.chain.time_ms,
-            is_sealed: block.is_sealed,
+            is_signing_point: block.is_signing_point,
             events: tree.head(),
         };
         let header_hash = header.compute_hash();
         self.chain.last_hash = header_hash;
         self.chain.headers.push(header_hash);
-        let seal = block.is_sealed.then(|| self.seal(outbox)).transpose()?;
-        Ok(Execution { header, header_hash, results, tree, checkpoints, seal })
+        let signing_point =
+            block.is_signing_point.then(|| self.add_signing_point(outbox)).transpose()?;
+        Ok(Execution { header, header_hash, results, tree, checkpoints, signing_point })
     }
 
     fn execute_request(
@@ -181,58 +224,91 @@ impl Ledger {
         request: &Request,
         outbox: &mut impl Outbox,
     ) -> io::Result<Outcome> {
-        let books = &mut self.books;
+        let balances = &mut self.balances;
         let result = match request {
             Request::Transfer(transfer)
-                if transfer.credit_account.region() != self.relations.region =>
+                if transfer.credit_account.region() != self.cross_region.region =>
             {
-                return self.hold(transfer, outbox);
+                return self.hold_transfer(transfer, outbox);
             }
             Request::Transfer(transfer) => {
-                let version = self.relations.administration.protocol_version;
-                books.settle(transfer, self.chain.get_unix_ms(), version)
+                let version = self.cross_region.administration.protocol_version;
+                let result = balances.settle(transfer, self.chain.get_unix_ms(), version);
+                result.map_err(|reason| refine_rejection(transfer, reason))
             }
-            Request::OpenAccount(id, _) if id.region() != self.relations.region => {
+            Request::OpenAccount(id, _) if id.region() != self.cross_region.region => {
                 Err(Reason::AccountNotFound)
             }
-            Request::OpenAccount(id, currency) => books.open_account(*id, *currency),
-            Request::ChangeAccount(change) => books.change_account(change),
+            Request::OpenAccount(id, currency) => balances.open_account(*id, *currency),
+            Request::ChangeAccount(change) => balances.change_account(change),
             Request::Issue(change) => {
-                books.issue(change.currency, &[(change.account, change.amount)])
+                balances.issue(change.currency, &[(change.account, change.amount)])
             }
-            Request::Redeem(change) => books.redeem(change),
-            Request::IssueBulk(issuance) => books.issue(issuance.currency, &issuance.items),
-            Request::Administer(request) => self.administer(request),
+            Request::Redeem(change) => balances.redeem(change),
+            Request::IssueBulk(issuance) => balances.issue(issuance.currency, &issuance.items),
+            Request::Attributed(request) => {
+                return self.execute_request(&request.operation, outbox);
+            }
+            Request::Administer(request) => self.execute_admin_request(request),
+            Request::Cancel(hold) => self.cancel(hold, Reason::Cancelled).ok_or(Reason::TooLate),
         };
         Ok(result.map_or_else(Outcome::Rejected, |()| Outcome::Settled))
     }
 
-    fn administer(&mut self, request: &AdminRequest) -> Result<(), Reason> {
+    fn execute_admin_request(&mut self, request: &AdminRequest) -> Result<(), Reason> {
         let context = AdminContext {
             genesis: &self.genesis,
-            region: self.relations.region,
+            region: self.cross_region.region,
             height: self.height() + 1,
             time_ms: self.chain.get_unix_ms(),
         };
-        // Either step can reject the command, and only the second changes the state itself.
-        let administration = self.relations.administration.apply(context, request)?;
-        Arc::make_mut(&mut self.relations.membership)
-            .execute_action(&request.action, context.height)?;
-        self.relations.administration = Arc::new(administration);
+        // Any step can reject the command. At most one, after the first, changes the state itself.
+        let administration = apply_command(&self.cross_region.administration, context, request)?;
+        if let zledger_types::AdminAction::ApproveReadmission(approved) = &request.action {
+            self.cross_region.close_channel(approved.region, approved.epoch)?;
+        }
+        let membership = Arc::make_mut(&mut self.cross_region.membership);
+        execute_member_action(membership, &request.action, context.height)?;
+        self.balances.suspended_banks.clone_from(&administration.suspended_banks);
+        if self.cross_region.administration.protocol_version < ProtocolVersion::V4
+            && administration.protocol_version >= ProtocolVersion::V4
+        {
+            self.cross_region.channels.iter_mut().for_each(|channel| channel.enable_expiry());
+        }
+        self.cross_region.administration = Arc::new(administration);
         Ok(())
     }
 
-    fn hold(&mut self, transfer: &Transfer, outbox: &mut impl Outbox) -> io::Result<Outcome> {
-        let version = self.relations.administration.protocol_version;
-        let Some(channel) = self.relations.get_channel(transfer.credit_account.region()) else {
+    fn hold_transfer(
+        &mut self,
+        transfer: &Transfer,
+        outbox: &mut impl Outbox,
+    ) -> io::Result<Outcome> {
+        let version = self.cross_region.administration.protocol_version;
+        let Some(channel) = self.cross_region.get_channel(transfer.credit_account.region()) else {
             return Ok(Outcome::Rejected(Reason::AccountNotFound));
         };
-        Ok(match self.books.hold(transfer) {
+        Ok(match self.balances.hold_transfer(transfer) {
             Ok(()) => Outcome::Held {
                 sequence: channel.send(transfer, self.chain.get_unix_ms(), version, outbox)?,
             },
             Err(reason) => Outcome::Rejected(reason),
         })
+    }
+
+    fn cancel(&mut self, hold: &NumberedHold, reason: Reason) -> Option<()> {
+        self.cross_region.can_cancel().then_some(())?;
+        let channel = self.cross_region.get_channel(hold.transfer.credit_account.region())?;
+        channel.cancel(hold, reason, &mut self.balances)
+    }
+
+    fn expire(&mut self, holds: &[NumberedHold]) -> CommandResult {
+        let unix_ms = self.chain.get_unix_ms();
+        let expire = |hold: &NumberedHold| {
+            (hold.transfer.is_overdue(unix_ms) || self.is_rebuilding())
+                && self.cancel(hold, Reason::DeadlineExpired).is_some()
+        };
+        CommandResult::Expired(holds.iter().map(expire).collect())
     }
 
     fn execute_command(
@@ -241,59 +317,102 @@ impl Ledger {
         outbox: &mut impl Outbox,
         checkpoints: &mut Vec<Arc<Checkpoint>>,
     ) -> io::Result<CommandResult> {
-        let (books, relations) = (&mut self.books, &mut self.relations);
+        let (balances, cross_region) = (&mut self.balances, &mut self.cross_region);
         let result = match command {
             Command::DeliverHolds(peer, _) | Command::DeliverOutcomes(peer, _)
-                if relations.is_channel_final(*peer) =>
+                if cross_region.is_channel_final(*peer) =>
             {
                 None
             }
-            Command::DeliverFinalOutcomes(certified, parcel, skipped_count) => {
+            Command::DeliverFinalOutcomes(certified, channel_batch, skipped_count) => {
                 // A region that lost history may have given the numbers to other transfers before.
-                let has_unique_numbers = !relations.has_alarm(relations.region);
-                relations.get_final_channel(&certified.head).map(|(channel, count)| {
+                let has_unique_numbers = !cross_region.has_alarm(cross_region.region);
+                cross_region.get_final_channel(&certified.head).map(|(channel, count)| {
                     let count = has_unique_numbers.then_some(count);
                     channel.deliver_final_outcomes(
-                        (certified, parcel, *skipped_count),
+                        (certified, channel_batch, *skipped_count),
                         count,
-                        books,
+                        balances,
                         outbox,
                     )
                 })
             }
-            Command::DeliverHolds(peer, parcel) => (relations.get_channel(*peer)).map(|channel| {
-                channel.deliver_holds(parcel, self.chain.get_unix_ms(), books, outbox)
-            }),
-            Command::DeliverOutcomes(peer, parcel) => (relations.get_channel(*peer))
-                .map(|channel| channel.deliver_outcomes(parcel, books, outbox)),
-            Command::Control(control) => (relations.apply(&self.genesis, control, checkpoints))
+            Command::Control(zledger_types::Control::Rebuild(step)) => {
+                Some(self.execute_rebuild_step(step, outbox))
+            }
+            Command::Control(zledger_types::Control::AdoptReadmission(adoption)) => {
+                self.adopt_readmission(adoption).map(|()| Ok(CommandResult::Applied))
+            }
+            Command::DeliverHolds(peer, channel_batch)
+                if cross_region.administration.readmissions.dictated_outcomes.is_some() =>
+            {
+                Some(self.deliver_dictated_holds(*peer, channel_batch, outbox))
+            }
+            Command::DeliverHolds(peer, channel_batch) => {
+                (cross_region.get_channel(*peer)).map(|channel| {
+                    channel.deliver_holds(channel_batch, self.chain.get_unix_ms(), balances, outbox)
+                })
+            }
+            Command::DeliverOutcomes(peer, channel_batch) => (cross_region.get_channel(*peer))
+                .map(|channel| channel.deliver_outcomes(channel_batch, balances, outbox)),
+            Command::Control(control) => (cross_region.apply(&self.genesis, control, checkpoints))
                 .map(|()| Ok(CommandResult::Applied)),
+            Command::ExpireHolds(holds) => Some(Ok(self.expire(holds))),
         };
         result.unwrap_or(Ok(CommandResult::Ignored))
     }
 
-    fn seal(&mut self, outbox: &mut impl Outbox) -> io::Result<Seal> {
-        let version = self.relations.administration.protocol_version;
+    fn add_signing_point(&mut self, outbox: &mut impl Outbox) -> io::Result<SigningPoint> {
+        let version = self.cross_region.administration.protocol_version;
         for peer in self.genesis.region_ids() {
             let keeps_unsendable =
-                version >= ProtocolVersion::V2 && !self.relations.is_channel_final(peer);
-            self.relations.channels[peer.index()].seal(keeps_unsendable, outbox)?;
+                version >= ProtocolVersion::V2 && !self.cross_region.is_channel_final(peer);
+            self.cross_region.channels[peer.index()].add_signing_point(
+                version,
+                keeps_unsendable,
+                outbox,
+            )?;
         }
-        let (height, accounts) = (self.height(), self.books.accounts.seal());
-        let previous_height = std::mem::replace(&mut self.chain.sealed_height, height);
+        let (height, accounts) = (self.height(), self.balances.accounts.add_signing_point());
+        let previous_height = std::mem::replace(&mut self.chain.signing_point_height, height);
         if !accounts.is_empty() {
             self.chain.accounts_height = height;
         }
-        let head = Head {
-            region: self.relations.region,
+        let head = self.create_head();
+        if let Err(violation) = self.check_invariants(&head) {
+            panic!("after block {height}, {violation}");
+        }
+        Ok(SigningPoint { head, changes: AccountChanges { previous_height, height, accounts } })
+    }
+
+    pub(crate) fn create_head(&self) -> Head {
+        Head {
+            region: self.cross_region.region,
             blocks: self.chain.headers.head(),
             time_ms: self.chain.time_ms,
             accounts_height: self.chain.accounts_height,
-            totals: self.books.totals.clone(),
-            channels: self.relations.channels.iter().map(Channel::summarize).collect(),
-            checkpoints: self.relations.checkpoint_tree.head(),
-        };
-        Ok(Seal { head, changes: AccountChanges { previous_height, height, accounts } })
+            totals: self.balances.totals.clone(),
+            channels: self.cross_region.channels.iter().map(Channel::summarize).collect(),
+            checkpoints: self.cross_region.checkpoint_tree.head(),
+            readmissions: self.cross_region.administration.readmissions.summarize(),
+            concealment: (self.cross_region.administration.head_secret)
+                .map(|secret| Concealment::derive_salt(secret, self.height())),
+        }
+    }
+
+    /// Checks the cursors and the totals, so that no replica signs or loads a `head` that other
+    /// regions would raise an alarm about. Execution preserves these relations for any block whose
+    /// cancellations have the transfers of their holds.
+    pub(crate) fn check_invariants(&self, head: &Head) -> Result<(), String> {
+        for (peer, channel) in self.cross_region.channels.iter().enumerate() {
+            if let Some(relation) = channel.find_violated_invariant() {
+                return Err(format!("the channel with region {peer} violates: {relation}"));
+            }
+        }
+        let is_valid = head.is_valid(self.genesis.regions().len());
+        is_valid
+            .then_some(())
+            .ok_or_else(|| format!("the totals differ from the flows in {head:?}"))
     }
 }
 
@@ -304,6 +423,7 @@ fn list_accounts(request: &Request) -> [Option<AccountId>; 2] {
             [Some(*payer), Some(*payee).filter(|payee| payee.region() == payer.region())]
         }
         Request::OpenAccount(id, _) => [Some(*id), None],
+        Request::Cancel(hold) => [Some(hold.transfer.debit_account), None],
         _ => [None, None],
     }
 }

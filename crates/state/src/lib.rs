@@ -6,27 +6,34 @@
 //!
 //! The state holds no request ids, because the leader admits each key to the log only once, and
 //! no list of open holds, because those are read back from the [`Outbox`]. Its size therefore
-//! depends on the account count alone.
+//! depends on the account count, and on one hash for each channel batch that waits for its link.
 
 mod accounts;
+mod balances;
 mod bank_counters;
 mod bank_report;
-mod books;
 mod channel;
+mod cross_region;
 mod fingerprint;
 mod index;
 mod ledger;
 mod outbox;
 mod pages;
 mod parallel;
-mod relations;
+mod prepared;
+mod rebuild;
 mod results;
+mod root;
+pub mod rules;
 mod snapshot;
+mod unsent;
 
 pub use accounts::FrozenAccounts;
 pub use bank_report::BankReportDraft;
 pub use fingerprint::TreeHeads;
-pub use ledger::{Execution, Ledger, Seal};
+pub use ledger::{Execution, Ledger, SigningPoint};
 pub use outbox::{MemoryOutbox, OpenHolds, Outbox};
+pub use prepared::PreparedBlock;
 pub use results::{BlockResults, CommandResult};
+pub use root::encode_installed_accounts;
 pub use snapshot::Snapshot;

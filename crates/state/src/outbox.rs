@@ -1,4 +1,4 @@
-//! Where closed parcels go, so that the state does not grow with the backlog.
+//! Where closed channel batches go, so that the state does not grow with the backlog.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
@@ -6,19 +6,24 @@ use std::io;
 use bytes::Bytes;
 use zledger_types::{Hash, MAX_REGION_COUNT, RegionId, Stream};
 
-/// The closed parcels of every stream that a region sends.
+/// The closed channel batches of every stream that a region sends.
 pub trait Outbox {
-    /// Appends an encoded parcel whose leaf hash is `leaf`.
-    fn append_parcel(
+    /// Appends an encoded channel batch.
+    fn append_channel_batch(
         &mut self,
         peer: RegionId,
         stream: Stream,
-        parcel: &[u8],
-        leaf: Hash,
+        channel_batch: &[u8],
     ) -> io::Result<()>;
 
-    /// Returns the parcel that was appended at `index`.
-    fn read_parcel(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes>;
+    /// Appends the leaf of the first channel batch that has none. Only an outbox that proves
+    /// channel batches needs it.
+    fn append_leaf(&mut self, _peer: RegionId, _stream: Stream, _leaf: Hash) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// Returns the channel batch that was appended at `index`.
+    fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes>;
 }
 
 /// An [`Outbox`] for tests.
@@ -28,27 +33,28 @@ pub struct MemoryOutbox {
 }
 
 impl MemoryOutbox {
-    /// Returns the encoded parcels of one stream.
-    pub fn get_parcels(&self, peer: RegionId, stream: Stream) -> &[Bytes] {
+    /// Returns the encoded channel batches of one stream.
+    pub fn get_channel_batches(&self, peer: RegionId, stream: Stream) -> &[Bytes] {
         self.streams.get(&(peer, stream)).map_or(&[], Vec::as_slice)
     }
 }
 
 impl Outbox for MemoryOutbox {
-    fn append_parcel(
+    fn append_channel_batch(
         &mut self,
         peer: RegionId,
         stream: Stream,
-        parcel: &[u8],
-        _leaf: Hash,
+        channel_batch: &[u8],
     ) -> io::Result<()> {
-        self.streams.entry((peer, stream)).or_default().push(Bytes::copy_from_slice(parcel));
+        self.streams.entry((peer, stream)).or_default().push(Bytes::copy_from_slice(channel_batch));
         Ok(())
     }
 
-    fn read_parcel(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
-        let parcel = self.get_parcels(peer, stream).get(index as usize).cloned();
-        parcel.ok_or_else(|| io::Error::other(format!("{stream:?} parcel {index} does not exist")))
+    fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+        let channel_batch = self.get_channel_batches(peer, stream).get(index as usize).cloned();
+        channel_batch.ok_or_else(|| {
+            io::Error::other(format!("{stream:?} channel batch {index} does not exist"))
+        })
     }
 }
 
@@ -59,31 +65,31 @@ pub struct OpenHolds([(u64, VecDeque<Bytes>); MAX_REGION_COUNT]);
 impl OpenHolds {
     /// Drops each region's parcels before its index in `first_unresolved`.
     pub fn discard_resolved(&mut self, first_unresolved: &[u64]) {
-        for ((first_index, parcels), &index) in self.0.iter_mut().zip(first_unresolved) {
-            parcels.drain(..(index - *first_index) as usize);
+        for ((first_index, channel_batches), &index) in self.0.iter_mut().zip(first_unresolved) {
+            channel_batches.drain(..(index - *first_index) as usize);
             *first_index = index;
         }
     }
 }
 
 impl Outbox for OpenHolds {
-    fn append_parcel(
+    fn append_channel_batch(
         &mut self,
         peer: RegionId,
         stream: Stream,
-        parcel: &[u8],
-        _: Hash,
+        channel_batch: &[u8],
     ) -> io::Result<()> {
         if stream == Stream::Holds {
-            self.0[peer.index()].1.push_back(Bytes::copy_from_slice(parcel));
+            self.0[peer.index()].1.push_back(Bytes::copy_from_slice(channel_batch));
         }
         Ok(())
     }
 
-    fn read_parcel(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
-        let (first_index, parcels) = &self.0[peer.index()];
+    fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+        let (first_index, channel_batches) = &self.0[peer.index()];
         let offset = index.checked_sub(*first_index).filter(|_| stream == Stream::Holds);
-        let parcel = offset.and_then(|offset| parcels.get(offset as usize)).cloned();
-        parcel.ok_or_else(|| io::Error::other(format!("{stream:?} parcel {index} is not retained")))
+        let channel_batch = offset.and_then(|offset| channel_batches.get(offset as usize)).cloned();
+        channel_batch
+            .ok_or_else(|| io::Error::other(format!("{stream:?} parcel {index} is not retained")))
     }
 }

@@ -1,7 +1,7 @@
 //! A page of account rows that other threads can read while execution changes it.
 //!
 //! Transfers touch random pages, so copying a shared page at its first change would copy most of
-//! the table within a second of a replay, and stall execution in page faults. A shared page keeps
+//! the table within a second of a drain, and stall execution in page faults. A shared page keeps
 //! its changed rows aside instead, until its readers have released it.
 
 use std::sync::Arc;
@@ -40,10 +40,11 @@ impl Page {
         match self {
             Self::Owned(rows) => &mut rows[offset],
             Self::Shared(rows, overlay) => {
-                let index = overlay.iter().position(|it| it.0 == offset).unwrap_or_else(|| {
-                    overlay.push((offset, rows[offset]));
-                    overlay.len() - 1
-                });
+                let index =
+                    overlay.iter().position(|change| change.0 == offset).unwrap_or_else(|| {
+                        overlay.push((offset, rows[offset]));
+                        overlay.len() - 1
+                    });
                 &mut overlay[index].1
             }
         }
@@ -95,7 +96,7 @@ impl FrozenPage {
 }
 
 fn find_row<'a>(rows: &'a [Row], overlay: &'a Overlay, offset: usize) -> &'a Row {
-    overlay.iter().find(|it| it.0 == offset).map_or(&rows[offset], |it| &it.1)
+    overlay.iter().find(|change| change.0 == offset).map_or(&rows[offset], |change| &change.1)
 }
 
 #[cfg(test)]

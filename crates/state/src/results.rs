@@ -3,11 +3,13 @@
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
-use zledger_merkle::{MemoryTree, hash_leaf};
-use zledger_types::encoding::Format;
+use zledger_merkle::MemoryTree;
 use zledger_types::{
-    Block, Command, Control, Event, HoldParcel, Outcome, OutcomeParcel, Refusal, RegionId, Transfer,
+    Block, Command, Control, Event, HoldBatch, NumberedHold, Outcome, OutcomeBatch, Reason,
+    Refusal, RegionId, Request, Transfer,
 };
+
+use crate::prepared::EventHasher;
 
 /// What execution adds to a [`Block`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,30 +31,49 @@ pub enum CommandResult {
     Decided(Vec<Refusal>),
     /// Outcomes were delivered, and these transfers were refunded.
     Resolved(Vec<Transfer>),
+    /// The same, and the refusals at these offsets were of cancelled holds.
+    ResolvedWithSkips(Vec<Transfer>, Vec<u32>),
+    /// Whether each hold expired.
+    Expired(Vec<bool>),
+}
+
+impl CommandResult {
+    /// Returns whether outcomes were delivered.
+    pub fn is_resolution(&self) -> bool {
+        self.get_resolution().is_some()
+    }
+
+    /// Returns the refunded transfers and the offsets of cancelled holds, if outcomes were delivered.
+    pub fn get_resolution(&self) -> Option<(&[Transfer], &[u32])> {
+        match self {
+            Self::Resolved(refunded) => Some((refunded, &[])),
+            Self::ResolvedWithSkips(refunded, skips) => Some((refunded, skips)),
+            _ => None,
+        }
+    }
 }
 
 impl BlockResults {
     /// Calls `visit` with each event of `block`, in order.
     pub fn visit_events<'a>(&'a self, block: &'a Block, mut visit: impl FnMut(Event<'a>)) {
         for (request, &outcome) in block.requests.iter().zip(&self.outcomes) {
-            visit(Event::Request { request: Cow::Borrowed(request), outcome });
+            visit(create_request_event(request, outcome));
         }
         for pair in block.commands.iter().zip(&self.commands) {
             visit_command_events(pair, &mut visit);
         }
     }
 
-    /// Returns the event of `block` at `index`. It skips a parcel of holds in constant time.
+    /// Returns the event of `block` at `index`. It skips a batch of holds in constant time.
     pub fn get_event<'a>(&'a self, block: &'a Block, index: usize) -> Option<Event<'a>> {
         let Some(mut offset) = index.checked_sub(block.requests.len()) else {
-            let request = Cow::Borrowed(&block.requests[index]);
-            return Some(Event::Request { request, outcome: *self.outcomes.get(index)? });
+            return Some(create_request_event(&block.requests[index], *self.outcomes.get(index)?));
         };
         for pair in block.commands.iter().zip(&self.commands) {
-            if let (Command::DeliverHolds(_, parcel), CommandResult::Decided(_)) = pair
-                && offset >= parcel.transfers.len()
+            if let (Command::DeliverHolds(_, channel_batch), CommandResult::Decided(_)) = pair
+                && offset >= channel_batch.transfers.len()
             {
-                offset -= parcel.transfers.len();
+                offset -= channel_batch.transfers.len();
                 continue;
             }
             let (mut event_count, mut found) = (0, None);
@@ -74,33 +95,45 @@ impl BlockResults {
     pub fn build_tree(&self, block: &Block) -> MemoryTree {
         let mut event_count = 0;
         self.visit_events(block, |_| event_count += 1);
-        let (mut leaves, mut buffer) = (Vec::with_capacity(event_count), Vec::new());
-        self.visit_events(block, |event| {
-            buffer.clear();
-            event.encode_into(&mut buffer);
-            leaves.push(hash_leaf(&buffer));
-        });
-        MemoryTree::from_leaves(leaves)
+        let mut hasher = EventHasher::with_capacity(event_count);
+        self.visit_events(block, |event| hasher.push_event(&event));
+        MemoryTree::from_leaves(hasher.leaves)
     }
 }
 
-fn visit_command_events<'a>(
+pub(crate) fn create_request_event(request: &Request, outcome: Outcome) -> Event<'_> {
+    match (request, outcome) {
+        (Request::Cancel(hold), Outcome::Settled) => create_cancellation(hold, Reason::Cancelled),
+        _ => Event::Request { request: Cow::Borrowed(request), outcome },
+    }
+}
+
+fn create_cancellation(hold: &NumberedHold, reason: Reason) -> Event<'_> {
+    Event::Cancellation { sequence: hold.sequence, transfer: Cow::Borrowed(&hold.transfer), reason }
+}
+
+pub(crate) fn visit_command_events<'a>(
     pair: (&'a Command, &'a CommandResult),
     visit: &mut impl FnMut(Event<'a>),
 ) {
     match pair {
-        (Command::DeliverHolds(_, parcel), CommandResult::Decided(refusals)) => {
-            visit_decisions(parcel, refusals, visit);
+        (Command::DeliverHolds(_, channel_batch), CommandResult::Decided(refusals)) => {
+            visit_decisions(channel_batch, refusals, visit);
         }
-        (Command::DeliverOutcomes(peer, parcel), CommandResult::Resolved(refunded)) => {
-            visit_resolutions(*peer, parcel, refunded, visit);
+        (Command::DeliverOutcomes(peer, channel_batch), result)
+            if let Some((refunded, skips)) = result.get_resolution() =>
+        {
+            visit_resolutions(*peer, channel_batch, refunded, skips, visit)
         }
-        (
-            Command::DeliverFinalOutcomes(certified, parcel, _),
-            CommandResult::Resolved(refunded),
-        ) => {
+        (Command::ExpireHolds(holds), CommandResult::Expired(flags)) => {
+            let expired = holds.iter().zip(flags).filter(|&(_, &is_expired)| is_expired);
+            expired.for_each(|(hold, _)| visit(create_cancellation(hold, Reason::DeadlineExpired)));
+        }
+        (Command::DeliverFinalOutcomes(certified, channel_batch, _), result)
+            if let Some((refunded, skips)) = result.get_resolution() =>
+        {
             visit(Event::Control(Cow::Owned(Control::RecordFinalHead(certified.clone()))));
-            visit_resolutions(certified.head.region, parcel, refunded, visit);
+            visit_resolutions(certified.head.region, channel_batch, refunded, skips, visit);
         }
         (Command::Control(control), CommandResult::Applied) => {
             visit(Event::Control(Cow::Borrowed(control)));
@@ -111,37 +144,49 @@ fn visit_command_events<'a>(
 }
 
 fn visit_decisions<'a>(
-    parcel: &'a HoldParcel,
+    channel_batch: &'a HoldBatch,
     refusals: &[Refusal],
     visit: &mut impl FnMut(Event<'a>),
 ) {
     let mut refusals = refusals.iter().peekable();
-    for (offset, transfer) in (0..).zip(&parcel.transfers) {
+    for (offset, transfer) in (0..).zip(&channel_batch.transfers) {
         visit(Event::Decision {
-            sequence: parcel.first_sequence + u64::from(offset),
+            sequence: channel_batch.first_sequence + u64::from(offset),
             transfer: Cow::Borrowed(transfer),
             refusal: refusals.next_if(|next| next.offset == offset).map(|next| next.reason),
         });
     }
 }
 
-/// Emits one refund per refusal, and one release for each run of credits between them.
+/// Emits one skip for each run of `skips`, one refund for each other refusal, and one release for
+/// each run of credits between them.
 fn visit_resolutions<'a>(
     destination: RegionId,
-    parcel: &OutcomeParcel,
+    channel_batch: &OutcomeBatch,
     refunded: &'a [Transfer],
+    skips: &[u32],
     visit: &mut impl FnMut(Event<'a>),
 ) {
     let create_release = |start: u32, end: u32| {
-        let first_sequence = parcel.first_sequence + u64::from(start);
+        let first_sequence = channel_batch.first_sequence + u64::from(start);
         (start < end).then(|| Event::Release { destination, first_sequence, count: end - start })
     };
-    let mut start = 0;
-    for (&Refusal { offset, reason }, transfer) in parcel.refusals.iter().zip(refunded) {
+    let mut skipped_runs = skips.chunk_by(|first, next| first.wrapping_add(1) == *next).peekable();
+    let (mut start, mut refunded) = (0, refunded.iter());
+    for &Refusal { offset, reason } in &channel_batch.refusals {
+        if offset < start {
+            continue;
+        }
         create_release(start, offset).map(&mut *visit);
-        let sequence = parcel.first_sequence + u64::from(offset);
-        visit(Event::Refund { sequence, transfer: Cow::Borrowed(transfer), reason });
+        let sequence = channel_batch.first_sequence + u64::from(offset);
         start = offset + 1;
+        if let Some(run) = skipped_runs.next_if(|run| run[0] == offset) {
+            let count = run.len() as u32;
+            visit(Event::Skip { destination, first_sequence: sequence, count });
+            start = offset + count;
+        } else if let Some(transfer) = refunded.next() {
+            visit(Event::Refund { sequence, transfer: Cow::Borrowed(transfer), reason });
+        }
     }
-    create_release(start, parcel.count).map(visit);
+    create_release(start, channel_batch.count).map(visit);
 }

@@ -13,28 +13,32 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{AccountId, ClosureState, Currency, Genesis, ProtocolVersion, Totals};
+use zledger_types::view::ClosureState;
+use zledger_types::{
+    AccountId, Administration, AuditState, Currency, Genesis, Head, Membership, ProtocolVersion,
+    Totals,
+};
 
 use crate::Ledger;
 use crate::accounts::{Accounts, PAGE_SIZE, Row};
-use crate::books::Books;
+use crate::balances::Balances;
 use crate::channel::Channel;
+use crate::cross_region::CrossRegionState;
 use crate::ledger::Chain;
 use crate::pages::FrozenPage;
 use crate::parallel::{choose_thread_count, map_in_parallel};
-use crate::relations::Relations;
 
 const PAGES_PER_CHUNK: usize = 16;
 const ROWS_PER_CHUNK: usize = PAGES_PER_CHUNK * PAGE_SIZE;
 /// The number of rows from which [`Snapshot::estimate_changed_count`] extrapolates.
 const SAMPLE_ROW_COUNT: usize = 4096;
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 struct Summary {
     /// The chunks have the rows that changed after this height. It is 0 in a base.
     base_height: u64,
     chain: Chain,
-    relations: Relations,
+    cross_region: CrossRegionState,
     totals: BTreeMap<Currency, Totals>,
     account_count: u64,
 }
@@ -43,7 +47,7 @@ impl Format for Summary {
     const TAG: Tag = Tag::Snapshot;
 
     fn get_version(&self) -> ProtocolVersion {
-        self.relations.administration.protocol_version
+        self.cross_region.administration.protocol_version
     }
 }
 
@@ -61,7 +65,8 @@ impl Format for ClosureSummary {
 
 impl Summary {
     fn encode_chunk(self) -> Vec<u8> {
-        let closures = Vec::from_iter(self.relations.channels.iter().map(|it| it.closure.clone()));
+        let closures =
+            Vec::from_iter(self.cross_region.channels.iter().map(|it| it.closure.clone()));
         match closures.iter().all(|it| *it == ClosureState::default()) {
             true => self.encode(),
             false => ClosureSummary(self, closures).encode(),
@@ -73,7 +78,7 @@ impl Summary {
             return Ok(Self::decode(chunk)?);
         }
         let ClosureSummary(mut summary, closures) = ClosureSummary::decode(chunk)?;
-        for (channel, closure) in summary.relations.channels.iter_mut().zip(closures) {
+        for (channel, closure) in summary.cross_region.channels.iter_mut().zip(closures) {
             channel.closure = closure;
         }
         Ok(summary)
@@ -123,17 +128,46 @@ impl StoredRow {
     }
 }
 
+/// Returns the chunk of a base that has `rows`.
+pub(crate) fn encode_base_chunk(rows: impl Iterator<Item = Row>) -> Vec<u8> {
+    const { assert!(ROWS_PER_CHUNK == zledger_types::ACCOUNTS_PER_PAGE) };
+    let mut previous = create_zero_row();
+    let stored = rows.map(|row| StoredRow::new(&row, &std::mem::replace(&mut previous, row), 0));
+    AccountChunk(stored.collect()).encode()
+}
+
 fn create_zero_row() -> Row {
     Row::new(AccountId::from_bits(0), 0, 0)
 }
 
-/// The state after a sealed block. Another thread can encode it while execution continues.
+/// The state after a signing point. Another thread can encode it while execution continues.
 pub struct Snapshot {
     summary: Summary,
-    pages: Vec<FrozenPage>,
+    pub(crate) pages: Vec<FrozenPage>,
 }
 
 impl Snapshot {
+    /// Returns the first chunk of a base: all state other than the accounts.
+    pub fn encode_summary(&self) -> Vec<u8> {
+        self.summary.clone().encode_chunk()
+    }
+
+    /// Returns the state after the block of `head`, without the channels' `open_channel_batches`.
+    pub fn describe_state(&self, head: Head) -> AuditState {
+        let Summary { chain, cross_region, .. } = &self.summary;
+        AuditState {
+            head,
+            last_header: chain.last_hash,
+            headers: chain.headers.clone(),
+            checkpoints: cross_region.checkpoint_tree.clone(),
+            latest_checkpoint: cross_region.global.latest_checkpoint.as_deref().cloned(),
+            uncommitted: cross_region.global.uncommitted.clone(),
+            administration: Administration::clone(&cross_region.administration),
+            membership: Membership::clone(&cross_region.membership),
+            channels: cross_region.channels.iter().map(Channel::describe_state).collect(),
+        }
+    }
+
     /// The number of accounts.
     pub fn account_count(&self) -> u64 {
         self.summary.account_count
@@ -188,14 +222,14 @@ impl Ledger {
     /// Captures the state.
     ///
     /// # Panics
-    /// If the last block was not sealed.
+    /// If the last block was not a signing point.
     pub fn create_snapshot(&mut self) -> Snapshot {
-        assert_eq!(self.chain.sealed_height, self.height(), "a snapshot follows a seal");
+        assert_eq!(self.chain.signing_point_height, self.height(), "a snapshot follows a seal");
         let summary = Summary {
             base_height: 0,
             chain: self.chain.clone(),
-            relations: self.relations.clone(),
-            totals: self.books.totals.clone(),
+            cross_region: self.cross_region.clone(),
+            totals: self.balances.totals.clone(),
             account_count: self.account_count() as u64,
         };
         Snapshot { summary, pages: self.freeze_accounts().pages }
@@ -210,9 +244,9 @@ impl Ledger {
         let mut layers = Vec::new();
         let mut summary = open_layer(&mut layers, base, 0)?;
         if let Some(delta) = delta {
-            summary = open_layer(&mut layers, delta, summary.chain.sealed_height)?;
+            summary = open_layer(&mut layers, delta, summary.chain.signing_point_height)?;
         }
-        let Summary { chain, relations, totals, account_count, .. } = summary;
+        let Summary { chain, cross_region, totals, account_count, .. } = summary;
         let first_indexes = (0..account_count).step_by(ROWS_PER_CHUNK);
         let ranges = first_indexes.map(|first_index| {
             let layers = layers.iter_mut().filter(|layer| first_index < layer.account_count);
@@ -229,12 +263,21 @@ impl Ledger {
         if !sums.matches(&totals) {
             return Err(create_data_error("the snapshot's balances differ from its totals"));
         }
-        if !relations.channels.iter().all(Channel::has_consistent_counters) {
+        if !cross_region.channels.iter().all(Channel::has_consistent_counters) {
             let message = "the snapshot's counters by bank differ from those of their channel";
             return Err(create_data_error(message));
         }
-        let accounts = Accounts::from_pages(chain.sealed_height, pages);
-        Ok(Self { genesis, chain, books: Books { accounts, totals }, relations })
+        let accounts = Accounts::from_pages(chain.signing_point_height, pages);
+        let suspended_banks = cross_region.administration.suspended_banks.clone();
+        let ledger = Self {
+            genesis,
+            chain,
+            balances: Balances { accounts, totals, suspended_banks, ignores_restrictions: false },
+            cross_region,
+        };
+        let checked = ledger.check_invariants(&ledger.create_head());
+        checked.map_err(|violation| create_data_error(format!("in the snapshot, {violation}")))?;
+        Ok(ledger)
     }
 }
 
@@ -321,7 +364,8 @@ impl BalanceSums {
 
     /// Also returns `false` if a row's code is that of no currency.
     fn matches(&self, totals: &BTreeMap<Currency, Totals>) -> bool {
-        let mut codes = self.0.keys().copied().chain(totals.keys().map(|&it| it.into()));
+        let mut codes =
+            self.0.keys().copied().chain(totals.keys().map(|&currency| currency.into()));
         codes.all(|code| {
             Currency::try_from(code).is_ok_and(|currency| {
                 let expected = totals.get(&currency).copied().unwrap_or_default();

@@ -13,9 +13,13 @@
 
 mod array_file;
 mod block_file;
+mod length_file;
+mod low_nodes;
 mod record_file;
 mod tree_file;
 
 pub use array_file::ArrayFile;
+pub use length_file::{read_length_file, write_length_file};
+pub use low_nodes::LeafSource;
 pub use record_file::RecordFile;
 pub use tree_file::TreeFile;

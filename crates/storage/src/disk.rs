@@ -11,6 +11,8 @@
 mod direct;
 mod file_system;
 mod memory;
+mod nonblocking;
+mod reclaimer;
 
 use std::fmt::Debug;
 use std::io;
@@ -19,6 +21,8 @@ use std::sync::Arc;
 
 pub use file_system::FileSystemDisk;
 pub use memory::{Fault, MemoryDisk};
+pub use nonblocking::{check_may_wait, run_without_waiting};
+pub use reclaimer::Reclaimer;
 
 use crate::error::is_damage;
 
@@ -38,10 +42,14 @@ pub trait Disk: Send + Sync + Debug {
     /// Returns the names of all files in ascending order.
     fn list(&self) -> io::Result<Vec<String>>;
 
+    /// Hints whether [`Self::list`] may ignore changes by other processes. A start lists the
+    /// directory over a dozen times, and each takes 0.1 s with the log segments of a year.
+    fn set_listing_cached(&self, _is_cached: bool) {}
+
     /// Renames a file atomically, and replaces any file named `new_name`.
     fn rename(&self, old_name: &str, new_name: &str) -> io::Result<()>;
 
-    /// Removes a file. Its open handles remain usable.
+    /// Removes a file. Its open handles remain usable, and its space may be freed later.
     fn remove(&self, name: &str) -> io::Result<()>;
 
     /// Makes all earlier creations, renames and removals durable.
@@ -55,7 +63,8 @@ pub trait Disk: Send + Sync + Debug {
 
 /// An open file. All access is positional, so threads can share one handle.
 pub trait File: Send + Sync + Debug {
-    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
+    /// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`]. See also
+    /// [`run_without_waiting`].
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 
     /// Writes all of `data` at `offset`, and extends the file if necessary.

@@ -65,6 +65,32 @@ pub(crate) fn encode_header(magic: Magic, parameters: [u64; 2]) -> Vec<u8> {
     header
 }
 
+/// Replaces the file `name` atomically and durably, after making all new file names durable.
+pub(crate) fn store_value(
+    disk: &dyn Disk,
+    name: String,
+    magic: Magic,
+    value: &impl Serialize,
+) -> io::Result<()> {
+    let mut body = encode_value(value);
+    let mut file = StoredFile::create(disk, &format!("{name}.tmp"), magic, [body.len() as u64, 0])?;
+    body.extend(compute_checksum([0, HEADER_SIZE], &body));
+    file.write_at(HEADER_SIZE, &body)?;
+    disk.sync_directory()?;
+    file.publish_as(disk, name)
+}
+
+pub(crate) fn read_value<T: DeserializeOwned>(
+    disk: &dyn Disk,
+    name: &str,
+    magic: Magic,
+) -> io::Result<T> {
+    let (file, [size, _]) = StoredFile::open(disk, name, magic)?;
+    let size = (size as usize).saturating_add(CHECKSUM_SIZE);
+    let body = file.read_block(HEADER_SIZE, size, [0, HEADER_SIZE])?;
+    decode_value(&body).ok_or_else(|| file.create_corruption_error(HEADER_SIZE, "malformed value"))
+}
+
 /// Checks that the file `name` exists and has an intact header.
 pub fn verify_header(disk: &dyn Disk, name: &str) -> io::Result<()> {
     StoredFile::open_unverified(disk, name)?.read_block(0, HEADER_SIZE as usize, [0, 0]).map(drop)
@@ -122,7 +148,9 @@ impl StoredFile {
         let header = self.read_block(0, HEADER_SIZE as usize, [0, 0])?;
         if header[..8] != magic {
             let (actual, expected) = (header[..8].escape_ascii(), magic.escape_ascii());
-            return Err(self.report_corruption(0, format!("magic {actual}, expected {expected}")));
+            return Err(
+                self.create_corruption_error(0, format!("magic {actual}, expected {expected}"))
+            );
         }
         let version = u32::from_le_bytes(get_array(&header, 8));
         if version != FORMAT_VERSION {
@@ -145,7 +173,9 @@ impl StoredFile {
     /// Reads bytes that must exist: the end of the file is reported as corruption.
     pub fn read_exact(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.file.read_at(offset, buffer).map_err(|error| match error.kind() {
-            io::ErrorKind::UnexpectedEof => self.report_corruption(offset, "the file is truncated"),
+            io::ErrorKind::UnexpectedEof => {
+                self.create_corruption_error(offset, "the file is truncated")
+            }
             _ => error,
         })
     }
@@ -156,7 +186,7 @@ impl StoredFile {
         if size > MAX_UNCHECKED_READ_SIZE
             && offset.saturating_add(size as u64) > self.get_length()?
         {
-            return Err(self.report_corruption(offset, "the file is truncated"));
+            return Err(self.create_corruption_error(offset, "the file is truncated"));
         }
         let mut bytes = vec![0; size];
         self.read_exact(offset, &mut bytes)?;
@@ -183,7 +213,8 @@ impl StoredFile {
         position: Position,
     ) -> io::Result<Vec<u8>> {
         let data = strip_checksum(position, &block);
-        let size = data.ok_or_else(|| self.report_corruption(offset, "checksum mismatch"))?.len();
+        let size =
+            data.ok_or_else(|| self.create_corruption_error(offset, "checksum mismatch"))?.len();
         block.truncate(size);
         Ok(block)
     }
@@ -196,7 +227,7 @@ impl StoredFile {
         disk.sync_directory()
     }
 
-    pub fn report_corruption(&self, offset: u64, cause: impl Display) -> io::Error {
+    pub fn create_corruption_error(&self, offset: u64, cause: impl Display) -> io::Error {
         create_corruption_error(&self.name, offset, cause)
     }
 }

@@ -9,99 +9,88 @@
 //! The manifest therefore has a fingerprint of each run, and one of all durable entries, which the
 //! caller supplies and must compare with its own data after [`Index::open`].
 //!
+//! The Bloom filters of the newest runs stay [in memory](filter_cache). Older runs are neither
+//! merged nor kept open, and the [summary](summary) finds their keys with one page read.
+//!
 //! # Invariant
 //!
 //! Each entry is in exactly one memtable or run of the current [`Version`]. A version is replaced
 //! atomically and a lookup uses a single one, so it sees each entry once and takes no lock.
 
+mod corruption;
 mod data_page;
+mod filter_cache;
 mod filter_page;
 mod maintainer;
 mod manifest;
 mod memtable;
 mod merge;
+mod options;
+mod paged_file;
 mod run;
 mod run_writer;
+mod scrub;
+mod summary;
 mod version;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 
 pub use maintainer::IndexMaintainer;
 pub use manifest::is_index_file_name;
+pub use options::IndexOptions;
 
-use crate::error::{FailureLatch, create_input_error};
-use crate::{Disk, ScrubCursor};
+use crate::Disk;
+use crate::error::FailureLatch;
+use corruption::SummaryCorruption;
 use maintainer::Jobs;
 use manifest::Manifest;
 use memtable::Memtable;
 use run::Run;
-use version::Version;
+use summary::Summary;
+use version::{RunSet, Version};
 
 /// A key and a value.
 type Pair = (u64, u64);
 
+/// The state of one key's lookup.
+struct Lookup {
+    values: Vec<u64>,
+    /// The most values to find.
+    limit: usize,
+    read_count: u64,
+}
+
+impl Lookup {
+    fn is_complete(&self) -> bool {
+        self.values.len() >= self.limit
+    }
+
+    /// Returns whether further values are needed.
+    fn add_value(&mut self, value: u64) -> bool {
+        if !self.is_complete() {
+            self.values.push(value);
+        }
+        !self.is_complete()
+    }
+}
+
 const PAGE_SIZE: usize = 4096;
-const SCRUB_PAGE_COUNT: u64 = 16;
-/// The pairs that one call of [`Index::scan_pairs`] reports, on average.
-const SCAN_PAIR_COUNT: u64 = 16 << 10;
-const MAX_MEMTABLE_ENTRIES: usize = 1 << 28;
 /// [`Index::is_backlogged`] holds from this many pending flushes.
 const BACKLOG_FLUSH_COUNT: usize = 3;
-/// With this many runs, each of which a lookup probes, a merge is urgent.
+/// With this many unmerged runs, each of which a lookup probes, a merge is urgent.
 const URGENT_RUN_COUNT: usize = 48;
 /// [`Index::is_backlogged`] also holds from this multiple of `merge_fanout` runs in one tier. An
-/// outage and its replay leave many flushed runs. Merged ones may be too large for the filter
-/// cache, and then cost every lookup a read.
+/// outage and its drain leave many flushed runs. Each costs every lookup a filter probe.
 const BACKLOG_FLUSHED_RUN_FACTOR: usize = 8;
 const BACKLOG_MERGED_RUN_FACTOR: usize = 2;
 /// [`Index::is_full`] holds from this many pending flushes.
 const FULL_FLUSH_COUNT: usize = 16;
-
-/// Tuning parameters of an [`Index`]. They may change between runs.
-#[derive(Clone, Copy, Debug)]
-pub struct IndexOptions {
-    /// Capacity of a memtable, which takes 32 bytes per entry. Two to five exist at a time.
-    pub memtable_entries: usize,
-    /// Number of runs of similar size that are merged into one, at least 2.
-    pub merge_fanout: usize,
-    /// Limit of the cached Bloom filters, which take 1.5 bytes per entry. A lookup in a part of a
-    /// run whose filter is not cached reads one page.
-    pub filter_cache_bytes: u64,
-    /// Entries that one maintenance step writes, at about 13 bytes each.
-    pub step_entries: usize,
-}
-
-impl Default for IndexOptions {
-    fn default() -> Self {
-        Self {
-            memtable_entries: 1 << 18,
-            merge_fanout: 8,
-            filter_cache_bytes: 128 << 20,
-            step_entries: 1 << 14,
-        }
-    }
-}
-
-impl IndexOptions {
-    fn validate(&self) -> io::Result<()> {
-        let is_valid = (1..=MAX_MEMTABLE_ENTRIES).contains(&self.memtable_entries)
-            && self.merge_fanout >= 2
-            && self.step_entries >= 1;
-        if !is_valid {
-            return Err(create_input_error(format!(
-                "{self:?} violates 1 <= memtable_entries <= {MAX_MEMTABLE_ENTRIES}, \
-                 merge_fanout >= 2 or step_entries >= 1"
-            )));
-        }
-        Ok(())
-    }
-}
 
 /// A multimap from `u64` keys to `u64` values. Clones share the index.
 ///
@@ -120,6 +109,10 @@ struct Shared {
     /// Never locked during I/O.
     ingest: Mutex<Ingest>,
     jobs: Mutex<Jobs>,
+    corruption: SummaryCorruption,
+    is_summary_deferred: AtomicBool,
+    /// The pages that completed lookups have read.
+    read_count: AtomicU64,
     failure: FailureLatch,
     discarded_height: u64,
     binds_pages: AtomicBool,
@@ -130,7 +123,7 @@ struct Shared {
 struct Ingest {
     active_memtable: Option<Arc<Memtable>>,
     /// Allocated by the maintainer, so that an insert takes no page faults.
-    spare_memtable: Option<Memtable>,
+    preallocated_memtable: Option<Memtable>,
     /// Oldest first. One is removed when it is durable.
     pending_flushes: VecDeque<Flush>,
     /// All entries up to this height were inserted.
@@ -151,12 +144,18 @@ impl Index {
     pub fn open(disk: Arc<dyn Disk>, name: &str, options: IndexOptions) -> io::Result<Self> {
         options.validate()?;
         let manifest = Manifest::recover(&*disk, name)?;
-        let runs = manifest.runs.iter().map(|&run| Run::open(&*disk, name, run).map(Arc::new));
-        let runs = runs.collect::<io::Result<Vec<_>>>()?;
-        let runs = Version::default().allocate_filter_cache(runs, options.filter_cache_bytes);
+        let corruption = SummaryCorruption::default();
+        let summary =
+            Summary::recover(&*disk, name, &manifest, options.summary_shard_count, &corruption)?;
+        let covered_runs = &summary.runs[..summary.find_oldest_shard().1 as usize];
+        let covered_ids: BTreeSet<_> = covered_runs.iter().map(|run| run.descriptor.id).collect();
+        let runs = (manifest.runs.iter().filter(|run| !covered_ids.contains(&run.id)))
+            .map(|&run| Run::open(&*disk, name, run).map(Arc::new))
+            .collect::<io::Result<_>>()?;
+        let runs = Arc::new(RunSet::load(runs, Arc::new(summary), &[], &options)?);
         let height = manifest.durable_height;
         let ingest = Ingest {
-            spare_memtable: Some(Memtable::new(options.memtable_entries)),
+            preallocated_memtable: Some(Memtable::new(options.memtable_entries)),
             inserted_height: height,
             durable_height: height,
             durable_fingerprint: manifest.fingerprint,
@@ -169,6 +168,9 @@ impl Index {
             version: ArcSwap::from_pointee(Version { memtables: Vec::new(), runs }),
             ingest: Mutex::new(ingest),
             jobs: Mutex::new(Jobs::new(manifest.next_run_id)),
+            corruption,
+            is_summary_deferred: AtomicBool::new(false),
+            read_count: AtomicU64::new(0),
             failure: FailureLatch::default(),
             discarded_height: manifest.discarded_height,
             binds_pages: false.into(),
@@ -235,7 +237,18 @@ impl Index {
         limit: usize,
         mut on_match: impl FnMut(usize, u64),
     ) -> io::Result<()> {
-        self.shared.version.load().lookup_keys(keys, limit, &mut on_match)
+        self.shared.version.load().lookup_keys(&self.shared, keys, limit, &mut on_match)
+    }
+
+    /// Returns the number of pairs in the runs.
+    pub fn count_stored_pairs(&self) -> u64 {
+        self.shared.version.load().runs.list_runs().map(|run| run.pair_count).sum()
+    }
+
+    /// Returns the number of pages that lookups have read from files, whether the page cache or the
+    /// device supplied them.
+    pub fn get_read_count(&self) -> u64 {
+        self.shared.read_count.load(Ordering::Relaxed)
     }
 
     /// Declares that all entries up to `height` were inserted. The durable height reaches it once
@@ -249,10 +262,14 @@ impl Index {
         }
     }
 
-    /// Returns whether a flush is pending, or merges were postponed for too long.
+    /// Returns whether a flush is pending, or merges or the summary were postponed for too long.
     pub fn has_urgent_work(&self) -> bool {
-        !self.shared.ingest.lock().pending_flushes.is_empty()
-            || self.shared.version.load().runs.len() >= URGENT_RUN_COUNT
+        let Shared { ingest, version, options, .. } = &*self.shared;
+        let has_flush = !ingest.lock().pending_flushes.is_empty();
+        has_flush
+            || version.load().runs.list_tiers(options).values().flatten().count()
+                >= URGENT_RUN_COUNT
+            || self.is_summary_behind()
     }
 
     /// Returns whether memtables or runs are accumulating. Memory and the time of a lookup are
@@ -261,11 +278,23 @@ impl Index {
         let Shared { ingest, version, options, .. } = &*self.shared;
         let flush_count = ingest.lock().pending_flushes.len();
         flush_count >= BACKLOG_FLUSH_COUNT
-            || version.load().list_tiers(options).any(|(tier, runs)| {
+            || version.load().runs.list_tiers(options).into_iter().any(|(tier, runs)| {
                 let factor =
                     if tier <= 1 { BACKLOG_FLUSHED_RUN_FACTOR } else { BACKLOG_MERGED_RUN_FACTOR };
                 runs.len() >= factor * options.merge_fanout
             })
+            || self.is_summary_behind()
+    }
+
+    /// Returns whether lookups read filters that the summary should have replaced.
+    fn is_summary_behind(&self) -> bool {
+        self.shared.select_shard(self.shared.options.get_max_filter_bytes()).is_some()
+    }
+
+    /// Sets whether the summary is no work for the maintainer. A bulk load without lookups defers
+    /// it, so that each shard is written once instead of hundreds of times.
+    pub fn set_summary_deferred(&self, is_deferred: bool) {
+        self.shared.is_summary_deferred.store(is_deferred, Ordering::Relaxed);
     }
 
     /// Returns whether the caller must stop inserting until the maintainer has flushed a memtable.
@@ -273,44 +302,10 @@ impl Index {
         self.shared.ingest.lock().pending_flushes.len() >= FULL_FLUSH_COUNT
     }
 
-    /// Verifies the next 64 KiB of the runs, and after them the manifest. Returns the number of
-    /// bytes read, or `None` at the end.
-    pub fn verify_next(&self, cursor: &mut ScrubCursor) -> io::Result<Option<u64>> {
-        let Shared { disk, name, version, .. } = &*self.shared;
-        let version = version.load_full();
-        let runs = version.runs.iter().map(|cached| cached.run.descriptor);
-        let Some(run) = runs.filter(|run| run.id >= cursor.file_id).min_by_key(|run| run.id) else {
-            if !version.runs.is_empty() {
-                Manifest::verify(&**disk, name)?;
-            }
-            return Ok(None);
-        };
-        let start = if run.id == cursor.file_id { cursor.block_index.max(1) } else { 1 };
-        // After a restart, a stored cursor's id can belong to a shorter run.
-        let start = start.min(run.page_count);
-        let end = run.page_count.min(start + SCRUB_PAGE_COUNT);
-        Run::open(&**disk, name, run)?.verify_pages(start..end)?;
-        cursor.advance(run.id, end, run.page_count);
-        Ok(Some((end - start) * PAGE_SIZE as u64))
-    }
-
-    /// Calls `on_pair` with the durable pairs in a range of keys that starts at `first_key`, and fails
-    /// unless a lookup would find each. Merges between two calls change no result. Returns the number
-    /// of bytes read, and the first key after the range.
-    pub fn scan_pairs(
-        &self,
-        first_key: u64,
-        mut on_pair: impl FnMut(u64, u64),
-    ) -> io::Result<(u64, Option<u64>)> {
-        let version = self.shared.version.load_full();
-        let pair_counts = version.runs.iter().map(|cached| cached.run.pair_count);
-        let step_count = pair_counts.sum::<u64>() / SCAN_PAIR_COUNT + 1;
-        let last_key = first_key.saturating_add(u64::MAX / step_count);
-        let mut page_count = 0;
-        for cached in &version.runs {
-            page_count += cached.run.scan_pairs(first_key..=last_key, &mut on_pair)?;
-        }
-        Ok((page_count * PAGE_SIZE as u64, last_key.checked_add(1)))
+    /// Returns corruption that was found in the summary since the last call. Lookups stay exact,
+    /// and the maintainer repairs it from the runs.
+    pub fn take_summary_corruption(&self) -> Option<String> {
+        self.shared.corruption.take_finding()
     }
 
     /// Returns the handle for the index's background work.
@@ -325,9 +320,11 @@ impl Index {
             ingest.freeze_memtable();
         }
         ingest.active_memtable.get_or_insert_with(|| {
-            let spare = ingest.spare_memtable.take_if(|spare| spare.has_room(pair_count));
+            let preallocated = ingest
+                .preallocated_memtable
+                .take_if(|preallocated| preallocated.has_room(pair_count));
             let capacity = self.shared.options.memtable_entries.max(pair_count);
-            let memtable = Arc::new(spare.unwrap_or_else(|| Memtable::new(capacity)));
+            let memtable = Arc::new(preallocated.unwrap_or_else(|| Memtable::new(capacity)));
             let mut version = Version::clone(&self.shared.version.load());
             version.memtables.push(memtable.clone());
             self.shared.version.store(Arc::new(version));
@@ -342,11 +339,29 @@ impl std::fmt::Debug for Index {
     }
 }
 
+impl Shared {
+    /// Returns the shard of the summary to rewrite next, and whether it is corrupted, if one is or
+    /// the filters exceed `max_filter_bytes`.
+    fn select_shard(&self, max_filter_bytes: u64) -> Option<(usize, bool)> {
+        if self.is_summary_deferred.load(Ordering::Relaxed) {
+            return None;
+        }
+        self.corruption.get_first_shard().map(|shard_index| (shard_index, true)).or_else(|| {
+            let runs = &self.version.load().runs;
+            Some((runs.find_outdated_shard(max_filter_bytes, &self.options)?, false))
+        })
+    }
+}
+
 impl Ingest {
     fn freeze_memtable(&mut self) {
         let flush = Flush { memtable: self.active_memtable.take(), height: self.inserted_height };
         self.pending_flushes.push_back(flush);
     }
+}
+
+fn compute_fingerprint(parts: &[u64]) -> u64 {
+    parts.iter().fold(parts.len() as u64, |hash, part| mix_key(hash ^ part))
 }
 
 /// The finalizer of SplitMix64. It makes all bits depend on the whole key.

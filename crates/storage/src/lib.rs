@@ -13,7 +13,7 @@
 //! argument is [`std::io::ErrorKind::InvalidInput`] and changes nothing. After a failed write or
 //! sync, the object refuses all further writes, because the kernel may have dropped the data.
 //!
-//! `docs/storage.md` specifies the file formats.
+//! `docs/contributors/storage.md` specifies the file formats.
 
 mod derived;
 mod disk;
@@ -24,14 +24,19 @@ mod log;
 mod scrub;
 mod snapshot;
 
-pub use derived::{ArrayFile, RecordFile, TreeFile};
-pub use disk::{Disk, Fault, File, FileSystemDisk, MemoryDisk, open_for_overwrite};
+pub use derived::{
+    ArrayFile, LeafSource, RecordFile, TreeFile, read_length_file, write_length_file,
+};
+pub use disk::{
+    Disk, Fault, File, FileSystemDisk, MemoryDisk, Reclaimer, check_may_wait, open_for_overwrite,
+    run_without_waiting,
+};
 pub use error::{is_damage, is_read_error};
 pub use format::verify_header;
 pub use index::{Index, IndexMaintainer, IndexOptions, is_index_file_name};
 pub use log::{
-    Log, LogOptions, LogReader, LogRepair, LogWriter, Preallocator, RepairStep, Salvage, TermEnds,
-    find_stream_end,
+    Log, LogOptions, LogReader, LogRepair, LogStart, LogWriter, Preallocator, RepairStep, Salvage,
+    TermEnds, find_stream_end,
 };
 pub use scrub::ScrubCursor;
 pub use snapshot::{

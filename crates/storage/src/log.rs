@@ -6,6 +6,9 @@
 //! and costs one sync, which also covers its [copy](tail_copy). The batch that fills a segment also
 //! carries the segment's seal, which holds its sparse [index](layout).
 //!
+//! Once old segments are archived, the log [starts](start) at a later one, and passes reads of the
+//! earlier entries to the archive.
+//!
 //! # Invariants
 //!
 //! - Only the last batch can be torn, because a batch is written after the previous one is synced.
@@ -15,7 +18,7 @@
 //! - A segment is sealed only after its successor exists durably, so a missing last segment is
 //!   detected.
 
-mod damaged_stream;
+mod corrupted_stream;
 mod layout;
 mod patch;
 mod preallocator;
@@ -26,6 +29,7 @@ mod repair;
 mod salvage;
 mod sector;
 mod segment;
+mod start;
 mod tail_copy;
 mod unconfirmed;
 mod writer;
@@ -38,6 +42,7 @@ pub use reader::LogReader;
 pub use repair::{LogRepair, RepairStep};
 pub use salvage::Salvage;
 pub use sector::find_stream_end;
+pub use start::LogStart;
 pub use unconfirmed::TermEnds;
 pub use writer::LogWriter;
 
@@ -109,6 +114,16 @@ impl Log {
             SegmentName::parse(name).or_else(|| repair::parse_damaged_name(name)).is_some()
         };
         Ok(disk.list()?.iter().any(is_segment))
+    }
+
+    /// Replaces the closed log with an empty one at `start`, which is beyond its commit index. Its
+    /// term and vote are lost. A crash leaves one of the two logs.
+    pub fn restart_at(disk: &Arc<dyn Disk>, mut start: LogStart) -> io::Result<()> {
+        start.sequence = SegmentName::list_all(&**disk)?
+            .last()
+            .map_or(0, |segment_name| segment_name.sequence + 1);
+        Segment::create(&**disk, start.sequence, SECTOR_SIZE as u64)?;
+        start.store(&**disk)
     }
 
     /// Opens the log and truncates a torn tail. Everything that remains is durable.

@@ -3,7 +3,7 @@
 /// Where the next call of a `verify_next` method continues. The default is the start.
 ///
 /// Files are renamed and removed concurrently, so a call can fail on intact data. A failed call
-/// does not advance the cursor, and only a repeated failure shows damage.
+/// does not advance the cursor, and only a repeated failure shows corruption.
 #[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct ScrubCursor {
     pub(crate) file_id: u64,

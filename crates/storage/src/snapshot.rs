@@ -145,7 +145,9 @@ impl SnapshotReader {
             StoredFile::open(disk, &format_name(height), MAGIC)?;
         file.bypass_cache();
         if stored_height != height {
-            return Err(file.report_corruption(0, format!("header has height {stored_height}")));
+            return Err(
+                file.create_corruption_error(0, format!("header has height {stored_height}"))
+            );
         }
         Ok(Self { file, height, base_height, offset: HEADER_SIZE })
     }

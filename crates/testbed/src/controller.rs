@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
+use zledger_config::ServerConfig;
 
 use crate::control::{self, ReplicaAction, Request};
+use crate::directory::ReplicaPaths;
 use crate::options::ReplicaName;
 use crate::relay::LinkConditions;
-use crate::status::{ClusterStatus, Isolation};
+use crate::status::{ClusterStatus, Isolation, ReplicaStatus};
 use crate::throttle::Throttle;
 
 /// Injects faults into a running cluster and observes it, from any process.
@@ -86,6 +88,17 @@ impl Controller {
         self.apply_action(replica, ReplicaAction::Restart).await
     }
 
+    /// Restarts every replica with this `index_cache_bytes`, which lasts until the cluster stops.
+    pub async fn restart_with_index_cache(&self, byte_count: u64) -> Result<()> {
+        for ReplicaStatus { name, .. } in self.get_status().await?.replicas {
+            let path = ReplicaPaths::new(&self.directory, &name).config;
+            let config = ServerConfig::load(&path)?;
+            ServerConfig { index_cache_bytes: Some(byte_count), ..config }.save(&path)?;
+            self.restart(&name).await?;
+        }
+        Ok(())
+    }
+
     /// Restarts the replica with an empty data directory.
     pub async fn wipe(&self, replica: &ReplicaName) -> Result<()> {
         self.apply_action(replica, ReplicaAction::Wipe).await
@@ -103,7 +116,7 @@ impl Controller {
     }
 
     /// Flips bits in the replica's oldest log segment, block results and snapshot. A running
-    /// replica keeps running, and finds the damage with a read or its scrub.
+    /// replica keeps running, and finds the corruption with a read or its scrub.
     pub async fn corrupt_disk(&self, replica: &ReplicaName) -> Result<()> {
         self.apply_action(replica, ReplicaAction::CorruptDisk).await
     }

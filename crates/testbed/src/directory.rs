@@ -33,9 +33,9 @@ pub fn load_topology(directory: &Path) -> Result<Option<Topology>> {
         region.replica_keys.len().try_into()?,
         region.banks.len().try_into()?,
     );
-    let spares = (topology.replica_count..u8::MAX)
+    let standbys = (topology.replica_count..u8::MAX)
         .take_while(|&index| get_replica_directory(directory, &region.name, index).exists());
-    Ok(Some(Topology { spare_count: spares.count().try_into()?, ..topology }))
+    Ok(Some(Topology { spare_count: standbys.count().try_into()?, ..topology }))
 }
 
 /// A cluster's directory, locked against a second supervisor.

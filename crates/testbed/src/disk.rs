@@ -5,6 +5,8 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use zledger_storage::Reclaimer;
+
 /// The unit of `st_blocks`.
 const BLOCK_BYTES: u64 = 512;
 
@@ -43,6 +45,23 @@ pub(crate) fn ignore_not_found<T: Default>(result: io::Result<T>) -> io::Result<
 pub(crate) fn reset_directory(directory: &Path) -> io::Result<()> {
     ignore_not_found(fs::remove_dir_all(directory))?;
     fs::create_dir_all(directory)
+}
+
+/// Like [`reset_directory`], but the files are freed gradually for as long as the result lives.
+/// Otherwise the loss of one replica's disk would stall the device of all the others.
+pub(crate) fn empty_directory(directory: &Path) -> io::Result<Reclaimer> {
+    fs::create_dir_all(directory)?;
+    let reclaimer = Reclaimer::new(directory.to_owned());
+    for entry in fs::read_dir(directory)? {
+        let entry = entry?;
+        let path = entry.path();
+        if entry.file_type()?.is_dir() {
+            fs::remove_dir_all(path)?;
+        } else {
+            reclaimer.unlink_file(&path, || fs::remove_file(&path))?;
+        }
+    }
+    Ok(reclaimer)
 }
 
 /// Replaces `destination` with a recursive copy of `source`.

@@ -25,6 +25,7 @@ mod disk;
 mod links;
 mod log_tail;
 mod options;
+mod parent_death;
 mod peer_proxy;
 mod ports;
 mod process;
@@ -46,6 +47,7 @@ pub use log_tail::read_log_tail;
 pub use options::{
     ClusterOptions, LinkOptions, ReplicaName, Topology, get_default_link_conditions,
 };
+pub use parent_death::bind_to_supervisor;
 pub use status::{ClusterStatus, Isolation, LinkStatus, ProcessState, ReplicaExit, ReplicaStatus};
 pub use tamper::{Alteration, Rewrite, Tampering};
 pub use throttle::Throttle;

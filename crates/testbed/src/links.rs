@@ -49,14 +49,19 @@ impl Links {
     }
 
     /// Returns the configuration with which the replicas of region `source` use the relay.
-    pub(crate) fn list_remote_regions(&self, source: u8) -> Vec<RemoteRegionConfig> {
+    pub(crate) fn list_remote_regions(&self, source: u8, detour: bool) -> Vec<RemoteRegionConfig> {
         let build_config = |(_, destination)| RemoteRegionConfig {
             name: self.get_name(destination).to_owned(),
             bandwidth_mbit: match self.relay.get_conditions(source, destination).bandwidth_mbit {
                 0.0 => UNLIMITED_BANDWIDTH_MBIT,
                 bandwidth_mbit => bandwidth_mbit.ceil() as u32,
             },
-            wan_addresses: self.list_relay_addresses(source, destination),
+            detour,
+            wan_addresses: self
+                .list_relay_addresses(source, destination)
+                .into_iter()
+                .map(Into::into)
+                .collect(),
         };
         list_directions(&self.topology)
             .filter(|direction| direction.0 == source)

@@ -35,6 +35,8 @@ pub struct ClusterOptions {
     pub sync_delays: bool,
     /// The replicas' thresholds for link modes.
     pub link_settings: LinkSettings,
+    /// The replicas' [`detour`](zledger_config::RemoteRegionConfig::detour), for every link.
+    pub allows_detours: bool,
     /// The network threads of each replica. `None` derives it from the number of cores.
     pub worker_threads: Option<usize>,
     /// The replicas' election timeout. `None` derives it from the number of cores.
@@ -62,6 +64,7 @@ impl ClusterOptions {
             peer_proxies: false,
             sync_delays: false,
             link_settings: LinkSettings::default(),
+            allows_detours: true,
             worker_threads: None,
             election_timeout_ms: None,
             snapshot_interval: None,
@@ -137,7 +140,7 @@ impl Topology {
         }
     }
 
-    /// Returns the number of replicas and spares in each region.
+    /// Returns the number of replicas and standbys in each region.
     pub fn count_hosts(&self) -> u8 {
         self.replica_count.saturating_add(self.spare_count)
     }
@@ -147,7 +150,7 @@ impl Topology {
         self.regions.iter().flat_map(|region| self.list_region_replicas(region)).collect()
     }
 
-    /// Returns the replicas of `region` in index order, spares included.
+    /// Returns the replicas of `region` in index order, standbys included.
     pub fn list_region_replicas(&self, region: &str) -> Vec<ReplicaName> {
         (0..self.count_hosts()).map(|index| ReplicaName::new(region, index)).collect()
     }

@@ -77,7 +77,8 @@ impl Direction {
 
     async fn wait_until_open(&mut self) -> io::Result<()> {
         let is_open = |table: &IsolationTable| {
-            table[self.sender] != Some(Isolation::Full) && table[self.receiver].is_none()
+            matches!(table[self.sender], None | Some(Isolation::Inbound))
+                && matches!(table[self.receiver], None | Some(Isolation::Outbound))
         };
         self.isolations.wait_for(is_open).await.map(drop).map_err(io::Error::other)
     }
@@ -149,5 +150,11 @@ mod tests {
         proxies.set_isolation(0, None);
         assert_eq!(dialer.read_u8().await.unwrap(), 2);
         assert_eq!(target.read_u8().await.unwrap(), 3);
+
+        proxies.set_isolation(0, Some(Isolation::Outbound));
+        dialer.write_u8(4).await.unwrap();
+        target.write_u8(5).await.unwrap();
+        assert_eq!(dialer.read_u8().await.unwrap(), 5);
+        assert_no_data(&mut target).await;
     }
 }

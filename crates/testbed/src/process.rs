@@ -15,12 +15,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions};
+use zledger_storage::Reclaimer;
 
 use crate::control::ReplicaAction;
 use crate::directory::ReplicaPaths;
 use crate::disk;
 use crate::log_tail::read_log_tail;
 use crate::options::{ClusterOptions, ReplicaName};
+use crate::parent_death::set_supervisor;
 use crate::status::{ProcessState, ReplicaExit};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -37,6 +39,8 @@ pub(crate) struct ReplicaProcess {
     state: ProcessState,
     peak_rss_bytes: u64,
     exits: VecDeque<ReplicaExit>,
+    /// Frees the files of the last wipe.
+    reclaimer: Option<Reclaimer>,
 }
 
 /// What [`ReplicaProcess::observe_state`] found.
@@ -59,6 +63,7 @@ impl ReplicaProcess {
             state: ProcessState::Killed,
             peak_rss_bytes: 0,
             exits: VecDeque::new(),
+            reclaimer: None,
         }
     }
 
@@ -101,9 +106,10 @@ impl ReplicaProcess {
     /// Empties the data directory, and runs `zledger server --format MODE` on it.
     pub(crate) async fn format_disk(&mut self, mode: &str) -> Result<()> {
         let directory = self.paths.data_directory.clone();
-        tokio::task::spawn_blocking(move || disk::reset_directory(&directory))
+        let reclaimer = tokio::task::spawn_blocking(move || disk::empty_directory(&directory))
             .await?
             .with_context(|| format!("cannot empty {}", self.paths.data_directory.display()))?;
+        self.reclaimer = Some(reclaimer);
         let status = self.spawn_server(&["--format", mode])?.wait_for_exit().await?;
         ensure!(
             status.success(),
@@ -232,8 +238,7 @@ impl ReplicaProcess {
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         // In a process group of its own, the replica does not receive the terminal's Ctrl-C.
         command.process_group(0);
-        #[cfg(target_os = "linux")]
-        set_parent_death_signal(&mut command);
+        set_supervisor(&mut command);
         Ok(ChildProcess(
             command.spawn().with_context(|| format!("cannot run {}", self.binary.display()))?,
         ))
@@ -280,24 +285,6 @@ impl Drop for ChildProcess {
         let _ = self.0.kill();
         let _ = self.0.wait();
     }
-}
-
-/// Makes the kernel kill the child when the calling thread ends.
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code)]
-fn set_parent_death_signal(command: &mut Command) {
-    let parent = rustix::process::getpid();
-    let set_signal = move || {
-        rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
-        // The signal is never sent if the parent died before the call above.
-        if rustix::process::getppid() != Some(parent) {
-            return Err(rustix::io::Errno::SRCH.into());
-        }
-        Ok(())
-    };
-    // SAFETY: between fork and exec, the closure makes two system calls, and neither allocates nor
-    // takes a lock.
-    unsafe { command.pre_exec(set_signal) };
 }
 
 async fn copy_directory(source: &Path, destination: &Path) -> Result<()> {

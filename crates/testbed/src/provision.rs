@@ -40,12 +40,14 @@ pub(crate) fn generate_ledger(topology: &Topology) -> Result<NewLedger> {
     Ok(NewLedger::generate(regions.collect())?)
 }
 
-/// Writes the certificates and keys of the spares, of which the trust root knows nothing.
-pub(crate) fn provision_spares(root: &Path, topology: &Topology) -> Result<()> {
+/// Writes the certificates and keys of the standbys, of which the trust root knows nothing.
+pub(crate) fn provision_standbys(root: &Path, topology: &Topology) -> Result<()> {
     let authority = CertificateAuthority::load(&layout::get_authority(root), MAX_VALIDITY_DAYS)?;
-    for spare in topology.list_replicas().iter().filter(|it| it.index >= topology.replica_count) {
-        let paths = ReplicaPaths::new(root, spare);
-        authority.issue_replica(&spare.region, spare.index, &API_HOSTS, &paths.credential)?;
+    for standby in
+        topology.list_replicas().iter().filter(|replica| replica.index >= topology.replica_count)
+    {
+        let paths = ReplicaPaths::new(root, standby);
+        authority.issue_replica(&standby.region, standby.index, &API_HOSTS, &paths.credential)?;
         zledger_config::save_signing_key(
             &paths.signing_key,
             &zledger_config::generate_signing_key(),

@@ -29,7 +29,8 @@ impl ReadinessProbe {
     pub(crate) async fn list_voters(&self, api_address: SocketAddr) -> Option<Vec<u8>> {
         let body = self.read_body(api_address, "/v1/member-sets").await?;
         let document: Value = serde_json::from_str(&body).ok()?;
-        let voters = document["members"].as_array()?.iter().filter(|it| it["is_voter"] == true);
+        let voters =
+            document["members"].as_array()?.iter().filter(|value| value["is_voter"] == true);
         voters.map(|voter| voter["replica"].as_u64()?.try_into().ok()).collect()
     }
 

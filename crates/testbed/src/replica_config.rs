@@ -64,14 +64,16 @@ impl ConfigWriter<'_> {
             snapshot_interval: options.snapshot_interval,
             min_available_bytes: options.min_available_bytes,
             scrub_bytes_per_second: None,
+            archive: None,
             background_bytes_per_second: None,
+            index_cache_bytes: None,
             advertise: (replica.index >= options.topology.replica_count).then(|| {
                 let address = self.ports.get_internal_address(region, replica.index).to_string();
                 let api_url = self.ports.get_api_url(region, replica.index);
                 Endpoints { peer_address: address.clone(), wan_address: address, api_url }
             }),
             peers: self.build_peers(region, replica).await?,
-            remote_regions: self.links.list_remote_regions(region),
+            remote_regions: self.links.list_remote_regions(region, options.allows_detours),
             link: options.link_settings,
         };
         Ok(config.save(&ReplicaPaths::new(&options.directory, replica).config)?)
@@ -80,7 +82,7 @@ impl ConfigWriter<'_> {
     async fn build_peers(&self, region: u8, replica: &ReplicaName) -> Result<Vec<PeerConfig>> {
         let topology = &self.options.topology;
         let mut peers = Vec::new();
-        // An entry for a spare overrides its advertised address, which only a proxy needs.
+        // An entry for a standby overrides its advertised address, which only a proxy needs.
         let count =
             if self.proxies.is_some() { topology.count_hosts() } else { topology.replica_count };
         for peer in topology.list_region_replicas(&replica.region).into_iter().take(count.into()) {
@@ -93,7 +95,7 @@ impl ConfigWriter<'_> {
                 peer_address = proxies.add_route(dialer, target, peer_address).await?;
             }
             peers.push(PeerConfig {
-                peer_address,
+                peer_address: peer_address.into(),
                 api_url: self.ports.get_api_url(region, peer.index),
             });
         }

@@ -1,6 +1,6 @@
 //! The parent of the replicas' runtime directories.
 //!
-//! It is in memory where possible, because replicas update a memory-mapped marker in it before
+//! It is in memory where possible, because replicas update a memory-mapped watermark in it before
 //! every acknowledgement. It lasts for one run of the supervisor, so to the replicas a resumed
 //! cluster looks like a reboot. A supervisor that is killed cannot remove its directory; the next
 //! one to start does, and recognizes it by the released lock.

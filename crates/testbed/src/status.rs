@@ -80,6 +80,8 @@ impl fmt::Display for ProcessState {
 pub enum Isolation {
     /// The replica receives nothing from its peers, but they still receive what it sends.
     Inbound,
+    /// The replica's peers receive nothing from it, but it still receives what they send.
+    Outbound,
     /// Nothing passes in either direction.
     Full,
 }

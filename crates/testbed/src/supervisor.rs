@@ -136,15 +136,15 @@ impl Supervisor {
         if let Some(ledger) = &new_ledger {
             directory.begin_creation()?;
             ledger.save(root)?;
-            provision::provision_spares(root, topology)?;
+            provision::provision_standbys(root, topology)?;
         }
         directory.remove_client_files()?;
 
         let supervisor = Self::configure_replicas(&options, directory, ports, links).await?;
         if new_ledger.is_some() {
             let format_disk = async |replica: &Replica| {
-                let is_spare = replica.name.index >= topology.replica_count;
-                let mode = if is_spare { "replacement" } else { "new" };
+                let is_standby = replica.name.index >= topology.replica_count;
+                let mode = if is_standby { "replacement" } else { "new" };
                 replica.process.lock().await.format_disk(mode).await
             };
             try_join_all(supervisor.replicas.iter().map(format_disk)).await?;

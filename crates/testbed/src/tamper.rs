@@ -2,7 +2,8 @@
 //!
 //! The log is copied through the storage crate with one or two payloads replaced, so every checksum
 //! is valid and every entry keeps its index and term. Rehashing needs no code here: a replica
-//! without derived files executes its log again, and signs the result with its own key.
+//! without derived files executes its log again, and signs the result with its own key. The state
+//! roots that the log has recorded would contradict that result, so those records are removed.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -16,7 +17,7 @@ use zledger_config::ServerConfig;
 use zledger_consensus::{Entry, HardState, LogSource};
 use zledger_storage::{Disk, FileSystemDisk, Log, LogOptions, LogReader, SnapshotReader};
 use zledger_types::encoding::Format;
-use zledger_types::{Amount, Block, Request, Transfer, TransferId};
+use zledger_types::{Amount, Block, Command, Control, Request, Transfer, TransferId};
 
 use crate::directory::ReplicaPaths;
 use crate::{Controller, ReplicaAction, ReplicaName, disk};
@@ -89,7 +90,7 @@ impl Controller {
     }
 
     /// Restores every replica of `region` from the copy that [`Self::save_disk`] made, as after a
-    /// reboot from images of the machines: all stop before any starts, and their markers and the
+    /// reboot from images of the machines: all stop before any starts, and their watermarks and the
     /// commit indexes beside their keys are gone. Nothing in the region then knows of the later history.
     pub async fn restore_region(&self, region: &str) -> Result<()> {
         let topology = self.get_status().await?.topology;
@@ -134,7 +135,8 @@ fn rewrite_logs(directories: &[PathBuf], tampering: Tampering) -> Result<Rewrite
         logs.iter().filter(|log| tampering.rehash || log.snapshot_height < height).count();
     for log in logs {
         let directory = log.directory.clone();
-        log.replace_entries(&entries, tampering.rehash)
+        let is_rehashed = tampering.rehash || log.snapshot_height < height;
+        log.replace_entries(&entries, is_rehashed.then_some(height), tampering.rehash)
             .with_context(|| format!("cannot rewrite the log in {}", directory.display()))?;
     }
     Ok(Rewrite { transfer, height, rehashing_count })
@@ -182,6 +184,18 @@ fn plan_rewrite(log: &StoppedLog, tampering: Tampering) -> Result<(TransferId, u
     }
     let encode = |(entry, block): (Entry, Block)| Entry { payload: block.encode().into(), ..entry };
     Ok((id, height, blocks.into_values().map(encode).collect()))
+}
+
+fn remove_state_roots(entry: &mut Entry, first_height: u64) -> Result<()> {
+    if entry.index <= first_height || entry.payload.is_empty() {
+        return Ok(());
+    }
+    let mut block = Block::decode(&entry.payload)?;
+    block.commands.retain(|command| {
+        !matches!(command, Command::Control(Control::RecordStateRoot(certified)) if certified.root.height >= first_height)
+    });
+    entry.payload = block.encode().into();
+    Ok(())
 }
 
 fn change_amount(transfer: &mut Transfer) {
@@ -234,10 +248,16 @@ impl StoppedLog {
     }
 
     /// Replaces each entry that has the index and term of one of `replacements`. A replica that
-    /// lacks such an entry later receives it from its leader.
-    fn replace_entries(self, replacements: &[Entry], remove_derived: bool) -> Result<()> {
+    /// lacks such an entry later receives it from its leader. No state root of
+    /// `first_rehashed_height` or above remains.
+    fn replace_entries(
+        self,
+        replacements: &[Entry],
+        first_rehashed_height: Option<u64>,
+        remove_derived: bool,
+    ) -> Result<()> {
         let staging = tempfile::tempdir_in(self.directory.join(".."))?;
-        self.copy_log(staging.path(), replacements)?;
+        self.copy_log(staging.path(), replacements, first_rehashed_height)?;
         for name in self.disk.list()? {
             let is_derived = DERIVED_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
             if name.starts_with(LOG_PREFIX) || remove_derived && is_derived {
@@ -251,7 +271,12 @@ impl StoppedLog {
         Ok(self.disk.sync_directory()?)
     }
 
-    fn copy_log(&self, destination: &Path, replacements: &[Entry]) -> Result<()> {
+    fn copy_log(
+        &self,
+        destination: &Path,
+        replacements: &[Entry],
+        first_rehashed_height: Option<u64>,
+    ) -> Result<()> {
         let disk: Arc<dyn Disk> = Arc::new(FileSystemDisk::new(destination)?);
         Log::format(&disk)?;
         let (mut writer, _) = Log::open(disk, LogOptions::default())?;
@@ -262,6 +287,7 @@ impl StoppedLog {
                 if let Some(replacement) = replacements.iter().find(is_same) {
                     *entry = replacement.clone();
                 }
+                first_rehashed_height.map_or(Ok(()), |height| remove_state_roots(entry, height))?;
             }
             writer.append(&HardState::default(), &entries)?;
             writer.sync()?;

@@ -30,12 +30,13 @@ pub struct Account {
     pub held: u64,
 }
 
-/// The accounts that changed between two consecutive seals, with their values at the later one.
+/// The accounts that changed between two consecutive signing points, with their values at the later
+/// one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AccountChanges {
-    /// The height of the earlier seal, or 0.
+    /// The height of the earlier signing point, or 0.
     pub previous_height: u64,
-    /// The height of the later seal.
+    /// The height of the later signing point.
     pub height: u64,
     /// Each changed account once, in no particular order.
     pub accounts: Vec<Account>,

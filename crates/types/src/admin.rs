@@ -15,8 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use self::drain::{DrainCountdown, DrainLimit};
 use crate::{
     BankId, CredentialId, Credentials, DebitScope, Directory, DirectoryChange, Genesis,
-    InitialCredential, IssuedCredential, LedgerTime, LinkSettings, ProtocolVersion, Reason,
-    RegionId, TransferId,
+    InitialCredential, IssuedCredential, LinkSettings, ProtocolVersion, RegionId, TransferId,
 };
 
 /// An operator's command to one region.
@@ -66,9 +65,10 @@ pub enum AdminAction {
     RevokeCredential(CredentialId),
     /// Changes the bank directory, in all of these ways or in none.
     ChangeDirectory(Vec<DirectoryChange>),
-    /// Derives the region's next member set. [`Membership`](crate::Membership) executes it.
+    /// Derives the region's next member set, which becomes [pending](crate::Membership::pending).
     ChangeMembers(crate::MemberChange),
-    /// Records that the leader is to hand over to the voter with the index, or else to any.
+    /// Records that the leader is to transfer the leadership to the voter with the index, or else
+    /// to any.
     TransferLeadership(Option<u8>),
     /// Raises [`Administration::protocol_version`], from the next event on.
     ActivateProtocolVersion(ProtocolVersion),
@@ -82,6 +82,30 @@ pub enum AdminAction {
     SetLimits(crate::LimitChange),
     /// Sets [`Administration::has_resumed_local_writes`].
     ResumeLocalWrites,
+    /// Changes [`Administration::detours`].
+    SetDetour {
+        /// The region at the link's other end, or `None` for each of them.
+        peer: Option<RegionId>,
+        /// Whether the link's session may pass through a third region.
+        is_allowed: bool,
+    },
+    /// Changes [`Administration::suspended_banks`].
+    SetSuspension {
+        /// A member bank.
+        bank: BankId,
+        /// False resumes the bank.
+        is_suspended: bool,
+    },
+    /// Approves another region's new epoch. It removes that region's recorded head, which freezes
+    /// the cursors of both channels until a head of the epoch is recorded, and resolves its alarm.
+    ApproveReadmission(crate::ReadmissionRequest),
+    /// Records that the shortfalls of transfers were covered, for example by a redemption.
+    ClearShortfalls {
+        /// Each has a shortfall.
+        transfers: Vec<crate::RequestKey>,
+        /// How they were covered.
+        justification: String,
+    },
 }
 
 impl AdminAction {
@@ -103,6 +127,8 @@ impl AdminAction {
             | Self::TransferLeadership(_) => ProtocolVersion::V1,
             Self::ResetTime | Self::RecordInitialCredentials(_) => ProtocolVersion::V2,
             Self::SetLimits(_) | Self::ResumeLocalWrites => ProtocolVersion::V2,
+            Self::SetDetour { .. } | Self::SetSuspension { .. } => ProtocolVersion::V4,
+            Self::ApproveReadmission(_) | Self::ClearShortfalls { .. } => ProtocolVersion::V4,
             // A replica that does not support the version must not get past its activation.
             Self::ActivateProtocolVersion(version) => ProtocolVersion::V2.max(*version),
         }
@@ -133,6 +159,11 @@ impl AdminAction {
             Self::SetLimits(_) => "set_limits",
             Self::ActivateProtocolVersion(_) => "activate_protocol_version",
             Self::ResetTime => "reset_time",
+            Self::SetDetour { .. } => "set_detour",
+            Self::ApproveReadmission(_) => "approve_readmission",
+            Self::ClearShortfalls { .. } => "clear_shortfalls",
+            Self::SetSuspension { is_suspended: true, .. } => "suspend_bank",
+            Self::SetSuspension { .. } => "resume_bank",
             Self::ResumeLocalWrites => "resume_local_writes",
             Self::RecordInitialCredentials(_) => "record_initial_credentials",
         }
@@ -158,16 +189,17 @@ pub struct Administration {
     pub directory: Option<Arc<Directory>>,
     /// The version whose rules execution follows.
     pub protocol_version: ProtocolVersion,
-    /// The highest [`LedgerTime::epoch`] that a later block may have.
+    /// The highest [`LedgerTime::epoch`](crate::LedgerTime::epoch) that a later block may have.
     pub time_epoch: u16,
     /// The height after which only listed credentials and replicas work: 0 unless the trust root has
     /// version 1, and then that of the first [`AdminAction::RecordInitialCredentials`].
     pub listing_height: Option<u64>,
     /// The limits on each bank's writes that differ from the defaults.
     pub bank_limits: crate::BankLimits,
-    /// Whether the region accepts local writes despite an alarm about its own history. A replica
-    /// clears it at a restore, and at an election without a proven quorum. No event shows those, so
-    /// only admission may depend on it, and never an outcome.
+    /// Whether the region accepts local writes despite an alarm about its own history.
+    /// [`Control::StopLocalWrites`](crate::Control::StopLocalWrites) clears it. Before version 4, a
+    /// replica clears it without an event. So no outcome may depend on it, and the activation of
+    /// version 4 clears it too, which gives it one value for all who execute the blocks.
     pub has_resumed_local_writes: bool,
     /// Stored from version 4 on. Use [`Self::get_debit_scope`].
     #[serde(skip)]
@@ -178,28 +210,18 @@ pub struct Administration {
     /// By other region, from version 4 on an upgraded ledger. Use [`Self::may_have_debits`].
     #[serde(skip)]
     pub debited_banks: BTreeMap<RegionId, BTreeSet<BankId>>,
-}
-
-/// The block in which a command is executed.
-#[derive(Clone, Copy, Debug)]
-pub struct AdminContext<'a> {
-    /// The ledger.
-    pub genesis: &'a Genesis,
-    /// See [`BlockHeader::region`](crate::BlockHeader::region).
-    pub region: RegionId,
-    /// See [`BlockHeader::height`](crate::BlockHeader::height).
-    pub height: u64,
-    /// The Unix time in [`BlockHeader::time_ms`](crate::BlockHeader::time_ms).
-    pub time_ms: u64,
-}
-
-impl AdminContext<'_> {
-    /// Returns `source`, or every other region if it is `None`.
-    fn list_sources(&self, source: Option<RegionId>) -> Result<Vec<RegionId>, Reason> {
-        let peers = self.genesis.region_ids().filter(|&peer| peer != self.region);
-        let sources: Vec<_> = peers.filter(|&peer| source.is_none_or(|it| it == peer)).collect();
-        require(source.is_none() || !sources.is_empty(), Reason::InvalidCommand).map(|()| sources)
-    }
+    /// Whether the link to a region may take a detour. An entry overrides the configuration files.
+    #[serde(skip)]
+    pub detours: BTreeMap<RegionId, bool>,
+    /// The banks that open no account, and neither send nor receive a new transfer.
+    #[serde(skip)]
+    pub suspended_banks: BTreeSet<BankId>,
+    /// The readmissions of this and of other regions.
+    #[serde(skip)]
+    pub readmissions: crate::Readmissions,
+    /// Determines the [salt](crate::Concealment) of each head. No bank may learn it.
+    #[serde(skip)]
+    pub head_secret: Option<crate::Hash>,
 }
 
 impl Administration {
@@ -212,77 +234,10 @@ impl Administration {
         Self { protocol_version, credentials, listing_height, ..Self::default() }
     }
 
-    /// Returns the state after `request`, or the reason for its rejection. It is deterministic, and
-    /// does not panic on any input.
-    pub fn apply(&self, context: AdminContext<'_>, request: &AdminRequest) -> Result<Self, Reason> {
-        require(
-            !self.credentials.revoked.contains_key(&request.operator),
-            Reason::CredentialRevoked,
-        )?;
-        let is_activation = matches!(request.action, AdminAction::ActivateProtocolVersion(_));
-        require(
-            is_activation || request.action.get_version() <= self.protocol_version,
-            Reason::InvalidCommand,
-        )?;
-        let mut next = Self { changed_height: context.height, ..self.clone() };
-        match &request.action {
-            AdminAction::SetLinkSettings(settings) => {
-                require(settings.validate().is_ok(), Reason::InvalidCommand)?;
-                next.link = Some(*settings);
-            }
-            &AdminAction::LimitDrain { source, transfers_per_second, duration_ms } => {
-                require(duration_ms <= DrainLimit::MAX_DURATION_MS, Reason::InvalidCommand)?;
-                let expires_at_ms = context.time_ms.saturating_add(duration_ms);
-                let limit = DrainLimit { transfers_per_second, expires_at_ms };
-                next.drain_limits
-                    .extend(context.list_sources(source)?.into_iter().map(|peer| (peer, limit)));
-            }
-            AdminAction::ChangeMembers(_) | AdminAction::TransferLeadership(_) => {}
-            AdminAction::ResumeLocalWrites => next.has_resumed_local_writes = true,
-            AdminAction::ResetTime => {
-                require(self.time_epoch < LedgerTime::MAX_REGION_EPOCH, Reason::InvalidCommand)?;
-                next.time_epoch += 1;
-                next.remove_drain_limits(|_| true);
-            }
-            AdminAction::SetLimits(change) => next.bank_limits.apply(change)?,
-            AdminAction::ResumeDrain(source) => {
-                let sources = context.list_sources(*source)?;
-                next.remove_drain_limits(|peer| sources.contains(peer));
-            }
-            AdminAction::IssueCredential { credential, record, replaces } => {
-                next.credentials.issue(*credential, record)?;
-                if let Some(predecessor) = *replaces {
-                    require(predecessor != *credential, Reason::InvalidCommand)?;
-                    next.credentials.check_principal(predecessor, record.principal)?;
-                    next.credentials.revoke(predecessor, request.operator, context.height)?;
-                }
-            }
-            AdminAction::RevokeCredential(credential) => {
-                next.credentials.revoke(*credential, request.operator, context.height)?;
-            }
-            AdminAction::RecordInitialCredentials(credentials) => {
-                next.credentials.add_initial(credentials)?;
-                let is_sender_listed = next.credentials.issued.contains_key(&request.operator);
-                require(is_sender_listed, Reason::SelfRevocation)?;
-                next.listing_height.get_or_insert(context.height);
-            }
-            AdminAction::ChangeDirectory(changes) => {
-                let mut directory = Arc::unwrap_or_clone(self.get_directory(context.genesis));
-                changes.iter().try_for_each(|change| directory.apply(context.genesis, change))?;
-                next.directory = Some(Arc::new(directory));
-                for change in changes {
-                    if let DirectoryChange::SetDebitScope(bank, scope) = *change {
-                        next.debit_scopes.insert(bank, scope);
-                    }
-                }
-            }
-            &AdminAction::ActivateProtocolVersion(version) => {
-                require(version >= self.protocol_version, Reason::InvalidCommand)?;
-                next.protocol_version = version;
-            }
-        }
-        next.start_drain_countdowns(context.time_ms);
-        Ok(next)
+    /// Returns whether the link to `peer` may take a detour. `disabled_detours` has the regions
+    /// for which the replica's configuration turns it off.
+    pub fn is_detour_allowed(&self, peer: RegionId, disabled_detours: &BTreeSet<RegionId>) -> bool {
+        self.detours.get(&peer).copied().unwrap_or_else(|| !disabled_detours.contains(&peer))
     }
 
     /// Returns the bank directory.
@@ -302,19 +257,4 @@ impl Administration {
         };
         self.debit_scopes.get(&bank).copied().unwrap_or(default)
     }
-}
-
-/// A region's settings, as one replica applies them.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct RegionSettings {
-    /// The replicated settings.
-    pub administration: Arc<Administration>,
-    /// [`Administration::link`], or else the replica's configured thresholds.
-    pub link: LinkSettings,
-    /// The Unix time of the read.
-    pub time_ms: u64,
-}
-
-pub(crate) fn require(condition: bool, reason: Reason) -> Result<(), Reason> {
-    condition.then_some(()).ok_or(reason)
 }

@@ -33,8 +33,26 @@ impl<'de> Deserialize<'de> for AllFields<Administration> {
 impl Serialize for Administration {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if self.protocol_version >= ProtocolVersion::V4 {
-            let fields =
-                (AllFields(self), &self.debit_scopes, &self.drain_countdowns, &self.debited_banks);
+            let Self {
+                debit_scopes,
+                drain_countdowns,
+                debited_banks,
+                detours,
+                suspended_banks,
+                readmissions,
+                head_secret,
+                ..
+            } = self;
+            let fields = (
+                AllFields(self),
+                debit_scopes,
+                drain_countdowns,
+                debited_banks,
+                detours,
+                suspended_banks,
+                readmissions,
+                head_secret,
+            );
             return (VERSION_4_MARKER, fields).serialize(serializer);
         }
         if self.protocol_version > ProtocolVersion::V1 {
@@ -64,12 +82,24 @@ impl<'de> Visitor<'de> for LayoutVisitor {
         let create_error = |length| de::Error::invalid_length(length, &self);
         let changed_height = parts.next_element()?.ok_or_else(|| create_error(0))?;
         if changed_height == VERSION_4_MARKER {
-            let (AllFields(administration), debit_scopes, drain_countdowns, debited_banks) =
-                parts.next_element()?.ok_or_else(|| create_error(1))?;
+            let (
+                AllFields(administration),
+                debit_scopes,
+                drain_countdowns,
+                debited_banks,
+                detours,
+                suspended_banks,
+                readmissions,
+                head_secret,
+            ) = parts.next_element()?.ok_or_else(|| create_error(1))?;
             return Ok(Administration {
                 debit_scopes,
                 drain_countdowns,
                 debited_banks,
+                detours,
+                suspended_banks,
+                readmissions,
+                head_secret,
                 ..administration
             });
         }
@@ -97,11 +127,13 @@ mod tests {
     use crate::{BankId, DebitScope, RegionId};
 
     #[test]
-    fn version_4_stores_debit_scopes() {
+    fn version_4_stores_its_fields() {
         let administration = Administration {
             protocol_version: ProtocolVersion::V4,
             debit_scopes: [(BankId(1), DebitScope::HomeChecked)].into(),
             debited_banks: [(RegionId(1), [BankId(2)].into())].into(),
+            detours: [(RegionId(1), false)].into(),
+            suspended_banks: [BankId(2)].into(),
             ..Administration::default()
         };
         let mut bytes = Vec::new();

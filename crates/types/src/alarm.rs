@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_merkle::{
-    NodeSource, compute_tree_head, hash_leaf, prove_consistency, verify_consistency, verify_range,
+    NodeSource, compute_tree_head, prove_consistency, verify_consistency, verify_range,
 };
 
 use crate::encoding::{Format, Tag};
 use crate::{
-    CertifiedHead, EndorsedMemberSet, Genesis, Hash, Head, Parcel, RegionId, SignatureError,
-    Stream, Tree, TreeHead,
+    CertifiedHead, ChannelBatch, EndorsedMemberSet, Genesis, Hash, Head, ProtocolVersion, RegionId,
+    SignatureError, Stream, Tree, TreeHead, hash_stream_item,
 };
 
 /// A report that a region's signed history contradicts itself.
@@ -32,6 +32,19 @@ pub struct Alarm {
 
 impl Format for Alarm {
     const TAG: Tag = Tag::Alarm;
+
+    fn get_version(&self) -> ProtocolVersion {
+        // Version 1 would compute another leaf for a channel batch with a mask.
+        let has_mask = |item: &Vec<u8>| crate::CancellationMask::split_item(item).0.is_some();
+        match &self.proof {
+            Some(AlarmProof::ChannelBatches(proof))
+                if proof.channel_batches.iter().any(has_mask) =>
+            {
+                ProtocolVersion::V4
+            }
+            _ => CertifiedHead::find_version(&self.evidence),
+        }
+    }
 }
 
 /// The type of an [`Alarm`].
@@ -41,7 +54,7 @@ pub enum AlarmKind {
     Fork,
     /// The region's chain is shorter than a head that it certified.
     Rollback,
-    /// A certified head breaks conservation, or commits to an invalid parcel.
+    /// A certified head breaks conservation, or commits to an invalid channel batch.
     InvalidHead,
 }
 
@@ -50,8 +63,9 @@ pub enum AlarmKind {
 pub enum AlarmProof {
     /// At the size of the first head's tree, the second head's tree has another root.
     Prefix(Tree, PrefixProof),
-    /// The head commits to a parcel that no honest region creates.
-    Parcels(ParcelProof),
+    /// The head commits to a channel batch that no honest region creates.
+    #[serde(rename = "Parcels")]
+    ChannelBatches(ChannelBatchProof),
     /// The region endorsed two successors of one member set. The alarm has no head.
     MemberSets([Arc<EndorsedMemberSet>; 2]),
 }
@@ -68,17 +82,17 @@ pub struct PrefixProof {
     pub hashes: Vec<Hash>,
 }
 
-/// Consecutive parcels of one of a head's streams.
+/// Consecutive channel batches of one of a head's streams.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ParcelProof {
+pub struct ChannelBatchProof {
     /// The stream's recipient.
     pub peer: RegionId,
     /// The stream.
     pub stream: Stream,
-    /// The index of `parcels[0]`.
+    /// The index of `channel_batches[0]`.
     pub first_index: u64,
     /// The encodings.
-    pub parcels: Vec<Vec<u8>>,
+    pub channel_batches: Vec<Vec<u8>>,
     /// Their range proof.
     pub hashes: Vec<Hash>,
 }
@@ -96,9 +110,15 @@ pub enum AlarmError {
 }
 
 impl Alarm {
-    /// Returns whether the proof has parcels of holds, which list the transfers of any bank.
+    /// Returns whether the proof has batches of holds, which list the transfers of any bank.
     pub fn contains_transfers(&self) -> bool {
-        matches!(&self.proof, Some(AlarmProof::Parcels(proof)) if proof.stream == Stream::Holds)
+        matches!(&self.proof, Some(AlarmProof::ChannelBatches(proof)) if proof.stream == Stream::Holds)
+    }
+
+    /// Returns whether the evidence has a head from before `epoch`. The readmission that started
+    /// `epoch` has resolved such an alarm.
+    pub fn precedes_epoch(&self, epoch: u32) -> bool {
+        self.evidence.iter().any(|certified| certified.head.get_epoch() < epoch)
     }
 
     /// Checks that the certified heads and the proof show a contradiction of the stated kind.
@@ -110,8 +130,8 @@ impl Alarm {
             }
             certified.verify_as_evidence(genesis)?;
         }
-        let is_proven = self.derive_kind(genesis) == Some(self.kind);
-        is_proven.then_some(()).ok_or(AlarmError::Unproven(self.kind))
+        let is_recovered = self.derive_kind(genesis) == Some(self.kind);
+        is_recovered.then_some(()).ok_or(AlarmError::Unproven(self.kind))
     }
 
     fn derive_kind(&self, genesis: &Genesis) -> Option<AlarmKind> {
@@ -119,17 +139,18 @@ impl Alarm {
         match (&self.evidence[..], &self.proof) {
             ([], Some(AlarmProof::MemberSets([first, second]))) => {
                 let history = genesis.get_member_history();
-                let is_successor = |it: &EndorsedMemberSet| {
-                    (it.set.region, it.set.number) == (self.region, first.set.number)
-                        && history.verify_successor(it).is_ok()
+                let is_successor = |set: &EndorsedMemberSet| {
+                    (set.set.region, set.set.number) == (self.region, first.set.number)
+                        && history.verify_successor(set).is_ok()
                 };
                 (is_successor(first) && is_successor(second) && first.set != second.set)
                     .then_some(AlarmKind::Fork)
             }
             ([only], None) => (!only.head.is_valid(region_count)).then_some(AlarmKind::InvalidHead),
-            ([only], Some(AlarmProof::Parcels(proof))) => {
-                proof.has_invalid_parcel(&only.head)?.then_some(AlarmKind::InvalidHead)
+            ([only], Some(AlarmProof::ChannelBatches(proof))) => {
+                proof.has_invalid_channel_batch(&only.head)?.then_some(AlarmKind::InvalidHead)
             }
+            ([known, new], _) if known.head.get_epoch() != new.head.get_epoch() => None,
             ([known, new], None) => AlarmKind::find_contradiction(&known.head, &new.head),
             ([old, new], Some(AlarmProof::Prefix(tree, proof))) => {
                 let (old, new) = (old.head.get_tree(*tree)?, new.head.get_tree(*tree)?);
@@ -153,6 +174,8 @@ impl AlarmKind {
     /// Returns the reason why two heads of one region cannot be on one chain, if it needs no proof.
     pub fn find_contradiction(known: &Head, new: &Head) -> Option<Self> {
         match new.height().cmp(&known.height()) {
+            // A region accepts heads only of the epoch that it has approved.
+            _ if known.get_epoch() != new.get_epoch() => None,
             Ordering::Less => (!new.can_precede(known)).then_some(Self::Rollback),
             Ordering::Equal => (new != known).then_some(Self::Fork),
             Ordering::Greater => (!known.can_precede(new)).then_some(Self::Fork),
@@ -182,18 +205,21 @@ impl PrefixProof {
     }
 }
 
-impl ParcelProof {
-    /// Returns `None` if the parcels are not in the stream's tree in `head`.
-    fn has_invalid_parcel(&self, head: &Head) -> Option<bool> {
+impl ChannelBatchProof {
+    /// Returns `None` if the channel batches are not in the stream's tree in `head`.
+    fn has_invalid_channel_batch(&self, head: &Head) -> Option<bool> {
         let tree = head.get_tree(Tree::Stream(self.peer, self.stream))?;
-        let leaves: Vec<_> = self.parcels.iter().map(|bytes| hash_leaf(bytes)).collect();
+        let leaves: Vec<_> =
+            self.channel_batches.iter().map(|bytes| hash_stream_item(bytes)).collect();
         verify_range(&leaves, self.first_index, &self.hashes, &tree).ok()?;
         let mut next_sequence = (self.first_index == 0).then_some(0);
-        let is_valid = self.parcels.iter().all(|bytes| {
-            Parcel::decode_certified(bytes, head, self.peer, self.stream).is_some_and(|parcel| {
-                let sequences = parcel.get_sequences();
-                next_sequence.replace(sequences.end).is_none_or(|next| next == sequences.start)
-            })
+        let is_valid = self.channel_batches.iter().all(|bytes| {
+            ChannelBatch::decode_certified(bytes, head, self.peer, self.stream).is_some_and(
+                |channel_batch| {
+                    let sequences = channel_batch.get_sequences();
+                    next_sequence.replace(sequences.end).is_none_or(|next| next == sequences.start)
+                },
+            )
         });
         Some(!is_valid)
     }

@@ -20,7 +20,7 @@ pub enum AuditTree {
 /// The claim that two trees include everything that the region had committed when the signer
 /// received `nonce`. A replica makes it only after a ReadIndex, so a stale one makes none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Statement {
+pub struct TreeHeadClaim {
     /// The signer's region.
     pub region: RegionId,
     /// Chosen by the caller.
@@ -31,11 +31,11 @@ pub struct Statement {
     pub checkpoints: TreeHead,
 }
 
-impl Format for Statement {
+impl Format for TreeHeadClaim {
     const TAG: Tag = Tag::Statement;
 }
 
-impl Statement {
+impl TreeHeadClaim {
     /// Returns the size and root of `tree`.
     pub fn get_tree(&self, tree: AuditTree) -> TreeHead {
         match tree {
@@ -47,18 +47,18 @@ impl Statement {
 
 /// A [`Statement`] with one replica's signature of its hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SignedStatement {
+pub struct SignedTreeHead {
     /// The claim.
-    pub statement: Statement,
+    pub statement: TreeHeadClaim,
     /// By a replica of `statement.region`.
     pub signature: ReplicaSignature,
 }
 
-impl Format for SignedStatement {
+impl Format for SignedTreeHead {
     const TAG: Tag = Tag::SignedStatement;
 }
 
-impl SignedStatement {
+impl SignedTreeHead {
     /// Checks the signature against the trust root.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), SignatureError> {
         let Self { statement, signature } = self;
@@ -108,4 +108,8 @@ pub struct CheckpointPage(pub Vec<Checkpoint>);
 
 impl Format for CheckpointPage {
     const TAG: Tag = Tag::CheckpointPage;
+
+    fn get_version(&self) -> ProtocolVersion {
+        ProtocolVersion::find_highest(self.0.iter().map(Checkpoint::get_version))
+    }
 }

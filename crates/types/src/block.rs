@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{Format, Tag};
+use crate::encoding::{Format, Tag, append_encoding, deliveries};
 use crate::{
-    Alarm, CertifiedHead, GlobalEntry, Hash, HoldParcel, LinkState, OutcomeParcel, ProtocolVersion,
-    RegionId, Request, TreeHead,
+    Alarm, CertifiedHead, GlobalEntry, Hash, HoldBatch, LinkState, NumberedHold, OutcomeBatch,
+    ProtocolVersion, RegionId, Request, TreeHead,
 };
 
 /// The payload of one entry of a region's log. An entry without a payload is an empty block.
@@ -17,15 +17,34 @@ pub struct Block {
     /// raises it to the previous block's time if it is lower.
     pub time_ms: u64,
     /// Whether every replica signs its head after this block.
-    pub is_sealed: bool,
+    pub is_signing_point: bool,
     /// Executed first. Request `i` is event `i`. No key occurs twice in a region's log.
     pub requests: Vec<Request>,
     /// Executed after the requests.
     pub commands: Vec<Command>,
 }
 
+impl Block {
+    /// Returns the start of the encoding of this block with `command_count` further commands, whose
+    /// highest version is `version`. Their [encodings](Command::encode_in_block) complete it.
+    pub fn encode_prefix(&self, command_count: usize, version: ProtocolVersion) -> Vec<u8> {
+        let Self { time_ms, is_signing_point, requests, commands } = self;
+        let mut buffer = Vec::with_capacity(128);
+        buffer.extend_from_slice(&[Self::TAG as u8, self.get_version().max(version).0]);
+        // A sequence is its length and its elements.
+        let fields = (time_ms, is_signing_point, requests, commands.len() + command_count);
+        append_encoding(&fields, &mut buffer);
+        commands.iter().for_each(|command| append_encoding(command, &mut buffer));
+        buffer
+    }
+}
+
 impl Format for Block {
     const TAG: Tag = Tag::Block;
+
+    fn read_body(input: &mut &[u8]) -> Option<Self> {
+        deliveries::read_block(input)
+    }
 
     fn get_version(&self) -> ProtocolVersion {
         let commands = self.commands.iter().map(Command::get_version);
@@ -38,38 +57,50 @@ impl Format for Block {
 /// A write that the region's own leader originates. A stale or repeated one has no effect.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    /// Credits or refuses the next parcel from the region. A recorded head must cover it.
-    DeliverHolds(RegionId, HoldParcel),
+    /// Credits or refuses the next channel batch from the region. A recorded head must cover it.
+    DeliverHolds(RegionId, HoldBatch),
     /// Releases or refunds the next holds for the region. A recorded head must cover it.
-    DeliverOutcomes(RegionId, OutcomeParcel),
+    DeliverOutcomes(RegionId, OutcomeBatch),
     /// Changes state other than balances.
     Control(Control),
     /// Releases or refunds the next holds of a stopped channel, by the destination's
     /// [final](crate::Head::find_final_count) head. The parcel is no leaf of a stream. It follows
     /// the given number of holds, which stay open for good.
-    DeliverFinalOutcomes(Arc<CertifiedHead>, OutcomeParcel, u64),
+    DeliverFinalOutcomes(Arc<CertifiedHead>, OutcomeBatch, u64),
+    /// Refunds each of these holds whose deadline has passed, if it never left the region.
+    ExpireHolds(Vec<NumberedHold>),
 }
 
 impl Command {
+    /// Returns the bytes that the command has in the encoding of a block.
+    pub fn encode_in_block(&self) -> Vec<u8> {
+        let mut buffer = Vec::new();
+        deliveries::write_command(self, &mut buffer);
+        buffer
+    }
+
     /// Returns the lowest version that has the command.
     pub fn get_version(&self) -> ProtocolVersion {
         match self {
-            Self::DeliverHolds(_, parcel) => parcel.get_version(),
-            Self::DeliverOutcomes(_, parcel) => parcel.get_version(),
+            Self::DeliverHolds(_, channel_batch) => channel_batch.get_version(),
+            Self::DeliverOutcomes(_, channel_batch) => channel_batch.get_version(),
             Self::Control(control) => control.get_version(),
-            Self::DeliverFinalOutcomes(..) => ProtocolVersion::V3,
+            Self::DeliverFinalOutcomes(certified, channel_batch, _) => {
+                ProtocolVersion::V3.max(certified.get_version()).max(channel_batch.get_version())
+            }
+            Self::ExpireHolds(_) => ProtocolVersion::V4,
         }
     }
 
     /// Returns the cost of ordering and executing the command, in units of one transfer.
     pub fn get_weight(&self) -> usize {
         match self {
-            Self::DeliverHolds(_, parcel) => parcel.transfers.len(),
-            Self::DeliverOutcomes(_, parcel) | Self::DeliverFinalOutcomes(_, parcel, _) => {
-                parcel.count as usize
-            }
+            Self::DeliverHolds(_, channel_batch) => channel_batch.transfers.len(),
+            Self::DeliverOutcomes(_, channel_batch)
+            | Self::DeliverFinalOutcomes(_, channel_batch, _) => channel_batch.count as usize,
             Self::Control(Control::WriteGlobalLog { entries, .. }) => 1 + 64 * entries.len(),
             Self::Control(_) => 1,
+            Self::ExpireHolds(holds) => holds.len(),
         }
     }
 }
@@ -79,7 +110,8 @@ impl Command {
 pub enum Control {
     /// Records verified heads of other regions. Heads below the recorded ones are ignored.
     RecordHeads {
-        /// A head whose consistency with the recorded anchor was proven. It becomes the anchor.
+        /// A head whose consistency with the recorded head was verified. It becomes the recorded
+        /// head.
         head: Arc<CertifiedHead>,
         /// The heads of third regions that `head` depends on, unless already recorded.
         dependencies: Vec<Arc<CertifiedHead>>,
@@ -113,31 +145,62 @@ pub enum Control {
     /// Records the next member set of another region, or the endorsement of this region's.
     RecordMemberSet(Arc<crate::EndorsedMemberSet>),
     /// The first event of a [`Command::DeliverFinalOutcomes`]. As a command, it sets
-    /// [`ClosureState::has_peer_closed`](crate::ClosureState::has_peer_closed).
+    /// [`ClosureState::has_peer_closed`](crate::view::ClosureState::has_peer_closed).
     RecordFinalHead(Arc<CertifiedHead>),
     /// Shortens every drain limit by the milliseconds that the leader's monotonic clock has counted.
     CountDownDrainLimits(u32),
+    /// Makes every replica compute the [`StateRoot`](crate::StateRoot) after this block, if it is
+    /// sealed. It changes no state.
+    CaptureState {
+        /// Whether the replicas also keep that state for a while, so that it can be copied.
+        is_retained: bool,
+    },
+    /// Records the root of an earlier block of this region. It changes no state.
+    RecordStateRoot(Arc<crate::CertifiedStateRoot>),
+    /// Records whether the region has accepted a head from after this region's last restore. The
+    /// restored state may have forgotten what was sent, so no hold for it is cancelled until then.
+    SetHeadConfirmed(RegionId, bool),
+    /// A step of this region's readmission. Only a restore writes it.
+    Rebuild(crate::RebuildStep),
+    /// Has the effect of an approval, for a readmission that a majority of the others has approved.
+    AdoptReadmission(Box<crate::Adoption>),
+    /// Clears [`Administration::has_resumed_local_writes`](crate::Administration). A leader records
+    /// it ahead of any other block after a restore, or an election without a recovered quorum.
+    StopLocalWrites,
     /// Records the only banks of which the region has ISO 20022 payments as their source, or can get
     /// any without a change of their debit scope. Only the first record of a region is kept. The list
     /// is empty if an alarm has stopped the channel before the region answered.
     RecordDebitedBanks(RegionId, Vec<crate::BankId>),
+    /// Sets [`Administration::head_secret`](crate::Administration::head_secret), unless it is set.
+    SetHeadSecret(Hash),
 }
 
 impl Control {
     /// Returns the lowest version that has the command.
     pub fn get_version(&self) -> ProtocolVersion {
         match self {
-            Self::RecordHeads { .. }
-            | Self::SetLinkState(..)
-            | Self::WriteGlobalLog { .. }
+            Self::RecordHeads { head, dependencies } => {
+                CertifiedHead::find_version(dependencies.iter().chain([head]))
+            }
+            Self::WriteGlobalLog { entries, .. } => ProtocolVersion::find_highest(
+                entries.iter().flat_map(|entry| &entry.proposal).map(Format::get_version),
+            ),
+            Self::RaiseAlarm(alarm) => alarm.get_version(),
+            Self::SetHeadConfirmed(..) | Self::Rebuild(_) | Self::AdoptReadmission(_) => {
+                ProtocolVersion::V4
+            }
+            Self::SetLinkState(..)
             | Self::CommitGlobalLog(_)
             | Self::SetReadableCheckpoint(_)
-            | Self::RaiseAlarm(_)
             | Self::RecordAttestation(_)
             | Self::SetGlobalBase(_)
             | Self::RecordMemberSet(_) => ProtocolVersion::V1,
-            Self::RecordFinalHead(_) => ProtocolVersion::V3,
-            Self::CountDownDrainLimits(_) | Self::RecordDebitedBanks(..) => ProtocolVersion::V4,
+            Self::RecordFinalHead(certified) => ProtocolVersion::V3.max(certified.get_version()),
+            Self::CountDownDrainLimits(_)
+            | Self::RecordDebitedBanks(..)
+            | Self::StopLocalWrites
+            | Self::SetHeadSecret(_) => ProtocolVersion::V4,
+            Self::CaptureState { .. } | Self::RecordStateRoot(_) => ProtocolVersion::V4,
         }
     }
 }
@@ -153,8 +216,8 @@ pub struct BlockHeader {
     pub previous: Hash,
     /// A packed [`LedgerTime`](crate::LedgerTime), which never decreases along the chain.
     pub time_ms: u64,
-    /// See [`Block::is_sealed`].
-    pub is_sealed: bool,
+    /// See [`Block::is_signing_point`].
+    pub is_signing_point: bool,
     /// The tree of the block's events.
     pub events: TreeHead,
 }

@@ -1,11 +1,11 @@
 //! The two streams that one region sends to another, and their counters.
 //!
-//! Each stream is an RFC 6962 tree whose leaves are *parcels*: runs of consecutive holds or
-//! outcomes. A parcel closes at a seal or when it is full, so every replica forms the same
-//! parcels. From protocol version 2 on, a seal leaves a parcel of holds open while its link
-//! may not send it, so an outage stores full parcels however slowly its holds arrive.
+//! Each stream is an RFC 6962 tree whose leaves are *channel batches*: runs of consecutive holds or
+//! outcomes. A channel batch closes at a signing point or when it is full, so every replica forms
+//! the same channel batches. From protocol version 2 on, a signing point leaves a batch of holds
+//! open while its link may not send it, so an outage stores large channel batches.
 
-mod layout;
+pub(crate) mod layout;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,12 +13,14 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{Format, Tag};
+use crate::encoding::{Format, Tag, deliveries};
 use crate::head::can_extend;
-use crate::{Currency, Head, ProtocolVersion, Reason, RegionId, Tally, Transfer, TreeHead};
+use crate::{
+    CancellationMask, Currency, Head, ProtocolVersion, Reason, RegionId, Tally, Transfer, TreeHead,
+};
 
-/// The largest number of holds or outcomes in one parcel.
-pub const MAX_PARCEL_SIZE: usize = 256;
+/// The largest number of holds or outcomes in one channel batch.
+pub const MAX_CHANNEL_BATCH_SIZE: usize = 256;
 
 /// One of the two streams from a region to a peer region.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -31,16 +33,20 @@ pub enum Stream {
 
 /// Consecutive holds for one destination.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct HoldParcel {
+pub struct HoldBatch {
     /// The sequence number of the first transfer.
     pub first_sequence: u64,
     /// The block time of the first transfer.
     pub time_ms: u64,
-    /// From 1 to [`MAX_PARCEL_SIZE`] transfers.
+    /// From 1 to [`MAX_CHANNEL_BATCH_SIZE`] transfers.
     pub transfers: Vec<Transfer>,
     /// Each transfer whose block time differs from its predecessor's, in increasing order of index.
     /// Before protocol version 3, none is recorded.
     pub time_changes: Vec<TimeChange>,
+    /// The holds that the source has refunded. Only a delivery has it here: the outbox stores the
+    /// channel batch before its mask is known, and the stream has the mask in front of the channel
+    /// batch.
+    pub mask: Option<Box<CancellationMask>>,
 }
 
 /// The block time of a parcel's transfers from `index` up to the next change.
@@ -52,7 +58,7 @@ pub struct TimeChange {
     pub offset_ms: i64,
 }
 
-impl HoldParcel {
+impl HoldBatch {
     /// Appends a hold of a block at `time_ms`, by the rules of `version`.
     ///
     /// # Panics
@@ -86,9 +92,9 @@ impl HoldParcel {
     pub fn read_holds<B: AsRef<[u8]>>(
         sequences: Range<u64>,
         mut indexes: Range<u64>,
-        read_parcel: impl Fn(u64) -> io::Result<B>,
+        read_channel_batch: impl Fn(u64) -> io::Result<B>,
     ) -> io::Result<Vec<Transfer>> {
-        let read = |index| io::Result::Ok(Self::decode(read_parcel(index)?.as_ref())?);
+        let read = |index| io::Result::Ok(Self::decode(read_channel_batch(index)?.as_ref())?);
         while indexes.start + 1 < indexes.end {
             let middle = indexes.start.midpoint(indexes.end);
             match read(middle)?.first_sequence <= sequences.start {
@@ -98,23 +104,39 @@ impl HoldParcel {
         }
         let (mut holds, mut index) = (Vec::new(), indexes.start);
         while sequences.start + (holds.len() as u64) < sequences.end {
-            let parcel = read(index)?;
-            let numbered = (parcel.first_sequence..).zip(parcel.transfers);
+            let channel_batch = read(index)?;
+            let numbered = (channel_batch.first_sequence..).zip(channel_batch.transfers);
             holds.extend(numbered.filter(|it| sequences.contains(&it.0)).map(|it| it.1));
             index += 1;
         }
         Ok(holds)
     }
 
-    /// Returns whether the parcel has a valid size, time changes that are ordered and in range, and
-    /// only transfers between these regions.
+    /// Returns the `first_sequence` of an encoded channel batch, without decoding its transfers.
+    pub fn decode_first_sequence(bytes: &[u8]) -> Option<u64> {
+        layout::read_start(&mut bytes.get(2..)?).map(|(_, first_sequence)| first_sequence)
+    }
+
+    /// Decodes an item of [`Stream::Holds`].
+    fn decode_item(item: &[u8]) -> Option<Self> {
+        let (mask, channel_batch) = CancellationMask::split_item(item);
+        let mask = mask.map(CancellationMask::decode).transpose().ok()?.map(Box::new);
+        Self::decode(channel_batch)
+            .ok()
+            .filter(|batch| batch.mask.is_none())
+            .map(|batch| Self { mask, ..batch })
+    }
+
+    /// Returns whether the channel batch has a valid size and mask, time changes that are ordered
+    /// and in range, and only transfers between these regions.
     pub fn is_valid(&self, source: RegionId, destination: RegionId) -> bool {
-        (1..=MAX_PARCEL_SIZE).contains(&self.transfers.len())
+        (1..=MAX_CHANNEL_BATCH_SIZE).contains(&self.transfers.len())
             && self.time_changes.is_sorted_by(|a, b| a.index < b.index)
             && self
                 .time_changes
                 .last()
                 .is_none_or(|it| usize::from(it.index) < self.transfers.len())
+            && self.mask.as_ref().is_none_or(|mask| mask.is_valid(self.transfers.len()))
             && self.transfers.iter().all(|transfer| {
                 transfer.debit_account.region() == source
                     && transfer.credit_account.region() == destination
@@ -122,29 +144,35 @@ impl HoldParcel {
     }
 }
 
-impl Format for HoldParcel {
+impl Format for HoldBatch {
     const TAG: Tag = Tag::HoldParcel;
 
+    fn write_body(&self, buffer: &mut Vec<u8>) {
+        deliveries::write_channel_batch(self, buffer);
+    }
+
+    fn read_body(input: &mut &[u8]) -> Option<Self> {
+        deliveries::read_channel_batch(input)
+    }
+
     fn get_version(&self) -> ProtocolVersion {
-        let layout = (!self.time_changes.is_empty()).then_some(ProtocolVersion::V3);
-        ProtocolVersion::find_highest(
-            self.transfers.iter().map(Transfer::get_version).chain(layout),
-        )
+        let transfers = self.transfers.iter().map(Transfer::get_version);
+        ProtocolVersion::find_highest(transfers).max(self.get_layout())
     }
 }
 
 /// Decisions on consecutive holds. Every hold that `refusals` does not list was credited.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OutcomeParcel {
+pub struct OutcomeBatch {
     /// The sequence number of the first hold.
     pub first_sequence: u64,
-    /// From 1 to [`MAX_PARCEL_SIZE`].
+    /// From 1 to [`MAX_CHANNEL_BATCH_SIZE`].
     pub count: u32,
     /// The refused holds, in increasing order of offset.
     pub refusals: Vec<Refusal>,
 }
 
-impl OutcomeParcel {
+impl OutcomeBatch {
     /// Returns the outcomes of `count` holds that a stopped channel never delivered.
     pub fn refuse_undecided(first_sequence: u64, count: u32) -> Self {
         let refusals = (0..count).map(|offset| Refusal { offset, reason: Reason::ChannelStopped });
@@ -156,35 +184,42 @@ impl OutcomeParcel {
         self.first_sequence.saturating_add(self.count.into())
     }
 
-    /// Returns the reason why the hold `sequence` was refused, if the parcel lists one.
+    /// Returns the reason why the hold `sequence` was refused, if the channel batch lists one.
     pub fn find_refusal(&self, sequence: u64) -> Option<Reason> {
         let offset = sequence.checked_sub(self.first_sequence)?;
         let refusal = self.refusals.iter().find(|refusal| u64::from(refusal.offset) == offset);
         refusal.map(|refusal| refusal.reason)
     }
 
-    /// Returns whether the parcel has a valid size, and its refusals are ordered and in range.
+    /// Returns whether the channel batch has a valid size, and its refusals are ordered and in
+    /// range.
     pub fn is_valid(&self) -> bool {
-        (1..=MAX_PARCEL_SIZE).contains(&(self.count as usize))
+        (1..=MAX_CHANNEL_BATCH_SIZE).contains(&(self.count as usize))
             && self.refusals.is_sorted_by(|a, b| a.offset < b.offset)
             && self.refusals.last().is_none_or(|last| last.offset < self.count)
     }
 }
 
-impl Format for OutcomeParcel {
+impl Format for OutcomeBatch {
     const TAG: Tag = Tag::OutcomeParcel;
+
+    fn get_version(&self) -> ProtocolVersion {
+        ProtocolVersion::find_highest(
+            self.refusals.iter().map(|refusal| refusal.reason.get_version()),
+        )
+    }
 }
 
 /// A leaf of either stream.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Parcel {
+pub enum ChannelBatch {
     /// A leaf of [`Stream::Holds`].
-    Holds(HoldParcel),
+    Holds(HoldBatch),
     /// A leaf of [`Stream::Outcomes`].
-    Outcomes(OutcomeParcel),
+    Outcomes(OutcomeBatch),
 }
 
-impl Parcel {
+impl ChannelBatch {
     /// Decodes a leaf of the `stream` to `peer` in `head`. Returns `None` if it is invalid, or
     /// exceeds the head's counter.
     pub fn decode_certified(
@@ -193,19 +228,19 @@ impl Parcel {
         peer: RegionId,
         stream: Stream,
     ) -> Option<Self> {
-        let parcel = match stream {
-            Stream::Holds => Self::Holds(HoldParcel::decode(bytes).ok()?),
-            Stream::Outcomes => Self::Outcomes(OutcomeParcel::decode(bytes).ok()?),
+        let channel_batch = match stream {
+            Stream::Holds => Self::Holds(HoldBatch::decode_item(bytes)?),
+            Stream::Outcomes => Self::Outcomes(OutcomeBatch::decode(bytes).ok()?),
         };
-        let is_valid = match &parcel {
+        let is_valid = match &channel_batch {
             Self::Holds(holds) => holds.is_valid(head.region, peer),
             Self::Outcomes(outcomes) => outcomes.is_valid(),
         };
         let limit = head.channels.get(peer.index())?.get_count(stream);
-        (is_valid && parcel.get_sequences().end <= limit).then_some(parcel)
+        (is_valid && channel_batch.get_sequences().end <= limit).then_some(channel_batch)
     }
 
-    /// Returns the sequence numbers of the parcel's transfers.
+    /// Returns the sequence numbers of the channel batch's transfers.
     pub fn get_sequences(&self) -> Range<u64> {
         let (first_sequence, count) = match self {
             Self::Holds(holds) => (holds.first_sequence, holds.transfers.len() as u64),
@@ -218,22 +253,22 @@ impl Parcel {
 /// A hold that the destination did not credit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Refusal {
-    /// The distance from the parcel's `first_sequence`.
+    /// The distance from the channel batch's `first_sequence`.
     pub offset: u32,
     /// The cause.
     pub reason: Reason,
 }
 
 /// A region's side of both channels that it shares with one peer region.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ChannelSummary {
-    /// The tree of hold parcels for the peer.
+    /// The tree of hold batches for the peer.
     pub holds: TreeHead,
-    /// The tree of outcome parcels for the peer.
+    /// The tree of outcome batches for the peer.
     pub outcomes: TreeHead,
     /// The number of holds for the peer, and so the next sequence number.
     pub sent_count: u64,
-    /// The number of those before the first that is neither released nor refunded.
+    /// The number of those before the first that has no outcome.
     pub resolved_count: u64,
     /// The number of the peer's holds that were credited or refused.
     pub decided_count: u64,
@@ -241,9 +276,18 @@ pub struct ChannelSummary {
     pub flows: BTreeMap<Currency, Flows>,
     /// Whether the region has recorded an alarm about the peer.
     pub is_stopped: bool,
+    /// The part of [`Flows::refunded`] that is not resolved: holds that were cancelled or expired
+    /// here, and whose refusal has not arrived. It has no empty tally.
+    pub cancelled: BTreeMap<Currency, Tally>,
 }
 
 impl ChannelSummary {
+    /// Returns the refunds in `currency` of resolved holds, or `None` if `cancelled` is too large.
+    pub fn get_resolved_refunds(&self, currency: Currency) -> Option<Tally> {
+        let refunded = self.flows.get(&currency).map(|flows| flows.refunded).unwrap_or_default();
+        refunded.checked_sub(self.cancelled.get(&currency).copied().unwrap_or_default())
+    }
+
     /// Returns the tree of `stream`.
     pub fn get_tree(&self, stream: Stream) -> TreeHead {
         match stream {
@@ -260,17 +304,20 @@ impl ChannelSummary {
         }
     }
 
-    /// Returns the number of releases and refunds. It exceeds `resolved_count` only if a stopped
-    /// channel has [skipped](crate::ClosureState::skipped) holds.
+    /// Returns the number of releases and refunds, without those in `cancelled`. It exceeds
+    /// `resolved_count` only if a stopped channel has [skipped](crate::view::ClosureState::skipped)
+    /// holds.
     pub fn count_endings(&self) -> u64 {
         let counts = self.flows.values().flat_map(|it| [it.released.count, it.refunded.count]);
-        counts.fold(0, u64::saturating_add)
+        let cancelled_counts = self.cancelled.values().map(|tally| tally.count);
+        cancelled_counts.fold(counts.fold(0, u64::saturating_add), u64::saturating_sub)
     }
 
     /// Returns whether no tree, counter or tally shrinks from this summary to `later`.
     pub(crate) fn can_precede(&self, later: &Self) -> bool {
-        let list_tallies =
-            |it: &Flows| [it.sent, it.released, it.refunded, it.credited, it.refused];
+        let list_tallies = |flows: &Flows| {
+            [flows.sent, flows.released, flows.refunded, flows.credited, flows.refused]
+        };
         can_extend(&self.holds, &later.holds)
             && can_extend(&self.outcomes, &later.outcomes)
             && self.sent_count <= later.sent_count

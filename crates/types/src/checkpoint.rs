@@ -6,7 +6,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Format, Tag};
-use crate::{CertifiedHead, ChannelSummary, Currency, Genesis, Hash, Head, RegionId, Tally};
+use crate::{
+    CertifiedHead, ChannelSummary, Currency, Genesis, Hash, Head, ProtocolVersion, RegionId, Tally,
+};
 
 /// One certified head per region, indexed by region. A region without one is at its empty state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +46,8 @@ pub struct GlobalTotals {
     pub held: u128,
     /// Sent, and neither credited nor refunded.
     pub in_flight: u128,
+    /// The part of `issued - redeemed` that is a [`Shortfall`](crate::Shortfall).
+    pub shortfall: u128,
 }
 
 /// The books of a valid [`Cut`].
@@ -70,6 +74,8 @@ pub enum CutError {
     Held { region: RegionId, currency: Currency },
     #[error("{currency} violates available + in_flight = issued - redeemed")]
     NotConserved { currency: Currency },
+    #[error("the head of region {region} is concealed; expected the form with its sums")]
+    Concealed { region: RegionId },
 }
 
 impl Cut {
@@ -113,14 +119,30 @@ impl Cut {
     /// If two regions consumed different forks of a third, no head of the third is consistent with
     /// both. So a cut that fails is checked again without the regions that a majority has stopped.
     pub fn reconcile(&self) -> Result<Reconciliation, CutError> {
+        if let Some(concealed) = self.iter().find(|certified| certified.head.is_concealed()) {
+            return Err(CutError::Concealed { region: concealed.head.region });
+        }
         self.reconcile_without(&[])
             .or_else(|_| self.reconcile_without(&self.list_stopped_regions()))
+    }
+
+    /// Like [`Self::reconcile`], but checks only the counters of the channels, and no sum.
+    pub fn check_counters(&self) -> Result<(), CutError> {
+        let remove_sums = |certified: &Arc<CertifiedHead>| {
+            let mut head = Head { concealment: None, ..certified.head.to_counts() };
+            head.channels.iter_mut().for_each(|channel| channel.cancelled.clear());
+            Arc::new(CertifiedHead { head, signatures: Vec::new() })
+        };
+        Self(self.0.iter().map(|head| head.as_ref().map(remove_sums)).collect())
+            .reconcile()
+            .map(drop)
     }
 
     /// Returns the regions about which a majority of all regions has recorded an alarm.
     pub fn list_stopped_regions(&self) -> Vec<RegionId> {
         let is_stopped = |region: &RegionId| {
-            let sides = self.iter().filter_map(|it| it.head.channels.get(region.index()));
+            let sides =
+                self.iter().filter_map(|certified| certified.head.channels.get(region.index()));
             2 * sides.filter(|side| side.is_stopped).count() > self.0.len()
         };
         self.list_regions().filter(is_stopped).collect()
@@ -132,7 +154,7 @@ impl Cut {
 
     fn reconcile_without(&self, excluded: &[RegionId]) -> Result<Reconciliation, CutError> {
         let regions = || self.list_regions().filter(|region| !excluded.contains(region));
-        let mut books =
+        let mut reconciliation =
             Reconciliation { excluded_regions: excluded.to_vec(), ..Default::default() };
         for (region, head) in regions().filter_map(|region| Some((region, self.get_head(region)?)))
         {
@@ -141,10 +163,16 @@ impl Cut {
             }
             check_held(head)?;
             for &peer in excluded {
-                add_external_flows(head, peer, &mut books);
+                add_external_flows(head, peer, &mut reconciliation);
+            }
+            for (currency, tally) in
+                head.readmissions.iter().flat_map(|summary| &summary.shortfalls)
+            {
+                let totals = reconciliation.totals.entry(*currency).or_default();
+                totals.shortfall = totals.shortfall.saturating_add(tally.amount);
             }
             for (currency, regional) in &head.totals {
-                let totals = books.totals.entry(*currency).or_default();
+                let totals = reconciliation.totals.entry(*currency).or_default();
                 totals.issued = totals.issued.saturating_add(regional.issued);
                 totals.redeemed = totals.redeemed.saturating_add(regional.redeemed);
                 totals.available += u128::from(regional.available);
@@ -152,15 +180,16 @@ impl Cut {
             }
         }
         for (from, to) in regions().flat_map(|from| regions().map(move |to| (from, to))) {
-            self.add_corridors(from, to, &mut books).ok_or(CutError::Inconsistent { from, to })?;
+            self.add_corridors(from, to, &mut reconciliation)
+                .ok_or(CutError::Inconsistent { from, to })?;
         }
-        for (&currency, totals) in &books.totals {
+        for (&currency, totals) in &reconciliation.totals {
             let supply = totals.issued.checked_sub(totals.redeemed);
             if supply.is_none() || supply != totals.available.checked_add(totals.in_flight) {
                 return Err(CutError::NotConserved { currency });
             }
         }
-        Ok(books)
+        Ok(reconciliation)
     }
 
     /// Returns `None` if the channel from `source` to `destination` is inconsistent.
@@ -168,7 +197,7 @@ impl Cut {
         &self,
         source: RegionId,
         destination: RegionId,
-        books: &mut Reconciliation,
+        reconciliation: &mut Reconciliation,
     ) -> Option<()> {
         let empty = ChannelSummary::default();
         let get_side = |region, peer: RegionId| {
@@ -183,15 +212,15 @@ impl Cut {
             let outgoing = sender.flows.get(&currency).copied().unwrap_or_default();
             let incoming = receiver.flows.get(&currency).copied().unwrap_or_default();
             incoming.credited.checked_sub(outgoing.released)?;
-            incoming.refused.checked_sub(outgoing.refunded)?;
+            incoming.refused.checked_sub(sender.get_resolved_refunds(currency)?)?;
             let (sent, credited, refunded) = (outgoing.sent, incoming.credited, outgoing.refunded);
             let open = sent.checked_sub(credited)?.checked_sub(refunded)?;
             if sent != Tally::default() {
-                let totals = books.totals.entry(currency).or_default();
+                let totals = reconciliation.totals.entry(currency).or_default();
                 totals.in_flight = totals.in_flight.saturating_add(open.amount);
                 let corridor =
                     Corridor { source, destination, currency, sent, credited, refunded, open };
-                books.corridors.push(corridor);
+                reconciliation.corridors.push(corridor);
             }
         }
         Some(())
@@ -205,9 +234,9 @@ fn check_held(head: &Head) -> Result<(), CutError> {
 
 /// Books a channel with an excluded region from the other one's `head` alone. Money that came from the
 /// excluded region counts as issued, and money that it credited counts as redeemed.
-fn add_external_flows(head: &Head, excluded: RegionId, books: &mut Reconciliation) {
+fn add_external_flows(head: &Head, excluded: RegionId, reconciliation: &mut Reconciliation) {
     for (&currency, flows) in &head.channels[excluded.index()].flows {
-        let totals = books.totals.entry(currency).or_default();
+        let totals = reconciliation.totals.entry(currency).or_default();
         let (sent, credited, refunded) = (flows.sent, flows.released, flows.refunded);
         let open = sent.checked_sub(credited).and_then(|it| it.checked_sub(refunded));
         let open = open.expect("`check_held` has verified the tallies");
@@ -218,7 +247,7 @@ fn add_external_flows(head: &Head, excluded: RegionId, books: &mut Reconciliatio
             let (source, destination) = (head.region, excluded);
             let corridor =
                 Corridor { source, destination, currency, sent, credited, refunded, open };
-            books.corridors.push(corridor);
+            reconciliation.corridors.push(corridor);
         }
     }
 }
@@ -234,6 +263,10 @@ pub struct CheckpointProposal {
 
 impl Format for CheckpointProposal {
     const TAG: Tag = Tag::CheckpointProposal;
+
+    fn get_version(&self) -> ProtocolVersion {
+        CertifiedHead::find_version(self.cut.iter())
+    }
 }
 
 /// An entry of the global log. Once committed, entry `n` becomes checkpoint `n`.
@@ -266,6 +299,16 @@ pub struct Checkpoint {
 
 impl Format for Checkpoint {
     const TAG: Tag = Tag::Checkpoint;
+
+    fn compute_hash(&self) -> Hash {
+        let mut concealed = self.clone();
+        concealed.cut.conceal_sums();
+        zledger_merkle::hash_leaf(&concealed.encode())
+    }
+
+    fn get_version(&self) -> ProtocolVersion {
+        CertifiedHead::find_version(self.cut.iter())
+    }
 }
 
 impl Checkpoint {
@@ -289,4 +332,14 @@ impl Checkpoint {
             cut,
         }
     }
+}
+
+/// The checkpoint after which the honest regions resume global consensus, once a faulty region has
+/// made their logs diverge. Each fills its own chain up to it with entries that have no proposal.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct GlobalBase {
+    /// The checkpoint's number.
+    pub number: u64,
+    /// Its term.
+    pub term: u64,
 }

@@ -14,7 +14,6 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::admin::require;
 use crate::{Administration, BankId, Hash, Principal, Reason};
 
 /// The largest length of [`IssuedCredential::holder`] in bytes.
@@ -186,50 +185,25 @@ impl Administration {
     /// listing is enforced, only a region's first operator may.
     pub fn admits_unlisted_operator(&self) -> bool {
         let mut records = self.credentials.issued.values();
-        !self.is_listing_enforced() || records.all(|it| it.principal != Principal::Operator)
+        !self.is_listing_enforced() || records.all(|record| record.principal != Principal::Operator)
     }
 }
 
 impl Credentials {
     /// Adds each of `credentials` that has no record yet. A revoked one stays revoked.
-    pub(crate) fn add_initial(&mut self, credentials: &[InitialCredential]) -> Result<(), Reason> {
+    pub fn add_initial(&mut self, credentials: &[InitialCredential]) -> Result<(), Reason> {
         for &InitialCredential { id, principal, expires_at_ms } in credentials {
             self.check_principal(CredentialId(id.0), principal)?;
             let record =
                 IssuedCredential { principal, holder: INITIAL_HOLDER.into(), expires_at_ms };
             self.issued.entry(CredentialId(id.0)).or_insert(record);
         }
-        require(self.issued.len() <= MAX_CREDENTIAL_COUNT, Reason::InvalidCommand)
+        (self.issued.len() <= MAX_CREDENTIAL_COUNT).then_some(()).ok_or(Reason::InvalidCommand)
     }
 
-    /// Recording a key again renews its certificate, and cannot change its role.
-    pub(crate) fn issue(&mut self, id: CredentialId, new: &IssuedCredential) -> Result<(), Reason> {
-        require(!self.revoked.contains_key(&id), Reason::CredentialRevoked)?;
-        require(new.holder.len() <= MAX_HOLDER_BYTES, Reason::InvalidCommand)?;
-        self.check_principal(id, new.principal)?;
-        self.issued.insert(id, new.clone());
-        require(self.issued.len() <= MAX_CREDENTIAL_COUNT, Reason::InvalidCommand)
-    }
-
-    pub(crate) fn revoke(
-        &mut self,
-        id: CredentialId,
-        sender: CredentialId,
-        height: u64,
-    ) -> Result<(), Reason> {
-        require(id != sender, Reason::SelfRevocation)?;
-        self.revoked.entry(id).or_insert(height);
-        // Beyond the limit, every recorded credential can still be revoked.
-        let has_room = self.revoked.len() <= MAX_CREDENTIAL_COUNT || self.issued.contains_key(&id);
-        require(has_room, Reason::InvalidCommand)
-    }
-
-    pub(crate) fn check_principal(
-        &self,
-        id: CredentialId,
-        expected: Principal,
-    ) -> Result<(), Reason> {
+    /// Fails if `id` is recorded with a role other than `expected`.
+    pub fn check_principal(&self, id: CredentialId, expected: Principal) -> Result<(), Reason> {
         let is_matching = self.issued.get(&id).is_none_or(|record| record.principal == expected);
-        require(is_matching, Reason::RoleMismatch)
+        is_matching.then_some(()).ok_or(Reason::RoleMismatch)
     }
 }

@@ -10,7 +10,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountId, AccountIdError, BankId, Currency, Genesis, Reason, RegionId};
+use crate::{AccountId, AccountIdError, BankId, Currency, Genesis, RegionId};
 
 /// The largest number of identifiers, and of settlement accounts, in a directory.
 pub const MAX_DIRECTORY_ENTRY_COUNT: usize = 65_536;
@@ -20,11 +20,12 @@ const HEAD_OFFICE_BRANCH: &str = "XXX";
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Directory {
     /// The home region of every member. An entry is never changed or removed.
-    home_regions: BTreeMap<BankId, RegionId>,
-    identifiers: BTreeMap<BankIdentifier, BankId>,
+    pub home_regions: BTreeMap<BankId, RegionId>,
+    /// The bank that each identifier names.
+    pub identifiers: BTreeMap<BankIdentifier, BankId>,
     /// Account numbers in the bank's home region. Ids are unique per region, so a default that
     /// could move to another region would let a resent message settle twice.
-    settlement_numbers: BTreeMap<(BankId, Currency), u64>,
+    pub settlement_numbers: BTreeMap<(BankId, Currency), u64>,
 }
 
 /// A change of the [`Directory`]. Repeating one changes nothing.
@@ -65,7 +66,8 @@ impl Directory {
     /// Returns the directory with which every region starts.
     pub fn new(genesis: &Genesis) -> Self {
         let regions = genesis.region_ids().zip(genesis.regions());
-        let banks = regions.flat_map(|(id, region)| region.banks.iter().map(move |&it| (it, id)));
+        let banks =
+            regions.flat_map(|(id, region)| region.banks.iter().map(move |&bank| (bank, id)));
         Self {
             home_regions: banks.collect(),
             identifiers: BTreeMap::new(),
@@ -121,51 +123,6 @@ impl Directory {
     ) -> Result<AccountId, AccountIdError> {
         genesis.parse_account_id_with(text, |bank| self.home_regions.contains_key(&bank))
     }
-
-    /// Applies `change`. After a rejection, nothing has changed.
-    pub fn apply(&mut self, genesis: &Genesis, change: &DirectoryChange) -> Result<(), Reason> {
-        match *change {
-            DirectoryChange::AddBank { bank, home_region } => {
-                if !bank.is_valid_member() || home_region.index() >= genesis.regions().len() {
-                    return Err(Reason::InvalidCommand);
-                }
-                self.home_regions.entry(bank).or_insert(home_region);
-                self.check_home_region(bank, home_region)?;
-            }
-            DirectoryChange::AddIdentifier(bank, ref identifier) => {
-                self.check_owner(bank, identifier)?;
-                insert_bounded(&mut self.identifiers, identifier.clone(), bank)?;
-            }
-            DirectoryChange::RemoveIdentifier(bank, ref identifier) => {
-                self.check_owner(bank, identifier)?;
-                self.identifiers.remove(identifier);
-            }
-            DirectoryChange::SetSettlementAccount(account, currency) => {
-                self.check_home_region(account.bank(), account.region())?;
-                let key = (account.bank(), currency);
-                insert_bounded(&mut self.settlement_numbers, key, account.number())?;
-            }
-            DirectoryChange::RemoveSettlementAccount(bank, currency) => {
-                self.get_home_region(bank).ok_or(Reason::BankNotFound)?;
-                self.settlement_numbers.remove(&(bank, currency));
-            }
-            DirectoryChange::SetDebitScope(bank, _) => {
-                self.get_home_region(bank).ok_or(Reason::BankNotFound)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn check_home_region(&self, bank: BankId, region: RegionId) -> Result<(), Reason> {
-        let home_region = self.get_home_region(bank).ok_or(Reason::BankNotFound)?;
-        (home_region == region).then_some(()).ok_or(Reason::HomeRegionMismatch)
-    }
-
-    fn check_owner(&self, bank: BankId, identifier: &BankIdentifier) -> Result<(), Reason> {
-        self.get_home_region(bank).ok_or(Reason::BankNotFound)?;
-        let is_available = self.identifiers.get(identifier).is_none_or(|&owner| owner == bank);
-        is_available.then_some(()).ok_or(Reason::IdentifierInUse)
-    }
 }
 
 impl BankId {
@@ -173,18 +130,6 @@ impl BankId {
     pub fn is_valid_member(self) -> bool {
         self != Self::TREASURY && self <= Self::MAX
     }
-}
-
-fn insert_bounded<Key: Ord, Value>(
-    map: &mut BTreeMap<Key, Value>,
-    key: Key,
-    value: Value,
-) -> Result<(), Reason> {
-    if map.len() >= MAX_DIRECTORY_ENTRY_COUNT && !map.contains_key(&key) {
-        return Err(Reason::InvalidCommand);
-    }
-    map.insert(key, value);
-    Ok(())
 }
 
 /// How a payment message names a bank: a BIC, kept in its 11-character form, or `SYSTEM:MEMBER`

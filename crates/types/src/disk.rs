@@ -92,29 +92,3 @@ impl QuarantineKind {
         }
     }
 }
-
-/// The condition of a replica's data directory.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct StorageStatus {
-    /// The free space of its file system.
-    pub available_bytes: u64,
-    /// The free space below which new cross-region transfers are refused.
-    pub min_available_bytes: u64,
-    /// Whether new cross-region transfers are refused for lack of space.
-    pub is_low_on_space: bool,
-    /// The complete passes of the scrub since the start.
-    pub scrub_pass_count: u64,
-    /// How often damage was detected since the directory was formatted.
-    pub damage_count: u64,
-    /// The description of the latest damage.
-    pub last_damage: Option<String>,
-    /// The time since the latest damage, or since the replica was opened if that is later.
-    pub damage_age_ms: Option<u64>,
-    /// Present if the replica is quarantined.
-    pub quarantine: Option<Quarantine>,
-    /// Whether a rollback of the data directory's volume would include the signing key's directory,
-    /// and so the commit index there that detects it.
-    pub is_key_on_data_volume: bool,
-    /// Why that commit index cannot be written.
-    pub commit_record_error: Option<String>,
-}

@@ -3,6 +3,7 @@
 //! The tag separates the domains of hashes and signatures, so that bytes of one format are never
 //! valid in another. The version is the lowest [`ProtocolVersion`] that can represent the value.
 
+pub(crate) mod deliveries;
 mod released;
 mod sample;
 
@@ -45,6 +46,7 @@ pub enum Tag {
     DiskAttestation = 61,
     RoutedMessage = 24,
     RelayedEnvelope = 23,
+    CancellationMask = 25,
     Alarm = 32,
     CertifiedHead = 41,
     Statement = 33,
@@ -68,6 +70,20 @@ pub enum Tag {
     SegmentBoundary = 90,
     PostingPage = 91,
     StatementCursor = 92,
+    FlowTable = 93,
+    ArchiveIndex = 94,
+    KeyPage = 95,
+    StateRoot = 100,
+    CertifiedStateRoot = 101,
+    AccountPage = 102,
+    IdLink = 103,
+    Section = 104,
+    RecordPage = 105,
+    InstallationProgress = 106,
+    ReplicaSummary = 107,
+    ParcelPage = 108,
+    AuditState = 109,
+    EvidencePage = 130,
 }
 
 /// A type that is stored, hashed, signed or sent by itself.
@@ -81,10 +97,23 @@ pub trait Format: Serialize {
         ProtocolVersion::V1
     }
 
+    /// Appends the postcard bytes. An override must be faster, and write the same bytes.
+    fn write_body(&self, buffer: &mut Vec<u8>) {
+        append_encoding(self, buffer);
+    }
+
+    /// An optional fast path that takes the postcard bytes from `input`. `None` leaves them to serde.
+    fn read_body(_input: &mut &[u8]) -> Option<Self>
+    where
+        Self: Sized,
+    {
+        None
+    }
+
     /// Appends the encoding to `buffer`.
     fn encode_into(&self, buffer: &mut Vec<u8>) {
         buffer.extend_from_slice(&[Self::TAG as u8, self.get_version().0]);
-        postcard::to_extend(self, buffer).expect("every format has sequences of known length");
+        self.write_body(buffer);
     }
 
     /// Returns the encoding.
@@ -94,7 +123,8 @@ pub trait Format: Serialize {
         buffer
     }
 
-    /// Returns the RFC 6962 leaf hash of the encoding.
+    /// Returns the RFC 6962 leaf hash of the encoding. A head or a checkpoint is
+    /// [concealed](crate::Concealment) first.
     fn compute_hash(&self) -> Hash {
         hash_leaf(&self.encode())
     }
@@ -113,8 +143,13 @@ pub trait Format: Serialize {
                 ProtocolVersion(0) => {
                     Err(DecodeError::Malformed { format, cause: "the version is 0".to_owned() })
                 }
-                _ => postcard::from_bytes_exact(body)
-                    .map_err(|error| DecodeError::Malformed { format, cause: error.to_string() }),
+                _ => {
+                    let mut rest = body;
+                    let value = Self::read_body(&mut rest).filter(|_| rest.is_empty());
+                    (value.map_or_else(|| postcard::from_bytes_exact(body), Ok)).map_err(|error| {
+                        DecodeError::Malformed { format, cause: error.to_string() }
+                    })
+                }
             },
             _ => Err(DecodeError::Tag { format }),
         }
@@ -135,6 +170,11 @@ pub trait Format: Serialize {
     }
 }
 
+/// Appends the encoding of `value`, without a tag and a version, to `buffer`.
+pub(crate) fn append_encoding<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
+    postcard::to_extend(value, buffer).expect("every format has sequences of known length");
+}
+
 /// The reason why bytes are not a value of the expected format.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages describe the variants")]
@@ -152,7 +192,7 @@ pub enum DecodeError {
 }
 
 impl From<DecodeError> for std::io::Error {
-    /// Data of a later release is not damaged, so nothing may be repaired or discarded for it.
+    /// Data of a later release is not corrupted, so nothing may be repaired or discarded for it.
     fn from(error: DecodeError) -> Self {
         let kind = match error {
             DecodeError::Version { .. } => std::io::ErrorKind::Unsupported,

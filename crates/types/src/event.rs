@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
-use crate::encoding::{Format, Tag};
+use crate::encoding::{Format, Tag, deliveries};
 use crate::{AccountId, Control, Outcome, ProtocolVersion, Reason, RegionId, Request, Transfer};
 
 /// A command together with its result. It borrows from its block where it can.
@@ -46,18 +46,47 @@ pub enum Event<'a> {
     },
     /// State other than balances changed.
     Control(Cow<'a, Control>),
+    /// The source returned a hold that never left it to the payer. It is the event of a
+    /// [`Request::Cancel`] that took effect, or of an expiry.
+    Cancellation {
+        /// The hold's number in its channel.
+        sequence: u64,
+        /// The transfer.
+        transfer: Cow<'a, Transfer>,
+        /// [`Reason::Cancelled`] or [`Reason::DeadlineExpired`].
+        reason: Reason,
+    },
+    /// The refusals of consecutive holds arrived, each of which has had its `Cancellation`.
+    Skip {
+        /// The region that refused them.
+        destination: RegionId,
+        /// The number of the first hold.
+        first_sequence: u64,
+        /// The number of holds.
+        count: u32,
+    },
 }
 
 impl Format for Event<'_> {
     const TAG: Tag = Tag::Event;
 
+    #[inline]
+    fn write_body(&self, buffer: &mut Vec<u8>) {
+        deliveries::write_event(self, buffer);
+    }
+
     fn get_version(&self) -> ProtocolVersion {
         match self {
+            Self::Request { request, outcome: Outcome::Rejected(reason) } => {
+                request.get_version().max(reason.get_version())
+            }
             Self::Request { request, .. } => request.get_version(),
-            Self::Decision { transfer, .. } => transfer.get_version(),
-            Self::Refund { transfer, reason, .. } => {
+            Self::Decision { transfer, refusal: None, .. } => transfer.get_version(),
+            Self::Decision { transfer, refusal: Some(reason), .. }
+            | Self::Refund { transfer, reason, .. } => {
                 transfer.get_version().max(reason.get_version())
             }
+            Self::Cancellation { .. } | Self::Skip { .. } => ProtocolVersion::V4,
             Self::Release { .. } => ProtocolVersion::V1,
             Self::Control(control) => control.get_version(),
         }
@@ -72,8 +101,10 @@ impl Event<'_> {
                 Request::Transfer(transfer) => Some(transfer),
                 _ => None,
             },
-            Self::Decision { transfer, .. } | Self::Refund { transfer, .. } => Some(transfer),
-            Self::Release { .. } | Self::Control(_) => None,
+            Self::Decision { transfer, .. }
+            | Self::Refund { transfer, .. }
+            | Self::Cancellation { transfer, .. } => Some(transfer),
+            Self::Release { .. } | Self::Skip { .. } | Self::Control(_) => None,
         }
     }
 
@@ -82,16 +113,20 @@ impl Event<'_> {
     pub fn is_foreign_to(&self, region: RegionId) -> bool {
         let is_foreign = |account: AccountId| account.region() != region;
         match self {
-            Self::Request { request, .. } => match request.as_ref() {
+            Self::Request { request, .. } => match request.get_operation() {
+                Request::Cancel(hold) => is_foreign(hold.transfer.debit_account),
                 Request::Transfer(transfer) => is_foreign(transfer.debit_account),
                 Request::OpenAccount(account, _) => is_foreign(*account),
                 Request::ChangeAccount(change) => is_foreign(change.account),
                 Request::Issue(change) | Request::Redeem(change) => is_foreign(change.account),
                 Request::IssueBulk(bulk) => bulk.items.iter().any(|it| is_foreign(it.0)),
-                Request::Administer(_) => false,
+                Request::Administer(_) | Request::Attributed(_) => false,
             },
             Self::Decision { transfer, .. } => is_foreign(transfer.credit_account),
-            Self::Refund { .. } | Self::Release { .. } | Self::Control(_) => false,
+            Self::Cancellation { transfer, .. } => is_foreign(transfer.debit_account),
+            Self::Refund { .. } | Self::Release { .. } | Self::Skip { .. } | Self::Control(_) => {
+                false
+            }
         }
     }
 
@@ -114,6 +149,12 @@ impl Event<'_> {
                 Event::Refund { sequence, transfer: to_owned(transfer), reason }
             }
             Self::Control(control) => Event::Control(to_owned(control)),
+            Self::Cancellation { sequence, transfer, reason } => {
+                Event::Cancellation { sequence, transfer: to_owned(transfer), reason }
+            }
+            Self::Skip { destination, first_sequence, count } => {
+                Event::Skip { destination, first_sequence, count }
+            }
         }
     }
 }

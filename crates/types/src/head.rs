@@ -1,13 +1,15 @@
 //! Heads: one region's signed summary of its chain and its money.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use zledger_merkle::hash_leaf;
 
 use crate::encoding::{Format, Tag};
 use crate::{
-    ChannelSummary, Currency, Flows, Genesis, RegionId, ReplicaSignature, SignatureError, Stream,
-    TreeHead,
+    ChannelSummary, Currency, Flows, Genesis, Hash, ProtocolVersion, RegionId, ReplicaSignature,
+    SignatureError, Stream, TreeHead,
 };
 
 /// The money of one currency in one region, in minor units.
@@ -23,8 +25,8 @@ pub struct Totals {
     pub held: u64,
 }
 
-/// A region's state after a sealed block.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// A region's state after a signing point.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Head {
     /// The region.
     pub region: RegionId,
@@ -32,7 +34,7 @@ pub struct Head {
     pub blocks: TreeHead,
     /// The [`time_ms`](crate::BlockHeader::time_ms) of the last block.
     pub time_ms: u64,
-    /// The latest sealed height, up to this one, by which an account had changed. Heads that
+    /// The latest signing height, up to this one, by which an account had changed. Heads that
     /// agree on it have the same accounts.
     pub accounts_height: u64,
     /// The region's money.
@@ -41,16 +43,42 @@ pub struct Head {
     pub channels: Vec<ChannelSummary>,
     /// The tree of the checkpoints that the region knows.
     pub checkpoints: TreeHead,
+    /// Present once the region has approved a readmission, or was readmitted.
+    pub readmissions: Option<Box<crate::ReadmissionSummary>>,
+    /// Present once the region has recorded a [secret](crate::Control::SetHeadSecret).
+    pub concealment: Option<crate::Concealment>,
 }
 
 impl Format for Head {
     const TAG: Tag = Tag::Head;
+
+    fn get_version(&self) -> ProtocolVersion {
+        let has_no_cancellation = self.channels.iter().all(|channel| channel.cancelled.is_empty());
+        match has_no_cancellation && self.readmissions.is_none() && self.concealment.is_none() {
+            true => ProtocolVersion::V1,
+            false => ProtocolVersion::V4,
+        }
+    }
+
+    fn compute_hash(&self) -> Hash {
+        hash_leaf(&self.to_concealed().as_ref().unwrap_or(self).encode())
+    }
 }
 
 impl Head {
     /// The height of the last block.
     pub fn height(&self) -> u64 {
         self.blocks.size
+    }
+
+    /// Returns the epoch of the region's chain that the head belongs to.
+    pub fn get_epoch(&self) -> u32 {
+        self.find_epoch_start(self.region).map_or(0, |start| start.epoch)
+    }
+
+    /// Returns the latest readmission of `region` that the head's chain has recorded.
+    pub fn find_epoch_start(&self, region: RegionId) -> Option<&crate::EpochStart> {
+        self.readmissions.as_ref()?.epochs.iter().rfind(|start| start.region == region)
     }
 
     /// Returns the size and root of `tree`, or `None` if it names no region.
@@ -94,17 +122,19 @@ impl Head {
 
     /// Iterates over the currencies of the totals and the channels, with repetitions.
     pub(crate) fn list_currencies(&self) -> impl Iterator<Item = Currency> {
-        let flow_currencies = self.channels.iter().flat_map(|channel| channel.flows.keys());
+        let flow_currencies = (self.channels.iter())
+            .flat_map(|summary| summary.flows.keys().chain(summary.cancelled.keys()));
         self.totals.keys().chain(flow_currencies).copied()
     }
 
-    /// Returns whether `held = sent - released - refunded`.
+    /// Returns whether `held = sent - released - refunded`, and `refunded` includes `cancelled`.
     pub(crate) fn is_held_correct(&self, currency: Currency) -> bool {
         let expected = self.list_flows(currency).try_fold(0_u128, |sum, flows| {
             let open = flows.sent.checked_sub(flows.released)?.checked_sub(flows.refunded)?;
             sum.checked_add(open.amount)
         });
         expected == Some(self.totals.get(&currency).map_or(0, |totals| totals.held.into()))
+            && self.channels.iter().all(|channel| channel.get_resolved_refunds(currency).is_some())
     }
 
     /// Returns whether `issued + credited = available + held + released + redeemed`, or `None` if
@@ -152,11 +182,22 @@ pub struct CertifiedHead {
 
 impl Format for CertifiedHead {
     const TAG: Tag = Tag::CertifiedHead;
+
+    fn get_version(&self) -> ProtocolVersion {
+        self.head.get_version()
+    }
 }
 
 impl CertifiedHead {
-    /// Checks that a majority of the voters at the head's height signed it.
+    /// Returns the version of a value that contains `heads`.
+    pub fn find_version<'a>(heads: impl IntoIterator<Item = &'a Arc<Self>>) -> ProtocolVersion {
+        ProtocolVersion::find_highest(heads.into_iter().map(|head| head.get_version()))
+    }
+
+    /// Checks that a majority of the voters at the head's height signed it. It refuses a concealed
+    /// head, which any bank has with valid signatures, and whose absent sums would read as zeros.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), SignatureError> {
+        self.require_sums()?;
         let (region, history) = (self.head.region, genesis.get_member_history());
         let set = history.find_set(region, self.head.height());
         let set = set.ok_or(SignatureError::NoMajority { region })?;
@@ -167,6 +208,7 @@ impl CertifiedHead {
     /// signs after a rollback to before a change of members. Such a head is only evidence against
     /// its region. That set gains no power, since it can already sign a false head of its own blocks.
     pub fn verify_as_evidence(&self, genesis: &Genesis) -> Result<(), SignatureError> {
+        self.require_sums()?;
         self.verify(genesis).or_else(|error| {
             let (history, digest) = (genesis.get_member_history(), self.head.compute_hash());
             let sets = history.get_chain(self.head.region).iter().map(|endorsed| &endorsed.set);
@@ -174,5 +216,10 @@ impl CertifiedHead {
                 .any(|set| set.verify_majority(genesis.id(), digest, &self.signatures).is_ok());
             is_signed.then_some(()).ok_or(error)
         })
+    }
+
+    fn require_sums(&self) -> Result<(), SignatureError> {
+        let region = self.head.region;
+        (!self.head.is_concealed()).then_some(()).ok_or(SignatureError::Concealed { region })
     }
 }

@@ -8,7 +8,7 @@ pub enum LinkMode {
     /// Holds are sent at once.
     #[default]
     Connected,
-    /// Holds wait in the outbox.
+    /// Holds wait in the outbox, unless a detour carries them.
     Autonomous,
     /// Holds are sent, and some that were buffered are not yet final.
     Reconciling,
@@ -31,9 +31,18 @@ pub struct LinkState {
 }
 
 impl LinkState {
+    /// The `target_count` of a flush without an end, while a detour carries the holds.
+    pub const CONTINUOUS_FLUSH: u64 = u64::MAX;
+
+    /// Returns whether the link is autonomous, and its holds are sent at once over a detour.
+    pub fn is_flushing_continuously(&self) -> bool {
+        self.mode == LinkMode::Autonomous && self.target_count == Self::CONTINUOUS_FLUSH
+    }
+
     /// Returns how many holds may be sent, or `None` if there is no limit.
     pub fn get_send_limit(&self) -> Option<u64> {
-        (self.mode == LinkMode::Autonomous).then_some(self.target_count)
+        let is_limited = self.mode == LinkMode::Autonomous && !self.is_flushing_continuously();
+        is_limited.then_some(self.target_count)
     }
 }
 
@@ -59,7 +68,7 @@ pub struct LinkSettings {
     pub relapse_decay_ms: u64,
     /// An autonomous link that answers probes is flushed when its oldest hold is this old.
     pub flush_age_ms: u64,
-    /// The capacity of the outbox for one region. See [`crate::ChannelView::can_buffer`].
+    /// The capacity of the outbox for one region. See [`crate::view::ChannelView::can_buffer`].
     pub max_buffered_count: u64,
 }
 
@@ -118,9 +127,9 @@ impl Default for LinkSettings {
     }
 }
 
-/// A class of traffic between two regions. Messages keep their order within one lane.
+/// A class of traffic between two regions. Messages keep their order within one priority class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Lane {
+pub enum PriorityClass {
     /// Small and latency-critical.
     Control,
     /// Holds.

@@ -188,7 +188,7 @@ impl MemberHistory {
 
     /// Returns the lowest index that is above those of all of `region`'s replicas, past or present.
     pub fn get_next_index(&self, region: RegionId) -> u16 {
-        let indexes = self.get_chain(region).iter().flat_map(|it| it.set.members.keys().last());
+        let indexes = self.get_chain(region).iter().flat_map(|set| set.set.members.keys().last());
         indexes.max().map_or(0, |&replica| u16::from(replica) + 1)
     }
 
@@ -211,7 +211,7 @@ impl MemberHistory {
     ) -> Result<(), SignatureError> {
         let replica = signature.replica;
         let sets = self.get_sets_from(region, height).iter();
-        let mut keys: Vec<_> = sets.filter_map(|it| it.set.get_voter_key(replica)).collect();
+        let mut keys: Vec<_> = sets.filter_map(|set| set.set.get_voter_key(replica)).collect();
         keys.dedup();
         if keys.is_empty() {
             return Err(SignatureError::UnknownReplica { region, replica });
@@ -254,6 +254,6 @@ impl MemberHistory {
     /// Returns the set that applies to the block at `height`, and all later ones.
     fn get_sets_from(&self, region: RegionId, height: u64) -> &[Arc<EndorsedMemberSet>] {
         let chain = self.get_chain(region);
-        &chain[chain.partition_point(|it| it.set.height < height).saturating_sub(1)..]
+        &chain[chain.partition_point(|set| set.set.height < height).saturating_sub(1)..]
     }
 }

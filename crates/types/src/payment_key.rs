@@ -8,9 +8,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+use crate::service::TransferRecord;
 use crate::{
     Amount, Currency, DebitScope, MAX_PAYMENT_ID_LENGTH, PaymentDetails, PaymentOrigin,
-    PaymentType, Transfer, TransferId, TransferRecord,
+    PaymentType, Transfer, TransferId,
 };
 
 /// What senders put into an id that they do not have, in upper case and without punctuation.

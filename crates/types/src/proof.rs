@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use zledger_merkle::verify_range;
 
 use crate::encoding::{Format, Tag};
-use crate::{BlockHeader, Checkpoint, Event, Hash, OutcomeParcel, ProtocolVersion, TreeHead};
+use crate::{BlockHeader, Checkpoint, Event, Hash, OutcomeBatch, ProtocolVersion, TreeHead};
 
 /// Proves a transfer's events against the root of the first `checkpoint.number` checkpoints.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,7 +28,13 @@ impl Format for TransferProof {
     const TAG: Tag = Tag::TransferProof;
 
     fn get_version(&self) -> ProtocolVersion {
-        ProtocolVersion::find_highest(self.steps.iter().map(|step| step.event.get_version()))
+        let events = self.steps.iter().map(|step| step.event.get_version());
+        let channel_batch = self.outcome.iter().map(|outcome| outcome.channel_batch.get_version());
+        let earlier = self.outcome.iter().filter_map(|outcome| outcome.earlier.as_ref());
+        let checkpoints = earlier.map(|earlier| &earlier.checkpoint).chain([&self.checkpoint]);
+        ProtocolVersion::find_highest(
+            events.chain(channel_batch).chain(checkpoints.map(Format::get_version)),
+        )
     }
 }
 
@@ -77,11 +83,11 @@ impl EventRangeProof {
 /// Proves the destination's decision on a hold against its outcome stream for the source.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutcomeProof {
-    /// The parcel that contains the hold's sequence number. It has no id, account or amount.
-    pub parcel: OutcomeParcel,
+    /// The channel batch that contains the hold's sequence number. It has no id, account or amount.
+    pub channel_batch: OutcomeBatch,
     /// Its index in the stream.
     pub index: u64,
-    /// The audit path of `parcel` in the stream's tree.
+    /// The audit path of `channel_batch` in the stream's tree.
     pub path: Vec<Hash>,
     /// The checkpoint with the head that has this tree, if it is not the proof's own.
     pub earlier: Option<EarlierCheckpoint>,

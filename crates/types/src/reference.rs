@@ -13,12 +13,12 @@ use std::fmt::Write;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use uuid::Uuid;
 
-use crate::{MAX_REFERENCE_BYTES, ProtocolVersion, TransferId};
+use crate::{MAX_REFERENCE_BYTES, ProtocolVersion, ReturnDetails, TransferId};
 
 /// The largest number of characters in an ISO 20022 id.
 pub const MAX_PAYMENT_ID_LENGTH: usize = 35;
 /// An upper bound of the encoding of a transfer: three ids of 4-byte characters, and the rest.
-pub const MAX_TRANSFER_BYTES: usize = 3 * 4 * MAX_PAYMENT_ID_LENGTH + 126;
+pub const MAX_TRANSFER_BYTES: usize = 3 * 4 * MAX_PAYMENT_ID_LENGTH + 158;
 /// Release 0.1 shortened `EndToEndId` at a character boundary, so a longer summary may lack its end.
 const MAX_COMPLETE_SUMMARY_BYTES: usize = MAX_REFERENCE_BYTES - 4;
 
@@ -31,6 +31,8 @@ pub enum Reference {
     Payment(Box<PaymentDetails>),
     /// The sender's text where it would read as a summary, from version 2.
     Literal(Box<str>),
+    /// A return of another transfer, from version 4.
+    Return(Box<ReturnDetails>),
 }
 
 /// The type of a payment message. It scopes ids, because a cover payment has its pacs.008's UETR.
@@ -40,6 +42,8 @@ pub enum PaymentType {
     Customer,
     /// A pacs.009.
     Institution,
+    /// A pacs.004, which has the ids of the payment that it returns.
+    Return,
 }
 
 /// All that the chain keeps of an ISO 20022 payment's message.
@@ -92,7 +96,7 @@ pub struct PaymentSummary {
 }
 
 impl PaymentType {
-    /// Every type.
+    /// Every type whose ids determine a transfer id.
     pub const ALL: [Self; 2] = [Self::Customer, Self::Institution];
 
     /// Returns the name of the message, without a version.
@@ -100,6 +104,7 @@ impl PaymentType {
         match self {
             Self::Customer => "pacs.008",
             Self::Institution => "pacs.009",
+            Self::Return => "pacs.004",
         }
     }
 }
@@ -117,25 +122,62 @@ impl Reference {
     pub fn get_version(&self) -> ProtocolVersion {
         match self {
             Self::Text(_) => ProtocolVersion::V1,
+            Self::Return(_) => ProtocolVersion::V4,
+            Self::Payment(payment) if payment.payment_type == PaymentType::Return => {
+                ProtocolVersion::V4
+            }
             Self::Payment(payment) if payment.origin.is_some() => ProtocolVersion::V3,
             Self::Payment(_) | Self::Literal(_) => ProtocolVersion::V2,
         }
     }
 
-    /// Returns the text that the API shows, which for a `Payment` is its `EndToEndId`.
-    pub fn get_text(&self) -> &str {
+    /// Returns the text that the API shows, which for a payment is its `EndToEndId`.
+    pub fn get_text(&self) -> Option<&str> {
         match self {
-            Self::Text(text) | Self::Literal(text) => text,
-            Self::Payment(payment) => &payment.end_to_end_id,
+            Self::Text(text) | Self::Literal(text) => Some(text),
+            Self::Payment(payment) => Some(&payment.end_to_end_id),
+            Self::Return(details) => details.content.text.as_deref(),
         }
     }
 
-    /// Returns the payment, if the transfer `id` came from an ISO 20022 message.
+    /// Returns the total length of the texts and ids.
+    pub fn count_text_bytes(&self) -> usize {
+        let count_id_bytes = |payment: &PaymentDetails| {
+            let other_ids = [&payment.instruction_id, &payment.transaction_id];
+            payment.end_to_end_id.len()
+                + other_ids.into_iter().flatten().map(String::len).sum::<usize>()
+        };
+        match self {
+            Self::Text(text) | Self::Literal(text) => text.len(),
+            Self::Payment(payment) => count_id_bytes(payment),
+            Self::Return(details) => {
+                let content = &details.content;
+                content.return_id.len()
+                    + content.text.as_deref().map_or(0, str::len)
+                    + content.payment.as_ref().map_or(0, count_id_bytes)
+            }
+        }
+    }
+
+    /// Returns the details of a return.
+    pub fn get_return(&self) -> Option<&ReturnDetails> {
+        if let Self::Return(details) = self { Some(details) } else { None }
+    }
+
+    /// Returns the payment, if the transfer `id` came from a pacs.008 or pacs.009.
     pub fn get_payment(&self, id: TransferId) -> Option<Cow<'_, PaymentDetails>> {
         match self {
             Self::Text(text) => PaymentDetails::parse_summary(id, text).map(Cow::Owned),
             Self::Payment(payment) => Some(Cow::Borrowed(payment)),
-            Self::Literal(_) => None,
+            Self::Literal(_) | Self::Return(_) => None,
+        }
+    }
+
+    /// Also returns the details of a pacs.004. Its ids are its original's, so they identify nothing.
+    pub fn get_payment_or_return(&self, id: TransferId) -> Option<Cow<'_, PaymentDetails>> {
+        match self {
+            Self::Return(details) => details.content.payment.as_ref().map(Cow::Borrowed),
+            _ => self.get_payment(id),
         }
     }
 }
@@ -178,7 +220,9 @@ impl PaymentDetails {
         let uetr = find_field("uetr=").and_then(|uetr| uetr.parse::<Uuid>().ok());
         let summary = PaymentSummary { end_to_end_prefix: end_to_end_id.to_owned() };
         let mut payment = Self {
-            payment_type: PaymentType::ALL.into_iter().find(|it| it.as_str() == type_name)?,
+            payment_type: PaymentType::ALL
+                .into_iter()
+                .find(|payment_type| payment_type.as_str() == type_name)?,
             digest: u64::from_str_radix(find_field("digest=")?, 16).ok()?.to_be_bytes(),
             end_to_end_id: end_to_end_id.to_owned(),
             instruction_id: None,
@@ -193,7 +237,7 @@ impl PaymentDetails {
             _ => Uuid::from(id).get_version_num() == 8,
         };
         let is_uetr =
-            |it: Uuid| it.get_version_num() == 4 && it.get_variant() == uuid::Variant::RFC4122;
+            |id: Uuid| id.get_version_num() == 4 && id.get_variant() == uuid::Variant::RFC4122;
         let is_summary = has_own_id
             && uetr.is_none_or(is_uetr)
             && end_to_end_id.chars().count() <= MAX_PAYMENT_ID_LENGTH
@@ -207,12 +251,13 @@ impl PaymentDetails {
 
 /// The encoding of an optional reference. Its first two variants have the bytes of an `Option`.
 #[derive(Serialize, Deserialize)]
-enum Encoding<Text, Payment> {
+enum Encoding<Text, Payment, Return> {
     None,
     Text(Text),
     Payment(Payment),
     Literal(Text),
     PaymentWithOrigin(Payment, PaymentOrigin),
+    Return(Return),
 }
 
 pub(crate) fn serialize<S: Serializer>(
@@ -227,6 +272,7 @@ pub(crate) fn serialize<S: Serializer>(
             Some(origin) => Encoding::PaymentWithOrigin(payment, origin),
         },
         Some(Reference::Literal(text)) => Encoding::Literal(text),
+        Some(Reference::Return(details)) => Encoding::Return(details),
     }
     .serialize(serializer)
 }
@@ -243,13 +289,16 @@ pub(crate) fn deserialize<'de, D: Deserializer<'de>>(
             payment.origin = Some(origin);
             Reference::Payment(payment)
         }
+        Encoding::Return(details) => Reference::Return(details),
     })))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{AccountId, Amount, BankId, RegionId, Transfer};
+    use crate::{
+        AccountId, Amount, BankId, MAX_RETURN_ID_BYTES, Position, RegionId, ReturnContent, Transfer,
+    };
 
     const UETR: &str = "0f8fad5b-d9cb-469f-a165-70867728950e";
 
@@ -303,8 +352,25 @@ mod tests {
             }),
             summary: None,
         };
-        let length = encode_transfer(Some(Reference::Payment(payment.into()))).len();
-        assert!(length <= MAX_TRANSFER_BYTES, "{length}");
+        let (id, position) = (parse_id(UETR), Position { height: u64::MAX, index: u32::MAX });
+        let content = ReturnContent {
+            return_id: "R".repeat(MAX_RETURN_ID_BYTES),
+            reason_code: Some("AC04".to_owned()),
+            text: None,
+            payment: Some(PaymentDetails { instruction_id: None, origin: None, ..payment.clone() }),
+            is_flagged: true,
+        };
+        let details = ReturnDetails {
+            original_id: id,
+            original_position: position,
+            number: 1,
+            returnable_amount: u64::MAX,
+            content,
+        };
+        for reference in [Reference::Payment(payment.into()), Reference::Return(details.into())] {
+            let length = encode_transfer(Some(reference)).len();
+            assert!(length <= MAX_TRANSFER_BYTES, "{length}");
+        }
         assert!(size_of::<Transfer>() <= 72);
     }
 
@@ -322,7 +388,10 @@ mod tests {
             assert_eq!(get_payment(UETR, &text), None, "{text}");
         }
         let literal = Reference::from_text(parse_id(UETR), summary.as_str().into());
-        assert_eq!((literal.get_text(), literal.get_payment(parse_id(UETR))), (&*summary, None));
+        assert_eq!(
+            (literal.get_text(), literal.get_payment(parse_id(UETR))),
+            (Some(&*summary), None)
+        );
     }
 
     #[test]

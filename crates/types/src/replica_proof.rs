@@ -102,11 +102,11 @@ impl ReplicaProof {
             let mut signatures = self.signatures.iter().take(MAX_SIGNATURE_COUNT);
             let member = set.members.get(&replica);
             member.is_some_and(|member| {
-                signatures.any(|it| member.key.verify(genesis.id(), digest, it))
+                signatures.any(|signature| member.key.verify(genesis.id(), digest, signature))
             })
         };
         let is_listed_from = |history: &MemberHistory, number: usize| {
-            history.get_chain(region)[number..].iter().rev().any(|it| is_listed(&it.set))
+            history.get_chain(region)[number..].iter().rev().any(|set| is_listed(&set.set))
         };
         let known = &membership.history;
         let latest_number = known.get_chain(region).len() - 1;
@@ -176,7 +176,8 @@ mod tests {
             ("a fork", &current, 1, 2, create_set(2, 0), Listing::Retired),
         ] {
             let proof = ReplicaProof::new(&[get_signer(replica, seed)], b"certificate", sets);
-            let find_listing = |it| proof.find_listing((&genesis, verifier), (REGION, replica), it);
+            let find_listing =
+                |challenge| proof.find_listing((&genesis, verifier), (REGION, replica), challenge);
             assert_eq!(find_listing(b"certificate"), expected, "{description}");
             assert_eq!(find_listing(b"other certificate"), Listing::Unlisted, "{description}");
         }

@@ -1,12 +1,17 @@
 //! What clients ask the ledger to do, and the outcomes that it records.
 
+mod returns;
+
 use std::borrow::Cow;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::returns::{
+    MAX_RETURN_COUNT, MAX_RETURN_ID_BYTES, ReturnContent, ReturnDetails, is_reason_code,
+};
 use crate::{
-    AccountId, AdminRequest, Amount, BankId, Currency, PaymentDetails, ProtocolVersion, Reference,
-    RequestKey, TransferId,
+    AccountId, AdminAction, AdminRequest, Amount, AttributedRequest, BankId, Currency,
+    NumberedHold, PaymentDetails, ProtocolVersion, Reference, RequestKey, TransferId,
 };
 
 /// The largest number of items in one batch or bulk issuance.
@@ -31,14 +36,32 @@ pub enum Request {
     IssueBulk(BulkIssuance),
     /// Changes the region's settings.
     Administer(Box<AdminRequest>),
+    /// Refunds a hold that never left the region, or is rejected with [`Reason::TooLate`].
+    Cancel(Box<NumberedHold>),
+    /// A status change, issuance or redemption with its sender's credential and reference.
+    Attributed(Box<AttributedRequest>),
 }
 
 impl Request {
+    /// Returns the operator's command if it is the only one of `requests`.
+    pub fn find_sole_command(requests: &[Self]) -> Option<&AdminRequest> {
+        match requests {
+            [Self::Administer(request)] => Some(request),
+            _ => None,
+        }
+    }
+
+    /// Returns the action of [`Self::find_sole_command`].
+    pub fn find_sole_action(requests: &[Self]) -> Option<&AdminAction> {
+        Self::find_sole_command(requests).map(|request| &request.action)
+    }
+
     /// Returns the lowest version that has the request.
     pub fn get_version(&self) -> ProtocolVersion {
         match self {
             Self::Transfer(transfer) => transfer.get_version(),
             Self::Administer(request) => request.action.get_version(),
+            Self::Cancel(_) | Self::Attributed(_) => ProtocolVersion::V4,
             Self::OpenAccount(..)
             | Self::ChangeAccount(_)
             | Self::Issue(_)
@@ -47,7 +70,7 @@ impl Request {
         }
     }
 
-    /// Returns the idempotency key. An opening has none, because repeating it is harmless.
+    /// Returns the idempotency key. An opening or cancellation has none: a repetition is harmless.
     pub fn get_key(&self) -> Option<RequestKey> {
         match self {
             Self::Transfer(transfer) => Some(transfer.get_key()),
@@ -62,12 +85,13 @@ impl Request {
             Self::Administer(request) => {
                 Some(RequestKey { bank: BankId::TREASURY, id: request.id })
             }
-            Self::OpenAccount(..) => None,
+            Self::Attributed(request) => request.operation.get_key(),
+            Self::OpenAccount(..) | Self::Cancel(_) => None,
         }
     }
 
-    /// Returns whether this is a resend of `recorded`. The operator's credential is not compared,
-    /// so that a command can be resent after a rotation.
+    /// Returns whether this is a resend of `recorded`. The sender's credential is not compared,
+    /// so that a request can be resent after a rotation.
     pub fn is_resend_of(&self, recorded: &Self) -> bool {
         match (self, recorded) {
             (Self::Administer(new), Self::Administer(old)) => {
@@ -80,6 +104,10 @@ impl Request {
                 }
                 _ => new == old,
             },
+            (Self::Attributed(_), _) | (_, Self::Attributed(_)) => {
+                self.get_operation() == recorded.get_operation()
+                    && self.get_attributed_reference() == recorded.get_attributed_reference()
+            }
             _ => self == recorded,
         }
     }
@@ -92,6 +120,8 @@ impl Request {
             | Self::ChangeAccount(StatusChange { account, is_by_operator: false, .. }) => {
                 account.bank()
             }
+            Self::Attributed(ref request) => request.operation.get_sender(),
+            Self::Cancel(ref hold) => hold.transfer.debit_account.bank(),
             Self::ChangeAccount(_)
             | Self::Issue(_)
             | Self::Redeem(_)
@@ -102,7 +132,7 @@ impl Request {
 
     /// Returns the cost of ordering and executing the request, in units of one transfer.
     pub fn get_weight(&self) -> usize {
-        match self {
+        match self.get_operation() {
             Self::IssueBulk(issuance) => issuance.items.len().max(1),
             _ => 1,
         }
@@ -135,14 +165,24 @@ impl Transfer {
         self.reference.as_ref().map_or(ProtocolVersion::V1, |reference| reference.get_version())
     }
 
-    /// Returns the text of `reference`.
-    pub fn get_reference_text(&self) -> Option<&str> {
-        self.reference.as_deref().map(Reference::get_text)
+    /// Returns whether the deadline is before the Unix time `unix_ms`.
+    pub fn is_overdue(&self, unix_ms: u64) -> bool {
+        self.deadline_ms.is_some_and(|deadline_ms| deadline_ms < unix_ms)
     }
 
-    /// Returns the payment, if the transfer came from an ISO 20022 message.
+    /// Returns the text of `reference`.
+    pub fn get_reference_text(&self) -> Option<&str> {
+        self.reference.as_deref().and_then(Reference::get_text)
+    }
+
+    /// Returns the payment, if the transfer came from a pacs.008 or pacs.009.
     pub fn get_payment(&self) -> Option<Cow<'_, PaymentDetails>> {
         self.reference.as_ref()?.get_payment(self.id)
+    }
+
+    /// See [`Reference::get_payment_or_return`].
+    pub fn get_payment_or_return(&self) -> Option<Cow<'_, PaymentDetails>> {
+        self.reference.as_ref()?.get_payment_or_return(self.id)
     }
 
     /// Returns the idempotency key.
@@ -216,7 +256,7 @@ pub enum Outcome {
 }
 
 /// The cause of a rejection or a refund.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Reason {
     /// The debited account's `available` is below the amount.
     InsufficientFunds,
@@ -250,12 +290,26 @@ pub enum Reason {
     HomeRegionMismatch,
     /// An alarm stopped the channel before the destination decided on the hold.
     ChannelStopped,
+    /// The sending bank cancelled the hold.
+    Cancelled,
+    /// The hold to cancel has ended, or may have been sent.
+    TooLate,
+    /// The operator has suspended the bank of an account.
+    BankSuspended,
+    /// The return would take its original's settled and held returns above the original's amount.
+    ExceedsOriginal,
 }
 
 impl Reason {
     /// Returns the lowest version that has the reason.
     pub fn get_version(self) -> ProtocolVersion {
-        if self == Self::ChannelStopped { ProtocolVersion::V3 } else { ProtocolVersion::V1 }
+        match self {
+            Self::Cancelled | Self::TooLate | Self::BankSuspended | Self::ExceedsOriginal => {
+                ProtocolVersion::V4
+            }
+            Self::ChannelStopped => ProtocolVersion::V3,
+            _ => ProtocolVersion::V1,
+        }
     }
 
     /// The name that the API publishes.
@@ -277,6 +331,10 @@ impl Reason {
             Self::IdentifierInUse => "identifier_in_use",
             Self::HomeRegionMismatch => "home_region_mismatch",
             Self::ChannelStopped => "channel_stopped",
+            Self::Cancelled => "cancelled",
+            Self::TooLate => "too_late",
+            Self::BankSuspended => "bank_suspended",
+            Self::ExceedsOriginal => "exceeds_original",
         }
     }
 }

@@ -18,7 +18,8 @@ impl PublicKey {
         self.0.as_bytes()
     }
 
-    pub(crate) fn verify(&self, ledger: Hash, digest: Hash, signature: &ReplicaSignature) -> bool {
+    /// Returns whether `signature` is this key's signature of `digest` in `ledger`.
+    pub fn verify(&self, ledger: Hash, digest: Hash, signature: &ReplicaSignature) -> bool {
         let signature = ed25519_dalek::Signature::from_components(signature.r, signature.s);
         self.0.verify_strict(&SignedDigest { ledger, digest }.encode(), &signature).is_ok()
     }
@@ -98,4 +99,6 @@ pub enum SignatureError {
     Invalid { region: RegionId, replica: u8 },
     #[error("the head of region {region} lacks signatures of a majority of distinct replicas")]
     NoMajority { region: RegionId },
+    #[error("the head of region {region} is concealed; expected the form with its sums")]
+    Concealed { region: RegionId },
 }

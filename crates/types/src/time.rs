@@ -58,18 +58,6 @@ pub fn get_unix_ms(time_ms: u64) -> u64 {
 /// How far clocks may differ and still agree, and how far ledger time may pass a majority's clocks.
 pub const CLOCK_TOLERANCE_MS: u64 = 1000;
 
-/// Where a replica's estimate of its region's time comes from.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum TimeSource {
-    /// The clocks of a majority of the region's voters agree.
-    #[default]
-    Majority,
-    /// They agree, but are ahead of a time that other regions confirm, which is used instead.
-    OtherRegions,
-    /// No majority agrees, so ledger time is paused.
-    None,
-}
-
 /// The Unix times between which the true time lies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TimeBounds {
@@ -82,29 +70,6 @@ pub struct TimeBounds {
 impl TimeBounds {
     /// Contains every ledger time.
     pub const UNKNOWN: Self = Self { earliest_ms: 0, latest_ms: LedgerTime::MAX_UNIX_MS };
-}
-
-/// What one replica knows about the clocks. A skew is positive if its subject is ahead.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ClockStatus {
-    /// The replica's estimate of the Unix time.
-    pub unix_ms: u64,
-    /// The basis of `unix_ms`.
-    pub source: TimeSource,
-    /// Present while the time is paused or unconfirmed. An outcome must then hold at both bounds.
-    pub bounds: Option<TimeBounds>,
-    /// What `unix_ms` would be if a step of the clocks needed no confirmation.
-    pub wall_clock_ms: u64,
-    /// The replica's clock minus the median of the voters' clocks, if a majority is sampled.
-    pub skew_ms: Option<i64>,
-    /// That median minus the time of the other regions, if any is sampled.
-    pub region_skew_ms: Option<i64>,
-    /// The number of other regions whose time is sampled.
-    pub sampled_region_count: u8,
-    /// How far the last executed seal's time is ahead of `unix_ms`.
-    pub ledger_lead_ms: u64,
-    /// How far the latest checkpoint's time is ahead of `unix_ms`.
-    pub checkpoint_lead_ms: u64,
 }
 
 #[cfg(test)]

@@ -34,7 +34,7 @@ impl ProtocolVersion {
     pub const MIN_PEER: Self = Self::V3;
     /// What an operator does about a peer below [`Self::MIN_PEER`].
     pub const OUTDATED_PEER_STEP: &str = "upgrade every replica to release 0.3 first, or stop the \
-        region and start all its replicas with this release (docs/upgrading.md)";
+        region and start all its replicas with this release (docs/operators/upgrading.md)";
 
     /// Returns whether this build can read and execute the version.
     pub fn is_supported(self) -> bool {

@@ -1,15 +1,21 @@
-//! The part of a region's replicated state that concerns other regions.
+//! The part of a region's replicated state that concerns other regions, as its actors read it.
+//!
+//! No block, head or proof has these types. A snapshot stores [`PeerView`] and [`GlobalState`].
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use zledger_flow_control::fits_fair_share;
 
 use crate::{
-    Administration, Alarm, BankId, CertifiedHead, Checkpoint, Currency, Cut, Flows, GlobalEntry,
-    Head, LinkMode, LinkState, Membership, RegionId,
+    Administration, Alarm, BankId, CertifiedHead, Checkpoint, Currency, Cut, Flows, GlobalBase,
+    GlobalEntry, Head, LinkMode, LinkState, MaskTable, Membership, NumberedHold, RegionId, Tally,
 };
+
+/// Live traffic keeps far fewer holds in transit, and a drain of fewer ends too soon to matter.
+const LARGE_BACKLOG_COUNT: u64 = 50_000;
 
 /// A copy of the cross-region state after one block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,9 +45,14 @@ impl RegionView {
     pub fn collect_known_heads(&self) -> Cut {
         let GlobalState { latest_checkpoint, uncommitted, .. } = &self.global;
         let proposals = uncommitted.iter().filter_map(|entry| entry.proposal.as_ref());
-        let cuts = latest_checkpoint.iter().map(|it| &it.cut).chain(proposals.map(|it| &it.cut));
+        let cuts = latest_checkpoint
+            .iter()
+            .map(|checkpoint| &checkpoint.cut)
+            .chain(proposals.map(|proposal| &proposal.cut));
         let mut known = self.foreign_heads.clone();
-        let heads = cuts.flat_map(Cut::iter).filter(|it| it.head.region != self.membership.region);
+        let heads = cuts
+            .flat_map(Cut::iter)
+            .filter(|certified| certified.head.region != self.membership.region);
         heads.for_each(|certified| known.raise_head(certified));
         known
     }
@@ -77,13 +88,46 @@ impl RegionView {
         self.list_reconciling_peers().next().is_some()
     }
 
-    /// Returns the peers of those links. A link that an alarm has stopped replays nothing.
+    /// Returns the peers of those links. A detour has no mode for that, and a link that an alarm has
+    /// stopped replays nothing.
     pub fn list_reconciling_peers(&self) -> impl Iterator<Item = &PeerView> {
         let is_stopped = self.peers[self.membership.region.index()].alarm.is_some();
         self.peers.iter().filter(move |peer| {
-            peer.link.mode == LinkMode::Reconciling && peer.alarm.is_none() && !is_stopped
+            let is_draining_on_detour = peer.link.is_flushing_continuously()
+                && peer.count_outgoing() >= LARGE_BACKLOG_COUNT;
+            (peer.link.mode == LinkMode::Reconciling || is_draining_on_detour)
+                && peer.alarm.is_none()
+                && !is_stopped
         })
     }
+
+    /// Returns whether a readmission of `peer` is approved, and no head of its new epoch is recorded.
+    pub fn is_channel_closed(&self, peer: RegionId) -> bool {
+        peer != self.membership.region
+            && self.administration.readmissions.get_epoch(peer) > 0
+            && self.peers[peer.index()].recorded_head.is_none()
+    }
+
+    /// Returns whether a large backlog is in transit to or from `region`, this view's. Unlike
+    /// [`Self::is_reconciling`], it holds in any mode, also under heavy live traffic.
+    pub fn is_draining_large_backlog(&self, region: RegionId) -> bool {
+        self.peers.iter().any(|peer| count_draining(region, peer) >= LARGE_BACKLOG_COUNT)
+    }
+}
+
+/// Counts both directions, because this end can be `Connected` while the peer still drains.
+fn count_draining(region: RegionId, peer: &PeerView) -> u64 {
+    // After a long outage, a flush starts the drain before the hold-down ends.
+    if peer.link.mode == LinkMode::Autonomous && peer.link.target_count <= peer.resolved_count {
+        return 0;
+    }
+    let channel = peer
+        .recorded_head
+        .as_ref()
+        .and_then(|recorded_head| recorded_head.head.channels.get(region.index()));
+    let incoming =
+        channel.map_or(0, |channel| channel.sent_count.saturating_sub(peer.decided_count));
+    incoming.saturating_add(peer.sent_count.saturating_sub(peer.resolved_count))
 }
 
 /// The cursors and link state for one other region.
@@ -91,20 +135,20 @@ impl RegionView {
 pub struct PeerView {
     /// The number of holds for the peer.
     pub sent_count: u64,
-    /// The number of those that were released or refunded.
+    /// The number of those whose outcome has arrived.
     pub resolved_count: u64,
-    /// The number of those that were refunded.
+    /// The number of holds that were refunded, after a refusal or a cancellation.
     pub refunded_count: u64,
     /// The number of the peer's holds that were credited or refused.
     pub decided_count: u64,
-    /// The number of the peer's hold parcels that were delivered.
-    pub delivered_hold_parcels: u64,
-    /// The number of the peer's outcome parcels that were delivered.
-    pub delivered_outcome_parcels: u64,
-    /// The time that its parcel records for the oldest unresolved hold.
+    /// The number of the peer's hold batches that were delivered.
+    pub delivered_hold_batches: u64,
+    /// The number of the peer's outcome batches that were delivered.
+    pub delivered_outcome_batches: u64,
+    /// The time that its channel batch records for the oldest unresolved hold.
     pub oldest_held_time_ms: Option<u64>,
-    /// The peer's highest head whose consistency with the earlier anchors was proven.
-    pub anchor: Option<Arc<CertifiedHead>>,
+    /// The peer's highest head whose consistency with the earlier recorded heads was verified.
+    pub recorded_head: Option<Arc<CertifiedHead>>,
     /// This end of the link.
     pub link: LinkState,
     /// While set, nothing is delivered from the peer.
@@ -116,13 +160,15 @@ pub struct PeerView {
 pub struct ChannelView {
     /// The counters of the [`PeerView`] by currency, with amounts.
     pub flows: BTreeMap<Currency, Flows>,
-    /// The index of the hold parcel that contains the oldest unresolved hold, or the next hold.
+    /// The index of the hold batch that contains the oldest unresolved hold, or the next hold.
     pub resolving_index: u64,
-    /// The number of holds in closed parcels.
+    /// The number of holds in closed channel batches that are in the tree.
     pub closed_count: u64,
-    /// The number of those parcels.
+    /// The number of those channel batches.
     pub closed_parcel_count: u64,
-    /// The number of unresolved holds of each bank that has any.
+    /// The holds that are not sent yet, and the cancelled ones.
+    pub cancellations: CancellationView,
+    /// The number of unresolved holds of each bank that has any. Cancelled ones are stored too.
     pub buffered_counts: Vec<(BankId, u64)>,
     /// The default until an alarm stops the channels.
     pub closure: ClosureState,
@@ -172,7 +218,8 @@ impl ChannelView {
             own_count += if other == bank { count } else { 0 };
             total_count += count;
         }
-        own_count <= capacity.saturating_sub(total_count).max(1)
+        // The last of the holds decides, with all of them stored.
+        fits_fair_share(own_count.saturating_sub(1), 1, capacity.saturating_sub(total_count))
     }
 }
 
@@ -193,16 +240,6 @@ pub struct GlobalState {
     pub base: GlobalBase,
 }
 
-/// The checkpoint after which the honest regions resume global consensus, once a faulty region has
-/// made their logs diverge. Each fills its own chain up to it with entries that have no proposal.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct GlobalBase {
-    /// The checkpoint's number.
-    pub number: u64,
-    /// Its term.
-    pub term: u64,
-}
-
 impl GlobalState {
     /// Returns the number of the latest checkpoint, or 0.
     pub fn get_checkpoint_number(&self) -> u64 {
@@ -213,7 +250,8 @@ impl GlobalState {
 impl PeerView {
     /// Returns the number of the peer's known holds for `own_region` that are undecided.
     pub fn count_incoming(&self, own_region: RegionId) -> u64 {
-        let channel = self.anchor.as_ref().and_then(|it| it.head.channels.get(own_region.index()));
+        let channel =
+            self.recorded_head.as_ref().and_then(|it| it.head.channels.get(own_region.index()));
         channel.map_or(0, |channel| channel.sent_count.saturating_sub(self.decided_count))
     }
 
@@ -229,5 +267,42 @@ impl PeerView {
             true => self.decided_count,
             false => self.resolved_count,
         }
+    }
+}
+
+/// What a [`ChannelView`] says about holds that were or can be cancelled.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CancellationView {
+    /// The number of holds in the tree. Any of them may have been sent, and no other.
+    pub sendable_count: u64,
+    /// The indexes of the closed channel batches that are not in the tree.
+    pub unsent_channel_batches: Range<u64>,
+    /// Whether the region's version and history allow a cancellation.
+    pub is_enabled: bool,
+    /// Whether the region was restored, and the peer has not accepted a new head since.
+    pub needs_confirmation: bool,
+    /// The cancelled holds. It may also have resolved ones.
+    pub masks: MaskTable,
+    /// See [`ChannelSummary::cancelled`](crate::ChannelSummary::cancelled).
+    pub tallies: BTreeMap<Currency, Tally>,
+    /// Whether a hold that is not in the tree has a deadline.
+    pub has_deadlines: bool,
+    /// The holds of the open channel batch that are not cancelled, and whose deadline has passed.
+    pub overdue_holds: Vec<NumberedHold>,
+    /// The [`time_ms`](crate::BlockHeader::time_ms) of the last block.
+    pub time_ms: u64,
+}
+
+impl CancellationView {
+    /// Returns whether a cancellation of the hold `sequence` would take effect.
+    pub fn can_cancel(&self, sequence: u64) -> bool {
+        self.is_enabled
+            && sequence >= self.sendable_count
+            && self.masks.find_reason(sequence).is_none()
+    }
+
+    /// Returns the number of cancelled holds that the destination has yet to refuse.
+    pub fn count_cancelled(&self) -> u64 {
+        self.tallies.values().map(|tally| tally.count).sum()
     }
 }

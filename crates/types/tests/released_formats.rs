@@ -1,6 +1,7 @@
 //! What a release has encoded keeps its variant indexes, versions and layouts.
 
 use zledger_types::encoding::{Format, FormatSamples};
+use zledger_types::service::StatementCursor;
 use zledger_types::*;
 
 #[test]
@@ -16,11 +17,11 @@ fn released_variants_are_unchanged() {
         .add_shared::<EndorsedMemberSet>()
         .add_shared::<Enrollment>()
         .add_shared::<Event>()
-        .add_shared::<HoldParcel>()
-        .add_shared::<OutcomeParcel>()
+        .add_shared::<HoldBatch>()
+        .add_shared::<OutcomeBatch>()
         .add_shared::<Receipt>()
         .add_shared::<ReplicaProof>()
-        .add_shared::<SignedStatement>()
+        .add_shared::<SignedTreeHead>()
         .add_shared::<StatementCursor>()
         .add_shared::<TransferProof>()
         .assert_compatible("types.txt");
@@ -33,8 +34,11 @@ const MARKER: &[u8] = &[255, 255, 255, 255, 255, 255, 255, 255, 255, 1];
 fn parcel_with_time_changes_has_the_layout_of_version_3() {
     // First sequence 5, time 6, no transfers, and one change: index 7, offset 4 in zigzag form.
     let bytes = [&[8, 3], MARKER, &[5, 6, 0, 1, 7, 8]].concat();
-    let parcel = HoldParcel::decode_canonical(&bytes).unwrap();
-    assert_eq!((parcel.first_sequence, parcel.time_ms, parcel.get_time_ms(7)), (5, 6, 10));
+    let channel_batch = HoldBatch::decode_canonical(&bytes).unwrap();
+    assert_eq!(
+        (channel_batch.first_sequence, channel_batch.time_ms, channel_batch.get_time_ms(7)),
+        (5, 6, 10)
+    );
 }
 
 #[test]

@@ -11,7 +11,7 @@ use common::{Leader, Network};
 use tokio::sync::oneshot;
 use tokio::time::{interval, sleep};
 use zledger_testbed::relay::LinkConditions;
-use zledger_wan::{Lane, WanEvent};
+use zledger_wan::{PriorityClass, WanEvent};
 
 const MESSAGE_BYTES: usize = 256_000;
 
@@ -130,9 +130,9 @@ async fn exchange_bulk(
         tokio::select! {
             _ = timer.tick() => {
                 let session = leader.wan.get_statistics()[0].session.expect("the session ended");
-                let free_bytes = queue_bytes.saturating_sub(session.queued_bytes[Lane::Bulk as usize]);
+                let free_bytes = queue_bytes.saturating_sub(session.queued_bytes[PriorityClass::Bulk as usize]);
                 let count = (free_bytes / MESSAGE_BYTES).min(message_count - sent_count);
-                (0..count).for_each(|_| leader.send(Lane::Bulk, payload.clone()));
+                (0..count).for_each(|_| leader.send(PriorityClass::Bulk, payload.clone()));
                 sent_count += count;
             }
             Some((_, event)) = leader.events.recv() => match event {
@@ -153,19 +153,21 @@ async fn measure_latency(sender: &Leader, mut receiver: Leader, seconds: u64) {
     let mut timer = interval(Duration::from_millis(10));
     for tick in 0..seconds * 100 {
         timer.tick().await;
-        for (lane, size, period) in [(Lane::Control, 2000, 1), (Lane::Bulk, 1000, 2)] {
+        for (priority_class, size, period) in
+            [(PriorityClass::Control, 2000, 1), (PriorityClass::Bulk, 1000, 2)]
+        {
             if tick % period == 0 {
-                send_times[lane as usize].push(Instant::now());
-                sender.send(lane, vec![0; size]);
+                send_times[priority_class as usize].push(Instant::now());
+                sender.send(priority_class, vec![0; size]);
             }
         }
     }
     let mut latencies = [Vec::new(), Vec::new()];
     while latencies.each_ref().map(Vec::len) != send_times.each_ref().map(Vec::len) {
         match receiver.events.recv().await.unwrap() {
-            (time, WanEvent::Message { lane, .. }) => {
-                let latencies = &mut latencies[lane as usize];
-                latencies.push(time - send_times[lane as usize][latencies.len()]);
+            (time, WanEvent::Message { priority_class, .. }) => {
+                let latencies = &mut latencies[priority_class as usize];
+                latencies.push(time - send_times[priority_class as usize][latencies.len()]);
             }
             (_, event) => assert!(matches!(event, WanEvent::ProbeReply { .. }), "{event:?}"),
         }
@@ -194,9 +196,9 @@ async fn send_backlog_per_session(mut leader: Leader, first_arrival: oneshot::Se
     let mut first_arrival = Some(first_arrival);
     let payload = Bytes::from(vec![0; MESSAGE_BYTES]);
     loop {
-        leader.send(Lane::Bulk, "first");
+        leader.send(PriorityClass::Bulk, "first");
         sleep(Duration::from_millis(10)).await;
-        (0..200).for_each(|_| leader.send(Lane::Bulk, payload.clone()));
+        (0..200).for_each(|_| leader.send(PriorityClass::Bulk, payload.clone()));
         while let WanEvent::Message { .. } = leader.receive_event().await {
             if let Some(sender) = first_arrival.take() {
                 sender.send(Instant::now()).unwrap();

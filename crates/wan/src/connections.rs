@@ -10,6 +10,7 @@ use rustls::pki_types::CertificateDer;
 use crate::PeerReplica;
 use crate::endpoint::{ALPN_PREFIX, Peer, SILENCE_TIMEOUT};
 use crate::error::SessionError;
+use crate::tunnel::{FrameClass, TunnelAddress};
 
 /// The control connection, the dialler's bulk connection and the acceptor's, in this order.
 pub(crate) const CONNECTION_COUNT: usize = 3;
@@ -72,12 +73,18 @@ impl AttemptId {
     pub fn start_connection(
         self,
         peer: &Peer,
+        via: Option<u8>,
         index: usize,
         target: &PeerReplica,
     ) -> Result<Connecting, quinn::ConnectError> {
-        let mut config = peer.client_configs[self.get_kind() as usize].clone();
+        let class = if index == 0 { FrameClass::Control } else { FrameClass::Bulk };
+        let address = via.map_or(target.address, |via| {
+            TunnelAddress { region: peer.region, via, class }.encode()
+        });
+        let transport = peer.get_transport(via);
+        let mut config = transport.client_configs[self.get_kind() as usize].clone();
         config.initial_dst_cid_provider(Arc::new(move || self.encode(index)));
-        peer.endpoint.connect_with(config, target.address, &target.server_name)
+        transport.endpoint.connect_with(config, address, &target.server_name)
     }
 
     /// Returns the initial QUIC connection id of the attempt's connection number `index`.
@@ -97,6 +104,8 @@ impl AttemptId {
 /// Authenticated connections to one replica. They close when the last clone is dropped.
 #[derive(Clone, Debug)]
 pub(crate) struct Connections {
+    /// The relay, if they take a detour.
+    pub via: Option<u8>,
     pub remote_replica: u8,
     pub certificate: CertificateDer<'static>,
     pub control: Connection,
@@ -107,30 +116,32 @@ pub(crate) struct Connections {
 impl Connections {
     pub async fn dial_region(
         peer: &Peer,
+        via: Option<u8>,
         replica: u8,
         target: &PeerReplica,
         kind: AttemptKind,
     ) -> Result<Self, SessionError> {
         let id = AttemptId::generate(peer, kind);
         let [first, second, third] =
-            std::array::from_fn(|index| id.start_connection(peer, index, target));
+            std::array::from_fn(|index| id.start_connection(peer, via, index, target));
         let connections = complete_handshakes([first?, second?, third?]).await?;
         let (remote_replica, certificate) = verify_identity(peer, &connections, Some(replica))?;
         let [control, outbound_bulk, inbound_bulk] = connections;
-        Ok(Self { remote_replica, certificate, control, outbound_bulk, inbound_bulk })
+        Ok(Self { via, remote_replica, certificate, control, outbound_bulk, inbound_bulk })
     }
 
     pub async fn accept(
         peer: &Peer,
+        via: Option<u8>,
         incoming: [Incoming; CONNECTION_COUNT],
         kind: AttemptKind,
     ) -> Result<Self, SessionError> {
-        let config = &peer.server_configs[kind as usize];
+        let config = &peer.get_transport(via).server_configs[kind as usize];
         let [first, second, third] = incoming.map(|incoming| incoming.accept_with(config.clone()));
         let connections = complete_handshakes([first?, second?, third?]).await?;
         let (remote_replica, certificate) = verify_identity(peer, &connections, None)?;
         let [control, inbound_bulk, outbound_bulk] = connections;
-        Ok(Self { remote_replica, certificate, control, outbound_bulk, inbound_bulk })
+        Ok(Self { via, remote_replica, certificate, control, outbound_bulk, inbound_bulk })
     }
 
     /// Returns the version that the handshake selected.
@@ -162,7 +173,8 @@ pub(crate) fn verify_identity(
     let certificate = first.filter(|first| certificates.all(|it| it.as_ref() == Some(first)));
     match (certificate.as_ref().and_then(|it| (peer.identify)(it)), certificate) {
         (Some((region, replica)), Some(certificate))
-            if region == peer.region && expected_replica.is_none_or(|it| it == replica) =>
+            if region == peer.region
+                && expected_replica.is_none_or(|expected_replica| expected_replica == replica) =>
         {
             Ok((replica, certificate))
         }

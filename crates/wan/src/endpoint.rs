@@ -1,5 +1,6 @@
 //! The UDP socket and the QUIC parameters.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use tokio::sync::{Semaphore, watch};
 use crate::congestion::RateControllerFactory;
 use crate::connections::AttemptKind;
 use crate::proof::PeerIdentity;
+use crate::tunnel::{self, Tunnel, TunnelSocket};
 use crate::{Authenticate, Identify, RegionDirectory, Standing, StartError, WanConfig};
 
 /// An ALPN name is this prefix and a version. Peers without a common one fail the TLS handshake.
@@ -41,24 +43,40 @@ const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 /// Small because quinn allocates for each permitted stream, also in attempts that never connect.
 const INITIAL_STREAM_LIMIT: u32 = 256;
 
+/// The datagrams that may wait in a connection. A burst of frames at 1000 Mbit/s fits.
+const DATAGRAM_SEND_BUFFER_BYTES: usize = 1 << 20;
+
+/// The means to connect over one path.
+pub(crate) struct Transport {
+    pub endpoint: Endpoint,
+    pub bandwidth_mbit: u32,
+    /// Both are indexed by [`AttemptKind`].
+    pub client_configs: [ClientConfig; 2],
+    pub server_configs: [Arc<ServerConfig>; 2],
+}
+
 /// Everything needed to connect to one remote region.
 pub(crate) struct Peer {
     pub local_region: u8,
     pub local_replica: u8,
     pub region: u8,
-    pub bandwidth_mbit: u32,
     pub directory: watch::Sender<RegionDirectory>,
     pub identify: Identify,
     pub authenticator: Option<Arc<dyn Authenticate>>,
-    pub endpoint: Endpoint,
-    /// Both are indexed by [`AttemptKind`].
-    pub client_configs: [ClientConfig; 2],
-    pub server_configs: [Arc<ServerConfig>; 2],
+    direct: Transport,
+    /// By relay.
+    detours: Arc<BTreeMap<u8, Transport>>,
+    pub tunnel: Arc<Tunnel>,
     /// What remains of [`MAX_UNCONSUMED_BYTES`](crate::MAX_UNCONSUMED_BYTES), across sessions.
     pub delivery_budget: Arc<Semaphore>,
 }
 
 impl Peer {
+    /// `via` must be a remote region.
+    pub fn get_transport(&self, via: Option<u8>) -> &Transport {
+        via.map_or(&self.direct, |via| &self.detours[&via])
+    }
+
     /// Returns what follows this end's hello.
     pub fn create_proof(&self) -> Vec<u8> {
         self.authenticator.as_ref().map_or_else(Vec::new, |it| it.create_proof())
@@ -66,8 +84,8 @@ impl Peer {
 
     pub fn find_standing(&self, identity: &PeerIdentity) -> Standing {
         let PeerIdentity { replica, certificate, proof } = identity;
-        let check = |it: &Arc<dyn Authenticate>| {
-            it.check_proof((self.region, *replica), certificate, proof)
+        let check = |authenticator: &Arc<dyn Authenticate>| {
+            authenticator.check_proof((self.region, *replica), certificate, proof)
         };
         match self.authenticator.as_ref().map_or(Standing::Current, check) {
             Standing::Current if self.directory.borrow().retired.contains(replica) => {
@@ -78,7 +96,12 @@ impl Peer {
     }
 }
 
-pub(crate) fn bind_endpoint(mut config: WanConfig) -> Result<(Endpoint, Vec<Peer>), StartError> {
+/// Returns the endpoints of the direct sessions and of the detours, and each remote region.
+pub(crate) fn bind_endpoints(
+    mut config: WanConfig,
+    tunnel: &Arc<Tunnel>,
+    socket: TunnelSocket,
+) -> Result<([Endpoint; 2], Vec<Peer>), StartError> {
     // rustls selects the server's first name that the client offers.
     let versions = config.min_version..=config.max_version;
     let names = versions.rev().map(|version| format!("{ALPN_PREFIX}{version}"));
@@ -88,33 +111,53 @@ pub(crate) fn bind_endpoint(mut config: WanConfig) -> Result<(Endpoint, Vec<Peer
     let mut server_config =
         ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(config.server_tls)?));
     server_config.max_incoming(4096).incoming_buffer_size(64 << 10);
-    let endpoint = create_endpoint(config.listen, server_config.clone())
-        .map_err(|source| StartError::Bind { address: config.listen, source })?;
+    let create_error = |source| StartError::Bind { address: config.listen, source };
+    let endpoint = create_endpoint(config.listen, server_config.clone()).map_err(create_error)?;
+    // A third region that repeats a detour's packets must not become its relay.
+    let mut detour_server_config = server_config.clone();
+    detour_server_config.migration(false);
+    let detour_endpoint = Endpoint::new_with_abstract_socket(
+        EndpointConfig::default(),
+        Some(detour_server_config.clone()),
+        Arc::new(socket),
+        Arc::new(quinn::TokioRuntime),
+    )
+    .map_err(create_error)?;
 
-    let peers = config.peers.into_iter().map(|peer| {
-        let transports = AttemptKind::ALL
-            .map(|kind| Arc::new(create_transport_config(peer.bandwidth_mbit, kind)));
-        Peer {
-            local_region: config.region,
-            local_replica: config.replica,
-            region: peer.region,
-            bandwidth_mbit: peer.bandwidth_mbit,
-            directory: watch::Sender::new(RegionDirectory {
-                replicas: (0..=u8::MAX).zip(peer.replicas).collect(),
-                ..Default::default()
-            }),
-            identify: config.identify.clone(),
-            authenticator: config.authenticator.clone(),
+    let create_transport = |endpoint: &Endpoint, server_config: &ServerConfig, bandwidth_mbit| {
+        let transports =
+            AttemptKind::ALL.map(|kind| Arc::new(create_transport_config(bandwidth_mbit, kind)));
+        Transport {
             endpoint: endpoint.clone(),
+            bandwidth_mbit,
             client_configs: (transports.clone())
                 .map(|transport| client_config.clone().transport_config(transport).clone()),
             server_configs: transports
                 .map(|transport| server_config.clone().transport_config(transport).clone().into()),
-            delivery_budget: Arc::new(Semaphore::new(crate::MAX_UNCONSUMED_BYTES)),
         }
+    };
+    let detours = config.peers.iter().map(|relay| {
+        let bandwidth_mbit = tunnel::get_detour_bandwidth_mbit(relay.bandwidth_mbit);
+        (relay.region, create_transport(&detour_endpoint, &detour_server_config, bandwidth_mbit))
+    });
+    let detours = Arc::new(detours.collect::<BTreeMap<_, _>>());
+    let peers = config.peers.into_iter().map(|peer| Peer {
+        local_region: config.region,
+        local_replica: config.replica,
+        region: peer.region,
+        directory: watch::Sender::new(RegionDirectory {
+            replicas: (0..=u8::MAX).zip(peer.replicas).collect(),
+            ..Default::default()
+        }),
+        identify: config.identify.clone(),
+        authenticator: config.authenticator.clone(),
+        direct: create_transport(&endpoint, &server_config, peer.bandwidth_mbit),
+        detours: detours.clone(),
+        tunnel: tunnel.clone(),
+        delivery_budget: Arc::new(Semaphore::new(crate::MAX_UNCONSUMED_BYTES)),
     });
     let peers = peers.collect();
-    Ok((endpoint, peers))
+    Ok(([endpoint, detour_endpoint], peers))
 }
 
 fn create_endpoint(address: SocketAddr, server_config: ServerConfig) -> io::Result<Endpoint> {
@@ -149,10 +192,12 @@ fn create_transport_config(bandwidth_mbit: u32, kind: AttemptKind) -> TransportC
         .keep_alive_interval(Some(KEEP_ALIVE_INTERVAL))
         .max_concurrent_bidi_streams(1u32.into())
         .max_concurrent_uni_streams(INITIAL_STREAM_LIMIT.into())
-        .datagram_receive_buffer_size(Some(4096))
-        .datagram_send_buffer_size(4096)
+        .initial_mtu(tunnel::MAX_PACKET_BYTES)
+        .datagram_receive_buffer_size(Some(SOCKET_BUFFER_BYTES))
+        .datagram_send_buffer_size(DATAGRAM_SEND_BUFFER_BYTES)
         .send_fairness(false)
-        // Each lane bounds its own bytes. A shared window would let one lane block another.
+        // Each priority class bounds its own bytes. A shared window would let one priority class
+        // block another.
         .send_window(u64::MAX);
     transport
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
-use crate::{Lane, MAX_MESSAGE_BYTES};
+use crate::{MAX_MESSAGE_BYTES, PriorityClass};
 
 /// Why [`Wan::start`](crate::Wan::start) failed.
 #[derive(Debug, thiserror::Error)]
@@ -47,7 +47,7 @@ pub(crate) enum SessionError {
     Connection(quinn::ConnectionError),
     #[error(
         "the peer has no protocol version in common with this release; upgrade a region of a \
-         release before 0.3 (docs/upgrading.md)"
+         release before 0.3 (docs/operators/upgrading.md)"
     )]
     NoCommonVersion,
     #[error("cannot write a stream: {0}")]
@@ -58,8 +58,8 @@ pub(crate) enum SessionError {
     Acknowledgement(#[from] quinn::StoppedError),
     #[error("cannot read a stream: {0}")]
     Read(#[from] quinn::ReadToEndError),
-    #[error("cannot send a probe: {0}")]
-    Probe(#[from] quinn::SendDatagramError),
+    #[error("cannot send a datagram: {0}")]
+    Datagram(#[from] quinn::SendDatagramError),
     #[error(transparent)]
     Task(#[from] tokio::task::JoinError),
     #[error("the certificate identifies (region, replica) {actual:?}, expected {expected}")]
@@ -71,7 +71,7 @@ pub(crate) enum SessionError {
     #[error("a message of {0} bytes exceeds the limit of {MAX_MESSAGE_BYTES}")]
     MessageTooLarge(usize),
     #[error("the {0:?} queue exceeds its limit of {limit} bytes", limit = .0.get_queue_limit())]
-    QueueOverflow(Lane),
+    QueueOverflow(PriorityClass),
     #[error(
         "the application holds over {} bytes of delivered messages",
         crate::MAX_UNCONSUMED_BYTES
@@ -83,6 +83,10 @@ pub(crate) enum SessionError {
     Expired,
     #[error("a newer session replaced this one")]
     Replaced,
+    #[error("detours are turned off for the link")]
+    Forbidden,
+    #[error("neither end uses the detour")]
+    Unused,
     #[error("the endpoint was deactivated")]
     Deactivated,
 }

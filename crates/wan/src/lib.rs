@@ -7,33 +7,41 @@
 //!
 //! # Guarantees
 //!
-//! - For each region, [`WanEvent::Connected`] and [`WanEvent::Disconnected`] alternate, and all
-//!   other events of a session lie between them.
-//! - Within a session, each [`Lane`] delivers a prefix of the messages sent on it, in order.
-//!   Whatever would leave a gap, such as a queue overflow, ends the session instead.
+//! - For each region, [`WanEvent::Connected`] and [`WanEvent::Disconnected`] alternate, and the
+//!   messages of a session lie between them. The other kinds of connection count as `Connected`.
+//! - Within a session, each [`PriorityClass`] delivers a prefix of the messages sent on it, in
+//!   order. Whatever would leave a gap, such as a queue overflow, ends the session instead.
 //! - A message belongs to the session that is current when [`Wan::send`] is called. A caller that
 //!   handles events on another thread can therefore send into a session before it has handled
 //!   that session's `Connected`.
 //!
+//! # Detours
+//!
+//! As the owner's [`DetourPolicy`] directs, a session can pass through a third region. It has the
+//! same handshake and guarantees, and the relay forwards its encrypted packets. A change of path
+//! ends the session and begins another. `journal/detour.md` has the design.
+//!
 //! # Layout
 //!
-//! A session has three connections: one for the control lane and the probes, and one per direction
-//! for the other lanes. Probes thus never wait behind bulk data, and acknowledgements never wait
-//! for the congestion window of the opposite direction. `journal/wan-transport.md` has the
-//! measurements behind this design.
+//! A session has three connections: one for the control priority class and the probes, and one per
+//! direction for the other priority classes. Probes thus never wait behind bulk data, and
+//! acknowledgements never wait for the congestion window of the opposite direction.
+//! `journal/wan-transport.md` has the measurements behind this design.
 
 mod config;
 mod congestion;
 mod connections;
+mod datagram_kind;
 mod endpoint;
 mod error;
 mod handshake;
-mod lane;
 mod link;
 mod listener;
+mod priority_class;
 mod proof;
 mod reachability;
 mod session;
+mod tunnel;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -45,11 +53,12 @@ use tokio::sync::{mpsc, watch};
 pub use config::{Identify, PeerRegion, PeerReplica, RegionDirectory, WanConfig};
 pub use error::StartError;
 pub use handshake::reencode_hello;
-pub use lane::{Lane, MAX_MESSAGE_BYTES, reassemble_messages};
 use link::{Link, LinkHandle};
+pub use priority_class::{MAX_MESSAGE_BYTES, PriorityClass, reassemble_messages};
 pub use proof::{Authenticate, Standing};
 use reachability::Prober;
 pub use reachability::Reachability;
+use tunnel::Tunnel;
 
 /// What the transport reports to its owner.
 #[derive(Clone, Debug, Eq, PartialEq)]
@@ -60,10 +69,18 @@ pub enum WanEvent {
         region: u8,
     },
     /// Like `Connected`, with a retired replica, which leads again if its region was rolled back.
-    /// Only [`Lane::Control`] is sent to it, and a session with any other replica replaces it.
+    /// Only [`PriorityClass::Control`] is sent to it, and a session with any other replica replaces
+    /// it.
     RetiredConnected {
         /// The remote region.
         region: u8,
+    },
+    /// Like `Connected`, over a detour.
+    DetourConnected {
+        /// The remote region.
+        region: u8,
+        /// The relaying region.
+        via: u8,
     },
     /// The session ended: it was silent for 3 s, closed by either end, or replaced.
     Disconnected {
@@ -74,18 +91,43 @@ pub enum WanEvent {
     Message {
         /// The region in the sender's certificate.
         region: u8,
-        /// The lane on which it was sent.
-        lane: Lane,
+        /// The priority class on which it was sent.
+        priority_class: PriorityClass,
         /// The message.
         payload: Bytes,
     },
-    /// A probe was answered. Probes are sent every 100 ms and never retransmitted.
+    /// A probe of the direct link was answered. Probes are sent every 100 ms, also while a detour
+    /// carries the session, and are never retransmitted.
     ProbeReply {
         /// The remote region.
         region: u8,
         /// The time since that probe was sent.
         round_trip: Duration,
     },
+    /// A probe through a third region was answered. Only that of the current session is
+    /// authenticated: a relay can answer the others itself.
+    DetourReply {
+        /// The remote region.
+        region: u8,
+        /// The relaying region.
+        via: u8,
+        /// The time since that probe was sent.
+        round_trip: Duration,
+    },
+}
+
+/// What the owner requires for the detour to one region. Relaying for others does not depend on it.
+#[derive(Clone, Copy, Debug, Default, Eq, PartialEq)]
+pub enum DetourPolicy {
+    /// Have no detour, and answer no probe for one.
+    #[default]
+    Forbidden,
+    /// Have a detour for as long as the other region uses it.
+    Accept,
+    /// Like `Accept`, and probe through each third region.
+    Probe,
+    /// Establish and keep a detour through this region.
+    Use(u8),
 }
 
 /// The state of the link to one remote region.
@@ -93,13 +135,15 @@ pub enum WanEvent {
 pub struct LinkStatistics {
     /// The remote region.
     pub region: u8,
-    /// The number of sessions since the start.
+    /// The number of direct sessions since the start.
     pub session_count: u64,
     /// Whether a connection attempt in the region's name arrived recently. Without a session, this
     /// shows that the inbound direction works. It precedes authentication, so it is only a hint.
     pub is_dialled: bool,
-    /// The current session, if there is one.
+    /// The direct session, if there is one.
     pub session: Option<SessionStatistics>,
+    /// The bytes of other regions' detours that were forwarded to the region, since the start.
+    pub relayed_bytes: u64,
 }
 
 /// The counters of one session.
@@ -111,7 +155,8 @@ pub struct SessionStatistics {
     pub remote_term: u64,
     /// The smoothed round trip of the control connection.
     pub round_trip: Duration,
-    /// Bytes accepted by [`Wan::send`] and not yet acknowledged, indexed by `Lane as usize`.
+    /// Bytes accepted by [`Wan::send`] and not yet acknowledged, indexed by `PriorityClass as
+    /// usize`.
     pub queued_bytes: [usize; 3],
     /// UDP payload bytes sent, including retransmissions.
     pub sent_bytes: u64,
@@ -135,6 +180,7 @@ pub struct Wan {
     links: Arc<BTreeMap<u8, LinkHandle>>,
     probers: Arc<BTreeMap<u8, Arc<Prober>>>,
     directories: Arc<BTreeMap<u8, watch::Sender<RegionDirectory>>>,
+    tunnel: Arc<Tunnel>,
 }
 
 impl Wan {
@@ -147,31 +193,36 @@ impl Wan {
     ) -> Result<Self, StartError> {
         config.validate()?;
         let runtime = tokio::runtime::Handle::try_current()?;
-        let (endpoint, peers) = endpoint::bind_endpoint(config)?;
+        let remote_regions = config.peers.iter().map(|peer| peer.region);
+        let (tunnel, socket, receivers) =
+            Tunnel::new((config.region, config.replica), remote_regions);
+        let (endpoints, peers) = endpoint::bind_endpoints(config, &tunnel, socket)?;
         let on_event: EventHandler = Arc::new(on_event);
         let activation = watch::Sender::new(None);
         let mut links = BTreeMap::new();
         let mut probers = BTreeMap::new();
-        let mut acceptors = BTreeMap::new();
+        let (mut direct_acceptors, mut detour_acceptors) = (BTreeMap::new(), BTreeMap::new());
         let directories =
-            Arc::new(peers.iter().map(|it| (it.region, it.directory.clone())).collect());
-        for peer in peers {
+            Arc::new(peers.iter().map(|peer| (peer.region, peer.directory.clone())).collect());
+        for (peer, receiver) in peers.into_iter().zip(receivers) {
             let (region, peer) = (peer.region, Arc::new(peer));
             probers.insert(region, Arc::new(Prober::new(peer.clone(), runtime.clone())));
-            let (acceptor, incoming) = mpsc::channel(listener::MAX_QUEUED_ATTEMPTS);
-            let (link, handle) = Link::new(peer, incoming, on_event.clone());
+            let (direct_acceptor, incoming) = mpsc::channel(listener::MAX_QUEUED_ATTEMPTS);
+            let (detour_acceptor, tunnelled) = mpsc::channel(listener::MAX_QUEUED_ATTEMPTS);
+            let (link, handle) = Link::new(peer, [incoming, tunnelled], receiver, on_event.clone());
             runtime.spawn(link.run(activation.subscribe()));
             links.insert(region, handle.clone());
-            acceptors.insert(region, (handle, acceptor));
+            direct_acceptors.insert(region, (Some(handle), direct_acceptor));
+            detour_acceptors.insert(region, (None, detour_acceptor));
         }
         let probers = Arc::new(probers);
-        runtime.spawn(listener::run_listener(
-            endpoint,
-            acceptors,
-            probers.clone(),
-            activation.subscribe(),
-        ));
-        Ok(Self { activation, links: Arc::new(links), probers, directories })
+        // Arrivals and reachability describe the direct link only.
+        let paths = [(direct_acceptors, probers.clone()), (detour_acceptors, Arc::default())];
+        for (endpoint, (acceptors, probers)) in endpoints.into_iter().zip(paths) {
+            let activation = activation.subscribe();
+            runtime.spawn(listener::run_listener(endpoint, acceptors, probers, activation));
+        }
+        Ok(Self { activation, links: Arc::new(links), probers, directories, tunnel })
     }
 
     /// Starts to connect as the leader of `term`. A different term ends the current sessions.
@@ -191,24 +242,30 @@ impl Wan {
         }
     }
 
-    /// Queues a message without blocking, or drops it if there is no session with `region`.
-    ///
-    /// The session ends if `payload` exceeds [`MAX_MESSAGE_BYTES`], or if the lane would hold more
-    /// than [`Lane::get_queue_limit`] unacknowledged bytes.
-    pub fn send(&self, region: u8, lane: Lane, payload: Bytes) {
-        self.send_versioned(region, lane, 1, payload);
+    /// Replaces the policy for `region`, until the activation changes. A policy that names no third
+    /// region as the relay only probes.
+    pub fn set_detour_policy(&self, region: u8, policy: DetourPolicy) {
+        let is_valid = !matches!(policy, DetourPolicy::Use(via) if via == region || !self.links.contains_key(&via));
+        self.tunnel.set_policy(region, if is_valid { policy } else { DetourPolicy::Probe });
     }
 
-    /// Like [`Self::send`], but drops the message if the session's version is below `version`.
-    pub fn send_versioned(&self, region: u8, lane: Lane, version: u8, payload: Bytes) {
+    /// Queues a message without blocking, or drops it if there is no session with `region` whose
+    /// protocol version is at least `version`.
+    ///
+    /// The session ends if `payload` exceeds [`MAX_MESSAGE_BYTES`], or if the priority class would
+    /// hold more than [`PriorityClass::get_queue_limit`] unacknowledged bytes.
+    pub fn send(&self, region: u8, priority_class: PriorityClass, version: u8, payload: Bytes) {
         if let Some(link) = self.links.get(&region) {
-            link.send(lane, version, payload);
+            link.send(priority_class, version, payload);
         }
     }
 
     /// Returns the state of each link, ordered by region.
     pub fn get_statistics(&self) -> Vec<LinkStatistics> {
-        self.links.iter().map(|(region, link)| link.get_statistics(*region)).collect()
+        let links = self.links.iter();
+        links
+            .map(|(&id, link)| link.get_statistics(id, self.tunnel.get_relayed_bytes(id)))
+            .collect()
     }
 
     /// Starts a handshake with one replica of `region`, unless one began in about the last second.
@@ -219,17 +276,20 @@ impl Wan {
         }
     }
 
-    /// Returns what the session with `region` shows, or else the last 6 s of [`Self::probe_region`].
+    /// Returns what the session or the detour with `region` shows, or else the last 6 s of
+    /// [`Self::probe_region`].
     pub fn get_reachability(&self, region: u8) -> Reachability {
-        match self.links.get(&region).and_then(|link| link.get_statistics(region).session) {
-            Some(_) => Reachability::Active,
-            None => {
-                self.probers.get(&region).map_or(Reachability::None, |it| it.get_reachability())
-            }
+        if self.links.get(&region).is_some_and(LinkHandle::has_full_session) {
+            return Reachability::Active;
         }
+        self.probers.get(&region).map_or(Reachability::None, |it| it.get_reachability())
     }
 
     fn set_activation(&self, term: Option<u64>) {
-        self.activation.send_if_modified(|current| std::mem::replace(current, term) != term);
+        if self.activation.send_if_modified(|current| std::mem::replace(current, term) != term) {
+            self.links
+                .keys()
+                .for_each(|&region| self.set_detour_policy(region, DetourPolicy::default()));
+        }
     }
 }

@@ -1,6 +1,13 @@
 //! The task that keeps a session with one remote region.
 //!
 //! It alone emits that region's events, which is what orders them across sessions.
+//!
+//! While a detour exists, it is the owner's session, and the direct one only carries probes and
+//! the tunnel. The owner never gets the same session twice: when the detour ends, a direct session
+//! that it has not seen takes over at once, and any other is dialled again.
+
+mod attempts;
+mod detour;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,16 +15,18 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
-use tokio::task::JoinSet;
-use tokio::time::{MissedTickBehavior, timeout};
+use tokio::time::MissedTickBehavior;
 
-use crate::connections::{AttemptKind, Connections};
+use crate::connections::AttemptKind;
 use crate::endpoint::Peer;
 use crate::error::SessionError;
 use crate::handshake::{Candidate, Hello};
 use crate::listener::IncomingAttempt;
-use crate::session::{Session, SessionHandle};
-use crate::{EventHandler, Lane, LinkStatistics, Standing, WanEvent};
+use crate::session::{Inbox, Session, SessionHandle};
+use crate::tunnel::TunnelReceiver;
+use crate::{EventHandler, LinkStatistics, PriorityClass, Standing, WanEvent};
+use attempts::Attempts;
+use detour::{Detour, DetourChange};
 
 /// Without a session, the last known leader is dialled this often. Attempts overlap, because the
 /// retransmission timer of a single attempt backs off to seconds.
@@ -27,10 +36,6 @@ const INTERVALS_PER_SWEEP: u64 = 4;
 /// Every replica gets an [`AttemptKind::Long`] attempt in each such period without a session. They
 /// take turns, because the queue of a narrow link would drop all but the first of a burst.
 const LONG_DIAL_INTERVAL: Duration = Duration::from_secs(10);
-/// At the end of an outage, every pending attempt arrives at once. Each costs three TLS handshakes.
-const MAX_ACCEPTED_ATTEMPTS: usize = 8;
-/// On a slow link, short attempts that their dialler has given up would displace every long one.
-const RESERVED_LONG_ATTEMPTS: usize = 4;
 /// A timer that is later than this shows that the runtime is short of CPU.
 const MAX_TIMER_LATENESS: Duration = Duration::from_millis(20);
 /// Dialling then pauses for this multiple of the lateness, and at most for [`MAX_DIAL_PAUSE`].
@@ -85,6 +90,7 @@ impl AttemptArrivals {
 #[derive(Debug, Default)]
 struct SharedState {
     session: Option<SessionHandle>,
+    detour: Option<SessionHandle>,
     /// See [`Link::is_peer_retired`].
     is_peer_retired: bool,
     session_count: u64,
@@ -96,14 +102,22 @@ struct SharedState {
 pub(crate) struct LinkHandle(Arc<Mutex<SharedState>>);
 
 impl LinkHandle {
-    pub fn send(&self, lane: Lane, version: u8, payload: Bytes) {
-        let SharedState { session, is_peer_retired, .. } = &mut *self.0.lock();
-        if let Some(session) = session
+    pub fn send(&self, priority_class: PriorityClass, version: u8, payload: Bytes) {
+        let SharedState { session, detour, is_peer_retired, .. } = &mut *self.0.lock();
+        let direct = session
+            .as_mut()
+            .filter(|_| priority_class == PriorityClass::Control || !*is_peer_retired);
+        if let Some(session) = detour.as_mut().or(direct)
             && version <= session.version
-            && (lane == Lane::Control || !*is_peer_retired)
         {
-            session.send(lane, payload);
+            session.send(priority_class, payload);
         }
+    }
+
+    /// Returns whether there is a detour, or a direct session with a replica that is not retired.
+    pub fn has_full_session(&self) -> bool {
+        let state = self.0.lock();
+        state.detour.is_some() || (state.session.is_some() && !state.is_peer_retired)
     }
 
     /// Records one connection of an attempt. On a saturated link, all three seldom arrive.
@@ -111,12 +125,18 @@ impl LinkHandle {
         self.0.lock().arrivals.record_arrival(Instant::now());
     }
 
-    pub fn get_statistics(&self, region: u8) -> LinkStatistics {
+    pub fn get_statistics(&self, region: u8, relayed_bytes: u64) -> LinkStatistics {
         let state = self.0.lock();
         let session = state.session.as_ref().filter(|_| !state.is_peer_retired);
         let session = session.map(SessionHandle::get_statistics);
         let is_dialled = state.arrivals.is_dialled(Instant::now());
-        LinkStatistics { region, session_count: state.session_count, is_dialled, session }
+        LinkStatistics {
+            region,
+            session_count: state.session_count,
+            is_dialled,
+            session,
+            relayed_bytes,
+        }
     }
 }
 
@@ -125,43 +145,43 @@ pub(crate) struct Link {
     handle: LinkHandle,
     on_event: EventHandler,
     incoming: mpsc::Receiver<IncomingAttempt>,
+    /// The direct session.
     session: Option<Session>,
+    /// What becomes of its messages. They are delivered exactly while there is no detour.
+    inbox: Inbox,
     /// Whether `session` began with a retired replica. The link keeps dialling the others then.
     is_peer_retired: bool,
-    dialled_attempts: JoinSet<Result<Candidate, SessionError>>,
-    accepted_attempts: JoinSet<Result<Candidate, SessionError>>,
-    /// See [`Hello::epoch`].
-    epoch: u64,
+    attempts: Attempts,
     elapsed_dial_intervals: u64,
     next_long_dial: Instant,
     long_dial_count: usize,
     last_leader: Option<u8>,
-    /// Keeps a persistent misconfiguration from being logged at every attempt.
-    has_logged_failure: bool,
+    detour: Detour,
 }
 
 impl Link {
+    /// `incoming` arrives directly, and `tunnelled` through a relay.
     pub fn new(
         peer: Arc<Peer>,
-        incoming: mpsc::Receiver<IncomingAttempt>,
+        [incoming, tunnelled]: [mpsc::Receiver<IncomingAttempt>; 2],
+        receiver: TunnelReceiver,
         on_event: EventHandler,
     ) -> (Self, LinkHandle) {
         let handle = LinkHandle::default();
         let link = Self {
-            peer,
             handle: handle.clone(),
             on_event,
             incoming,
             session: None,
+            inbox: Inbox::Deliver,
             is_peer_retired: false,
-            dialled_attempts: JoinSet::new(),
-            accepted_attempts: JoinSet::new(),
-            epoch: rand::random(),
+            attempts: Attempts::new(peer.clone()),
             elapsed_dial_intervals: 0,
             next_long_dial: Instant::now(),
             long_dial_count: 0,
             last_leader: None,
-            has_logged_failure: false,
+            detour: Detour::new(peer.clone(), receiver, tunnelled),
+            peer,
         };
         (link, handle)
     }
@@ -176,6 +196,7 @@ impl Link {
                 () = self.serve_term(term.unwrap_or(0)), if term.is_some() => continue,
             };
             self.reset_link(&SessionError::Deactivated);
+            self.end_detour(&SessionError::Deactivated);
             if result.is_err() {
                 return;
             }
@@ -188,7 +209,8 @@ impl Link {
         let mut directory = self.peer.directory.subscribe();
         loop {
             let has_session = self.get_current_peer().is_some();
-            let session = async { Some(self.session.as_mut()?.run(&self.on_event).await) };
+            let session =
+                async { Some(self.session.as_mut()?.run(&self.on_event, self.inbox).await) };
             tokio::select! {
                 Some(error) = session => match self.is_peer_retired {
                     // It must not be able to abort the attempts of the other replicas.
@@ -204,12 +226,16 @@ impl Link {
                     self.dial_replicas(term);
                 }
                 Some(incoming) = self.incoming.recv() => self.accept_attempt(term, incoming),
-                Some(Ok(result)) = self.dialled_attempts.join_next() => {
-                    self.finish_attempt(term, result);
+                (candidate, is_retired) = self.attempts.wait_for_candidate() => {
+                    if self.is_preferred(term, &candidate, is_retired) {
+                        self.end_session(&SessionError::Replaced);
+                        self.begin_session(term, candidate, is_retired);
+                    }
                 }
-                Some(Ok(result)) = self.accepted_attempts.join_next() => {
-                    self.finish_attempt(term, result);
-                }
+                change = self.detour.run(term, &self.on_event) => match change {
+                    DetourChange::Begin(candidate) => self.begin_detour(term, *candidate),
+                    DetourChange::End(reason) => self.end_detour(&reason),
+                },
             }
         }
     }
@@ -236,32 +262,13 @@ impl Link {
             let is_long = long_index == Some(index);
             if is_long || is_sweep || is_leader_due && self.last_leader == Some(replica) {
                 let kind = if is_long { AttemptKind::Long } else { AttemptKind::Short };
-                let peer = self.peer.clone();
-                let connect =
-                    async move { Connections::dial_region(&peer, replica, &target, kind).await };
-                self.dialled_attempts.spawn(self.create_attempt(term, kind, connect));
+                self.attempts.dial_replica(self.create_hello(term), None, replica, target, kind);
             }
         }
     }
 
-    fn accept_attempt(&mut self, term: u64, (kind, incoming): IncomingAttempt) {
-        let reserved_count = if kind == AttemptKind::Long { RESERVED_LONG_ATTEMPTS } else { 0 };
-        if self.accepted_attempts.len() < MAX_ACCEPTED_ATTEMPTS + reserved_count {
-            let peer = self.peer.clone();
-            let connect = async move { Connections::accept(&peer, incoming, kind).await };
-            self.accepted_attempts.spawn(self.create_attempt(term, kind, connect));
-        }
-    }
-
-    fn create_attempt<F: Future<Output = Result<Connections, SessionError>>>(
-        &self,
-        term: u64,
-        kind: AttemptKind,
-        connect: F,
-    ) -> impl Future<Output = Result<Candidate, SessionError>> + use<F> {
-        let (peer, hello) = (self.peer.clone(), self.create_hello(term));
-        let attempt = async move { Candidate::exchange_hellos(&peer, connect.await?, hello).await };
-        async move { timeout(kind.get_timeout(), attempt).await.unwrap_or(Err(SessionError::Timeout)) }
+    fn accept_attempt(&mut self, term: u64, incoming: IncomingAttempt) {
+        self.attempts.accept_attempt(self.create_hello(term), None, incoming);
     }
 
     /// Returns the hello of the session's peer, unless that replica is retired.
@@ -272,9 +279,15 @@ impl Link {
     /// Ends a session whose peer no longer has the standing with which it began.
     fn recheck_standing(&mut self) {
         let expected = if self.is_peer_retired { Standing::Retired } else { Standing::Current };
-        if self.session.as_ref().is_some_and(|it| self.peer.find_standing(&it.identity) != expected)
+        if self
+            .session
+            .as_ref()
+            .is_some_and(|session| self.peer.find_standing(&session.identity) != expected)
         {
             self.reset_link(&SessionError::Replaced);
+        }
+        if self.detour.has_lost_standing() {
+            self.end_detour(&SessionError::Replaced);
         }
     }
 
@@ -282,36 +295,22 @@ impl Link {
     fn is_preferred(&self, term: u64, candidate: &Candidate, is_retired: bool) -> bool {
         match (is_retired, self.get_current_peer()) {
             (true, Some(_)) => false,
-            (true, None) => candidate.is_preferred(term, self.session.as_ref().map(|it| it.remote)),
+            (true, None) => {
+                candidate.is_preferred(term, self.session.as_ref().map(|session| session.remote))
+            }
             (false, current) => candidate.is_preferred(term, current),
         }
     }
 
     fn create_hello(&self, term: u64) -> Hello {
-        let minimum_term = self.get_current_peer().map_or(0, |remote| remote.term);
-        Hello { term, epoch: self.epoch, minimum_term }
-    }
-
-    fn finish_attempt(&mut self, term: u64, result: Result<Candidate, SessionError>) {
-        let result =
-            result.and_then(|candidate| match self.peer.find_standing(&candidate.identity) {
-                Standing::Unlisted => Err(SessionError::Unlisted(candidate.identity.replica)),
-                standing => Ok((candidate, standing == Standing::Retired)),
-            });
-        match result {
-            Ok((candidate, is_retired)) if self.is_preferred(term, &candidate, is_retired) => {
-                self.end_session(&SessionError::Replaced);
-                self.begin_session(term, candidate, is_retired);
-            }
-            Err(error) if error.needs_attention() && !self.has_logged_failure => {
-                tracing::warn!(region = self.peer.region, %error, "cannot establish a WAN session");
-                self.has_logged_failure = true;
-            }
-            _ => {}
-        }
+        self.attempts.create_hello(term, self.get_current_peer())
     }
 
     fn begin_session(&mut self, term: u64, candidate: Candidate, is_retired: bool) {
+        let has_newer_leader = |detour: Hello| !is_retired && candidate.remote.term > detour.term;
+        if self.detour.get_current_peer().is_some_and(has_newer_leader) {
+            self.end_detour(&SessionError::Replaced);
+        }
         let (region, remote_replica) = (self.peer.region, candidate.connections.remote_replica);
         let local_replica = self.peer.local_replica;
         tracing::info!(
@@ -322,20 +321,31 @@ impl Link {
             term,
             "WAN session began"
         );
-        let (session, handle) = Session::start(&self.peer, self.create_hello(term), candidate);
+        let (session, handle) =
+            Session::start(&self.peer, self.create_hello(term), candidate, !is_retired);
         (self.session, self.is_peer_retired) = (Some(session), is_retired);
         if !is_retired {
-            self.dialled_attempts = JoinSet::new();
+            self.attempts.abort_dialled();
             self.last_leader = Some(remote_replica);
         }
-        self.has_logged_failure = false;
+        self.attempts.has_logged_failure = false;
         {
             let mut state = self.handle.0.lock();
             (state.session, state.is_peer_retired) = (Some(handle), is_retired);
             state.session_count += 1;
             state.arrivals.second_count = 0;
         }
-        (self.on_event)(match is_retired {
+        self.inbox = Inbox::Defer;
+        if self.detour.session.is_none() {
+            self.announce_session();
+        }
+    }
+
+    /// Gives the direct session to the owner.
+    fn announce_session(&mut self) {
+        let region = self.peer.region;
+        self.inbox = Inbox::Deliver;
+        (self.on_event)(match self.is_peer_retired {
             true => WanEvent::RetiredConnected { region },
             false => WanEvent::Connected { region },
         });
@@ -343,25 +353,57 @@ impl Link {
 
     fn end_session(&mut self, reason: &SessionError) {
         let Some(session) = self.session.take() else { return };
-        let region = self.peer.region;
-        if reason.needs_attention() {
-            tracing::warn!(region, %reason, "WAN session failed");
-        } else {
-            tracing::info!(region, %reason, "WAN session ended");
-        }
         self.handle.0.lock().session = None;
         session.close(reason);
-        (self.on_event)(WanEvent::Disconnected { region });
+        if self.inbox == Inbox::Deliver {
+            (self.on_event)(WanEvent::Disconnected { region: self.peer.region });
+        }
     }
 
-    /// Starts a new epoch, without the session and the attempts of the previous one.
+    /// Starts a new epoch, without the direct session and the attempts of the previous one.
     fn reset_link(&mut self, reason: &SessionError) {
         self.end_session(reason);
-        self.dialled_attempts = JoinSet::new();
-        self.accepted_attempts = JoinSet::new();
-        self.epoch = rand::random();
+        self.attempts.start_epoch();
         self.elapsed_dial_intervals = 0;
         self.handle.0.lock().arrivals.second_count = 0;
+    }
+
+    /// Makes `candidate` the owner's session, unless the direct one has a newer leader.
+    fn begin_detour(&mut self, term: u64, candidate: Candidate) {
+        if self.get_current_peer().is_some_and(|direct| direct.term > candidate.remote.term) {
+            return;
+        }
+        let (region, remote_replica) = (self.peer.region, candidate.connections.remote_replica);
+        let via = candidate.connections.via.expect("the detour dials and accepts through a relay");
+        let previous = self.detour.session.take();
+        let had_session = previous.is_some() || self.session.is_some();
+        match previous {
+            Some(previous) => previous.close(&SessionError::Replaced),
+            None => self.inbox = Inbox::Discard,
+        }
+        if had_session {
+            (self.on_event)(WanEvent::Disconnected { region });
+        }
+        tracing::info!(region, via, remote_replica, term, "WAN detour began");
+        let handle = self.detour.begin_session(term, candidate);
+        self.handle.0.lock().detour = Some(handle);
+        (self.on_event)(WanEvent::DetourConnected { region, via });
+    }
+
+    /// Starts a new epoch of detours, and returns to the direct link.
+    fn end_detour(&mut self, reason: &SessionError) {
+        self.detour.start_epoch();
+        let Some(detour) = self.detour.session.take() else { return };
+        if self.session.is_some() && self.inbox == Inbox::Discard {
+            self.reset_link(&SessionError::Replaced);
+        }
+        detour.close(reason);
+        // A closed detour drops what is sent meanwhile, which must not reach the direct session.
+        (self.on_event)(WanEvent::Disconnected { region: self.peer.region });
+        self.handle.0.lock().detour = None;
+        if self.session.is_some() {
+            self.announce_session();
+        }
     }
 }
 

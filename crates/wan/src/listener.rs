@@ -25,10 +25,11 @@ struct PartialAttempt {
     connections: [Option<Incoming>; CONNECTION_COUNT],
 }
 
-/// Runs until the last [`Wan`](crate::Wan) handle is dropped.
+/// Runs until the last [`Wan`](crate::Wan) handle is dropped. An acceptor's link, if present,
+/// records each arrival.
 pub(crate) async fn run_listener(
     endpoint: Endpoint,
-    acceptors: BTreeMap<u8, (LinkHandle, mpsc::Sender<IncomingAttempt>)>,
+    acceptors: BTreeMap<u8, (Option<LinkHandle>, mpsc::Sender<IncomingAttempt>)>,
     probers: Arc<BTreeMap<u8, Arc<Prober>>>,
     mut activation: watch::Receiver<Option<u64>>,
 ) {
@@ -47,7 +48,7 @@ pub(crate) async fn run_listener(
                         prober.clone().accept_connection(incoming, is_active);
                     }
                 } else if is_active && let Some((link, acceptor)) = acceptors.get(&id.region) {
-                    link.record_arrival();
+                    link.iter().for_each(LinkHandle::record_arrival);
                     if let Some(attempt) = add_connection(&mut partial_attempts, id, index, incoming) {
                         // A full queue refuses the attempt, and the dialler makes another.
                         let _ = acceptor.try_send(attempt);

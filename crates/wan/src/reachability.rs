@@ -117,15 +117,15 @@ impl Prober {
         target: &PeerReplica,
     ) -> Result<Reachability, SessionError> {
         let id = AttemptId::generate(&self.peer, KIND);
-        let connection = id.start_connection(&self.peer, REACHABILITY_INDEX, target)?.await?;
+        let connection = id.start_connection(&self.peer, None, REACHABILITY_INDEX, target)?.await?;
         let (mut send_stream, mut receive_stream) = connection.open_bi().await?;
         send_stream.write_all(&self.create_proof()).await?;
         send_stream.finish()?;
         let reply = receive_stream.read_to_end(1 + MAX_PROOF_BYTES).await?;
-        let Some((&answer, proof)) = reply.split_first() else { return Ok(Reachability::None) };
+        let Some((&response, proof)) = reply.split_first() else { return Ok(Reachability::None) };
         Ok(match self.check_proof(&connection, Some(replica), proof)? {
-            Standing::Current if answer == Reachability::Active as u8 => Reachability::Active,
-            Standing::Current if answer == Reachability::Inactive as u8 => Reachability::Inactive,
+            Standing::Current if response == Reachability::Active as u8 => Reachability::Active,
+            Standing::Current if response == Reachability::Inactive as u8 => Reachability::Inactive,
             _ => Reachability::None,
         })
     }
@@ -135,18 +135,18 @@ impl Prober {
         incoming: Incoming,
         is_active: bool,
     ) -> Result<(), SessionError> {
-        let connection =
-            incoming.accept_with(self.peer.server_configs[KIND as usize].clone())?.await?;
+        let config = self.peer.get_transport(None).server_configs[KIND as usize].clone();
+        let connection = incoming.accept_with(config)?.await?;
         verify_identity(&self.peer, std::slice::from_ref(&connection), None)?;
         let (mut send_stream, mut receive_stream) = connection.accept_bi().await?;
         let proof = receive_stream.read_to_end(MAX_PROOF_BYTES).await?;
-        let answer = match self.check_proof(&connection, None, &proof)? {
+        let response = match self.check_proof(&connection, None, &proof)? {
             Standing::Unlisted => return Ok(()),
             Standing::Retired => Reachability::None,
             Standing::Current if is_active => Reachability::Active,
             Standing::Current => Reachability::Inactive,
         };
-        send_stream.write_all(&[vec![answer as u8], self.create_proof()].concat()).await?;
+        send_stream.write_all(&[vec![response as u8], self.create_proof()].concat()).await?;
         send_stream.finish()?;
         // Closing first could discard the answer.
         connection.closed().await;

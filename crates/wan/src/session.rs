@@ -1,4 +1,4 @@
-//! An established session: its lanes, its probes and its silence timeout.
+//! An established session: its priority classes, its probes and its silence timeout.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,19 +9,32 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use crate::connections::Connections;
+use crate::datagram_kind::{
+    FIRST_HALF, FRAME, PROBE_REPLY, PROBE_REQUEST, SECOND_HALF, UNUSED_PROBE_REQUEST,
+};
 use crate::endpoint::{Peer, SILENCE_TIMEOUT};
 use crate::error::SessionError;
 use crate::handshake::{Candidate, Hello};
-use crate::lane::{self, Lane, Outbox, QueuedBytes, Reassembler, Segment};
+use crate::priority_class::{self, PriorityClass, QueuedBytes, Reassembler, Segment, SendQueue};
 use crate::proof::PeerIdentity;
+use crate::tunnel::{self, FrameClass, HopSender, Tunnel};
 use crate::{EventHandler, SessionStatistics, WanEvent};
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(100);
-/// A probe datagram is one of these bytes, then the requester's clock in microseconds.
-const PROBE_REQUEST: u8 = 0;
-const PROBE_REPLY: u8 = 1;
+pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// The first version that has the [tunnel](crate::tunnel).
+const TUNNEL_VERSION: u8 = 4;
 /// The bookkeeping charged for each delivered message, which bounds their number.
 const DELIVERY_OVERHEAD_BYTES: usize = 256;
+
+/// What becomes of the messages that a session receives.
+#[derive(Clone, Copy, Debug, Eq, PartialEq)]
+pub(crate) enum Inbox {
+    Deliver,
+    /// They wait, within QUIC's flow control, until the owner gets the session.
+    Defer,
+    /// The owner has been told that the session ended.
+    Discard,
+}
 
 /// A message, and its share of the link's delivery budget.
 struct Delivery {
@@ -41,15 +54,16 @@ pub(crate) struct SessionHandle {
     connections: Connections,
     remote_term: u64,
     pub version: u8,
-    outboxes: [Outbox; 3],
-    /// Taken when a message is refused. Later ones are dropped, so that no lane has a gap.
+    send_queues: [SendQueue; 3],
+    /// Taken when a message is refused. Later ones are dropped, so that no priority class has a
+    /// gap.
     failure: Option<mpsc::Sender<SessionError>>,
 }
 
 impl SessionHandle {
-    pub fn send(&mut self, lane: Lane, payload: Bytes) {
+    pub fn send(&mut self, priority_class: PriorityClass, payload: Bytes) {
         if let Some(failure) = &self.failure
-            && let Err(error) = self.outboxes[lane as usize].push(payload)
+            && let Err(error) = self.send_queues[priority_class as usize].push(payload)
         {
             // This fails only if the session is already ending.
             let _ = failure.try_send(error);
@@ -62,7 +76,7 @@ impl SessionHandle {
             remote_replica: self.connections.remote_replica,
             remote_term: self.remote_term,
             round_trip: self.connections.control.rtt(),
-            queued_bytes: self.outboxes.each_ref().map(Outbox::get_queued_bytes),
+            queued_bytes: self.send_queues.each_ref().map(SendQueue::get_queued_bytes),
             ..Default::default()
         };
         for counters in self.connections.iter().map(quinn::Connection::stats) {
@@ -77,8 +91,15 @@ impl SessionHandle {
 pub(crate) struct Session {
     pub remote: Hello,
     pub identity: PeerIdentity,
+    /// The relay, if this is a detour.
+    pub via: Option<u8>,
+    /// A detour ends when neither end uses it.
+    pub is_used: bool,
+    is_used_by_peer: bool,
     region: u8,
     connections: Connections,
+    /// Present if the session carries frames.
+    tunnel: Option<(Arc<Tunnel>, tunnel::Reassembler)>,
     /// The first error of any task ends the session. Dropping the set stops them.
     tasks: JoinSet<Result<(), SessionError>>,
     failure: mpsc::Receiver<SessionError>,
@@ -91,7 +112,13 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn start(peer: &Peer, local: Hello, candidate: Candidate) -> (Self, SessionHandle) {
+    /// `can_tunnel` is for a direct session with a current replica.
+    pub fn start(
+        peer: &Peer,
+        local: Hello,
+        candidate: Candidate,
+        can_tunnel: bool,
+    ) -> (Self, SessionHandle) {
         let Candidate { connections, remote, identity, confirmation } = candidate;
         let mut tasks = JoinSet::new();
         if let Some(stream) = confirmation {
@@ -104,20 +131,42 @@ impl Session {
                 Err(SessionError::Expired)
             });
         }
+        // QUIC fails a handshake that selects no ALPN name.
+        let version = connections.get_version().unwrap_or(1);
+        let bandwidth_mbit = peer.get_transport(connections.via).bandwidth_mbit;
+        let tunnel = (can_tunnel && version >= TUNNEL_VERSION).then(|| {
+            let (hop, queues) = HopSender::new();
+            peer.tunnel.set_hop(peer.region, hop);
+            tasks.spawn(queues.send_frames(connections.clone(), bandwidth_mbit));
+            let inbound_bulk = connections.inbound_bulk.clone();
+            tasks.spawn(tunnel::receive_bulk_frames(
+                inbound_bulk,
+                peer.tunnel.clone(),
+                peer.region,
+            ));
+            (peer.tunnel.clone(), tunnel::Reassembler::default())
+        });
         let queued_bytes = Arc::<QueuedBytes>::default();
-        let outboxes = Lane::ALL.map(|lane| {
-            let connection = match lane {
-                Lane::Control => &connections.control,
-                Lane::Bulk | Lane::Background => &connections.outbound_bulk,
+        let send_queues = PriorityClass::ALL.map(|priority_class| {
+            let connection = match priority_class {
+                PriorityClass::Control => &connections.control,
+                PriorityClass::Bulk | PriorityClass::Background => &connections.outbound_bulk,
             };
-            let (outbox, sender) =
-                Outbox::new(lane, connection.clone(), queued_bytes.clone(), peer.bandwidth_mbit);
+            let (send_queue, sender) = SendQueue::new(
+                priority_class,
+                connection.clone(),
+                queued_bytes.clone(),
+                bandwidth_mbit,
+            );
             tasks.spawn(sender.run());
-            outbox
+            send_queue
         });
         let (segment_sender, segments) = mpsc::channel(64);
         for connection in [&connections.control, &connections.inbound_bulk] {
-            tasks.spawn(lane::receive_segments(connection.clone(), segment_sender.clone()));
+            tasks.spawn(priority_class::receive_segments(
+                connection.clone(),
+                segment_sender.clone(),
+            ));
         }
         let outbound_bulk = connections.outbound_bulk.clone();
         tasks.spawn(async move { Err(outbound_bulk.closed().await.into()) });
@@ -126,9 +175,8 @@ impl Session {
         let handle = SessionHandle {
             connections: connections.clone(),
             remote_term: remote.term,
-            // QUIC fails a handshake that selects no ALPN name.
-            version: connections.get_version().unwrap_or(1),
-            outboxes,
+            version,
+            send_queues,
             failure: Some(failure_sender),
         };
         let mut probe_timer = tokio::time::interval(PROBE_INTERVAL);
@@ -139,12 +187,16 @@ impl Session {
         let session = Self {
             remote,
             identity,
+            via: connections.via,
+            is_used: true,
+            is_used_by_peer: true,
             region: peer.region,
             connections,
+            tunnel,
             tasks,
             failure,
             segments,
-            reassemblers: Lane::ALL.map(Reassembler::new),
+            reassemblers: PriorityClass::ALL.map(Reassembler::new),
             delivery_budget: peer.delivery_budget.clone(),
             probe_timer,
             start: Instant::now(),
@@ -154,12 +206,12 @@ impl Session {
     }
 
     /// Emits the session's events until it fails. The future is cancellation safe.
-    pub async fn run(&mut self, on_event: &EventHandler) -> SessionError {
+    pub async fn run(&mut self, on_event: &EventHandler, inbox: Inbox) -> SessionError {
         loop {
             let result = tokio::select! {
                 biased;
                 datagram = self.connections.control.read_datagram() => match datagram {
-                    Ok(datagram) => self.handle_probe(&datagram, on_event),
+                    Ok(datagram) => self.handle_datagram(datagram, on_event),
                     Err(error) => Err(error.into()),
                 },
                 _ = self.probe_timer.tick() => self.handle_probe_timer(),
@@ -167,7 +219,10 @@ impl Session {
                 Some(result) = self.tasks.join_next() => {
                     result.unwrap_or_else(|error| Err(error.into()))
                 }
-                Some(segment) = self.segments.recv() => self.handle_segment(segment, on_event),
+                Some(segment) = self.segments.recv(), if inbox != Inbox::Defer => match inbox {
+                    Inbox::Deliver => self.handle_segment(segment, on_event),
+                    Inbox::Defer | Inbox::Discard => Ok(()),
+                },
             };
             if let Err(error) = result {
                 return error;
@@ -177,6 +232,12 @@ impl Session {
 
     /// Tells the peer why the session ended, if the link allows.
     pub fn close(self, reason: &SessionError) {
+        let Self { region, via, .. } = self;
+        if reason.needs_attention() {
+            tracing::warn!(region, via, %reason, "WAN session failed");
+        } else {
+            tracing::info!(region, via, %reason, "WAN session ended");
+        }
         let reason = reason.to_string();
         for connection in self.connections.iter() {
             connection.close(0u32.into(), reason.as_bytes());
@@ -188,7 +249,28 @@ impl Session {
         if self.last_heard.elapsed() >= SILENCE_TIMEOUT {
             return Err(SessionError::Timeout);
         }
-        self.send_probe(PROBE_REQUEST, (self.start.elapsed().as_micros() as u64).to_be_bytes())
+        let kind = if self.is_used { PROBE_REQUEST } else { UNUSED_PROBE_REQUEST };
+        if !self.is_used && !self.is_used_by_peer {
+            return Err(SessionError::Unused);
+        }
+        self.send_probe(kind, (self.start.elapsed().as_micros() as u64).to_be_bytes())
+    }
+
+    fn handle_datagram(
+        &mut self,
+        datagram: Bytes,
+        on_event: &EventHandler,
+    ) -> Result<(), SessionError> {
+        let Some(&(FRAME | FIRST_HALF | SECOND_HALF)) = datagram.first() else {
+            return self.handle_probe(&datagram, on_event);
+        };
+        // A replica that is retired may not know that, so its frames are no protocol violation.
+        if let Some((tunnel, reassembler)) = &mut self.tunnel
+            && let Some(frame) = reassembler.insert_datagram(datagram)
+        {
+            tunnel.handle_frame(self.region, FrameClass::Control, &frame);
+        }
+        Ok(())
     }
 
     fn handle_probe(
@@ -198,11 +280,18 @@ impl Session {
     ) -> Result<(), SessionError> {
         self.last_heard = Instant::now();
         match datagram.split_last_chunk() {
-            Some(([PROBE_REQUEST], timestamp)) => self.send_probe(PROBE_REPLY, *timestamp),
+            Some((&[kind @ (PROBE_REQUEST | UNUSED_PROBE_REQUEST)], timestamp)) => {
+                self.is_used_by_peer = kind == PROBE_REQUEST;
+                self.send_probe(PROBE_REPLY, *timestamp)
+            }
             Some(([PROBE_REPLY], timestamp)) => {
                 let sent = Duration::from_micros(u64::from_be_bytes(*timestamp));
                 let round_trip = self.start.elapsed().saturating_sub(sent);
-                on_event(WanEvent::ProbeReply { region: self.region, round_trip });
+                let region = self.region;
+                on_event(match self.via {
+                    None => WanEvent::ProbeReply { region, round_trip },
+                    Some(via) => WanEvent::DetourReply { region, via, round_trip },
+                });
                 Ok(())
             }
             _ => {
@@ -221,15 +310,15 @@ impl Session {
         on_event: &EventHandler,
     ) -> Result<(), SessionError> {
         self.last_heard = Instant::now();
-        let lane = segment.lane;
-        let reassembler = &mut self.reassemblers[lane as usize];
+        let priority_class = segment.priority_class;
+        let reassembler = &mut self.reassemblers[priority_class as usize];
         reassembler.insert_segment(segment)?;
         while let Some(payload) = reassembler.take_message()? {
             let cost = (payload.len() + DELIVERY_OVERHEAD_BYTES) as u32;
             let charge = self.delivery_budget.clone().try_acquire_many_owned(cost);
             let _charge = charge.map_err(|_| SessionError::Unconsumed)?;
             let payload = Bytes::from_owner(Delivery { payload, _charge });
-            on_event(WanEvent::Message { region: self.region, lane, payload });
+            on_event(WanEvent::Message { region: self.region, priority_class, payload });
         }
         Ok(())
     }

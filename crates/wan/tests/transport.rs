@@ -1,6 +1,8 @@
 //! The transport's guarantees, tested through the relay.
 
 mod common;
+#[path = "transport/detours.rs"]
+mod detours;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -12,7 +14,9 @@ use common::{Leader, Network, TIMEOUT};
 use tokio::net::UdpSocket;
 use tokio::time::{sleep, timeout};
 use zledger_testbed::relay::LinkConditions;
-use zledger_wan::{Lane, MAX_MESSAGE_BYTES, MAX_UNCONSUMED_BYTES, RegionDirectory, Wan, WanEvent};
+use zledger_wan::{
+    MAX_MESSAGE_BYTES, MAX_UNCONSUMED_BYTES, PriorityClass, RegionDirectory, Wan, WanEvent,
+};
 
 fn create_conditions(rtt_ms: f64, loss_percent: f64) -> LinkConditions {
     LinkConditions { rtt_ms, loss_percent, bandwidth_mbit: 100.0, ..Default::default() }
@@ -31,9 +35,9 @@ async fn connect_leaders(network: &Network) -> [Leader; 2] {
     leaders
 }
 
-async fn receive_message(leader: &mut Leader) -> (Lane, Bytes) {
+async fn receive_message(leader: &mut Leader) -> (PriorityClass, Bytes) {
     match leader.receive_event().await {
-        WanEvent::Message { lane, payload, .. } => (lane, payload),
+        WanEvent::Message { priority_class, payload, .. } => (priority_class, payload),
         event => panic!("expected a message, got {event:?}"),
     }
 }
@@ -53,18 +57,19 @@ async fn expect_no_event(leader: &mut Leader) {
     assert!(result.is_err(), "got {result:?}");
 }
 
-/// Checks that every lane works in both directions, and that nothing else was delivered first.
+/// Checks that every priority class works in both directions, and that nothing else was delivered
+/// first.
 async fn exchange_messages(first: &mut Leader, second: &mut Leader) {
-    for lane in Lane::ALL {
-        first.send(lane, "request");
-        assert_eq!(receive_message(second).await, (lane, "request".into()));
-        second.send(lane, "reply");
-        assert_eq!(receive_message(first).await, (lane, "reply".into()));
+    for priority_class in PriorityClass::ALL {
+        first.send(priority_class, "request");
+        assert_eq!(receive_message(second).await, (priority_class, "request".into()));
+        second.send(priority_class, "reply");
+        assert_eq!(receive_message(first).await, (priority_class, "reply".into()));
     }
 }
 
 #[tokio::test]
-async fn lanes_are_ordered_and_lossless_under_loss() {
+async fn priority_classes_are_ordered_and_lossless_under_loss() {
     let mut sizes = vec![0, 1, MAX_MESSAGE_BYTES / 8, 256 << 10];
     sizes.extend((0..300).map(|index| index * 37 % 5000));
     let messages: Vec<Bytes> =
@@ -80,17 +85,21 @@ async fn lanes_are_ordered_and_lossless_under_loss() {
         for leader in &mut leaders {
             leader.expect_connected().await;
             for message in &messages {
-                Lane::ALL.into_iter().for_each(|lane| leader.send(lane, message.clone()));
+                PriorityClass::ALL
+                    .into_iter()
+                    .for_each(|priority_class| leader.send(priority_class, message.clone()));
                 tokio::task::yield_now().await;
             }
         }
         for leader in &mut leaders {
             let mut received = [const { Vec::new() }; 3];
             for _ in 0..3 * messages.len() {
-                let (lane, payload) = receive_message(leader).await;
-                received[lane as usize].push(payload);
+                let (priority_class, payload) = receive_message(leader).await;
+                received[priority_class as usize].push(payload);
             }
-            assert!(received.iter().all(|lane_messages| *lane_messages == messages));
+            assert!(
+                received.iter().all(|priority_class_messages| *priority_class_messages == messages)
+            );
         }
     }
 }
@@ -126,9 +135,9 @@ async fn session_adapts_to_a_small_and_then_a_smaller_path_mtu() {
     let message = Bytes::from(vec![7; 1 << 20]);
     for payload_limit in payload_limits {
         max_bytes.store(payload_limit, Ordering::Relaxed);
-        for lane in Lane::ALL {
-            first.send(lane, message.clone());
-            assert_eq!(receive_message(&mut second).await, (lane, message.clone()));
+        for priority_class in PriorityClass::ALL {
+            first.send(priority_class, message.clone());
+            assert_eq!(receive_message(&mut second).await, (priority_class, message.clone()));
         }
     }
 }
@@ -158,8 +167,8 @@ async fn probe_replies_count_at_a_long_round_trip() {
 async fn session_begins_at_a_round_trip_above_the_silence_timeout() {
     let network = Network::new(2, create_conditions(8000.0, 0.0));
     let [first, mut second] = connect_leaders(&network).await;
-    first.send(Lane::Bulk, "hold");
-    assert_eq!(receive_message(&mut second).await, (Lane::Bulk, "hold".into()));
+    first.send(PriorityClass::Bulk, "hold");
+    assert_eq!(receive_message(&mut second).await, (PriorityClass::Bulk, "hold".into()));
 }
 
 #[tokio::test]
@@ -180,11 +189,11 @@ async fn dialling_backs_off_while_attempts_arrive_and_none_completes() {
 async fn background_yields_to_bulk() {
     let network = create_network();
     let [first, mut second] = connect_leaders(&network).await;
-    first.send(Lane::Background, vec![0; MAX_MESSAGE_BYTES / 2]);
+    first.send(PriorityClass::Background, vec![0; MAX_MESSAGE_BYTES / 2]);
     tokio::task::yield_now().await;
-    first.send(Lane::Bulk, vec![0; MAX_MESSAGE_BYTES]);
-    assert_eq!(receive_message(&mut second).await.0, Lane::Bulk);
-    assert_eq!(receive_message(&mut second).await.0, Lane::Background);
+    first.send(PriorityClass::Bulk, vec![0; MAX_MESSAGE_BYTES]);
+    assert_eq!(receive_message(&mut second).await.0, PriorityClass::Bulk);
+    assert_eq!(receive_message(&mut second).await.0, PriorityClass::Background);
 }
 
 #[tokio::test]
@@ -192,10 +201,10 @@ async fn short_outage_keeps_the_session_and_its_messages() {
     let network = create_network();
     let [first, mut second] = connect_leaders(&network).await;
     network.set_cut(true);
-    first.send(Lane::Bulk, vec![7; 2 << 20]);
+    first.send(PriorityClass::Bulk, vec![7; 2 << 20]);
     sleep(Duration::from_millis(700)).await;
     network.set_cut(false);
-    assert!(receive_message(&mut second).await == (Lane::Bulk, vec![7; 2 << 20].into()));
+    assert!(receive_message(&mut second).await == (PriorityClass::Bulk, vec![7; 2 << 20].into()));
 }
 
 #[tokio::test]
@@ -205,11 +214,11 @@ async fn long_outage_starts_a_new_session_without_old_messages() {
     for cut_directions in [&[(0, 1), (1, 0)][..], &[(0, 1)], &[(1, 0)]] {
         for &(from, to) in cut_directions {
             network.relay.set_cut(from, to, true);
-            leaders[usize::from(from)].send(Lane::Bulk, "sent into the outage");
+            leaders[usize::from(from)].send(PriorityClass::Bulk, "sent into the outage");
         }
         for leader in &mut leaders {
             expect_disconnected(leader).await;
-            leader.send(Lane::Control, "sent without a session");
+            leader.send(PriorityClass::Control, "sent without a session");
         }
         network.set_cut(false);
         let [first, second] = &mut leaders;
@@ -279,11 +288,11 @@ async fn deactivated_endpoint_refuses_sessions() {
 async fn refused_message_ends_the_session_instead_of_leaving_a_gap() {
     let network = create_network();
     let [mut first, mut second] = connect_leaders(&network).await;
-    let overflow_count = Lane::Control.get_queue_limit() / MAX_MESSAGE_BYTES;
+    let overflow_count = PriorityClass::Control.get_queue_limit() / MAX_MESSAGE_BYTES;
     for (size, count) in [(MAX_MESSAGE_BYTES + 1, 1), (MAX_MESSAGE_BYTES, overflow_count)] {
         let payload = Bytes::from(vec![0; size]);
-        (0..count).for_each(|_| first.send(Lane::Control, payload.clone()));
-        first.send(Lane::Control, "after the gap");
+        (0..count).for_each(|_| first.send(PriorityClass::Control, payload.clone()));
+        first.send(PriorityClass::Control, "after the gap");
         expect_new_session(&mut first).await;
         expect_new_session(&mut second).await;
         exchange_messages(&mut first, &mut second).await;
@@ -315,7 +324,7 @@ async fn unknown_replica_may_dial_in_until_it_is_retired() {
 }
 
 #[tokio::test]
-async fn retired_replica_gets_only_the_control_lane_and_yields_to_any_other() {
+async fn retired_replica_gets_only_the_control_class_and_yields_to_any_other() {
     for (region, peer) in [(0, 1), (1, 0)] {
         let network = create_network();
         let mut leader = Leader::start(network.create_config((region, 1)), 1);
@@ -325,9 +334,13 @@ async fn retired_replica_gets_only_the_control_lane_and_yields_to_any_other() {
         let mut retired = Leader::start(network.create_config((peer, 1)), 9);
         assert_eq!(leader.receive_event().await, WanEvent::RetiredConnected { region: peer });
         retired.expect_connected().await;
-        leader.send(Lane::Bulk, "payments");
-        leader.send(Lane::Control, "status");
-        let expected = WanEvent::Message { region, lane: Lane::Control, payload: "status".into() };
+        leader.send(PriorityClass::Bulk, "payments");
+        leader.send(PriorityClass::Control, "status");
+        let expected = WanEvent::Message {
+            region,
+            priority_class: PriorityClass::Control,
+            payload: "status".into(),
+        };
         assert_eq!(retired.receive_event().await, expected);
         expect_no_event(&mut retired).await;
 
@@ -376,13 +389,13 @@ async fn application_that_keeps_too_many_messages_loses_the_session() {
     second.expect_connected().await;
     let (message, mut kept) = (Bytes::from(vec![0; MAX_MESSAGE_BYTES]), Vec::new());
     for _ in 1..MAX_UNCONSUMED_BYTES / MAX_MESSAGE_BYTES {
-        first.send(Lane::Bulk, message.clone());
+        first.send(PriorityClass::Bulk, message.clone());
         kept.push(receive_message(second).await);
     }
-    first.send(Lane::Bulk, message.clone());
+    first.send(PriorityClass::Bulk, message.clone());
     expect_new_session(second).await;
     expect_new_session(first).await;
     kept.clear();
-    first.send(Lane::Bulk, message.clone());
+    first.send(PriorityClass::Bulk, message.clone());
     assert!(receive_message(second).await.1 == message);
 }

@@ -142,3 +142,19 @@ def test_keys_that_another_region_reports_are_saved(cluster: LocalCluster, tmp_p
     trust_root = cluster.directory / "trust-root.json"
     verdict = run_zledger("audit", "verify-receipt", receipt_path, "--trust-root", trust_root)
     assert "verified results: 3;" in verdict
+
+
+@pytest.mark.parametrize("has_connection", [True, False])
+def test_paused_leader_is_left_without_any_timeout(
+    cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch, *, has_connection: bool
+) -> None:
+    monkeypatch.setattr("zledger._transport.INITIAL_SILENCE_SECONDS", 600)
+    payer, payee = cluster.open_account("sg", 1, "10"), cluster.open_account("sg", 1)
+    leader = cluster.wait_for_leader("sg")
+    monkeypatch.setattr("random.randrange", lambda _: leader)
+    bank = cluster.create_client("bank-1").with_timeout(20)
+    if has_connection:
+        bank.get_account(payer)
+    with cluster.inject_fault("pause", "resume", "sg", leader):
+        assert bank.send_transfer(build_transfer(payer, payee, "1")).status is Status.SETTLED
+    assert bank.get_account(payee).available == 1

@@ -27,25 +27,29 @@ TIMEOUT_SECONDS = 900
 CONFIGURATION = "checks.negative_data_rejection.expected-statuses = [400, 403, 404, 405, 413]"
 
 # The schemas of the models that have another name.
-SCHEMA_NAMES = {"BatchReply": "BatchReply_String", "Outcome": "Outcome_String"}
+SCHEMA_NAMES = {
+    "BatchReply": "BatchReply_String",
+    "ChannelFlows": "ChannelFlows_OutgoingFlow",
+    "ChannelFlows[IncomingFlow]": "ChannelFlows_IncomingFlow",
+    "ChannelFlows[OutgoingFlow]": "ChannelFlows_OutgoingFlow",
+    "Outcome": "Outcome_String",
+}
 # What the SDK omits on purpose: constants, what the signed sets say, and a filter that it lacks.
 OMITTED_PROPERTIES = {
     "Problem": {"title", "type"},
     "MemberSets": {"members", "region"},
     "StatementPage": {"direction"},
 }
-# The SDK sends no administration command, and no receipt has a refund.
-REASONS_WITHOUT_RECEIPT = (
-    "invalid_command",
-    "credential_revoked",
+# The SDK revokes no credential and changes no identifier, and no receipt has a refund or a
+# cancellation that was too late.
+REASONS_WITHOUT_RECEIPT = {
     "self_revocation",
     "role_mismatch",
-    "bank_not_found",
     "identifier_in_use",
-    "home_region_mismatch",
     "channel_stopped",
+    "too_late",
     "unknown",
-)
+}
 
 Run = Future[subprocess.CompletedProcess[str]]
 
@@ -123,9 +127,13 @@ def list_properties(schemas: dict[str, Any], schema: dict[str, Any]) -> set[str]
 def test_models_have_the_properties_of_their_schemas(schemas: dict[str, Any]) -> None:
     _, failed_item = schemas["BatchReply_String"]["properties"]["results"]["items"]["oneOf"]
     schemas = schemas | {"FailedItem": failed_item}
+    for name in ("IncomingFlow", "OutgoingFlow"):
+        schemas[name] = schemas[f"ChannelFlows_{name}"]["properties"]["rows"]["items"]
     differences = {}
     for name, model in (vars(models) | vars(reports)).items():
         if isinstance(model, type) and issubclass(model, BaseModel) and model.model_fields:
+            if model is reports.Flow:  # Only its subclasses have a schema.
+                continue
             fields = {field.alias or key for key, field in model.model_fields.items()}
             schema = schemas[SCHEMA_NAMES.get(name, name)]
             differences[name] = fields ^ list_properties(schemas, schema)
@@ -133,5 +141,7 @@ def test_models_have_the_properties_of_their_schemas(schemas: dict[str, Any]) ->
 
 
 def test_receipts_can_have_each_reason_of_a_request_or_decision(schemas: dict[str, Any]) -> None:
-    assert schemas["Reason"]["enum"] == [*REASONS, *REASONS_WITHOUT_RECEIPT]
+    reasons = dict(enumerate(schemas["Reason"]["enum"]))
+    assert {index: reasons[index] for index in REASONS} == REASONS
+    assert set(reasons.values()) - set(REASONS.values()) == REASONS_WITHOUT_RECEIPT
     assert schemas["OutcomeStatus"]["enum"] == list(models.Status)

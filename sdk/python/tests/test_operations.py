@@ -141,6 +141,12 @@ def test_outage_is_visible_in_feed_statement_and_reconciliation(
     assert [(it.reason, it.amount) for it in report.banks[0].refunds] == [
         ("account_not_found", Decimal(7))
     ]
+    receiver, period = cluster.create_client("bank-2"), (start - timedelta(seconds=1), None)
+    [sent] = [row for it in bank.get_flows("fra", *period).outgoing for row in it.rows]
+    incoming = [row for it in receiver.get_flows("sg", *period).incoming for row in it.rows]
+    [received] = [row for row in incoming if row.sending_bank == 4]
+    assert (received.credited, received.refused) == (sent.credited, None)
+    assert (sent.credited.count, sent.refunds) == (8192, report.banks[0].refunds)
 
     proof_path = tmp_path / "proof.json"
     proof_path.write_bytes(bank.fetch_proof("fra", refused.id, checkpoint=report.checkpoint))

@@ -9,7 +9,8 @@ import httpx
 import pytest
 
 from zledger import OutcomeUnknownError, RefusedError, UnavailableError
-from zledger._transport import Call, _Attempts, _Region
+from zledger._region import Region
+from zledger._transport import Call, _Attempts
 
 STATUSES = {
     "ok": 200,
@@ -36,7 +37,7 @@ def run_call(codes: list[str], *, is_write: bool = True, retry_after: int = 0) -
         headers = {"retry-after": str(retry_after)}
         return httpx.Response(STATUSES[code], headers=headers, stream=httpx.ByteStream(body))
 
-    region = _Region(["https://a.invalid", "https://b.invalid"], 0)
+    region = Region(["https://a.invalid", "https://b.invalid"], 0)
     call = Call("sg", "/", body=b"same", is_write=is_write)
     timeout = 60 if codes[-1] == "ok" else 1
     with httpx.Client(transport=httpx.MockTransport(send_reply)) as http:
@@ -93,7 +94,7 @@ def test_slow_failure_moves_past_the_whole_minority(*, is_paused: bool) -> None:
         body = json.dumps({"status": 503, "code": "unavailable", "detail": ""}).encode()
         return httpx.Response(503, stream=httpx.ByteStream(body))
 
-    region = _Region([f"https://{name}.invalid" for name in "abcdefg"], 0)
+    region = Region([f"https://{name}.invalid" for name in "abcdefg"], 0)
     with httpx.Client(transport=httpx.MockTransport(send_reply)) as http:
         _Attempts(http, region, Call("sg", "/", body=b"", is_write=True), 60).run_until_final()
         is_done.set()
@@ -124,7 +125,7 @@ def test_timeout_interrupts_no_attempt_of_a_refused_write(
     virtual_time = SimpleNamespace(monotonic=lambda: clock[0], sleep=advance_clock)
     monkeypatch.setattr("zledger._transport.time", virtual_time)
     expected = UnavailableError if first_code == "unavailable" else OutcomeUnknownError
-    region = _Region([f"https://{name}.invalid" for name in "abc"], 0)
+    region = Region([f"https://{name}.invalid" for name in "abc"], 0)
     with httpx.Client(transport=httpx.MockTransport(send_reply)) as http:
         for timeout in range(3, 60):
             codes.clear()

@@ -43,7 +43,7 @@ def check_admin_commands(history: History, _: Model, findings: Findings) -> None
             settings[exchange.region] = link_settings
         positions.setdefault(key, position)
         with findings.expect_valid("receipt", exchange):
-            receipt = decode_receipt(exchange.reply["receipt"], history.regions)
+            receipt = decode_receipt(exchange.reply["receipt"], tuple(history.regions))
             trust_root.verify_receipt(receipt)
             [(_header, signed_position, event, _hash)] = receipt.events
             actual = signed_position, event.kind, event.request.id
@@ -61,6 +61,26 @@ def check_revocation(history: History, _: Model, findings: Findings) -> None:
             findings.expect_true(subject, exchange.status not in (200, 404, 409), exchange)
         elif exchange.certificate:
             findings.expect_true("recorded", exchange.status != 403, exchange, exchange.reply)
+
+
+def check_suspensions(history: History, model: Model, findings: Findings) -> None:
+    """A suspended bank sends and receives no new money, and its open holds end meanwhile.
+
+    `outcomes` checks its openings, and that no other request is rejected for a suspension.
+    `finality_verdicts` checks that all holds end after the heal, during which a bank is suspended.
+    """
+    for chained in (chained for chain in history.chains.values() for chained in chain.values()):
+        event, request = chained.event, chained.event.request
+        if request.kind != "transfer" or event.kind in ("refund", "cancellation"):
+            continue
+        if model.is_suspended(request.account, chained):
+            findings.expect_equal("sent", event.kind, "rejection", chained)
+        elif model.is_suspended(request.credit_account, chained):
+            subject = "incoming hold" if event.kind in ("credit", "refusal") else "received"
+            findings.expect_true(subject, event.kind in ("rejection", "refusal"), chained)
+    for step in (step for steps in model.channel_events.values() for step in steps):
+        if step.event.kind == "release" and model.is_suspended(step.event.request.account, step):
+            findings.examined_counts["release"] += 1
 
 
 def check_membership(history: History, _: Model, findings: Findings) -> None:
@@ -104,7 +124,7 @@ def check_protocol_versions(history: History, _: Model, findings: Findings) -> N
 def check_audits(history: History, model: Model, findings: Findings) -> None:
     """No verifying command fails, and the auditor's replay counts the events of the model."""
     expected = Counter(
-        (source, destination, step.event.kind)
+        (source, destination, step.event.kind.replace("cancellation", "refund"))
         for (source, destination, _sequence), steps in model.channel_events.items()
         for step in steps
     )
@@ -122,6 +142,12 @@ def check_audits(history: History, model: Model, findings: Findings) -> None:
 CHECKS = [
     Check("admin", check_admin_commands, ("receipt", "resend", "settings", "final settings")),
     Check("admin", check_revocation, ("recorded", "revoked read", "revoked write")),
+    Check(
+        "admin",
+        check_suspensions,
+        ("sent", "received", "incoming hold", "release"),
+        needs_model=True,
+    ),
     Check("admin", check_membership, ("replaced",)),
     Check("admin", check_protocol_versions, ("active version",)),
     Check("P5", check_audits, (*AUDIT_COMMANDS, "channel"), needs_model=True),

@@ -2,14 +2,15 @@
 
 from itertools import pairwise
 
-from promise_checker.history import History, parse_time
+from promise_checker.history import History, get_key, parse_time
 from promise_checker.model import Model
 from promise_checker.readers import list_feed_events
 from promise_checker.statements import list_statements
 
 from .findings import Check, Findings
 
-# docs/time.md: a block's time may pass the clocks by this much, and a checkpoint's its heads'.
+# A block's time may pass the clocks by this much, and a checkpoint's time those of its heads.
+# See docs/operators/time.md.
 TOLERANCE_MS = 1_000
 
 
@@ -40,5 +41,21 @@ def check_ledger_time(history: History, _: Model, findings: Findings) -> None:
                 findings.expect_true("original_time", is_ordered, exchange, event)
 
 
+def check_deadlines(history: History, _: Model, findings: Findings) -> None:
+    """A transfer that is first sent after its `deadline`, by a correct clock, is not credited."""
+    for chain in history.chains.values():
+        for _header, _position, event, _hash in chain.values():
+            if event.request.deadline_ms is None or event.kind not in ("applied", "credit"):
+                continue
+            exchanges = [attempt.exchange for attempt in history.attempts[get_key(event.request)]]
+            send_ms = min(e.end_unix_ms - 1_000 * (e.end - e.start) for e in exchanges)
+            delay_ms = send_ms - event.request.deadline_ms
+            is_in_time = delay_ms <= 2 * TOLERANCE_MS
+            findings.expect_true(event.kind, is_in_time, event, f"sent {delay_ms:.0f} ms late")
+
+
 SUBJECTS = ("clock step", "block", "order", "checkpoint", "closed period", "original_time")
-CHECKS = [Check("time", check_ledger_time, SUBJECTS)]
+CHECKS = [
+    Check("time", check_ledger_time, SUBJECTS),
+    Check("time", check_deadlines, ("applied", "credit")),
+]

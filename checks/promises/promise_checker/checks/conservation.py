@@ -2,7 +2,7 @@
 
 from itertools import permutations, product
 
-from promise_checker.formats import FLOW_NAMES, TOTAL_NAMES
+from promise_checker.formats import FLOW_NAMES, TOTAL_NAMES, Head
 from promise_checker.history import History
 from promise_checker.model import Model
 from promise_checker.money import WORKLOAD_CURRENCIES, format_amount, parse_amount
@@ -54,25 +54,73 @@ def check_consistent_cuts(history: History, model: Model, findings: Findings) ->
                 _compute_flows(model, heights, source, destination, c) for c in WORKLOAD_CURRENCIES
             ]
             counts = {name: sum(row[name][0] for row in rows) for name in FLOW_NAMES}
-            resolved = counts["released"] + counts["refunded"]
-            is_consistent = resolved <= counts["credited"] + counts["refused"] <= counts["sent"]
+            # A cancellation precedes its refusal, and every other ending follows its decision.
+            cancelled, refused = _count_cancelled(model, heights, source, destination)
+            resolved = counts["released"] + counts["refunded"] - cancelled
+            decided = counts["credited"] + counts["refused"]
+            is_consistent = (
+                resolved <= decided - refused and refused <= cancelled and decided <= counts["sent"]
+            )
             findings.expect_true("channel", is_consistent, exchange, source, destination, counts)
-    heads = {h.hash: h for _, _, proof in history.proofs for h in proof.checkpoint.heads.values()}
+    heads = {
+        (head.hash, head.is_concealed): head
+        for _, _, proof in history.proofs
+        for head in proof.checkpoint.heads.values()
+    }
     for head in heads.values():
         stopped = [peer for peer, channel in head.channels.items() if channel.is_stopped]
         findings.expect_equal("stopped channels", stopped, [], head.region, head.blocks.size)
-        actual: dict[tuple[str, ...], int] = {
-            (head.region, *name): value for name, value in head.totals.items()
-        }
-        actual |= {
-            (head.region, peer, *name, unit): value
-            for peer, channel in head.channels.items()
-            for name, values in channel.flows.items()
-            for unit, value in zip(UNITS, values, strict=True)
-        }
-        for name in {name for name in model.counters if name[0] == head.region} | set(actual):
-            expected = model.get_counter(name, head.blocks.size)
-            findings.expect_equal("head", actual.get(name, 0), expected, name, head.blocks.size)
+        if not head.is_concealed:
+            _compare_sums(model, head, findings)
+        for peer, channel in head.channels.items():
+            tallies = _sum_unresolved_cancellations(model, head, peer)
+            if head.is_concealed:
+                tallies = {currency: (count, 0) for currency, (count, _) in tallies.items()}
+            findings.expect_equal("head", channel.cancelled, tallies, peer, head.blocks.size)
+
+
+def _compare_sums(model: Model, head: Head, findings: Findings) -> None:
+    actual: dict[tuple[str, ...], int] = {
+        (head.region, *name): value for name, value in head.totals.items()
+    }
+    actual |= {
+        (head.region, peer, *name, unit): value
+        for peer, channel in head.channels.items()
+        for name, values in channel.flows.items()
+        for unit, value in zip(UNITS, values, strict=True)
+    }
+    for name in {name for name in model.counters if name[0] == head.region} | set(actual):
+        expected = model.get_counter(name, head.blocks.size)
+        findings.expect_equal("head", actual.get(name, 0), expected, name, head.blocks.size)
+
+
+def _count_cancelled(
+    model: Model, heights: dict[str, int], source: str, destination: str
+) -> tuple[int, int]:
+    """Return how many of a channel's cancellations, and of their refusals, `heights` cover."""
+    kinds = [
+        step.event.kind
+        for name in model.cancellations
+        if name[:2] == (source, destination)
+        for step in model.channel_events[name]
+        if step.header.height <= heights[step.header.region]
+    ]
+    return kinds.count("cancellation"), kinds.count("refusal")
+
+
+def _sum_unresolved_cancellations(
+    model: Model, head: Head, peer: str
+) -> dict[str, tuple[int, int]]:
+    tallies: dict[str, tuple[int, int]] = {}
+    for (source, destination, sequence), (header, _, event, _) in model.cancellations.items():
+        is_covered = (source, destination) == (
+            head.region,
+            peer,
+        ) and header.height <= head.blocks.size
+        if is_covered and sequence >= head.channels[peer].resolved_count:
+            count, amount = tallies.get(event.request.currency, (0, 0))
+            tallies[event.request.currency] = count + 1, amount + event.request.amount
+    return tallies
 
 
 def check_reconciliation(history: History, model: Model, findings: Findings) -> None:

@@ -4,8 +4,10 @@
 is `not_sent` changed nothing.
 """
 
+import re
+
 from promise_checker import iso20022
-from promise_checker.history import History, Key, get_position
+from promise_checker.history import History, Key, get_position, list_cancellation_attempts
 from promise_checker.model import Model
 from promise_checker.record import IMPORT_METHOD
 
@@ -45,7 +47,27 @@ def check_import_results(history: History, _: Model, findings: Findings) -> None
                 findings.expect_equal("position", get_position(row), expected, exchange, row)
 
 
+def check_exit_codes(history: History, _: Model, findings: Findings) -> None:
+    """A write's command exits 0 only if each of its items is settled, held or cancelled."""
+    for exchange in history.exchanges:
+        if exchange.exit_code is None:
+            continue
+        if attempts := list_cancellation_attempts(exchange):
+            is_success = all(attempt.answer == "accepted" for attempt in attempts)
+        elif exchange.status != 200:
+            is_success = False
+        elif exchange.get_format() == "json":
+            is_success = exchange.reply["status"] in ("settled", "held")
+        else:
+            is_success = not re.search("<TxSts>RJCT|<Cd>AG09", exchange.reply)
+        subject = "success" if is_success else "failure"
+        findings.expect_equal(
+            subject, exchange.exit_code == 0, is_success, exchange, exchange.reply
+        )
+
+
 CHECKS = [
+    Check("routes", check_exit_codes, ("success", "failure")),
     Check("routes", check_gateway_content, ("iso20022", "import", "sdk")),
     Check("routes", check_message_repeats, ("repeat",)),
     Check("routes", check_import_results, ("exit code", "position")),

@@ -31,6 +31,24 @@ def check_bank_isolation(history: History, _: Model, findings: Findings) -> None
             findings.expect_true(subject, exchange.status not in (200, 404), exchange)
 
 
+def check_concealed_sums(history: History, _: Model, findings: Findings) -> None:
+    """A bank's proof has no sum of a region, from that region's first concealed head on."""
+    heads = [
+        (exchange, head)
+        for exchange, _key, proof in history.proofs
+        if exchange.credential.startswith("bank-")
+        for head in proof.checkpoint.heads.values()
+    ]
+    first_heights: dict[str, int] = {}
+    for _exchange, head in heads:
+        if head.is_concealed:
+            height = head.blocks.size
+            first_heights[head.region] = min(height, first_heights.get(head.region, height))
+    for exchange, head in heads:
+        if head.region in first_heights and head.blocks.size >= first_heights[head.region]:
+            findings.expect_true("head", head.is_concealed, exchange, head.region)
+
+
 def _list_parties(request: Request, *, is_rejected: bool) -> list[str]:
     accounts = [request.account, "" if is_rejected else request.credit_account]
     return [get_owner(account) for account in accounts if account]
@@ -41,5 +59,6 @@ CHECKS = [
         "privacy",
         check_bank_isolation,
         ("event", "incoming transfer", "report", "other bank", "other account"),
-    )
+    ),
+    Check("privacy", check_concealed_sums, ("head",)),
 ]

@@ -111,9 +111,29 @@ def _list_operations(history: History, model: Model) -> Iterator[_Operation]:
         versions = model.transfers[exchange.region, sender_key]
         find_report = partial(versions.find_match, matches=matches)
         yield _Operation(exchange, exchange.get_route(), (key, status), find_report)
+    yield from _list_cancellations(history, model)
     for exchange, results in history.local_reads:
         subject = "account read" if exchange.method == "GET" else "account lookup"
         yield _Operation(exchange, subject, results, partial(_find_accounts, model, results))
+
+
+def _list_cancellations(history: History, model: Model) -> Iterator[_Operation]:
+    cancelled_keys = {get_key(chained.event.request) for chained in model.cancellations.values()}
+    for exchange, key, answer, _result in history.cancellation_attempts:
+        if answer not in ("unknown", "not_sent"):
+            matches = partial(_matches_answer, answer, is_cancelled=key in cancelled_keys)
+            find_answer = partial(model.transfers[exchange.region, key].find_match, matches=matches)
+            yield _Operation(exchange, "cancellation", (key, answer), find_answer)
+
+
+def _matches_answer(
+    answer: str, status: tuple[str, str | None] | None, *, is_cancelled: bool
+) -> bool:
+    if status is None:
+        return answer == "not_found"
+    if status[0] == "refunded" and is_cancelled:
+        return answer == "accepted"
+    return answer in ("too_late", status[0] if status[0] in ("held", "settled") else "failed")
 
 
 def _matches_report(
@@ -155,12 +175,20 @@ def _find_accounts(model: Model, results: dict[str, Json], start: Position) -> P
 
 def _compute_ceilings(history: History, region: str) -> tuple[list[float], list[Position]]:
     """Return the sorted send times of events, and the lowest position sent at or after each."""
-    send_times = history.compute_send_times()
+    send_times, cancellation_times = (
+        history.compute_send_times(),
+        history.compute_cancellation_times(),
+    )
     events = sorted(
         [
             (send_times.get(get_key(chained.event.request), 0), position)
             for position, chained in history.chains[region].items()
             if chained.event.request.id
+        ]
+        + [
+            (cancellation_times.get(get_key(chained.event.request), 0), position)
+            for position, chained in history.chains[region].items()
+            if (chained.event.kind, chained.event.reason) == ("cancellation", "cancelled")
         ]
         + [
             (opening.exchange.start, get_position(opening.result))

@@ -5,10 +5,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use zledger_types::{Genesis, Hash, RegionId, SignedStatement};
+use zledger_types::{
+    CertifiedStateRoot, Genesis, Hash, RegionId, SignatureError, SignedTreeHead, StateRoot,
+};
 
 use crate::readable::{decode_evidence, get_region_name};
-use crate::{EvidenceDocument, Finding, FindingKind, Verdict, Witness};
+use crate::{EvidenceDocument, Finding, FindingKind, SignedCommitment, Verdict};
 
 const FILE_NAME: &str = "manifest.json";
 /// The manifest of an unfinished extension. It replaces [`FILE_NAME`] once all blocks are there, so
@@ -31,6 +33,10 @@ pub struct Manifest {
     /// The member sets that lead from the trust root to the keys in the export.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub member_sets: Vec<String>,
+    /// Each region's encoded `CertifiedStateRoot` in base64, if the export starts at those instead
+    /// of the first blocks. `REGION.state` has the pages of that state.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub start_roots: Vec<String>,
     /// The regions that the latest export did not copy, by name. Their rows have what earlier ones
     /// copied, if anything.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -55,8 +61,8 @@ impl Omission {
     /// a region only with evidence, and evidence about another region does not explain the omission.
     pub(crate) fn verify(&self, genesis: &Genesis, name: &str) -> Result<Vec<Finding>> {
         let detail = format!("the export omits {name}, and its manifest says: {}", self.detail);
-        let unproven = Finding::unattributed(self.kind, detail);
-        let Some(evidence) = &self.evidence else { return Ok(vec![unproven]) };
+        let unverified = Finding::unattributed(self.kind, detail);
+        let Some(evidence) = &self.evidence else { return Ok(vec![unverified]) };
         // The evidence has its own member sets, which must not reach `genesis`.
         let document = evidence.verify(&genesis.clone());
         let document =
@@ -64,7 +70,7 @@ impl Omission {
         let Verdict { region, other_region, .. } = &document.verdict;
         Ok(match region == name || other_region.as_deref() == Some(name) {
             true => vec![document.into()],
-            false => vec![document.into(), unproven],
+            false => vec![document.into(), unverified],
         })
     }
 }
@@ -75,7 +81,7 @@ impl Omission {
 pub struct RegionExport {
     /// The region's name.
     pub region: String,
-    /// The encoded `SignedStatement` up to which the export goes, in base64. It is empty if the
+    /// The encoded `SignedTreeHead` up to which the export goes, in base64. It is empty if the
     /// region has been omitted from the start.
     pub statement: String,
     /// The region's height before any of the statements was requested. Whatever the blocks up to
@@ -91,8 +97,15 @@ impl Manifest {
     pub(crate) fn new(genesis: &Genesis) -> Self {
         let names = genesis.regions().iter().map(|region| region.name.clone());
         let regions = names.map(|region| RegionExport { region, ..Default::default() }).collect();
-        let (member_sets, omissions) = Default::default();
-        Self { version: VERSION, ledger: genesis.id(), regions, member_sets, omissions }
+        let (member_sets, start_roots, omissions) = Default::default();
+        Self {
+            version: VERSION,
+            ledger: genesis.id(),
+            regions,
+            member_sets,
+            start_roots,
+            omissions,
+        }
     }
 
     /// Records that `finding` has ended the export of `region`.
@@ -121,7 +134,7 @@ impl Manifest {
     pub(crate) fn load(
         path: &Path,
         genesis: &Genesis,
-    ) -> Result<(Self, Vec<Option<SignedStatement>>)> {
+    ) -> Result<(Self, Vec<Option<SignedTreeHead>>)> {
         let manifest: Self = zledger_config::read_json(path)?;
         let statements =
             manifest.verify(genesis).with_context(|| format!("{} is invalid", path.display()))?;
@@ -132,8 +145,25 @@ impl Manifest {
         Ok(zledger_config::write_json(path, self)?)
     }
 
-    fn verify(&self, genesis: &Genesis) -> Result<Vec<Option<SignedStatement>>> {
-        let Self { version, ledger, regions, member_sets, omissions } = self;
+    /// Returns the verified root at which `region`'s blocks start, if they do not start at 1.
+    pub(crate) fn get_start_root(
+        &self,
+        genesis: &Genesis,
+        region: RegionId,
+    ) -> Result<Option<StateRoot>> {
+        let (count, expected) = (self.start_roots.len(), self.regions.len());
+        ensure!(
+            count == 0 || count == expected,
+            "`start_roots` has {count} items; expected {expected}"
+        );
+        let Some(text) = self.start_roots.get(region.index()) else { return Ok(None) };
+        let certified: CertifiedStateRoot = decode_evidence(text)?;
+        verify_state_root(genesis, region, &certified).context("a start root is not certified")?;
+        Ok(Some(certified.root))
+    }
+
+    fn verify(&self, genesis: &Genesis) -> Result<Vec<Option<SignedTreeHead>>> {
+        let Self { version, ledger, regions, member_sets, omissions, .. } = self;
         let expected = if omissions.is_empty() { VERSION } else { OMISSION_VERSION };
         ensure!(*version == expected, "`version` is {version}; expected {expected}");
         ensure!(
@@ -143,7 +173,7 @@ impl Manifest {
         );
         let names = genesis.regions().iter().map(|region| &region.name);
         ensure!(
-            names.eq(regions.iter().map(|it| &it.region)),
+            names.eq(regions.iter().map(|region| &region.region)),
             "`regions` differs from the trust root"
         );
         ensure!(
@@ -155,8 +185,8 @@ impl Manifest {
             if export.statement.is_empty() && self.is_omitted(region) {
                 return Ok(None);
             }
-            let signed: SignedStatement = decode_evidence(&export.statement)?;
-            Witness::Statement(signed).verify_as_evidence(genesis)?;
+            let signed: SignedTreeHead = decode_evidence(&export.statement)?;
+            SignedCommitment::Statement(signed).verify_as_evidence(genesis)?;
             ensure!(
                 signed.statement.region == region,
                 "the statement of {} is another region's",
@@ -170,4 +200,21 @@ impl Manifest {
 
 pub(crate) fn get_blocks_path(directory: &Path, genesis: &Genesis, region: RegionId) -> PathBuf {
     directory.join(format!("{}.blocks", get_region_name(genesis, region)))
+}
+
+pub(crate) fn get_state_path(directory: &Path, genesis: &Genesis, region: RegionId) -> PathBuf {
+    get_blocks_path(directory, genesis, region).with_extension("state")
+}
+
+/// Checks that a majority of `region` signed the root.
+pub(crate) fn verify_state_root(
+    genesis: &Genesis,
+    region: RegionId,
+    certified: &CertifiedStateRoot,
+) -> Result<(), SignatureError> {
+    let history = genesis.get_member_history();
+    let set = history
+        .find_set(region, certified.root.height)
+        .ok_or(SignatureError::NoMajority { region })?;
+    certified.verify(genesis.id(), set)
 }

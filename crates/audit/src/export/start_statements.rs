@@ -7,21 +7,21 @@ use std::path::Path;
 
 use anyhow::Result;
 use zledger_types::encoding::Format;
-use zledger_types::{Hash, SignedStatement, TreeHead};
+use zledger_types::{Hash, SignedTreeHead, TreeHead};
 
 use crate::readable::{decode_evidence, encode_base64};
-use crate::{Challenge, Witness};
+use crate::{Challenge, SignedCommitment};
 
 const FILE_NAME: &str = "start-statements.json";
 const PREVIOUS_FILE_NAME: &str = "previous-start-statements.json";
 
 /// The statements with which an export began.
-pub(crate) struct StartStatements(pub Vec<SignedStatement>);
+pub(crate) struct StartStatements(pub Vec<SignedTreeHead>);
 
 impl StartStatements {
     /// Loads the statements whose hash is the nonce of one of `manifest_statements`. A missing or
     /// invalid file proves no order, and gives no statement.
-    pub fn load(directory: &Path, manifest_statements: &[SignedStatement]) -> Self {
+    pub fn load(directory: &Path, manifest_statements: &[SignedTreeHead]) -> Self {
         let read_file = |name: &str| {
             let texts: Vec<String> =
                 zledger_config::read_json(&directory.join(name)).unwrap_or_default();
@@ -52,8 +52,9 @@ impl StartStatements {
 
     /// Needs no salt, because the nonce of each statement is random.
     pub fn create_challenge(&self) -> Challenge {
-        let witnesses = self.0.iter().map(|it| Witness::Statement(*it).compute_hash()).collect();
-        Challenge { salt: Hash::default(), witnesses }
+        let commitments =
+            self.0.iter().map(|it| SignedCommitment::Statement(*it).compute_hash()).collect();
+        Challenge { salt: Hash::default(), commitments }
     }
 
     pub fn contains_tree(&self, blocks: TreeHead) -> bool {

@@ -5,20 +5,15 @@ use std::collections::BTreeMap;
 use hashbrown::HashMap;
 use serde::{Deserialize, Serialize};
 use zledger_types::{
-    AccountAction, AccountId, Amount, Currency, MAX_REGION_COUNT, ProtocolVersion, Reason,
-    StatusChange, SupplyChange, Totals, Transfer,
+    ACCOUNTS_PER_PAGE, AccountAction, AccountId, AccountPage, AccountState, Administration, Amount,
+    Currency, DetailedStatus as Status, MAX_REGION_COUNT, ProtocolVersion, Reason, StatusChange,
+    SupplyChange, Totals, Transfer,
 };
+
+use crate::rules::require;
 
 /// The most money of one currency that all regions together can have issued.
 const MAX_SUPPLY: u128 = MAX_REGION_COUNT as u128 * Amount::MAX.get() as u128;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Status {
-    Open,
-    FrozenByBank,
-    FrozenByOperator,
-    Closed,
-}
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Account {
@@ -34,16 +29,75 @@ pub struct Account {
 pub struct Accounts {
     /// Saved separately, in chunks.
     #[serde(skip)]
-    pub table: HashMap<AccountId, Account>,
+    table: HashMap<AccountId, Account>,
+    /// The keys of `table`, in opening order.
+    #[serde(skip)]
+    ids: Vec<AccountId>,
     pub totals: BTreeMap<Currency, Totals>,
-    /// Whether an account was written since the last seal.
+    /// Whether an account was written since the last signing point.
     pub is_changed: bool,
+    /// Set while a rebuild repeats an event, despite any freeze or suspension.
+    #[serde(skip)]
+    pub ignores_restrictions: bool,
 }
 
 impl Accounts {
-    pub fn open_account(&mut self, id: AccountId, currency: Currency) -> Result<(), Reason> {
+    /// Iterates over all accounts.
+    pub fn list_pages(&self) -> impl Iterator<Item = AccountPage> {
+        let describe = |&id: &AccountId| {
+            let Account { available, held, currency, status } = self.table[&id];
+            AccountState { id, currency, status, available, held }
+        };
+        self.ids
+            .chunks(ACCOUNTS_PER_PAGE)
+            .map(move |ids| AccountPage(ids.iter().map(describe).collect()))
+    }
+
+    /// Appends the accounts of `page`, without changing the totals. A repeated id is left out.
+    pub fn add_page(&mut self, page: AccountPage) {
+        for AccountState { id, currency, status, available, held } in page.0 {
+            self.add_account(id, Account { available, held, currency, status });
+        }
+    }
+
+    /// Iterates over all accounts, in opening order.
+    pub fn list_accounts(&self) -> impl ExactSizeIterator<Item = (AccountId, Account)> {
+        self.ids.iter().map(|id| (*id, self.table[id]))
+    }
+
+    /// Like [`Self::add_page`], for one account.
+    pub fn add_account(&mut self, id: AccountId, account: Account) {
+        if self.table.try_insert(id, account).is_ok() {
+            self.ids.push(id);
+        }
+    }
+
+    /// Frees the accounts, and returns their number.
+    pub fn remove_all(&mut self) -> u64 {
+        self.table = HashMap::new();
+        std::mem::take(&mut self.ids).len() as u64
+    }
+
+    /// Returns whether the accounts with held money are those of `sums`, with those amounts.
+    pub fn has_held_amounts(&self, sums: &HashMap<(AccountId, Currency), u128>) -> bool {
+        let mut holders = self.table.iter().filter(|(_, account)| account.held > 0);
+        holders.clone().count() == sums.len()
+            && holders.all(|(&id, account)| {
+                sums.get(&(id, account.currency)) == Some(&account.held.into())
+            })
+    }
+
+    pub fn open_account(
+        &mut self,
+        id: AccountId,
+        currency: Currency,
+        rules: &Administration,
+    ) -> Result<(), Reason> {
+        self.check_bank(id, rules)
+            .or_else(|reason| require(self.table.contains_key(&id), reason))?;
         let account = self.table.entry(id).or_insert_with(|| {
             self.is_changed = true;
+            self.ids.push(id);
             Account { available: 0, held: 0, currency, status: Status::Open }
         });
         require(account.status != Status::Closed, Reason::AccountClosed)?;
@@ -93,18 +147,27 @@ impl Accounts {
         &mut self,
         transfer: &Transfer,
         time_ms: u64,
-        version: ProtocolVersion,
+        rules: &Administration,
     ) -> Result<(), Reason> {
+        self.check_bank(transfer.debit_account, rules)?;
         self.check_open(transfer.debit_account, transfer.currency)?;
         let has_funds = self.table[&transfer.debit_account].available >= transfer.amount.get();
-        require(has_funds || version < ProtocolVersion::V2, Reason::InsufficientFunds)?;
-        self.check_payee(transfer, time_ms)?;
+        require(
+            has_funds || rules.protocol_version < ProtocolVersion::V2,
+            Reason::InsufficientFunds,
+        )?;
+        self.check_payee(transfer, time_ms, rules)?;
         self.subtract_available(transfer.debit_account, transfer.amount)?;
         self.add_available(transfer.credit_account, transfer.amount);
         Ok(())
     }
 
-    pub fn hold_transfer(&mut self, transfer: &Transfer) -> Result<(), Reason> {
+    pub fn hold_transfer(
+        &mut self,
+        transfer: &Transfer,
+        rules: &Administration,
+    ) -> Result<(), Reason> {
+        self.check_bank(transfer.debit_account, rules)?;
         self.check_open(transfer.debit_account, transfer.currency)?;
         check_supply(self.get_totals(transfer.currency).held, transfer.amount)?;
         self.subtract_available(transfer.debit_account, transfer.amount)?;
@@ -114,8 +177,13 @@ impl Accounts {
         Ok(())
     }
 
-    pub fn credit_transfer(&mut self, transfer: &Transfer, time_ms: u64) -> Result<(), Reason> {
-        self.check_payee(transfer, time_ms)?;
+    pub fn credit_transfer(
+        &mut self,
+        transfer: &Transfer,
+        time_ms: u64,
+        rules: &Administration,
+    ) -> Result<(), Reason> {
+        self.check_payee(transfer, time_ms, rules)?;
         check_supply(self.get_totals(transfer.currency).available, transfer.amount)?;
         self.add_available(transfer.credit_account, transfer.amount);
         Ok(())
@@ -152,15 +220,26 @@ impl Accounts {
     fn check_open(&self, id: AccountId, currency: Currency) -> Result<(), Reason> {
         let account = self.table.get(&id).ok_or(Reason::AccountNotFound)?;
         match account.status {
-            Status::Open => require(account.currency == currency, Reason::CurrencyMismatch),
-            Status::FrozenByBank | Status::FrozenByOperator => Err(Reason::AccountFrozen),
+            Status::FrozenByBank | Status::FrozenByOperator if !self.ignores_restrictions => {
+                Err(Reason::AccountFrozen)
+            }
             Status::Closed => Err(Reason::AccountClosed),
+            _ => require(account.currency == currency, Reason::CurrencyMismatch),
         }
     }
 
-    fn check_payee(&self, transfer: &Transfer, time_ms: u64) -> Result<(), Reason> {
+    pub fn check_payee(
+        &self,
+        transfer: &Transfer,
+        time_ms: u64,
+        rules: &Administration,
+    ) -> Result<(), Reason> {
+        self.check_bank(transfer.credit_account, rules)?;
         self.check_open(transfer.credit_account, transfer.currency)?;
-        require(transfer.deadline_ms.is_none_or(|it| time_ms <= it), Reason::DeadlineExpired)
+        require(
+            transfer.deadline_ms.is_none_or(|deadline_ms| time_ms <= deadline_ms),
+            Reason::DeadlineExpired,
+        )
     }
 
     /// Saturates in a history that exceeds every cap, whose heads then do not balance.
@@ -184,12 +263,13 @@ impl Accounts {
         let totals = self.totals.entry(account.currency).or_default();
         (account, totals)
     }
+
+    fn check_bank(&self, account: AccountId, rules: &Administration) -> Result<(), Reason> {
+        let is_suspended = rules.suspended_banks.contains(&account.bank());
+        require(!is_suspended || self.ignores_restrictions, Reason::BankSuspended)
+    }
 }
 
 fn check_supply(total: u64, amount: Amount) -> Result<(), Reason> {
     require(u128::from(total) + u128::from(amount) <= MAX_SUPPLY, Reason::SupplyCapExceeded)
-}
-
-fn require(condition: bool, reason: Reason) -> Result<(), Reason> {
-    condition.then_some(()).ok_or(reason)
 }

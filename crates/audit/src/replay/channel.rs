@@ -1,19 +1,28 @@
 //! One region's side of both channels with a peer, and the stream trees that its heads commit to.
 
+mod state;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
+use zledger_types::view::ClosureState;
 use zledger_types::{
-    ChannelSummary, Currency, Flows, Head, HoldParcel, MAX_PARCEL_SIZE, OutcomeParcel,
-    ProtocolVersion, Reason, Refusal, RegionId, Transfer,
+    CancellationMask, ChannelSummary, Currency, Flows, Hash, Head, HoldBatch,
+    MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, ProtocolVersion, Reason, Refusal, RegionId, Stream,
+    Tally, Transfer,
 };
 
 use super::spill::ChannelSpill;
 use super::{Fault, require_rule};
+use crate::record_file::RecordFile;
 
+/// A signing point adds at most this many channel batches to the tree of holds.
+const MAX_CHANNEL_BATCHES_PER_SIGNING_POINT: usize = 4096;
+
+/// [`Self::save_extension`] stores the fields that the derived layout skips.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Channel {
     pub sent_count: u64,
@@ -27,33 +36,114 @@ pub struct Channel {
     /// The `decided_count` of the peer's final head, if the current block has recorded one.
     #[serde(skip)]
     pub final_count: Option<u64>,
+    /// Whether the region was restored, and the peer has accepted no head since.
+    #[serde(skip)]
+    pub needs_confirmation: bool,
+    /// Whether a closed channel batch waits for a signing point, as it does from protocol version 4
+    /// on.
+    #[serde(skip)]
+    pub defers_leaves: bool,
+    /// The closed channel batches that are not in the tree.
+    #[serde(skip)]
+    unsent: VecDeque<UnsentChannelBatch>,
+    /// The unresolved holds that were cancelled, by the first sequence number of their channel
+    /// batch.
+    #[serde(skip)]
+    masks: BTreeMap<u64, CancellationMask>,
+    #[serde(skip)]
+    cancelled: BTreeMap<Currency, Tally>,
+    /// What the final heads have recorded.
+    #[serde(skip)]
+    pub closure: ClosureState,
     flows: BTreeMap<Currency, Flows>,
-    anchor: Anchor,
+    recorded_head: RecordedHead,
     hold_tree: Frontier,
     outcome_tree: Frontier,
-    open_holds: HoldParcel,
+    open_holds: HoldBatch,
     open_decisions: Vec<(Transfer, Option<Reason>)>,
-    /// The rest of the parcel that contains the hold at the cursor.
+    /// The rest of the channel batch that contains the hold at the cursor.
     oldest_holds: VecDeque<Transfer>,
-    /// The offset of the next parcel in the file of holds.
+    /// The offset of the next channel batch in the file of holds.
     hold_offset: u64,
+    /// The hashes of the closed channel batches that have an unresolved hold.
+    #[serde(skip)]
+    open_channel_batches: VecDeque<Hash>,
+    /// The sequence numbers at which the files of holds and of decisions start.
+    #[serde(skip)]
+    pub first_hold: u64,
+    #[serde(skip)]
+    pub first_decision: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct UnsentChannelBatch {
+    first_sequence: u64,
+    hash: Hash,
+    /// Its offset in the file of holds.
+    offset: u64,
+}
+
+/// How an event resolves the hold at the cursor.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Ending {
+    Release,
+    Refund(Reason),
+    Skip,
 }
 
 /// What the peer's highest recorded head says about the peer's side.
 #[derive(Default, Serialize, Deserialize)]
-struct Anchor {
+struct RecordedHead {
     height: u64,
     sent_count: u64,
     decided_count: u64,
 }
 
 impl Channel {
-    pub fn record_anchor(&mut self, head: &Head, own_region: RegionId) {
-        if head.height() > self.anchor.height {
+    pub fn new(version: ProtocolVersion) -> Self {
+        Self { defers_leaves: version >= ProtocolVersion::V4, ..Self::default() }
+    }
+
+    /// Appends the fields that the derived layout, which is that of release 0.3, skips.
+    pub fn save_extension(&self, file: &mut RecordFile) -> io::Result<()> {
+        file.append_value(&(self.needs_confirmation, self.defers_leaves, &self.unsent))?;
+        file.append_value(&(&self.masks, &self.cancelled, &self.closure))?;
+        file.append_value(&(&self.open_channel_batches, self.first_hold, self.first_decision))
+    }
+
+    /// Reads the records of [`Self::save_extension`] at `offset`, and advances that.
+    pub fn load_extension(&mut self, file: &RecordFile, offset: &mut u64) -> io::Result<()> {
+        (self.needs_confirmation, self.defers_leaves, self.unsent) = file.read_value(offset)?;
+        (self.masks, self.cancelled, self.closure) = file.read_value(offset)?;
+        (self.open_channel_batches, self.first_hold, self.first_decision) =
+            file.read_value(offset)?;
+        Ok(())
+    }
+
+    pub fn record_recorded_head(&mut self, head: &Head, own_region: RegionId) {
+        if head.height() > self.recorded_head.height {
             let side = head.channels.get(own_region.index());
             let (sent_count, decided_count) =
-                side.map_or((0, 0), |it| (it.sent_count, it.decided_count));
-            self.anchor = Anchor { height: head.height(), sent_count, decided_count };
+                side.map_or((0, 0), |summary| (summary.sent_count, summary.decided_count));
+            self.recorded_head = RecordedHead { height: head.height(), sent_count, decided_count };
+        }
+    }
+
+    /// Ends the deliveries until the next recorded head, and resolves the alarm about the peer.
+    pub fn remove_recorded_head(&mut self) {
+        (self.recorded_head, self.is_stopped) = Default::default();
+    }
+
+    /// Closes the open channel batch of `stream`, unless it is empty.
+    pub fn close_channel_batch(
+        &mut self,
+        stream: Stream,
+        spill: &mut ChannelSpill,
+    ) -> io::Result<()> {
+        match stream {
+            Stream::Holds if !self.open_holds.transfers.is_empty() => self.close_holds(spill),
+            Stream::Outcomes if !self.open_decisions.is_empty() => self.close_decisions(spill),
+            _ => Ok(()),
         }
     }
 
@@ -72,7 +162,7 @@ impl Channel {
         self.open_holds.push_hold(transfer, time_ms, version);
         self.flows.entry(transfer.currency).or_default().sent.record(transfer.amount);
         self.sent_count += 1;
-        if self.open_holds.transfers.len() == MAX_PARCEL_SIZE {
+        if self.open_holds.transfers.len() == MAX_CHANNEL_BATCH_SIZE {
             self.close_holds(spill)?;
         }
         Ok(sequence)
@@ -85,59 +175,150 @@ impl Channel {
         refusal: Option<Reason>,
         spill: &mut ChannelSpill,
     ) -> Result<(), Fault> {
-        let is_covered = self.is_anchored(sequence, self.anchor.sent_count);
+        let is_covered = self.is_anchored(sequence, self.recorded_head.sent_count);
         check_delivery("decision", sequence, self.decided_count, is_covered)?;
         let flows = self.flows.entry(transfer.currency).or_default();
         refusal.map_or(&mut flows.credited, |_| &mut flows.refused).record(transfer.amount);
         self.open_decisions.push((transfer.clone(), refusal));
         self.decided_count += 1;
-        if self.open_decisions.len() == MAX_PARCEL_SIZE {
+        if self.open_decisions.len() == MAX_CHANNEL_BATCH_SIZE {
             self.close_decisions(spill)?;
         }
         Ok(())
     }
 
-    /// Releases the next hold, or refunds it for `refusal`, and returns its transfer. A final head
+    /// Returns whether the hold `sequence` was not in the tree when the export ended.
+    pub fn is_unsent(&self, sequence: u64) -> bool {
+        sequence >= self.get_sendable_count()
+    }
+
+    /// Returns whether the hold `sequence` is open and not in the tree.
+    pub fn can_cancel(&self, sequence: u64) -> bool {
+        (self.get_sendable_count()..self.sent_count).contains(&sequence)
+            && self.find_cancellation(sequence).is_none()
+            && !self.needs_confirmation
+    }
+
+    /// Refunds the hold `sequence`, for which [`Self::can_cancel`] holds, if it is of `transfer`.
+    pub fn cancel_hold(
+        &mut self,
+        sequence: u64,
+        transfer: &Transfer,
+        reason: Reason,
+        spill: &mut ChannelSpill,
+    ) -> Result<(), Fault> {
+        let (first_sequence, transfers) = match self.get_open_sequence() {
+            open_sequence if open_sequence <= sequence => {
+                (open_sequence, &self.open_holds.transfers[..])
+            }
+            _ => {
+                let index =
+                    self.unsent.partition_point(|batch| batch.first_sequence <= sequence) - 1;
+                (self.unsent[index].first_sequence, spill.read_holds(self.unsent[index].offset)?)
+            }
+        };
+        let offset = (sequence - first_sequence) as u8;
+        require_rule(transfers[usize::from(offset)] == *transfer, || {
+            format!("the cancellation differs from hold {sequence}")
+        })?;
+        self.masks.entry(first_sequence).or_default().insert(offset, reason);
+        self.flows.entry(transfer.currency).or_default().refunded.record(transfer.amount);
+        self.cancelled.entry(transfer.currency).or_default().record(transfer.amount);
+        Ok(())
+    }
+
+    /// Returns the reason of the cancellation of the unresolved hold `sequence`, if it has one.
+    pub fn find_cancellation(&self, sequence: u64) -> Option<Reason> {
+        let (first_sequence, mask) = self.masks.range(..=sequence).next_back()?;
+        mask.get_reason(sequence - first_sequence)
+    }
+
+    /// Resolves the next hold, and returns its transfer. A final head
     /// lets it skip holds. Its count bounds the decided ones if the region `has_unique_numbers`.
     pub fn end_hold(
         &mut self,
         sequence: u64,
-        refusal: Option<Reason>,
+        ending: Ending,
         has_unique_numbers: bool,
         spill: &mut ChannelSpill,
     ) -> Result<Transfer, Fault> {
+        if self.final_count.is_some() && self.get_cursor() < sequence {
+            self.closure.skipped.push(self.get_cursor()..sequence);
+        }
         while self.final_count.is_some() && self.get_cursor() < sequence {
             self.take_hold(sequence, spill)?;
             self.skipped.get_or_insert((0, self.resolved_count)).0 += 1;
         }
-        let is_covered =
-            self.final_count.is_some() || self.is_anchored(sequence, self.anchor.decided_count);
+        let is_covered = self.final_count.is_some()
+            || self.is_anchored(sequence, self.recorded_head.decided_count);
         check_delivery("ending", sequence, self.get_cursor(), is_covered)?;
         let is_undecided = self.final_count.is_some_and(|count| sequence >= count);
-        let is_consistent = is_undecided == (refusal == Some(Reason::ChannelStopped));
+        let is_consistent = ending == Ending::Skip
+            || is_undecided == (ending == Ending::Refund(Reason::ChannelStopped));
         require_rule(is_consistent || !has_unique_numbers, || {
             format!("the ending of hold {sequence} contradicts the peer's count of decided holds")
         })?;
         let transfer = self.take_hold(sequence, spill)?;
+        let cancellation = self.find_cancellation(sequence);
         let flows = self.flows.entry(transfer.currency).or_default();
-        refusal.map_or(&mut flows.released, |_| &mut flows.refunded).record(transfer.amount);
-        if let Some(reason) = refusal {
-            spill.refunds.append_value(&(sequence, reason))?;
+        match (ending, cancellation) {
+            (Ending::Release, None) => flows.released.record(transfer.amount),
+            (Ending::Refund(reason), None) => {
+                flows.refunded.record(transfer.amount);
+                spill.refunds.append_value(&(sequence, reason, false))?;
+            }
+            (Ending::Skip, Some(reason)) => {
+                let tally = self.cancelled.entry(transfer.currency).or_default();
+                (tally.count, tally.amount) =
+                    (tally.count - 1, tally.amount - u128::from(transfer.amount));
+                self.cancelled.retain(|_, tally| tally.count > 0);
+                spill.refunds.append_value(&(sequence, reason, true))?;
+            }
+            (Ending::Skip, None) => {
+                return Err(Fault::Rule(format!(
+                    "hold {sequence} is skipped, but was not cancelled"
+                )));
+            }
+            (_, Some(_)) => {
+                return Err(Fault::Rule(format!(
+                    "hold {sequence} ends again after its cancellation"
+                )));
+            }
         }
         self.resolved_count += 1;
+        if self.oldest_holds.is_empty() && self.skipped.is_none() {
+            self.open_channel_batches.pop_front();
+            self.masks
+                .first_entry()
+                .filter(|entry| *entry.key() <= sequence)
+                .map(|entry| entry.remove());
+        }
         Ok(transfer)
     }
 
-    /// Closes the open parcels. With `keeps_unsendable`, holds that are all beyond the send limit
-    /// stay open.
-    pub fn close_parcels(
+    /// Closes the open channel batches, and extends the tree of holds. With `keeps_unsendable`,
+    /// holds that are all beyond the send limit stay open.
+    pub fn close_channel_batches(
         &mut self,
         keeps_unsendable: bool,
         spill: &mut ChannelSpill,
     ) -> io::Result<()> {
-        let is_unsendable = self.send_limit.is_some_and(|it| it <= self.open_holds.first_sequence);
+        let is_unsendable =
+            self.send_limit.is_some_and(|send_limit| send_limit <= self.open_holds.first_sequence);
         if !(self.open_holds.transfers.is_empty() || keeps_unsendable && is_unsendable) {
             self.close_holds(spill)?;
+        }
+        let send_limit = self.send_limit.filter(|_| keeps_unsendable).unwrap_or(u64::MAX);
+        for _ in 0..MAX_CHANNEL_BATCHES_PER_SIGNING_POINT {
+            let Some(channel_batch) =
+                self.unsent.pop_front_if(|batch| batch.first_sequence < send_limit)
+            else {
+                break;
+            };
+            let mask = self.masks.get(&channel_batch.first_sequence);
+            self.hold_tree.push(
+                mask.map_or(channel_batch.hash, |mask| mask.compute_leaf(channel_batch.hash)),
+            );
         }
         if self.open_decisions.is_empty() { Ok(()) } else { self.close_decisions(spill) }
     }
@@ -151,7 +332,20 @@ impl Channel {
             decided_count: self.decided_count,
             flows: self.flows.clone(),
             is_stopped: self.is_stopped,
+            cancelled: self.cancelled.clone(),
         }
+    }
+
+    /// Returns the number of holds in closed channel batches.
+    fn get_open_sequence(&self) -> u64 {
+        self.sent_count - self.open_holds.transfers.len() as u64
+    }
+
+    /// Returns the number of holds in the tree.
+    fn get_sendable_count(&self) -> u64 {
+        self.unsent
+            .front()
+            .map_or(self.get_open_sequence(), |channel_batch| channel_batch.first_sequence)
     }
 
     fn get_cursor(&self) -> u64 {
@@ -163,7 +357,7 @@ impl Channel {
         if self.oldest_holds.is_empty() && self.hold_offset < spill.holds.get_length() {
             self.oldest_holds = spill.holds.read_value(&mut self.hold_offset)?;
         }
-        (self.oldest_holds.pop_front())
+        (self.oldest_holds.pop_front().filter(|_| sequence < self.get_sendable_count()))
             .ok_or_else(|| Fault::Rule(format!("hold {sequence} ends before it was sent")))
     }
 
@@ -172,7 +366,18 @@ impl Channel {
     }
 
     fn close_holds(&mut self, spill: &mut ChannelSpill) -> io::Result<()> {
-        self.hold_tree.push(self.open_holds.compute_hash());
+        let (first_sequence, hash) =
+            (self.open_holds.first_sequence, self.open_holds.compute_hash());
+        self.open_channel_batches.push_back(hash);
+        if self.defers_leaves {
+            self.unsent.push_back(UnsentChannelBatch {
+                first_sequence,
+                hash,
+                offset: spill.holds.get_length(),
+            });
+        } else {
+            self.hold_tree.push(hash);
+        }
         spill.holds.append_value(&self.open_holds.transfers)?;
         self.open_holds.start_next();
         Ok(())
@@ -181,10 +386,11 @@ impl Channel {
     fn close_decisions(&mut self, spill: &mut ChannelSpill) -> io::Result<()> {
         let count = self.open_decisions.len() as u32;
         let refusals = (0..).zip(&self.open_decisions);
-        let refusals = refusals.filter_map(|(offset, it)| Some(Refusal { offset, reason: it.1? }));
+        let refusals =
+            refusals.filter_map(|(offset, decision)| Some(Refusal { offset, reason: decision.1? }));
         let first_sequence = self.decided_count - u64::from(count);
-        let parcel = OutcomeParcel { first_sequence, count, refusals: refusals.collect() };
-        self.outcome_tree.push(parcel.compute_hash());
+        let channel_batch = OutcomeBatch { first_sequence, count, refusals: refusals.collect() };
+        self.outcome_tree.push(channel_batch.compute_hash());
         spill.decisions.append_value(&self.open_decisions)?;
         self.open_decisions.clear();
         Ok(())

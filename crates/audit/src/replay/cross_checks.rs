@@ -8,20 +8,20 @@ use std::io;
 use std::sync::Arc;
 
 use serde::Serialize;
-use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
 use zledger_types::{
     AuditTree, CertifiedHead, Checkpoint, Genesis, Reason, RegionId, Transfer, TreeHead,
 };
 
 use super::forks::prove_fork;
+use super::incidents::IncidentReport;
 use super::region::RegionReplay;
 use crate::checkpoints::{CheckpointChain, HeadFaults};
 use crate::export::StartStatements;
 use crate::finding::merge_finding;
 use crate::readable::get_region_name;
 use crate::record_file::flatten_lists;
-use crate::{Evidence, Failure, Finding, FindingKind, Manifest, Witness};
+use crate::{Evidence, Failure, Finding, FindingKind, Manifest, SignedCommitment};
 
 /// The transfers from one region to another: `sent = released + refunded + open`.
 #[derive(Clone, Debug, Serialize)]
@@ -34,11 +34,11 @@ pub struct ChannelReport {
     pub sent_count: u64,
     /// The number of holds that were credited and released.
     pub released_count: u64,
-    /// The number of holds that were refused and refunded.
+    /// The number of holds that were refunded, after a refusal or a cancellation.
     pub refunded_count: u64,
     /// The number of holds that have not ended at the source.
     pub open_count: u64,
-    /// The number of decisions and endings whose cause is after the other region's export ends.
+    /// The number of decisions and endings whose cause is outside the other region's export.
     pub unmatched_count: u64,
 }
 
@@ -50,6 +50,7 @@ pub struct CrossChecks<'a> {
     pub regions: &'a [RegionReplay],
     /// The regions with two chains of member sets, of which `genesis` has one.
     pub forked_regions: BTreeSet<RegionId>,
+    pub incidents: &'a [IncidentReport],
 }
 
 impl CrossChecks<'_> {
@@ -179,8 +180,9 @@ impl CrossChecks<'_> {
         if origin.statement.statement.nonce != self.starts.create_challenge().compute_hash() {
             return Ok(false);
         }
-        let mut headers = Frontier::default();
-        for index in 0..state.export.start_height.min(state.export.height) {
+        let mut headers = state.machine.roots.start_headers.clone();
+        let last_height = state.export.start_height.min(state.export.height);
+        for index in 0..last_height.saturating_sub(headers.size()) {
             headers.push(spill.read_block_hashes(index)?.header);
         }
         Ok(self.starts.contains_tree(headers.head()))
@@ -198,7 +200,7 @@ impl CrossChecks<'_> {
         self.regions.iter().find(|it| it.state.machine.region == region)
     }
 
-    fn get_replay(&self, region: RegionId) -> &RegionReplay {
+    pub(super) fn get_replay(&self, region: RegionId) -> &RegionReplay {
         self.find_replay(region).expect("only a replayed region is checked")
     }
 
@@ -211,19 +213,46 @@ impl CrossChecks<'_> {
         let files = regions.iter().map(|region| &self.get_replay(*region).spill.checkpoints);
         let mut readers: Vec<_> =
             files.map(|file| file.read_values::<(u64, Checkpoint)>()).collect();
-        let mut chain = CheckpointChain::default();
+        let starts = regions
+            .iter()
+            .map(|region| &self.get_replay(*region).state.machine.roots.start_checkpoints);
+        let starts: Vec<_> = starts.collect();
+        let earliest = starts.iter().min_by_key(|start| start.tree.size());
+        let mut chain = earliest.map(|&start| start.clone()).unwrap_or_default();
         loop {
-            let copies = regions.iter().zip(&mut readers).filter_map(|(&region, reader)| {
+            let size = chain.tree.size();
+            let is_other = |checkpoint_chain: &&CheckpointChain| {
+                checkpoint_chain.tree.size() == size
+                    && checkpoint_chain.tree.head() != chain.tree.head()
+            };
+            if starts.iter().any(is_other) {
+                let detail = format!("the regions' checkpoints up to {size} differ");
+                return Err(Finding::unattributed(FindingKind::DivergedCheckpoints, detail).into());
+            }
+            let copies = regions.iter().zip(&starts).zip(&mut readers);
+            let copies = copies.filter_map(|((&region, start), reader)| {
+                (start.tree.size() <= size).then_some(())?;
                 Some(reader.next()?.map(|(height, checkpoint)| (region, height, checkpoint)))
             });
             let copies = copies.collect::<io::Result<Vec<_>>>()?;
-            let count_equal =
-                |checkpoint: &Checkpoint| copies.iter().filter(|it| it.2 == *checkpoint).count();
-            let Some((source, _, checkpoint)) = copies.iter().min_by_key(|it| count_equal(&it.2))
-            else {
-                return Ok(chain.tree.head());
+            let count_equal = |checkpoint: &Checkpoint| {
+                copies.iter().filter(|copy| copy.2 == *checkpoint).count()
             };
-            if let Some((other, ..)) = copies.iter().find(|it| it.2 != *checkpoint) {
+            let Some((source, _, checkpoint)) =
+                copies.iter().min_by_key(|copy| count_equal(&copy.2))
+            else {
+                // A region may start after the last checkpoint that any earlier one has.
+                match starts
+                    .iter()
+                    .filter(|start| start.tree.size() > size)
+                    .min_by_key(|start| start.tree.size())
+                {
+                    Some(&later) => chain = later.clone(),
+                    None => return Ok(chain.tree.head()),
+                }
+                continue;
+            };
+            if let Some((other, ..)) = copies.iter().find(|copy| copy.2 != *checkpoint) {
                 return Err(self
                     .report_checkpoint_fork(checkpoint.number, *source, *other)?
                     .into());
@@ -248,13 +277,26 @@ impl CrossChecks<'_> {
             &sender.state.machine.channels[destination.index()],
             &sender.spill.channels[destination.index()],
         );
-        let decided_count = receiver.state.machine.channels[source.index()].decided_count;
+        let incoming = &receiver.state.machine.channels[source.index()];
+        let decided_count = incoming.decided_count;
+        // Two state roots are not taken at one instant.
+        let first = channel.first_hold.max(incoming.first_decision);
         let holds = flatten_lists::<Transfer>(files.holds.read_values());
+        let holds = holds.skip((first - channel.first_hold) as usize);
         let decisions = receiver.spill.channels[source.index()].decisions.read_values();
         let decisions = flatten_lists::<(Transfer, Option<Reason>)>(decisions);
-        let mut refunds = files.refunds.read_values::<(u64, Reason)>();
+        let decisions = decisions.skip((first - incoming.first_decision) as usize);
+        let mut refunds = files
+            .refunds
+            .read_values::<(u64, Reason, bool)>()
+            .skip_while(|result| result.as_ref().is_ok_and(|refusal| refusal.0 < first));
         let mut next_refund = refunds.next().transpose()?;
-        for (sequence, (hold, decision)) in (0..).zip(holds.zip(decisions)) {
+        let mut masked = receiver.spill.channels[source.index()]
+            .masked
+            .read_values::<u64>()
+            .skip_while(|result| result.as_ref().is_ok_and(|sequence| *sequence < first));
+        let mut next_masked = masked.next().transpose()?;
+        for (sequence, (hold, decision)) in (first..).zip(holds.zip(decisions)) {
             let (hold, (decided, refusal)) = (hold?, decision?);
             let reject = |region, cause: String| {
                 let source = get_region_name(self.genesis, source);
@@ -265,9 +307,28 @@ impl CrossChecks<'_> {
             if decided != hold {
                 return reject(destination, "the decision is on another transfer".into());
             }
-            let refund = next_refund.take_if(|it| it.0 == sequence).map(|it| it.1);
-            if refund.is_some() {
+            let ending = next_refund.take_if(|next_refund| next_refund.0 == sequence);
+            if ending.is_some() {
                 next_refund = refunds.next().transpose()?;
+            }
+            let is_masked = next_masked.take_if(|next_masked| *next_masked == sequence).is_some();
+            if is_masked {
+                next_masked = masked.next().transpose()?;
+            }
+            let refund = ending.map(|ending| ending.1);
+            let cancellation = match sequence < channel.resolved_count {
+                true => ending.filter(|ending| ending.2).map(|ending| ending.1),
+                false => channel.find_cancellation(sequence),
+            };
+            // The source may have cancelled the hold after its export ends.
+            let is_expected = cancellation
+                .map_or(!is_masked || channel.is_unsent(sequence), |reason| {
+                    refusal == Some(reason)
+                });
+            if !is_expected {
+                let cause =
+                    format!("its refusal is {refusal:?}, but its cancellation is {cancellation:?}");
+                return reject(destination, cause);
             }
             if sequence < channel.resolved_count && refund != refusal {
                 return reject(
@@ -276,16 +337,20 @@ impl CrossChecks<'_> {
                 );
             }
         }
-        let refunded_count = channel.summarize().flows.values().map(|it| it.refunded.count).sum();
+        let flows = channel.summarize().flows;
+        let refunded_count: u64 = flows.values().map(|flow| flow.refunded.count).sum();
+        let released_count: u64 = flows.values().map(|flow| flow.released.count).sum();
         Ok(ChannelReport {
             source: get_region_name(self.genesis, source).into(),
             destination: get_region_name(self.genesis, destination).into(),
             sent_count: channel.sent_count,
-            released_count: channel.resolved_count - refunded_count,
+            released_count,
             refunded_count,
-            open_count: channel.sent_count - channel.resolved_count,
+            open_count: channel.sent_count - released_count - refunded_count,
             unmatched_count: decided_count.saturating_sub(channel.sent_count)
-                + channel.resolved_count.saturating_sub(decided_count),
+                + channel.resolved_count.saturating_sub(decided_count)
+                + first.min(channel.resolved_count).saturating_sub(channel.first_hold)
+                + first.min(decided_count).saturating_sub(incoming.first_decision),
         })
     }
 
@@ -314,8 +379,10 @@ impl CrossChecks<'_> {
         certified: &Arc<CertifiedHead>,
     ) -> io::Result<Option<Finding>> {
         let (origin, height) = (certified.head.region, certified.head.height());
-        let has_head = match self.find_replay(origin) {
-            Some(replay) => replay.spill.has_head(&certified.head)?,
+        let replay = self.find_replay(origin);
+        let start_height = replay.map_or(0, |replay| replay.state.machine.roots.start_height);
+        let has_head = match replay {
+            Some(replay) => replay.spill.has_head(&certified.head, start_height)?,
             None => None,
         };
         // The export lacks the later blocks of such a region, and may lack its keys.
@@ -336,7 +403,13 @@ impl CrossChecks<'_> {
                 detail,
             )));
         }
+        let commitment = SignedCommitment::Head(certified.clone());
+        let is_lost = self
+            .incidents
+            .iter()
+            .any(|incident| incident.incident.may_have_lost(self.genesis, &commitment));
         let (kind, cause) = match has_head {
+            _ if is_lost || (1..=start_height).contains(&height) => return Ok(None),
             Some(_) => (FindingKind::Fork, "its exported blocks produce another"),
             None if recorded_at > self.get_replay(recorder).state.export.start_height => {
                 return Ok(None);
@@ -348,8 +421,8 @@ impl CrossChecks<'_> {
             "block {recorded_at} of {recorder} has its certified head at height {height}, but {cause}"
         );
         // A rollback has no evidence, because the export's statement is not bound to the head.
-        let (replay, witness) = (self.get_replay(origin), Witness::Head(certified.clone()));
-        let evidence = prove_fork(self.genesis, replay, AuditTree::Blocks, witness)?;
+        let replay = self.get_replay(origin);
+        let evidence = prove_fork(self.genesis, replay, AuditTree::Blocks, commitment)?;
         Ok(Some(Finding { evidence, ..Finding::new(self.genesis, origin, kind, detail) }))
     }
 
@@ -361,9 +434,9 @@ impl CrossChecks<'_> {
     ) -> io::Result<Finding> {
         let mut replays = [region, other].map(|region| self.get_replay(region));
         replays.sort_by_key(|replay| replay.statement.statement.checkpoints.size);
-        let witness = Witness::Statement(replays[0].statement);
-        let evidence = prove_fork(self.genesis, replays[1], AuditTree::Checkpoints, witness)?;
-        let [region, other] = [region, other].map(|it| get_region_name(self.genesis, it));
+        let commitment = SignedCommitment::Statement(replays[0].statement);
+        let evidence = prove_fork(self.genesis, replays[1], AuditTree::Checkpoints, commitment)?;
+        let [region, other] = [region, other].map(|region| get_region_name(self.genesis, region));
         let detail = format!("checkpoint {number} of {region} differs from that of {other}");
         Ok(Finding { evidence, ..Finding::unattributed(FindingKind::DivergedCheckpoints, detail) })
     }

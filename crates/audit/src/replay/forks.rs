@@ -11,23 +11,24 @@ use zledger_types::encoding::Format;
 use zledger_types::{AuditTree, Checkpoint, Genesis, Hash, PrefixProof};
 
 use super::region::RegionReplay;
-use crate::{Evidence, EvidenceDocument, Witness};
+use crate::{Evidence, EvidenceDocument, SignedCommitment};
 
-/// Returns `None` if the `tree` of `witness` is a prefix of that of `replay`, or is larger.
+/// Returns `None` if the `tree` of `commitment` is a prefix of that of `replay`, or is larger. A
+/// replay from a state root lacks the earlier leaves, and so has no proof either.
 pub fn prove_fork(
     genesis: &Genesis,
     replay: &RegionReplay,
     tree: AuditTree,
-    witness: Witness,
+    commitment: SignedCommitment,
 ) -> io::Result<Option<EvidenceDocument>> {
     let statement = replay.statement;
     let (old_size, new_size) =
-        (witness.get_min_size(tree), statement.statement.get_tree(tree).size);
-    if !(1..=new_size).contains(&old_size) {
+        (commitment.get_min_size(tree), statement.statement.get_tree(tree).size);
+    if !(1..=new_size).contains(&old_size) || replay.state.machine.roots.start_height > 0 {
         return Ok(None);
     }
     let prefix = PrefixProof::create(&SpilledTree { replay, tree }, old_size, new_size)?;
-    Ok(EvidenceDocument::new(&Evidence::Fork { tree, witness, statement, prefix }, genesis).ok())
+    Ok(EvidenceDocument::new(&Evidence::Fork { tree, commitment, statement, prefix }, genesis).ok())
 }
 
 struct SpilledTree<'a> {
@@ -44,7 +45,8 @@ impl SpilledTree<'_> {
             }),
             AuditTree::Checkpoints => {
                 let file = &spill.checkpoints;
-                let mut offset = (0..indexes.start).try_fold(0, |it, _| file.skip_record(it))?;
+                let mut offset = (0..indexes.start)
+                    .try_fold(0, |record_offset, _| file.skip_record(record_offset))?;
                 indexes.into_iter().try_for_each(|_| {
                     let (_, checkpoint): (u64, Checkpoint) = file.read_value(&mut offset)?;
                     visit(checkpoint.compute_hash());

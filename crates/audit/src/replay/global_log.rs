@@ -6,12 +6,13 @@ use zledger_types::encoding::Format;
 use zledger_types::{Checkpoint, Genesis, GlobalEntry};
 
 use super::{Fault, require_rule};
+use crate::rules::create_checkpoint;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct GlobalLog {
     pub tree: Frontier,
-    latest: Option<Checkpoint>,
-    uncommitted: Vec<GlobalEntry>,
+    pub latest: Option<Checkpoint>,
+    pub uncommitted: Vec<GlobalEntry>,
 }
 
 impl GlobalLog {
@@ -45,7 +46,7 @@ impl GlobalLog {
             format!("global entry {index} is committed but not stored")
         })?;
         let derive_checkpoint = |entry| {
-            let checkpoint = Checkpoint::derive(genesis, self.latest.as_ref(), &entry);
+            let checkpoint = create_checkpoint(genesis, self.latest.as_ref(), &entry);
             self.tree.push(checkpoint.compute_hash());
             self.latest.insert(checkpoint).clone()
         };

@@ -1,22 +1,32 @@
 //! Executes one region's events again, and requires each recorded result to be the computed one.
 
+mod rebuild;
+mod state_roots;
+
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::encoding::Format;
+use zledger_types::view::ClosureState;
 use zledger_types::{
-    AdminContext, Administration, Alarm, BlockHeader, Control, Event, ExportedBlock, Genesis, Hash,
-    Head, LedgerTime, LinkMode, Membership, Outcome, ProtocolVersion, Reason, RegionId, Request,
-    Transfer, get_unix_ms,
+    AdminAction, AdminRequest, Administration, Alarm, BlockHeader, CertifiedHead, Concealment,
+    Control, Event, ExportedBlock, Genesis, Hash, Head, LedgerTime, LinkMode, Membership, Outcome,
+    ProtocolVersion, Reason, RegionId, Request, Stream, Transfer, get_unix_ms,
 };
 
+use self::state_roots::StateRoots;
 use super::accounts::Accounts;
-use super::channel::Channel;
+use super::channel::{Channel, Ending};
 use super::global_log::GlobalLog;
 use super::keys::KeyRuns;
 use super::spill::{BlockHashes, Spill};
 use super::{Fault, require_rule};
+use crate::record_file::RecordFile;
+use crate::rules::{self, BlockRules};
 
-/// The state of one region. Only `accounts` is large.
+/// The state of one region. Only `accounts` is large. [`Self::save_extension`] stores the fields
+/// that the derived layout skips.
 #[derive(Serialize, Deserialize)]
 pub struct Machine {
     pub region: RegionId,
@@ -27,10 +37,21 @@ pub struct Machine {
     pub channels: Vec<Channel>,
     pub global_log: GlobalLog,
     pub keys: KeyRuns,
-    /// The first alarm about each region.
+    /// The first alarm about each region, unless a readmission has resolved it.
     pub alarms: Vec<Alarm>,
+    /// Whether the region has left diverged checkpoints, after which it approves no readmission.
+    #[serde(skip)]
+    has_global_base: bool,
     pub administration: Administration,
     pub membership: Membership,
+    #[serde(skip)]
+    pub roots: StateRoots,
+    /// In a rebuild, [`Self::compute_backed_supply`] at its start.
+    #[serde(skip)]
+    backed_supply: rebuild::Supply,
+    /// What each replayed rebuild has listed, by epoch.
+    #[serde(skip)]
+    pub lost_writes: std::collections::BTreeMap<u32, Vec<zledger_types::LostWrite>>,
     last_hash: Hash,
     time_ms: u64,
     accounts_height: u64,
@@ -38,21 +59,47 @@ pub struct Machine {
 
 impl Machine {
     pub fn new(genesis: &Genesis, region: RegionId) -> Self {
+        let administration = rules::create_administration(genesis);
         Self {
             region,
             headers: Frontier::default(),
             event_count: 0,
             accounts: Accounts::default(),
-            channels: genesis.region_ids().map(|_| Channel::default()).collect(),
+            channels: genesis
+                .region_ids()
+                .map(|_| Channel::new(administration.protocol_version))
+                .collect(),
             global_log: GlobalLog::default(),
             keys: KeyRuns::default(),
             alarms: Vec::new(),
-            administration: Administration::new(genesis),
+            has_global_base: false,
+            administration,
             membership: Membership::new(genesis, region),
+            roots: StateRoots::default(),
+            backed_supply: Default::default(),
+            lost_writes: Default::default(),
             last_hash: genesis.id(),
             time_ms: 0,
             accounts_height: 0,
         }
+    }
+
+    /// Appends the fields that the derived layout, which is that of release 0.3, skips.
+    pub fn save_extension(&self, file: &mut RecordFile) -> std::io::Result<()> {
+        file.append_value(&(
+            self.has_global_base,
+            &self.roots,
+            &self.backed_supply,
+            &self.lost_writes,
+        ))?;
+        self.channels.iter().try_for_each(|channel| channel.save_extension(file))
+    }
+
+    /// Reads the records of [`Self::save_extension`] at `offset`, and advances that.
+    pub fn load_extension(&mut self, file: &RecordFile, offset: &mut u64) -> std::io::Result<()> {
+        (self.has_global_base, self.roots, self.backed_supply, self.lost_writes) =
+            file.read_value(offset)?;
+        self.channels.iter_mut().try_for_each(|channel| channel.load_extension(file, offset))
     }
 
     /// The events of `block` must be known to match its header.
@@ -62,36 +109,59 @@ impl Machine {
         block: &ExportedBlock,
         spill: &mut Spill,
     ) -> Result<(), Fault> {
+        self.check_rebuild_base(block)?;
         self.append_header(&block.header)?;
         let height = self.headers.size();
-        let is_request = |event: &Event| matches!(event, Event::Request { .. });
+        let is_request = |event: &Event| {
+            matches!(
+                event,
+                Event::Request { .. } | Event::Cancellation { reason: Reason::Cancelled, .. }
+            )
+        };
         require_rule(block.events.is_sorted_by_key(|event| !is_request(event)), || {
             format!("block {height} has a request after a command")
         })?;
         for (index, event) in block.events.iter().enumerate() {
             self.apply_event(genesis, event, spill).map_err(|fault| match fault {
                 Fault::Rule(cause) => {
-                    let transfer = event.get_transfer().map(|it| format!(" (transfer {})", it.id));
+                    let transfer =
+                        event.get_transfer().map(|transfer| format!(" (transfer {})", transfer.id));
                     let transfer = transfer.unwrap_or_default();
                     Fault::Rule(format!("block {height}, event {index}{transfer}: {cause}"))
                 }
                 fault => fault,
             })?;
+            if let Event::Control(control) = event
+                && let Control::RecordFinalHead(certified) = &**control
+            {
+                self.record_closure(certified, block.events.get(index + 1));
+            }
         }
         self.channels.iter_mut().for_each(|channel| channel.final_count = None);
         self.event_count += block.events.len() as u64;
-        let head = if block.header.is_sealed { self.seal_block(spill)? } else { Hash::default() };
+        let head =
+            block.header.is_signing_point.then(|| self.mark_signing_point(spill)).transpose()?;
+        self.extend_roots(genesis, block, head.as_ref());
+        let head = head.map_or_else(Hash::default, |head| head.compute_hash());
         Ok(spill.heads.append_value(&BlockHashes { header: self.last_hash, head })?)
     }
 
-    pub fn close_parcels(
+    fn close_channel_batches(
         &mut self,
         keeps_unsendable: bool,
         spill: &mut Spill,
     ) -> std::io::Result<()> {
         spill.channels.iter_mut().enumerate().try_for_each(|(peer, files)| {
             let keeps_unsendable = keeps_unsendable && !self.is_channel_final(peer);
-            self.channels[peer].close_parcels(keeps_unsendable, files)
+            self.channels[peer].close_channel_batches(keeps_unsendable, files)
+        })
+    }
+
+    /// Writes the holds and decisions that are in no closed channel batch at the end of the export.
+    pub fn spill_open_channel_batches(&mut self, spill: &mut Spill) -> std::io::Result<()> {
+        self.channels.iter_mut().zip(&mut spill.channels).try_for_each(|(channel, files)| {
+            channel.close_channel_batch(Stream::Holds, files)?;
+            channel.close_channel_batch(Stream::Outcomes, files)
         })
     }
 
@@ -99,6 +169,23 @@ impl Machine {
     fn is_channel_final(&self, peer: usize) -> bool {
         self.administration.protocol_version >= ProtocolVersion::V3
             && (self.channels[peer].is_stopped || self.channels[self.region.index()].is_stopped)
+    }
+
+    /// A final head either starts a delivery of final outcomes, whose first ending is `next_event`,
+    /// or states that the peer has closed the channel.
+    fn record_closure(&mut self, certified: &Arc<CertifiedHead>, next_event: Option<&Event>) {
+        let destination = match next_event {
+            Some(Event::Release { destination, .. } | Event::Skip { destination, .. }) => {
+                Some(*destination)
+            }
+            Some(Event::Refund { transfer, .. }) => Some(transfer.credit_account.region()),
+            _ => None,
+        };
+        let closure = &mut self.channels[certified.head.region.index()].closure;
+        match destination == Some(certified.head.region) {
+            true => closure.final_head = Some(certified.clone()),
+            false => closure.has_peer_closed = true,
+        }
     }
 
     fn append_header(&mut self, header: &BlockHeader) -> Result<(), Fault> {
@@ -121,22 +208,30 @@ impl Machine {
         Ok(())
     }
 
-    /// Returns the hash of the head.
-    fn seal_block(&mut self, spill: &mut Spill) -> Result<Hash, Fault> {
-        self.close_parcels(self.administration.protocol_version >= ProtocolVersion::V2, spill)?;
+    fn mark_signing_point(&mut self, spill: &mut Spill) -> Result<Head, Fault> {
+        self.close_channel_batches(
+            self.administration.protocol_version >= ProtocolVersion::V2,
+            spill,
+        )?;
         if std::mem::take(&mut self.accounts.is_changed) {
             self.accounts_height = self.headers.size();
         }
-        let head = Head {
+        Ok(self.compute_head())
+    }
+
+    fn compute_head(&self) -> Head {
+        Head {
             region: self.region,
             blocks: self.headers.head(),
             time_ms: self.time_ms,
             accounts_height: self.accounts_height,
+            readmissions: rules::summarize_readmissions(&self.administration.readmissions),
+            concealment: (self.administration.head_secret)
+                .map(|secret| Concealment::derive_salt(secret, self.headers.size())),
             totals: self.accounts.totals.clone(),
             channels: self.channels.iter().map(Channel::summarize).collect(),
             checkpoints: self.global_log.tree.head(),
-        };
-        Ok(head.compute_hash())
+        }
     }
 
     fn apply_event(
@@ -150,7 +245,10 @@ impl Machine {
                 if let Some(key) = request.get_key() {
                     self.keys.insert(key, &mut spill.keys)?;
                 }
-                let expected = self.execute_request(genesis, request, spill)?;
+                let expected = match self.is_rebuilding() {
+                    true => self.repeat_request(genesis, request, spill)?,
+                    false => self.execute_request(genesis, request, spill)?,
+                };
                 require_rule(outcome == expected, || {
                     format!("the outcome is {outcome:?}; expected {expected:?}")
                 })
@@ -167,25 +265,70 @@ impl Machine {
                     refusal,
                     &mut spill.channels[peer],
                 )?;
+                if self.administration.readmissions.dictated_outcomes.is_some() {
+                    return self.repeat_decision(sequence, transfer, refusal);
+                }
+                let time_ms = get_unix_ms(self.time_ms);
+                // A mask is no event, so the source's history must show the cancellation.
+                let is_masked = match refusal {
+                    Some(Reason::DeadlineExpired) => {
+                        self.accounts.check_payee(transfer, time_ms, &self.administration).err()
+                            != refusal
+                    }
+                    _ => refusal == Some(Reason::Cancelled),
+                };
+                if is_masked {
+                    return Ok(spill.channels[peer].masked.append_value(&sequence)?);
+                }
                 let expected =
-                    self.accounts.credit_transfer(transfer, get_unix_ms(self.time_ms)).err();
+                    self.accounts.credit_transfer(transfer, time_ms, &self.administration).err();
                 require_rule(refusal == expected, || {
                     format!("the refusal is {refusal:?}; expected {expected:?}")
                 })
             }
-            Event::Release { destination, first_sequence, count } => {
-                require_rule(count > 0, || "the release is empty".into())?;
+            Event::Release { destination, first_sequence, count }
+            | Event::Skip { destination, first_sequence, count } => {
+                require_rule(count > 0, || "the range of holds is empty".into())?;
+                let is_skip = matches!(event, Event::Skip { .. });
+                let ending = if is_skip { Ending::Skip } else { Ending::Release };
                 (0..count.into()).try_for_each(|offset| {
-                    self.end_hold(destination, first_sequence.saturating_add(offset), None, spill)
+                    self.end_hold(destination, first_sequence.saturating_add(offset), ending, spill)
                         .map(drop)
                 })
             }
             Event::Refund { sequence, ref transfer, reason } => {
-                let held =
-                    self.end_hold(transfer.credit_account.region(), sequence, Some(reason), spill)?;
+                let held = self.end_hold(
+                    transfer.credit_account.region(),
+                    sequence,
+                    Ending::Refund(reason),
+                    spill,
+                )?;
                 require_rule(held == **transfer, || {
                     format!("the refund differs from hold {sequence}")
                 })
+            }
+            Event::Cancellation { sequence, ref transfer, reason } => {
+                let is_overdue = self.is_rebuilding()
+                    || transfer
+                        .deadline_ms
+                        .is_some_and(|deadline_ms| deadline_ms < get_unix_ms(self.time_ms));
+                let is_justified = reason == Reason::Cancelled
+                    || (reason == Reason::DeadlineExpired && is_overdue);
+                require_rule(is_justified, || {
+                    format!("hold {sequence} cannot end for {reason:?}")
+                })?;
+                require_rule(self.can_cancel(sequence, transfer), || {
+                    format!("hold {sequence} is cancelled, but has ended or may have been sent")
+                })?;
+                let peer = transfer.credit_account.region().index();
+                self.channels[peer].cancel_hold(
+                    sequence,
+                    transfer,
+                    reason,
+                    &mut spill.channels[peer],
+                )?;
+                self.accounts.end_hold(transfer, true);
+                Ok(())
             }
             Event::Control(ref control) => self.apply_control(genesis, control, spill),
         }
@@ -200,30 +343,62 @@ impl Machine {
         let accounts = &mut self.accounts;
         let result = match request {
             Request::Transfer(transfer) if transfer.credit_account.region() == self.region => {
-                let version = self.administration.protocol_version;
-                accounts.settle_transfer(transfer, get_unix_ms(self.time_ms), version)
+                accounts
+                    .settle_transfer(transfer, get_unix_ms(self.time_ms), &self.administration)
+                    .map_err(|reason| rules::select_rejection(transfer, reason))
             }
             Request::Transfer(transfer) => return self.hold_transfer(transfer, spill),
             Request::OpenAccount(id, currency) if id.region() == self.region => {
-                accounts.open_account(*id, *currency)
+                accounts.open_account(*id, *currency, &self.administration)
             }
             Request::OpenAccount(..) => Err(Reason::AccountNotFound),
             Request::ChangeAccount(change) => accounts.change_status(change),
-            Request::Issue(it) => accounts.issue_money(it.currency, &[(it.account, it.amount)]),
-            Request::IssueBulk(it) => accounts.issue_money(it.currency, &it.items),
-            Request::Redeem(change) => accounts.redeem_money(change),
-            Request::Administer(request) => {
-                let (region, height, time_ms) =
-                    (self.region, self.headers.size(), get_unix_ms(self.time_ms));
-                let context = AdminContext { genesis, region, height, time_ms };
-                self.administration.apply(context, request).and_then(|next| {
-                    self.membership.execute_action(&request.action, height)?;
-                    self.administration = next;
-                    Ok(())
-                })
+            Request::Issue(issuance) => {
+                accounts.issue_money(issuance.currency, &[(issuance.account, issuance.amount)])
             }
+            Request::IssueBulk(issuance) => {
+                accounts.issue_money(issuance.currency, &issuance.items)
+            }
+            Request::Redeem(change) => accounts.redeem_money(change),
+            Request::Attributed(attributed) => {
+                return self.execute_request(genesis, &attributed.operation, spill);
+            }
+            Request::Cancel(hold) => {
+                require_rule(!self.can_cancel(hold.sequence, &hold.transfer), || {
+                    format!("the request to cancel hold {} has no cancellation", hold.sequence)
+                })?;
+                Err(Reason::TooLate)
+            }
+            Request::Administer(request) => self.execute_command(genesis, request),
         };
         Ok(result.map_or_else(Outcome::Rejected, |()| Outcome::Settled))
+    }
+
+    fn execute_command(&mut self, genesis: &Genesis, request: &AdminRequest) -> Result<(), Reason> {
+        let rules = self.create_rules(genesis);
+        let record_count = self.administration.readmissions.records.len();
+        rules.execute_command(&mut self.administration, &mut self.membership, request)?;
+        if let AdminAction::ApproveReadmission(approved) = &request.action
+            && self.administration.readmissions.records.len() > record_count
+        {
+            self.resolve_alarm(approved.region);
+        }
+        let defers_leaves = self.administration.protocol_version >= ProtocolVersion::V4;
+        self.channels.iter_mut().for_each(|channel| channel.defers_leaves = defers_leaves);
+        Ok(())
+    }
+
+    fn create_rules<'a>(&self, genesis: &'a Genesis) -> BlockRules<'a> {
+        BlockRules {
+            genesis,
+            region: self.region,
+            height: self.headers.size(),
+            unix_ms: get_unix_ms(self.time_ms),
+            has_global_base: self.has_global_base,
+            has_closure: std::array::from_fn(|index| {
+                self.channels.get(index).is_some_and(|it| it.closure != ClosureState::default())
+            }),
+        }
     }
 
     fn hold_transfer(&mut self, transfer: &Transfer, spill: &mut Spill) -> Result<Outcome, Fault> {
@@ -231,7 +406,7 @@ impl Machine {
         let Some(channel) = self.channels.get_mut(peer) else {
             return Ok(Outcome::Rejected(Reason::AccountNotFound));
         };
-        if let Err(reason) = self.accounts.hold_transfer(transfer) {
+        if let Err(reason) = self.accounts.hold_transfer(transfer, &self.administration) {
             return Ok(Outcome::Rejected(reason));
         }
         Ok(Outcome::Held {
@@ -244,11 +419,18 @@ impl Machine {
         })
     }
 
+    fn can_cancel(&self, sequence: u64, transfer: &Transfer) -> bool {
+        let channel = self.channels.get(transfer.credit_account.region().index());
+        self.administration.protocol_version >= ProtocolVersion::V4
+            && !self.channels[self.region.index()].is_stopped
+            && channel.is_some_and(|channel| channel.can_cancel(sequence))
+    }
+
     fn end_hold(
         &mut self,
         destination: RegionId,
         sequence: u64,
-        refusal: Option<Reason>,
+        ending: Ending,
         spill: &mut Spill,
     ) -> Result<Transfer, Fault> {
         let peer = self.require_peer(destination)?;
@@ -258,9 +440,10 @@ impl Machine {
         })?;
         let has_unique_numbers = !(has_final_head && self.channels[self.region.index()].is_stopped);
         let spill = &mut spill.channels[peer];
-        let transfer =
-            self.channels[peer].end_hold(sequence, refusal, has_unique_numbers, spill)?;
-        self.accounts.end_hold(&transfer, refusal.is_some());
+        let transfer = self.channels[peer].end_hold(sequence, ending, has_unique_numbers, spill)?;
+        if ending != Ending::Skip {
+            self.accounts.end_hold(&transfer, ending != Ending::Release);
+        }
         Ok(transfer)
     }
 
@@ -272,9 +455,23 @@ impl Machine {
     ) -> Result<(), Fault> {
         let height = self.headers.size();
         match control {
+            Control::Rebuild(step) => self.apply_rebuild_step(genesis, step, spill)?,
+            Control::AdoptReadmission(adoption) => {
+                let is_valid =
+                    self.create_rules(genesis).accept_adoption(&mut self.administration, adoption);
+                require_rule(is_valid, || "the heads prove no majority for a new epoch".into())?;
+                self.resolve_alarm(adoption.start.region);
+                for certified in &adoption.heads {
+                    spill.recorded_heads.append_value(&(height, certified))?;
+                }
+            }
             Control::RecordHeads { head, dependencies } => {
                 let peer = self.require_peer(head.head.region)?;
-                self.channels[peer].record_anchor(&head.head, self.region);
+                let epoch = rules::find_epoch(&self.administration.readmissions, head.head.region);
+                require_rule(head.head.get_epoch() == epoch, || {
+                    format!("the head is not of the approved epoch {epoch}")
+                })?;
+                self.channels[peer].record_recorded_head(&head.head, self.region);
                 for certified in dependencies.iter().chain([head]) {
                     spill.recorded_heads.append_value(&(height, certified))?;
                 }
@@ -304,15 +501,15 @@ impl Machine {
                     self.alarms.push(Alarm::clone(alarm));
                 }
             }
-            Control::RecordAttestation(it) => {
-                let is_valid = it.statement.region == self.region
-                    && it.verify(&self.membership.history).is_ok();
+            Control::RecordAttestation(attestation) => {
+                let is_valid = attestation.statement.region == self.region
+                    && attestation.verify(&self.membership.history).is_ok();
                 require_rule(is_valid, || {
                     "the disk attestation is not signed by the region".into()
                 })?;
             }
             Control::RecordMemberSet(endorsed) => {
-                require_rule(self.membership.record_set(endorsed).is_some(), || {
+                require_rule(rules::accept_member_set(&mut self.membership, endorsed), || {
                     "the member set is not the next one, or is not endorsed".into()
                 })?;
             }
@@ -323,13 +520,38 @@ impl Machine {
             }
             &Control::CountDownDrainLimits(elapsed_ms) => {
                 let get_count = |source: RegionId| self.channels[source.index()].decided_count;
-                self.administration.count_down_drain_limits(elapsed_ms, get_count);
+                rules::count_down_drain_limits(&mut self.administration, elapsed_ms, get_count);
             }
             Control::RecordDebitedBanks(peer, banks) => {
                 self.require_peer(*peer)?;
-                self.administration.record_debited_banks(*peer, banks);
+                rules::record_debited_banks(&mut self.administration, *peer, banks);
             }
-            Control::SetGlobalBase(_) | Control::SetReadableCheckpoint(_) => {}
+            Control::RecordStateRoot(certified) => {
+                let set = rules::find_signing_set(&self.membership, certified.root.height);
+                certified
+                    .verify(genesis.id(), set)
+                    .map_err(|error| Fault::Rule(error.to_string()))?;
+                self.roots.check_record(&certified.root)?;
+            }
+            Control::StopLocalWrites => {
+                require_rule(rules::stop_local_writes(&mut self.administration), || {
+                    "`StopLocalWrites` requires protocol version 4".into()
+                })?;
+            }
+            &Control::SetHeadSecret(secret) => {
+                let settings = &mut self.administration;
+                let is_first = settings.head_secret.replace(secret).is_none();
+                require_rule(is_first && settings.protocol_version >= ProtocolVersion::V4, || {
+                    "the secret of the heads is set twice, or before protocol version 4".into()
+                })?;
+            }
+            Control::CaptureState { .. } => {}
+            Control::SetHeadConfirmed(peer, is_confirmed) => {
+                let peer = self.require_peer(*peer)?;
+                self.channels[peer].needs_confirmation = !is_confirmed;
+            }
+            Control::SetGlobalBase(base) => self.has_global_base |= base.number > 0,
+            Control::SetReadableCheckpoint(_) => {}
         }
         Ok(())
     }

@@ -8,10 +8,11 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
 use zledger_types::encoding::{Format, Tag};
-use zledger_types::{AccountId, Genesis, ProtocolVersion, SignedStatement};
+use zledger_types::{AccountId, Genesis, ProtocolVersion, SignedTreeHead, StateRoot};
 
 use super::accounts::Account;
 use super::authenticator::{Authenticator, StateKey};
+use super::links::{check_links, record_links, record_page};
 use super::machine::Machine;
 use super::pages::read_pages;
 use super::spill::Spill;
@@ -23,8 +24,8 @@ const STATE_FILE_NAME: &str = "state";
 const CHUNK_ACCOUNT_COUNT: usize = 16_384;
 const CODE_RECORD_BYTES: u64 = PREFIX_BYTES + 16;
 
-/// The first record of the state file. Chunks of accounts follow it, and then the file's
-/// authentication code.
+/// The first record of the state file. The records of [`Machine::save_extension`] follow it, then
+/// chunks of accounts, and then the file's authentication code.
 #[derive(Serialize, Deserialize)]
 pub struct RegionState {
     /// A saved state applies only to the export that it was computed from.
@@ -51,7 +52,9 @@ impl Format for RegionState {
 pub struct RegionReplay {
     pub state: RegionState,
     pub spill: Spill,
-    pub statement: SignedStatement,
+    pub statement: SignedTreeHead,
+    /// The root at which the export starts, and the pages of its state.
+    start: Option<(StateRoot, RecordFile)>,
     directory: PathBuf,
     key: StateKey,
     /// One for each item of `state.file_codes`.
@@ -59,33 +62,44 @@ pub struct RegionReplay {
 }
 
 impl RegionReplay {
-    /// Resumes from the state in `directory` if it was saved with `key`, from the same `blocks`,
-    /// and is intact. Otherwise it starts at the first block.
+    /// Resumes from the state in `directory` if it was saved with `key`, from the same `start` and
+    /// `blocks`, and is intact. Otherwise it starts at the first exported block.
     pub fn open(
         genesis: &Genesis,
         export: &RegionExport,
-        statement: SignedStatement,
-        blocks: &RecordFile,
+        statement: SignedTreeHead,
+        (mut start, blocks): (Option<(StateRoot, RecordFile)>, &RecordFile),
         directory: PathBuf,
         key: StateKey,
     ) -> io::Result<Self> {
         let open_files = |state: RegionState| -> io::Result<Self> {
             let mut spill = Spill::open(&directory, genesis.regions().len(), &state.spill_lengths)?;
-            let authenticators = vec![Authenticator::new(&key); spill.list_files().count() + 1];
-            Ok(Self { state, spill, statement, directory: directory.clone(), key, authenticators })
+            let authenticators = vec![Authenticator::new(&key); spill.list_files().count() + 2];
+            Ok(Self {
+                state,
+                spill,
+                statement,
+                start: None,
+                directory: directory.clone(),
+                key,
+                authenticators,
+            })
         };
         if let Ok(Some(state)) = load_state(&directory.join(STATE_FILE_NAME), &key)
             && state.export == *export
             && has_only_regular_files(&directory)?
             && let Ok(mut replay) = open_files(state)
-            && replay.compute_file_codes(blocks)? == replay.state.file_codes
         {
-            return Ok(replay);
+            replay.start = start.take();
+            if replay.compute_file_codes(blocks)? == replay.state.file_codes {
+                return Ok(replay);
+            }
+            start = replay.start;
         }
         let removal =
             fs::symlink_metadata(&directory).map_or(Ok(()), |_| fs::remove_dir_all(&directory));
         removal.and_then(|()| fs::create_dir(&directory)).map_err(|it| add_path(&directory, it))?;
-        open_files(RegionState {
+        let replay = open_files(RegionState {
             export: export.clone(),
             machine: Machine::new(genesis, statement.statement.region),
             account_count: 0,
@@ -93,7 +107,18 @@ impl RegionReplay {
             is_complete: false,
             spill_lengths: Vec::new(),
             file_codes: Vec::new(),
-        })
+        })?;
+        Ok(Self { start, ..replay })
+    }
+
+    /// Loads the state at which the export starts, if it has one, unless this replay is resumed.
+    pub fn load_start_state(&mut self, genesis: &Genesis) -> Result<(), Fault> {
+        if let Some((root, file)) = &self.start
+            && self.state.spill_lengths.is_empty()
+        {
+            self.state.machine = Machine::load(genesis, root, file, &mut self.spill)?;
+        }
+        Ok(())
     }
 
     /// Calls `report_bytes` with the size of each page, and stops if that breaks. A [`Fault::Rule`]
@@ -107,7 +132,8 @@ impl RegionReplay {
     ) -> Result<(), Fault> {
         let result = self.apply_pages(genesis, file, options, &report_bytes);
         if let Err(Fault::Rule(_)) = result {
-            self.require_signed(&hash_headers(file, options, || report_bytes(0))?)?;
+            let headers = self.state.machine.roots.start_headers.clone();
+            self.require_signed(&hash_headers(headers, file, options, || report_bytes(0))?)?;
         }
         result?;
         if self.state.is_complete { Ok(()) } else { self.check_end(file) }
@@ -126,9 +152,11 @@ impl RegionReplay {
             {
                 let page = page?;
                 for block in &page.blocks {
+                    record_links(block, self.state.machine.is_rebuilding(), &mut self.spill)?;
                     self.state.machine.apply_block(genesis, block, &mut self.spill)?;
                 }
                 let start = std::mem::replace(&mut self.state.offset, page.end_offset);
+                record_page(&page.blocks, start, &mut self.spill)?;
                 let is_interrupted = report_bytes(page.end_offset - start).is_break();
                 if is_interrupted || save_time.elapsed() >= options.save_interval {
                     self.save_state(file)?;
@@ -163,22 +191,25 @@ impl RegionReplay {
         require_rule(machine.accounts.has_correct_totals(), || {
             "the totals are not the sums of the accounts".into()
         })?;
-        self.state.account_count = std::mem::take(&mut machine.accounts.table).len() as u64;
+        self.state.account_count = machine.accounts.remove_all();
         if let Some(key) = machine.keys.find_duplicate(&mut self.spill.keys)? {
             return Err(Fault::Rule(format!(
                 "id {} of bank {} has two outcomes",
                 key.id, key.bank
             )));
         }
-        machine.close_parcels(false, &mut self.spill)?;
+        check_links(file, &self.spill, machine.roots.start_height)?;
+        machine.spill_open_channel_batches(&mut self.spill)?;
         self.state.is_complete = true;
         Ok(self.save_state(file)?)
     }
 
-    /// Returns the codes of the spill files, which must be synced, and of the replayed `blocks`.
+    /// Returns the codes of the spill files, which must be synced, of the replayed `blocks`, and
+    /// of the start state.
     fn compute_file_codes(&mut self, blocks: &RecordFile) -> io::Result<Vec<[u8; 16]>> {
         let files = self.spill.list_files().map(|file| (&*file, file.get_length()));
-        (files.chain([(blocks, self.state.offset)]).zip(&mut self.authenticators))
+        let start = self.start.as_ref().map(|(_, file)| (file, file.get_length()));
+        (files.chain([(blocks, self.state.offset)]).chain(start).zip(&mut self.authenticators))
             .map(|((file, length), authenticator)| authenticator.compute_code(file, length))
             .collect()
     }
@@ -191,7 +222,8 @@ impl RegionReplay {
         let temporary_path = path.with_extension("new");
         let mut file = RecordFile::open_for_append(&temporary_path, 0)?;
         file.append(&self.state.encode())?;
-        let mut accounts = self.state.machine.accounts.table.iter();
+        self.state.machine.save_extension(&mut file)?;
+        let mut accounts = self.state.machine.accounts.list_accounts();
         while accounts.len() > 0 {
             file.append_value(&accounts.by_ref().take(CHUNK_ACCOUNT_COUNT).collect::<Vec<_>>())?;
         }
@@ -202,14 +234,14 @@ impl RegionReplay {
     }
 }
 
-/// Returns the tree of all headers in `file`, and verifies their events. Stops if `poll` breaks.
+/// Appends all headers in `file` to `headers`, and verifies their events. Stops if `poll` breaks.
 fn hash_headers(
+    mut headers: Frontier,
     file: &RecordFile,
     options: &ReplayOptions,
     poll: impl Fn() -> ControlFlow<()>,
 ) -> Result<Frontier, Fault> {
     std::thread::scope(|scope| {
-        let mut headers = Frontier::default();
         for page in read_pages(scope, file, 0, options.hash_thread_count.get()) {
             page?.blocks.iter().for_each(|it| headers.push(it.header.compute_hash()));
             if poll().is_break() {
@@ -236,8 +268,11 @@ fn load_state(path: &Path, key: &StateKey) -> io::Result<Option<RegionState>> {
     }
     let record = file.read_record(&mut offset)?;
     let mut state = RegionState::decode(&record).map_err(|error| add_path(path, error.into()))?;
-    let accounts = flatten_lists::<(AccountId, Account)>(file.read_range(offset, end));
-    state.machine.accounts.table = accounts.collect::<io::Result<_>>()?;
+    state.machine.load_extension(&file, &mut offset)?;
+    for entry in flatten_lists::<(AccountId, Account)>(file.read_range(offset, end)) {
+        let (id, account) = entry?;
+        state.machine.accounts.add_account(id, account);
+    }
     Ok(Some(state))
 }
 
@@ -259,7 +294,7 @@ mod tests {
     fn released_variants_are_unchanged() {
         FormatSamples::default()
             .add_shared::<crate::Evidence>()
-            .add_shared::<crate::Witness>()
+            .add_shared::<crate::SignedCommitment>()
             .add_local::<RegionState>()
             .add_local::<StoredAccount>()
             .assert_compatible("audit.txt");

@@ -1,4 +1,4 @@
-//! Checks that all replicas of one region are on one chain with its witnesses.
+//! Checks that all replicas of one region are on one chain with its signed commitments.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -6,18 +6,18 @@ use std::sync::Arc;
 
 use futures_util::future::join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use zledger_types::{CertifiedHead, SignedStatement};
+use zledger_types::{CertifiedHead, SignedTreeHead};
 
 use crate::checkpoints::find_head_fault;
 use crate::remote::Remote;
-use crate::{Failure, Finding, Witness};
+use crate::{Failure, Finding, SignedCommitment};
 
 /// What a region showed in one round.
 pub(super) struct Observation<'a> {
     /// The replica that signed `statement`.
     pub remote: &'a Remote,
-    /// It contains the witnesses, and all that the other replicas showed.
-    pub statement: SignedStatement,
+    /// It contains the signed commitments, and all that the other replicas showed.
+    pub statement: SignedTreeHead,
     pub head: Option<Arc<CertifiedHead>>,
     /// The replicas that signed a statement. Several URLs can lead to one.
     pub signer_indexes: BTreeSet<u8>,
@@ -26,10 +26,11 @@ pub(super) struct Observation<'a> {
 }
 
 impl Observation<'_> {
-    /// Returns the witnesses to keep once `statement` is known to contain all earlier ones.
-    pub fn list_pins(&self, statement: SignedStatement) -> Vec<Witness> {
-        let head = self.head.clone().map(Witness::Head);
-        head.into_iter().chain([Witness::Statement(statement)]).collect()
+    /// Returns the signed commitments to keep once `statement` is known to contain all earlier
+    /// ones.
+    pub fn list_pins(&self, statement: SignedTreeHead) -> Vec<SignedCommitment> {
+        let head = self.head.clone().map(SignedCommitment::Head);
+        head.into_iter().chain([SignedCommitment::Statement(statement)]).collect()
     }
 
     /// See [`Remote::check_current_key`].
@@ -41,20 +42,25 @@ impl Observation<'_> {
 /// Fails with [`Failure::Incomplete`] if no replica can reach a majority of the region.
 pub(super) async fn observe_region<'a>(
     replicas: &'a [Remote],
-    witnesses: &[Witness],
+    commitments: &[SignedCommitment],
 ) -> Result<Observation<'a>, Failure> {
     let (mut observations, mut last_failure) = (Vec::new(), None);
-    for result in join_all(replicas.iter().map(|it| observe_replica(it, witnesses))).await {
+    for result in
+        join_all(replicas.iter().map(|replica| observe_replica(replica, commitments))).await
+    {
         match result {
             Ok(observation) => observations.push(observation),
             Err(failure @ Failure::Finding(_)) => return Err(failure),
             Err(failure) => last_failure = Some(failure),
         }
     }
-    observations.sort_by_key(|it| Reverse(it.statement.statement.blocks.size));
-    let heads: Vec<_> = observations.iter().filter_map(|it| it.head.clone()).collect();
-    let statements = observations.iter().map(|it| Witness::Statement(it.statement));
-    let shown: Vec<_> = statements.chain(heads.iter().cloned().map(Witness::Head)).collect();
+    observations.sort_by_key(|observation| Reverse(observation.statement.statement.blocks.size));
+    let heads: Vec<_> =
+        observations.iter().filter_map(|observation| observation.head.clone()).collect();
+    let statements =
+        observations.iter().map(|observation| SignedCommitment::Statement(observation.statement));
+    let shown: Vec<_> =
+        statements.chain(heads.iter().cloned().map(SignedCommitment::Head)).collect();
     let signers: Vec<_> = observations.iter().map(|it| it.remote).collect();
     let signer_indexes = observations.iter().map(|it| it.statement.signature.replica).collect();
     for observation in observations {
@@ -93,20 +99,20 @@ async fn update_member_sets(replicas: &[&Remote]) -> Result<Option<Finding>, Fai
 
 async fn observe_replica<'a>(
     remote: &'a Remote,
-    witnesses: &[Witness],
+    commitments: &[SignedCommitment],
 ) -> Result<Observation<'a>, Failure> {
-    let statement = remote.attest(witnesses).await?;
+    let statement = remote.attest(commitments).await?;
     let head = match remote.read_certified_head().await {
         Ok(certified) => Some(certified),
         Err(Failure::Incomplete(_)) => None,
         Err(failure) => return Err(failure),
     };
-    let known_heads = witnesses.iter().filter_map(|witness| match witness {
-        Witness::Head(certified) => Some(certified),
+    let known_heads = commitments.iter().filter_map(|commitment| match commitment {
+        SignedCommitment::Head(certified) => Some(certified),
         _ => None,
     });
     if let Some(finding) =
-        head.as_ref().and_then(|it| find_head_fault(&remote.genesis, it, known_heads))
+        head.as_ref().and_then(|head| find_head_fault(&remote.genesis, head, known_heads))
     {
         return Err(finding.into());
     }

@@ -6,12 +6,12 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use zledger_merkle::Frontier;
-use zledger_types::{AuditTree, Checkpoint, Genesis, Hash, SignedStatement};
+use zledger_types::{AuditTree, Checkpoint, Genesis, Hash, SignedTreeHead};
 
 use crate::checkpoints::CheckpointChain;
 use crate::members::{add_member_sets, encode_member_sets, find_fork};
 use crate::readable::{decode_evidence, encode_base64, get_region_name};
-use crate::{Finding, Witness};
+use crate::{Finding, Incident, SignedCommitment};
 
 const VERSION: u8 = 2;
 
@@ -21,9 +21,11 @@ pub struct WatchState {
     pub(super) checkpoints: CheckpointChain,
     /// The latest value of `checkpoints` whose tree a statement has. Only that can be verified when
     /// it is loaded, so only that is saved.
-    pub(super) signed_checkpoints: Option<(CheckpointChain, SignedStatement)>,
-    /// The verified witnesses of each region.
-    pub(super) witnesses: Vec<Vec<Witness>>,
+    pub(super) signed_checkpoints: Option<(CheckpointChain, SignedTreeHead)>,
+    /// The verified signed commitments of each region.
+    pub(super) commitments: Vec<Vec<SignedCommitment>>,
+    /// The incidents whose lost blocks were removed from `commitments`.
+    pub(super) incidents: Vec<Incident>,
     /// Present if the file has a member set that conflicts with a known one. Nothing else is loaded.
     pub(super) fork: Option<Finding>,
 }
@@ -38,21 +40,41 @@ struct StateDocument {
     /// `checkpoint_tree` without `last_checkpoint`. Version 1 lacks it.
     #[serde(default)]
     previous_checkpoint_tree: Frontier,
-    witnesses: BTreeMap<String, Vec<String>>,
+    #[serde(rename = "witnesses")]
+    commitments: BTreeMap<String, Vec<String>>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     member_sets: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    incidents: Vec<Incident>,
 }
 
 impl WatchState {
     /// Returns the state of a watcher that has seen nothing.
     pub fn new(genesis: &Genesis) -> Self {
-        let witnesses = vec![Vec::new(); genesis.regions().len()];
+        let commitments = vec![Vec::new(); genesis.regions().len()];
         Self {
             checkpoints: CheckpointChain::default(),
             signed_checkpoints: None,
-            witnesses,
+            commitments,
+            incidents: Vec::new(),
             fork: None,
         }
+    }
+
+    /// Unpins what each new one of `incidents` has lost. Returns whether any was new.
+    pub(super) fn add_incidents(&mut self, genesis: &Genesis, incidents: &[Incident]) -> bool {
+        let known_count = self.incidents.len();
+        for incident in incidents {
+            if !self.incidents.contains(incident) {
+                let is_kept =
+                    |commitment: &SignedCommitment| !incident.may_have_lost(genesis, commitment);
+                self.commitments.iter_mut().for_each(|pins| pins.retain(is_kept));
+                self.signed_checkpoints
+                    .take_if(|(_, signed)| !is_kept(&SignedCommitment::Statement(*signed)));
+                self.incidents.push(incident.clone());
+            }
+        }
+        self.incidents.len() > known_count
     }
 
     /// Reads the file at `path` and verifies its signatures, so it may be another party's.
@@ -64,14 +86,14 @@ impl WatchState {
     /// Replaces the file at `path` atomically.
     pub fn save(&self, path: &Path, genesis: &Genesis) -> Result<()> {
         let (chain, statement) = self.signed_checkpoints.clone().unzip();
-        let (chain, mut witnesses) = (chain.unwrap_or_default(), self.witnesses.clone());
-        if let Some(witness) = statement.map(Witness::Statement) {
-            let pinned = &mut witnesses[witness.get_region().index()];
-            pinned.extend((!pinned.contains(&witness)).then_some(witness));
+        let (chain, mut commitments) = (chain.unwrap_or_default(), self.commitments.clone());
+        if let Some(commitment) = statement.map(SignedCommitment::Statement) {
+            let pinned = &mut commitments[commitment.get_region().index()];
+            pinned.extend((!pinned.contains(&commitment)).then_some(commitment));
         }
-        let witnesses = genesis.region_ids().zip(&witnesses).map(|(region, witnesses)| {
+        let commitments = genesis.region_ids().zip(&commitments).map(|(region, commitments)| {
             let name = get_region_name(genesis, region).to_owned();
-            (name, witnesses.iter().map(encode_base64).collect())
+            (name, commitments.iter().map(encode_base64).collect())
         });
         let document = StateDocument {
             version: VERSION,
@@ -79,16 +101,18 @@ impl WatchState {
             checkpoint_tree: chain.tree,
             previous_checkpoint_tree: chain.previous_tree,
             last_checkpoint: chain.last.as_ref().map(encode_base64),
-            witnesses: witnesses.collect(),
+            commitments: commitments.collect(),
             member_sets: encode_member_sets(genesis),
+            incidents: self.incidents.clone(),
         };
         Ok(zledger_config::write_json(path, &document)?)
     }
 
     /// Returns the highest pinned height of the region with index `region_index`.
     pub(super) fn get_height(&self, region_index: usize) -> u64 {
-        let heights =
-            self.witnesses[region_index].iter().map(|it| it.get_min_size(AuditTree::Blocks));
+        let heights = self.commitments[region_index]
+            .iter()
+            .map(|commitment| commitment.get_min_size(AuditTree::Blocks));
         heights.max().unwrap_or(0)
     }
 
@@ -107,11 +131,11 @@ impl WatchState {
             let fork = Finding::from_evidence(genesis, &find_fork(&error).ok_or(error)?);
             return Ok(Self { fork, ..Self::new(genesis) });
         }
-        let mut state = Self::new(genesis);
-        for base64 in document.witnesses.values().flatten() {
-            let witness: Witness = decode_evidence(base64)?;
-            witness.verify_as_evidence(genesis)?;
-            state.witnesses[witness.get_region().index()].push(witness);
+        let mut state = Self { incidents: document.incidents.clone(), ..Self::new(genesis) };
+        for base64 in document.commitments.values().flatten() {
+            let commitment: SignedCommitment = decode_evidence(base64)?;
+            commitment.verify_as_evidence(genesis)?;
+            state.commitments[commitment.get_region().index()].push(commitment);
         }
         state.signed_checkpoints = state.verify_checkpoints(document)?;
         if let Some((chain, _)) = &state.signed_checkpoints {
@@ -125,12 +149,15 @@ impl WatchState {
     fn verify_checkpoints(
         &self,
         document: StateDocument,
-    ) -> Result<Option<(CheckpointChain, SignedStatement)>> {
+    ) -> Result<Option<(CheckpointChain, SignedTreeHead)>> {
         let tree = document.checkpoint_tree.head();
-        let statements = self.witnesses.iter().flatten().filter_map(|witness| match witness {
-            Witness::Statement(it) if it.statement.checkpoints.size == tree.size => Some(*it),
-            _ => None,
-        });
+        let statements =
+            self.commitments.iter().flatten().filter_map(|commitment| match commitment {
+                SignedCommitment::Statement(it) if it.statement.checkpoints.size == tree.size => {
+                    Some(*it)
+                }
+                _ => None,
+            });
         let statement = statements.clone().find(|it| it.statement.checkpoints == tree);
         let is_signature_optional =
             tree.size == 0 || (document.version == 1 && statements.count() == 0);
@@ -149,10 +176,12 @@ impl WatchState {
             format!("`last_checkpoint` is not leaf {} of `checkpoint_tree`", tree.size)
         })?;
         chain.push_checkpoint(decode_evidence(&last)?);
-        let has_all_regions = |last: &Checkpoint| last.cut.0.len() == self.witnesses.len();
+        let has_all_heads = |last: &Checkpoint| {
+            last.cut.0.len() == self.commitments.len()
+                && last.cut.iter().all(|certified| !certified.head.is_concealed())
+        };
         ensure!(
-            chain.tree == document.checkpoint_tree
-                && chain.last.as_ref().is_none_or(has_all_regions),
+            chain.tree == document.checkpoint_tree && chain.last.as_ref().is_none_or(has_all_heads),
             "`last_checkpoint` is not the last leaf of `checkpoint_tree`"
         );
         Ok(statement.map(|statement| (chain, statement)))

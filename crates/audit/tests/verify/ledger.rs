@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use serde_json::{Value, json};
+use zledger_audit::rules::create_checkpoint;
 use zledger_merkle::{MemoryTree, prove_inclusion, prove_range};
 use zledger_types::encoding::Format;
 use zledger_types::*;
@@ -128,8 +129,14 @@ impl Ledger {
         let mut previous = self.genesis.id();
         let headers = self.blocks[region.index()].iter().zip(1..).map(|(events, height)| {
             let events = build_tree(events).head();
-            let header =
-                BlockHeader { region, height, previous, time_ms: height, is_sealed: true, events };
+            let header = BlockHeader {
+                region,
+                height,
+                previous,
+                time_ms: height,
+                is_signing_point: true,
+                events,
+            };
             previous = header.compute_hash();
             header
         });
@@ -147,6 +154,8 @@ impl Ledger {
             blocks: build_tree(&self.create_headers(region)).head(),
             time_ms: 3,
             accounts_height: 1,
+            readmissions: None,
+            concealment: None,
             totals: BTreeMap::new(),
             channels,
             checkpoints: TreeHead::default(),
@@ -160,7 +169,7 @@ impl Ledger {
         let entry = GlobalEntry { term: 1, proposal: Some(CheckpointProposal { time_ms: 4, cut }) };
         let mut checkpoints = Vec::new();
         for _ in 0..6 {
-            checkpoints.push(Checkpoint::derive(&self.genesis, checkpoints.last(), &entry));
+            checkpoints.push(create_checkpoint(&self.genesis, checkpoints.last(), &entry));
         }
         let tree = build_tree(&checkpoints);
         let Ok(checkpoint_path) = prove_inclusion(&tree, 5, 6);

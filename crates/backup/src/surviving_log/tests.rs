@@ -80,7 +80,7 @@ fn copy_hosts<const N: usize>(hosts: [&Host; N]) -> (Vec<u64>, [String; N]) {
     let mut archive = open_archive(directory.path()).unwrap();
     let errors = hosts.map(|host| {
         let files = host.read_files();
-        let result = copy_from_disk(&mut archive, &host.get_data_directory(), &|_, _| {});
+        let result = copy_from_disk(&mut archive, &host.get_data_directory(), None, &|_, _| {});
         assert!(host.read_files() == files, "the copy changed its source");
         result.err().map(|error| error.to_string()).unwrap_or_default()
     });
@@ -137,10 +137,10 @@ fn flipped_bit_is_corrected_also_during_a_repair() {
 
 #[test]
 fn blocks_after_a_gap_are_copied_once_another_disk_has_filled_it() {
-    let damaged = &Host::create(&[1; 4], 4).flip_bits(2, 1000..1020);
+    let corrupted = &Host::create(&[1; 4], 4).flip_bits(2, 1000..1020);
     let lagging = &Host::create(&[1; 2], 2);
     let gap = Some("is damaged before height 3");
-    assert_copies([(damaged, gap), (lagging, None), (damaged, None)], &[1; 4]);
+    assert_copies([(corrupted, gap), (lagging, None), (corrupted, None)], &[1; 4]);
 }
 
 #[test]
@@ -205,4 +205,27 @@ fn unreadable_sector_hides_only_its_own_blocks() {
     // A restore would take a log without any block for a lost disk.
     let log = scan_with_unreadable_sector(&host, |_| 0);
     assert_eq!((log.is_lost(), log.end.height), (false, 10));
+}
+
+#[test]
+fn archived_log_extends_only_a_backup_that_reaches_its_local_part() {
+    let host = Host::create(&[1; 100], 100);
+    let entries = Salvage::scan(host.open_disk()).unwrap().read_entries(1..101, u64::MAX).unwrap();
+    let (writer, reader) = Log::open(host.open_disk(), OPTIONS).unwrap();
+    let first_height = reader.find_next_start(0).unwrap();
+    reader.discard_before(first_height, 0).unwrap();
+    drop((writer, reader));
+
+    let directory = tempfile::tempdir().unwrap();
+    let mut archive = open_archive(directory.path()).unwrap();
+    let copy_log =
+        |archive: &mut _| copy_from_disk(archive, &host.get_data_directory(), None, &|_, _| {});
+    for entry in &entries[..first_height as usize - 1] {
+        let error = copy_log(&mut archive).unwrap_err();
+        assert!(error.to_string().contains("only in the replica's archive"), "{error}");
+        archive.append(vec![entry.clone()]).unwrap();
+        archive.flush_tail(None).unwrap();
+    }
+    copy_log(&mut archive).unwrap();
+    assert!(archive.read_files().flat_map(Result::unwrap).eq(entries));
 }

@@ -1,7 +1,7 @@
 //! Replays a region's transfers in position order.
 //!
 //! An available balance has two parts. The *ordered* part is the opening balance plus the events
-//! whose positions clients know: debits, holds and local credits. The *unordered* part is the sum
+//! whose positions clients know: debits, holds, cancellations and local credits. The *unordered* part is the sum
 //! of incoming credits and refunds, for which clients know only time windows; it never decreases.
 //! The replay computes the first exactly and bounds the second from both sides.
 
@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use super::order::{IncomingCredit, Order, OrderedTransfer};
 use super::{ViolationKind, Violations};
 use crate::accounts::{Account, AccountLayout};
-use crate::history::{Balance, History, Reason, Status, Timestamp};
+use crate::history::{Balance, CANCELLED, History, Reason, Status, Timestamp};
 
 /// Changes to one account since it was funded.
 #[derive(Clone, Copy, Default)]
@@ -46,7 +46,9 @@ pub fn replay_region(
         while let Some(credit) = certain.next_if(|credit| credit.not_after < transfer.not_before) {
             replay.add_certain_credit(credit);
         }
-        replay.check_funds(transfer, violations);
+        if !transfer.is_cancellation {
+            replay.check_funds(transfer, violations);
+        }
         replay.apply_transfer(transfer);
     }
     possible.for_each(|credit| replay.add_possible_credit(credit));
@@ -55,7 +57,6 @@ pub fn replay_region(
 
 /// Returns the incoming credits and refunds that some reply showed, sorted by `not_after`.
 fn list_confirmed_credits(order: &Order, credits: &[IncomingCredit]) -> Vec<IncomingCredit> {
-    let is_refund = |status| matches!(status, Status::Refunded(_));
     let refunds = order.transfers.iter().filter(|transfer| is_refund(transfer.outcome.status)).map(
         |refunded| IncomingCredit {
             account: refunded.record.transfer.debit,
@@ -68,6 +69,11 @@ fn list_confirmed_credits(order: &Order, credits: &[IncomingCredit]) -> Vec<Inco
     let mut confirmed: Vec<_> = all.filter(|credit| credit.not_after != Timestamp::MAX).collect();
     confirmed.sort_unstable_by_key(|credit| credit.not_after);
     confirmed
+}
+
+/// Returns whether the money came back at a position that clients do not know.
+fn is_refund(status: Status) -> bool {
+    matches!(status, Status::Refunded(_)) && status != CANCELLED
 }
 
 // The arithmetic saturates, because a faulty ledger can accept any number of huge overdrafts.
@@ -112,8 +118,9 @@ impl Replay<'_> {
         }
         let amount = transfer.amount as i64;
         let payer = self.changes.entry(transfer.debit).or_default();
-        payer.ordered = payer.ordered.saturating_sub(amount);
-        if matches!(status, Status::Refunded(_)) {
+        let change = if ordered.is_cancellation { amount } else { -amount };
+        payer.ordered = payer.ordered.saturating_add(change);
+        if is_refund(status) {
             payer.max_unordered = payer.max_unordered.saturating_add(amount);
         }
         if !transfer.is_cross_region() {

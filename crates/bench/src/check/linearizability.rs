@@ -111,7 +111,9 @@ fn list_replies<'a>(history: &'a History, orders: &[Order]) -> Vec<(usize, Reply
     for (region, order) in orders.iter().enumerate() {
         let reads = history.regions[region].local_reads.iter();
         replies.extend(reads.map(|read| (region, Reply::Account(read))));
-        for (index, ordered) in order.transfers.iter().enumerate() {
+        for (index, ordered) in
+            order.transfers.iter().enumerate().filter(|(_, transfer)| !transfer.is_cancellation)
+        {
             let record = ordered.record;
             let is_implied = record.acknowledged.is_some_and(|outcome| {
                 !record.transfer.is_cross_region() || !is_resolved(outcome.status)
@@ -135,16 +137,20 @@ fn explain_status(
     reply: Observation,
     mut bounds: Bounds,
 ) -> Option<Bounds> {
-    let mut restrict = |cursor: usize, is_passed: bool| {
+    let mut restrict = |cursor: usize, index: usize, is_passed: bool| {
         let (low, high) = &mut bounds.0[cursor];
         if is_passed { *low = (index + 1).max(*low) } else { *high = index.min(*high) }
     };
-    restrict(APPLIED, reply.outcome.is_some());
+    restrict(APPLIED, index, reply.outcome.is_some());
     let transfer = &order.transfers[index].record.transfer;
     if let Some(outcome) = reply.outcome.filter(|_| transfer.is_cross_region())
         && !matches!(outcome.status, Status::Rejected(_))
     {
-        restrict(get_resolved_index(transfer.credit.get_region()), is_resolved(outcome.status));
+        let (cursor, index) = match order.cancellation_indexes.get(&transfer.id) {
+            Some(&cancellation_index) => (APPLIED, cancellation_index),
+            None => (get_resolved_index(transfer.credit.get_region()), index),
+        };
+        restrict(cursor, index, is_resolved(outcome.status));
     }
     (!bounds.is_empty()).then_some(bounds)
 }

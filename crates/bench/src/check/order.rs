@@ -10,10 +10,11 @@ use super::{ViolationKind, Violations};
 use crate::accounts::Account;
 use crate::history::{Observation, Outcome, RegionHistory, Status, Timestamp, TransferRecord};
 
-/// A transfer with a final outcome.
+/// A transfer with a final outcome, or the cancellation of an earlier one.
 pub struct OrderedTransfer<'a> {
     pub record: &'a TransferRecord,
     pub outcome: Outcome,
+    pub is_cancellation: bool,
     /// The latest scheduled arrival of this and all earlier transfers. Never decreases.
     pub not_before: Timestamp,
     /// The earliest reply about this or any later transfer. Never decreases.
@@ -24,22 +25,38 @@ pub struct OrderedTransfer<'a> {
 pub struct Order<'a> {
     pub transfers: Vec<OrderedTransfer<'a>>,
     observations: HashMap<Uuid, Vec<&'a Observation>>,
+    /// By transfer, the index of its cancellation in `transfers`.
+    pub cancellation_indexes: HashMap<Uuid, usize>,
 }
 
 impl<'a> Order<'a> {
     /// Sorts the transfers, and checks that positions are unique and agree with real time.
     pub fn new(history: &'a RegionHistory, violations: &mut Violations) -> Self {
-        let mut order = Self { transfers: Vec::new(), observations: HashMap::default() };
+        let mut order = Self {
+            transfers: Vec::new(),
+            observations: HashMap::default(),
+            cancellation_indexes: HashMap::default(),
+        };
         for observation in history.observations.iter() {
             order.observations.entry(observation.id).or_default().push(observation);
         }
         let with_outcome = history.iter_transfers().filter_map(|record| {
             let outcome = record.final_outcome?;
             let not_after = order.find_first_reply(record, |_| true);
-            Some(OrderedTransfer { record, outcome, not_before: record.scheduled_at, not_after })
+            let not_before = record.scheduled_at;
+            Some(OrderedTransfer { record, outcome, is_cancellation: false, not_before, not_after })
         });
-        order.transfers = with_outcome.collect();
+        let cancellations = history.cancellations.iter().filter_map(|record| {
+            let (outcome, not_before, not_after) =
+                (record.final_outcome?, record.scheduled_at, record.completed_at);
+            Some(OrderedTransfer { record, outcome, is_cancellation: true, not_before, not_after })
+        });
+        order.transfers = with_outcome.chain(cancellations).collect();
         order.transfers.sort_unstable_by_key(|transfer| transfer.outcome.position);
+        let cancellations =
+            order.transfers.iter().zip(0..).filter(|(transfer, _)| transfer.is_cancellation);
+        order.cancellation_indexes =
+            cancellations.map(|(transfer, index)| (transfer.record.transfer.id, index)).collect();
         order.propagate_time_bounds(violations);
         order
     }

@@ -3,7 +3,7 @@
 use super::order::Order;
 use super::{ViolationKind, Violations};
 use crate::accounts::{AccountKind, AccountLayout};
-use crate::history::{Outcome, Reason, RegionHistory, Status, Transfer, TransferRecord};
+use crate::history::{CANCELLED, Outcome, Reason, RegionHistory, Status, Transfer, TransferRecord};
 
 pub fn check_outcomes(
     layout: &AccountLayout,
@@ -20,7 +20,8 @@ pub fn check_outcomes(
             violations.add(ViolationKind::LostTransfer, description);
             continue;
         };
-        check_final_status(layout, &record.transfer, outcome.status, violations);
+        let is_cancelled = order.cancellation_indexes.contains_key(&record.transfer.id);
+        check_final_status(layout, &record.transfer, is_cancelled, outcome.status, violations);
         check_replies(order, record, outcome, violations);
     }
 }
@@ -29,15 +30,18 @@ pub fn check_outcomes(
 fn check_final_status(
     layout: &AccountLayout,
     transfer: &Transfer,
+    is_cancelled: bool,
     status: Status,
     violations: &mut Violations,
 ) {
     let expected = match layout.get_kind(transfer.credit) {
+        _ if is_cancelled => CANCELLED,
         AccountKind::Ordinary | AccountKind::Hot => Status::Settled,
         AccountKind::Closed => Status::Refunded(Reason::AccountClosed),
         AccountKind::Unknown => Status::Refunded(Reason::AccountNotFound),
     };
-    if status != expected && status != Status::Rejected(Reason::InsufficientFunds) {
+    if status != expected && (is_cancelled || status != Status::Rejected(Reason::InsufficientFunds))
+    {
         let is_stranded = status == Status::Held && transfer.is_cross_region();
         let kind =
             if is_stranded { ViolationKind::StrandedHold } else { ViolationKind::WrongOutcome };

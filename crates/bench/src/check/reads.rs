@@ -62,11 +62,11 @@ fn check_remote_balances(
 ) {
     let checkpoints = &history.regions[region].checkpoints;
     let remote_reads = history.regions.iter().flat_map(|reader| reader.remote_reads.iter());
-    let mut first_answers = HashMap::default();
+    let mut first_responses = HashMap::default();
     for remote in remote_reads.filter(|remote| remote.read.account.get_region() == region) {
         let read = &remote.read;
-        let first_answer =
-            *first_answers.entry((read.account, remote.checkpoint)).or_insert(read.balance);
+        let first_response =
+            *first_responses.entry((read.account, remote.checkpoint)).or_insert(read.balance);
         let explanation = find_checkpoint(checkpoints, remote.checkpoint).and_then(|checkpoint| {
             let heights = orders.iter().zip(&checkpoint.heights);
             let counts = heights.map(|(order, &height)| order.count_through_height(height));
@@ -74,7 +74,7 @@ fn check_remote_balances(
             allowed.0[APPLIED].0 = allowed.0[APPLIED].1;
             timelines[&read.account].explain_balance(read.balance?, &allowed)
         });
-        if explanation.is_none() || first_answer != read.balance {
+        if explanation.is_none() || first_response != read.balance {
             report_read(layout, read, ViolationKind::WrongRemoteRead, violations);
         }
     }

@@ -88,6 +88,20 @@ impl Fixture {
         record.acknowledged.iter_mut().chain(&mut record.final_outcome).for_each(change);
     }
 
+    /// Cancels `TO_CLOSED` from time 350 to 360, in the block of the next transfer.
+    fn cancel_hold(&mut self) {
+        self.get_final_outcome(TO_CLOSED).status = CANCELLED;
+        let outcome =
+            Some(Outcome { position: Position { height: 3, index: 1 }, status: CANCELLED });
+        self.history.regions[0].cancellations.push(TransferRecord {
+            scheduled_at: 350,
+            completed_at: 360,
+            acknowledged: outcome,
+            final_outcome: outcome,
+            ..self.transfers[TO_CLOSED]
+        });
+    }
+
     fn get_final_outcome(&mut self, transfer: usize) -> &mut Outcome {
         self.transfers[transfer].final_outcome.as_mut().unwrap()
     }
@@ -432,5 +446,36 @@ fn detects_forked_and_receding_checkpoints() {
     });
     assert_violations(&[InconsistentCheckpoint], |fixture| {
         fixture.change_checkpoint(2, |checkpoint| checkpoint.heights[1] = 0);
+    });
+}
+
+#[test]
+fn accepts_a_cancellation_ahead_of_an_earlier_hold() {
+    assert_violations(&[], |fixture| {
+        fixture.cancel_hold();
+        fixture.add_read(0, 320, 400, 500);
+        fixture.add_observation(TO_CLOSED, 355, Some(Status::Held));
+        fixture.add_observation(TO_CLOSED, 370, Some(CANCELLED));
+        fixture.add_observation(OUTGOING, 380, Some(Status::Held));
+        fixture.add_read(0, 390, 700, 200);
+    });
+}
+
+#[test]
+fn finds_a_cancellation_that_is_late_unrequested_or_ignored() {
+    assert_violations(&[NonLinearizableRead], |fixture| {
+        fixture.cancel_hold();
+        fixture.add_read(0, 370, 400, 500);
+    });
+    assert_violations(&[NonLinearizableRead], |fixture| {
+        fixture.cancel_hold();
+        fixture.add_observation(TO_CLOSED, 370, Some(Status::Held));
+    });
+    assert_violations(&[WrongOutcome, WrongBalance], |fixture| {
+        fixture.get_final_outcome(TO_CLOSED).status = CANCELLED;
+    });
+    assert_violations(&[WrongOutcome, WrongBalance], |fixture| {
+        fixture.cancel_hold();
+        fixture.get_final_outcome(TO_CLOSED).status = Status::Refunded(Reason::AccountClosed);
     });
 }

@@ -12,13 +12,13 @@ use foldhash::HashMap;
 
 use super::order::Order;
 use crate::accounts::{Account, AccountLayout};
-use crate::history::{Balance, History, Status};
+use crate::history::{Balance, CANCELLED, History, Status};
 
 /// The number of boxes that one read may examine. Beyond it, a box whose sums bracket the balances
 /// counts as an explanation. Only a hot account with several wide cursor ranges gets there.
 const SEARCH_BUDGET: usize = 512;
 
-/// The index of the cursor over the region's own transfers.
+/// The index of the cursor over the region's own transfers and cancellations.
 pub const APPLIED: usize = 0;
 
 /// Returns the index of the cursor over the holds for `destination` that are released or refunded.
@@ -96,6 +96,7 @@ pub fn build_timelines(
             let resolved = get_resolved_index(credit.get_region());
             match ordered.outcome.status {
                 Status::Rejected(_) => {}
+                _ if ordered.is_cancellation => add_step(debit, APPLIED, [amount, amount]),
                 _ if !transfer.is_cross_region() => {
                     add_step(debit, APPLIED, [-amount, 0]);
                     add_step(credit, APPLIED, [amount, 0]);
@@ -105,7 +106,7 @@ pub fn build_timelines(
                     if status == Status::Settled {
                         add_step(debit, resolved, [0, amount]);
                         add_step(credit, get_decided_index(source), [amount, 0]);
-                    } else if status != Status::Held {
+                    } else if status != Status::Held && status != CANCELLED {
                         add_step(debit, resolved, [amount, amount]);
                     }
                 }

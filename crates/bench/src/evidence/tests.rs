@@ -29,8 +29,8 @@ fn build_genesis(layout: &AccountLayout) -> Genesis {
     Genesis::new(regions.collect()).unwrap()
 }
 
-/// Returns a receipt for the settlement of `build_transfer(0)` at `SETTLED`.
-fn sign_receipt(genesis: &Genesis, key: types::SigningKey) -> String {
+/// Returns a receipt for the settlement or the cancellation of `build_transfer(0)` at `SETTLED`.
+fn sign_receipt(genesis: &Genesis, key: types::SigningKey, kind: RequestKind) -> String {
     let transfer = types::Transfer {
         id: build_transfer(0).id.into(),
         debit_account: genesis.parse_account_id("sg:1:1").unwrap(),
@@ -40,8 +40,17 @@ fn sign_receipt(genesis: &Genesis, key: types::SigningKey) -> String {
         reference: None,
         deadline_ms: None,
     };
-    let request = Cow::Owned(types::Request::Transfer(transfer));
-    let event = Event::Request { request, outcome: types::Outcome::Settled };
+    let event = match kind {
+        RequestKind::Submission => Event::Request {
+            request: Cow::Owned(types::Request::Transfer(transfer)),
+            outcome: types::Outcome::Settled,
+        },
+        RequestKind::Cancellation => Event::Cancellation {
+            sequence: 0,
+            transfer: Cow::Owned(transfer),
+            reason: types::Reason::Cancelled,
+        },
+    };
     let (ledger, region) = (genesis.id(), types::RegionId(0));
     let events = types::TreeHead { size: 1, root: event.compute_hash() };
     let header = types::BlockHeader {
@@ -49,7 +58,7 @@ fn sign_receipt(genesis: &Genesis, key: types::SigningKey) -> String {
         height: 7,
         previous: ledger,
         time_ms: 0,
-        is_sealed: false,
+        is_signing_point: false,
         events,
     };
     let signature = types::Signer { ledger, region, replica: 0, key }.sign(header.compute_hash());
@@ -65,9 +74,10 @@ fn receipt_must_be_signed_and_match_the_transfer_and_its_reply() {
     let list_violations = |transfer, outcome, key_seed| {
         let mut evidence = Evidence::default();
         evidence.offer_receipts(
+            RequestKind::Submission,
             &[transfer],
             &[outcome],
-            vec![sign_receipt(&genesis, build_key(key_seed))],
+            vec![sign_receipt(&genesis, build_key(key_seed), RequestKind::Submission)],
         );
         let violations = evidence.verify(&layout, &genesis, &[]).into_list();
         Vec::from_iter(violations.iter().map(|violation| violation.kind))
@@ -83,6 +93,27 @@ fn receipt_must_be_signed_and_match_the_transfer_and_its_reply() {
     ] {
         assert_eq!(list_violations(transfer, outcome, key_seed), [ViolationKind::InvalidReceipt]);
     }
+}
+
+#[test]
+fn cancellation_needs_the_receipt_of_its_own_event() {
+    let (_, layout) = build_scenario("");
+    let genesis = build_genesis(&layout);
+    let count_violations = |signed_kinds: &[RequestKind]| {
+        let receipts = signed_kinds.iter().map(|&kind| sign_receipt(&genesis, build_key(0), kind));
+        let outcome = Outcome { status: crate::history::CANCELLED, ..SETTLED };
+        let mut evidence = Evidence::default();
+        evidence.offer_receipts(
+            RequestKind::Cancellation,
+            &[build_transfer(0)],
+            &[outcome],
+            receipts.collect(),
+        );
+        evidence.verify(&layout, &genesis, &[]).into_list().len()
+    };
+    assert_eq!(count_violations(&[RequestKind::Cancellation]), 0);
+    assert_eq!(count_violations(&[RequestKind::Submission]), 1);
+    assert_eq!(count_violations(&[]), 1);
 }
 
 /// Returns a sample whose readable fields are right and whose binary proof is empty.

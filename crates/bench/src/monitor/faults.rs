@@ -45,7 +45,8 @@ impl Monitor {
     pub fn check_quarantines(&self) -> Result<()> {
         let state = self.state.lock();
         for (region, statuses) in state.statuses.iter().enumerate() {
-            for status in statuses.iter().flatten().filter(|it| state.is_member(region, it.replica))
+            for status in
+                statuses.iter().flatten().filter(|status| state.is_member(region, status.replica))
             {
                 if let Some(finding) = &status.storage.quarantine {
                     bail!("replica {}-{} is quarantined: {finding}", status.region, status.replica);
@@ -60,7 +61,7 @@ impl State {
     /// Every replica counts as a member while no replica of `region` reports the members.
     pub(super) fn is_member(&self, region: usize, replica: u8) -> bool {
         let newest = self.statuses[region].iter().flatten().max_by_key(|status| status.height);
-        newest.is_none_or(|it| it.members.is_empty() || it.members.contains(&replica))
+        newest.is_none_or(|newest| newest.members.is_empty() || newest.members.contains(&replica))
     }
 
     /// Returns the region and index, and a description.
@@ -98,7 +99,9 @@ pub(super) async fn announce_faults(
     loop {
         tokio::time::sleep(SAMPLE_INTERVAL).await;
         let (mut lines, mut state) = (Vec::new(), state.lock());
-        for (region, kind) in state.alarms.iter().filter(|&it| known_alarms.insert(it.clone())) {
+        for (region, kind) in
+            state.alarms.iter().filter(|&alarm| known_alarms.insert(alarm.clone()))
+        {
             lines.push(format!("alarm: {kind} about {region}"));
         }
         for (key, description) in state.list_down_replicas(&context, DOWNTIME_WARNING_DELAY) {

@@ -2,7 +2,7 @@
 
 use zledger_client::api::StepKind;
 use zledger_types::encoding::Format;
-use zledger_types::{Amount, Genesis, HoldParcel};
+use zledger_types::{Amount, Genesis, HoldBatch};
 
 use super::drain::CompleteDrain;
 use crate::accounts::AccountLayout;
@@ -139,6 +139,7 @@ impl RunRecord {
         report.deferred_work =
             Some(measure_deferred_work(&self.samples, interval, self.covering_checkpoint));
         let (mut total_count, mut credited_count, mut refunded_count) = (0, 0, 0);
+        let mut cancelled_count = 0;
         for (&(source, destination), range) in &drain.backlog {
             let initial =
                 self.initial_sample.as_ref().map(|sample| sample.links[source][destination]);
@@ -152,6 +153,7 @@ impl RunRecord {
                 payload_bytes += measure_payload(&context.layout, genesis, transfer);
                 credited_count += u64::from(status == Status::Settled);
                 refunded_count += u64::from(matches!(status, Status::Refunded(_)));
+                cancelled_count += u64::from(status == crate::history::CANCELLED);
             }
             total_count += buffered_count;
             // Without the final outcomes, the transfers of the backlog are unknown.
@@ -170,6 +172,7 @@ impl RunRecord {
         report.buffered_count = Some(total_count);
         report.credited_count = self.is_complete.then_some(credited_count);
         report.refunded_count = self.is_complete.then_some(refunded_count);
+        report.cancelled_count = self.is_complete.then_some(cancelled_count);
         report.wan_bytes_per_transfer = divide_bytes(drain.wan_bytes, total_count);
     }
 }
@@ -193,7 +196,7 @@ fn list_channel_holds(
     holds.into_iter().map(|(transfer, outcome)| (transfer, outcome.status))
 }
 
-/// Returns the size of `transfer` in a parcel of holds.
+/// Returns the size of `transfer` in a batch of holds.
 fn measure_payload(layout: &AccountLayout, genesis: &Genesis, transfer: &Transfer) -> u64 {
     let convert_account = |account| {
         let text = layout.format_account(account).to_string();
@@ -209,8 +212,9 @@ fn measure_payload(layout: &AccountLayout, genesis: &Genesis, transfer: &Transfe
         reference: None,
         deadline_ms: None,
     };
-    let measure_parcel = |transfers| HoldParcel { transfers, ..Default::default() }.encode().len();
-    (measure_parcel(vec![transfer]) - measure_parcel(Vec::new())) as u64
+    let measure_channel_batch =
+        |transfers| HoldBatch { transfers, ..Default::default() }.encode().len();
+    (measure_channel_batch(vec![transfer]) - measure_channel_batch(Vec::new())) as u64
 }
 
 fn count_checked(regions: &[RegionHistory], evidence: &[Evidence]) -> Checked {

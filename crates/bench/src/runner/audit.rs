@@ -85,7 +85,7 @@ impl Runner {
     fn is_replay_cheap(&self) -> bool {
         let recordings = &self.record.recordings;
         let transfer_count: usize =
-            recordings.iter().map(|it| it.history.iter_transfers().count()).sum();
+            recordings.iter().map(|recording| recording.history.iter_transfers().count()).sum();
         let account_count = self.context.scenario.account_count as usize * recordings.len();
         self.record.is_complete
             && self.record.initial_sample.is_none()
@@ -94,7 +94,8 @@ impl Runner {
 
     async fn replay_history(&mut self) -> Result<()> {
         let (cluster, directory) = (self.audit.cluster.clone(), tempfile::tempdir()?);
-        let export = export_history(&cluster, directory.path(), None, |_, _| {}).await;
+        let export =
+            export_history(&cluster, directory.path(), Default::default(), |_, _| {}).await;
         export.findings.into_iter().for_each(|finding| self.record_finding(finding));
         export.manifest?;
         let replay = move || {
@@ -129,7 +130,7 @@ impl Runner {
         let (mut omissions, mut receipt_count) = (Vec::new(), 0);
         for (region, saved) in context.saved_receipts.iter().enumerate() {
             let name = context.get_region_name(region);
-            let mut omission = watched.regions.remove(name).and_then(|it| it.unavailable);
+            let mut omission = watched.regions.remove(name).and_then(|report| report.unavailable);
             let receipts = (saved.verify_receipts(cluster.genesis()))
                 .with_context(|| format!("a receipt of {name} is invalid"))?;
             let saved_count = receipts.len();
@@ -152,7 +153,10 @@ impl Runner {
         let region = finding.region.as_deref().unwrap_or("unknown");
         self.monitor.add_alarm(region, &finding.kind.to_string());
         let findings = &mut self.record.report.findings;
-        if findings.iter().all(|it| (&it.region, it.kind) != (&finding.region, finding.kind)) {
+        if findings
+            .iter()
+            .all(|other| (&other.region, other.kind) != (&finding.region, finding.kind))
+        {
             findings.push(finding);
         }
     }

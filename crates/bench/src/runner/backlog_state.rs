@@ -29,7 +29,9 @@ impl Runner {
             let mut watch = ReplicaWatch::new(&first_sample);
             let check_idle = async || {
                 let sample = self.monitor.get_sample();
-                watch.record_sample(&sample, MIN_IDLE_US, |it| !it.has_background_work);
+                watch.record_sample(&sample, MIN_IDLE_US, |replica_state| {
+                    !replica_state.has_background_work
+                });
                 let busy_count = watch.count_pending();
                 stage.set_message(format!("{busy_count} replicas have background work"));
                 ensure!(
@@ -48,9 +50,12 @@ impl Runner {
         self.evict_history().await.map(drop)
     }
 
-    /// Evicts the history of the local replicas, and returns their number.
+    /// Evicts the history of the local replicas, or with a hook of all, and returns their number.
     async fn evict_history(&self) -> Result<usize> {
         let directories = DataDirectories::find_local(&self.context.cluster_file);
+        if let Some(hook) = &self.hook {
+            return hook.run(&["evict"]).await.map(|()| directories.replica_count);
+        }
         tokio::task::spawn_blocking(move || directories.evict_history()).await?
     }
 
@@ -61,7 +66,8 @@ impl Runner {
         if evicted_count < replica_count {
             let warning = format!(
                 "the backlog was not evicted from the page cache of {} of {replica_count} \
-                 replicas, because cluster.json names no data_directory on a local disk for them",
+                 replicas, because there is no --hook, and cluster.json names no data_directory on a \
+                 local disk for them",
                 replica_count - evicted_count
             );
             self.add_warning(warning, stage);
@@ -85,7 +91,9 @@ impl Runner {
             mean_parcel_size: (parcel_count.filter(|&count| count > 0))
                 .map(|count| buffered_count as f64 / count as f64),
             evicted_replica_count,
-            background_work_replica_count: replicas.filter(|it| it.has_background_work).count(),
+            background_work_replica_count: replicas
+                .filter(|replica_state| replica_state.has_background_work)
+                .count(),
         });
     }
 }

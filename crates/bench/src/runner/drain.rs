@@ -116,12 +116,14 @@ impl Runner {
                 })
             };
             // The other regions' backlogs may be enough for a partial drain.
-            let cause =
-                match self.monitor.check_alarms(|it| until_percent == 100.0 && has_backlog(it)) {
-                    Err(error) => Some(format!("and {error}")),
-                    Ok(()) => (Instant::now() >= deadline)
-                        .then(|| format!("after {timeout:?}{}", self.describe_down_replicas())),
-                };
+            let cause = match self
+                .monitor
+                .check_alarms(|monitor| until_percent == 100.0 && has_backlog(monitor))
+            {
+                Err(error) => Some(format!("and {error}")),
+                Ok(()) => (Instant::now() >= deadline)
+                    .then(|| format!("after {timeout:?}{}", self.describe_down_replicas())),
+            };
             if let Some(cause) = cause {
                 let message =
                     format!("drain: {final_count} of {required_count} transfers are final {cause}");
@@ -196,7 +198,9 @@ async fn wait_for_coverage(
         let reply = auditor.get_checkpoint(context.get_region_name(region), None).await;
         let checkpoint =
             reply.ok().and_then(|reply| convert_checkpoint(&context.layout, &reply).ok());
-        if let Some(checkpoint) = checkpoint.filter(|it| it.covers_heights(&heights)) {
+        if let Some(checkpoint) =
+            checkpoint.filter(|checkpoint| checkpoint.covers_heights(&heights))
+        {
             return (context.clock.read_time(), checkpoint.number);
         }
         sleep(CHECKPOINT_POLL_INTERVAL).await;

@@ -1,13 +1,14 @@
 //! The link actions.
 //!
-//! Without a supervisor, `cut` and `heal` wait until someone else has changed the network, such as
-//! an operator with a firewall, and the regions' leaders report that.
+//! Without a supervisor, `cut` and `heal` run the hook or ask the operator to change the network,
+//! and wait until the regions' leaders report that.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures_util::future::try_join_all;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -125,8 +126,10 @@ impl Runner {
                 let is_silent = |sample: &Sample, &direction: &Direction| {
                     get_reception(sample, direction) == Some(false)
                 };
-                let is_cut = |sample: &Sample| directions.iter().all(|it| is_silent(sample, it));
-                self.wait_for_external_change("cut", is_cut, stage).await?;
+                let is_cut = |sample: &Sample| {
+                    directions.iter().all(|direction| is_silent(sample, direction))
+                };
+                self.wait_for_external_change("cut", &directions, is_cut, stage).await?;
             }
         }
         self.links.cut_directions.extend(directions);
@@ -153,7 +156,8 @@ impl Runner {
                 let is_healed = |sample: &Sample| {
                     healed.iter().any(|&direction| get_reception(sample, direction) == Some(true))
                 };
-                sample.time = self.wait_for_external_change("heal", is_healed, stage).await?;
+                sample.time =
+                    self.wait_for_external_change("heal", &healed, is_healed, stage).await?;
             }
         }
         self.drains.note_heal(&sample, &affected, wan_bytes);
@@ -164,10 +168,33 @@ impl Runner {
     async fn wait_for_external_change(
         &self,
         action: &str,
+        directions: &[Direction],
         is_done: impl Fn(&Sample) -> bool,
         stage: &Stage,
     ) -> Result<Timestamp> {
-        stage.print_result(&format!("this cluster has no relay: {action} the links now"));
+        let request_change = async {
+            let Some(hook) = &self.hook else {
+                stage.print_result(&format!("this cluster has no relay: {action} the links now"));
+                return Ok(());
+            };
+            let regions = &self.context.scenario.regions;
+            let run_hook = async |&(source, destination): &Direction| {
+                hook.run(&[action, &regions[source], &regions[destination]]).await
+            };
+            try_join_all(directions.iter().map(run_hook)).await.map(drop)
+        };
+        // A heal counts from the first reception, which may precede the end of the last hook.
+        let ((), time) =
+            tokio::try_join!(request_change, self.wait_for_report(action, is_done, stage))?;
+        Ok(time)
+    }
+
+    async fn wait_for_report(
+        &self,
+        action: &str,
+        is_done: impl Fn(&Sample) -> bool,
+        stage: &Stage,
+    ) -> Result<Timestamp> {
         let deadline = Instant::now() + EXTERNAL_CHANGE_TIMEOUT;
         loop {
             let sample = self.monitor.get_sample();
@@ -186,12 +213,15 @@ impl Runner {
     }
 
     pub(super) async fn change_link(
-        &self,
+        &mut self,
         between: &[String; 2],
         changes: &toml::Table,
     ) -> Result<()> {
         let mut state = self.links.get_state(&self.context.scenario, between).lock().await;
         state.configured = state.configured.apply_changes(changes)?;
+        if changes.contains_key("detour") {
+            self.detours.apply_link(&self.context, &self.auditor, &state.configured).await?;
+        }
         state.apply_conditions(self.get_controller()).await
     }
 

@@ -127,7 +127,9 @@ impl Runner {
         let candidates = self.list_candidates(Fault::Wipe, &selection).await?;
         let selected = select_replicas(candidates, &selection, false);
         ensure!(!selected.is_empty(), "no replica of {region} fits target {target:?}");
-        let names = Vec::from_iter(selected.iter().map(|it| ReplicaName::new(region, it.index)));
+        let names = Vec::from_iter(
+            selected.iter().map(|candidate| ReplicaName::new(region, candidate.index)),
+        );
         let Tamper { alteration, rehash, .. } = *tamper;
         let tampering = Tampering { alteration, transfer: None, rehash };
         let rewrite = self.get_controller().tamper(&names, tampering).await?;

@@ -97,8 +97,9 @@ impl Runner {
                 self.start_oscillation(oscillation);
                 Ok(())
             }
-            Action::Backlog { transfers, regions } => {
-                self.submit_backlogs(*transfers, regions.as_deref(), stage).await
+            Action::Backlog { transfers, regions, cancel_percent } => {
+                let cancel_percent = cancel_percent.unwrap_or(0.0);
+                self.submit_backlogs(*transfers, cancel_percent, regions.as_deref(), stage).await
             }
             Action::Drain { until_percent, between, timeout_seconds } => {
                 self.wait_for_drain(
@@ -169,6 +170,7 @@ impl Runner {
     async fn submit_backlogs(
         &self,
         transfer_count: u64,
+        cancel_percent: f64,
         selected: Option<&[String]>,
         stage: &Stage,
     ) -> Result<()> {
@@ -193,7 +195,7 @@ impl Runner {
         stage.set_length(total_count);
         let started_at = self.context.clock.read_time();
         let submissions = sources.iter().map(|(session, load, destinations)| {
-            submit_backlog(session, load, destinations, transfer_count, stage)
+            submit_backlog(session, load, destinations, (transfer_count, cancel_percent), stage)
         });
         try_join_all(submissions).await?;
         let seconds = to_seconds(self.context.clock.read_time() - started_at);

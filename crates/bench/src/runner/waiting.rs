@@ -60,8 +60,9 @@ impl Runner {
         check: impl Fn(usize, &api::Status) -> Result<()>,
     ) -> Result<()> {
         let check_all = async || {
-            let down =
-                max_downtime.map(|it| self.monitor.list_down_replicas(it)).unwrap_or_default();
+            let down = max_downtime
+                .map(|duration| self.monitor.list_down_replicas(duration))
+                .unwrap_or_default();
             if !down.is_empty() {
                 return Ok(Err(anyhow!(down.join("; "))));
             }

@@ -25,7 +25,7 @@ pub struct Step {
     pub caption: Option<String>,
 }
 
-/// What a step does. `docs/benchmarking.md` describes the keys.
+/// What a step does. `docs/contributors/benchmarking.md` describes the keys.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(tag = "action", rename_all = "snake_case", deny_unknown_fields)]
 #[allow(missing_docs, reason = "the fields are the documented keys of the file format")]
@@ -54,8 +54,9 @@ pub enum Action {
     Heal(LinkSelection),
     /// Swings a round trip in the background.
     Oscillate(Oscillation),
-    /// Submits cross-region transfers over the cut links as fast as they are accepted.
-    Backlog { transfers: u64, regions: Option<Vec<String>> },
+    /// Submits cross-region transfers over the cut links as fast as they are accepted, and
+    /// cancels a share of them.
+    Backlog { transfers: u64, regions: Option<Vec<String>>, cancel_percent: Option<f64> },
     /// Waits until buffered transfers are final at their source.
     Drain { until_percent: Option<f64>, between: Option<[String; 2]>, timeout_seconds: Option<f64> },
     /// Sends SIGKILL.
@@ -313,7 +314,8 @@ impl Action {
                     .try_for_each(|between| scenario.find_pair(between).map(drop))
             }
             Self::Oscillate(oscillation) => oscillation.validate(scenario),
-            Self::Backlog { regions, .. } => {
+            Self::Backlog { regions, cancel_percent, .. } => {
+                ensure_range("cancel_percent", cancel_percent.unwrap_or(0.0), 0.0, 100.0)?;
                 ensure!(scenario.regions.len() > 1, "backlog needs at least 2 regions");
                 regions
                     .iter()

@@ -84,7 +84,7 @@ impl Abuser {
             runtime.spawn(async move {
                 loop {
                     let result =
-                        abuser.run_attempt(index).await.unwrap_or_else(|it| it.to_string());
+                        abuser.run_attempt(index).await.unwrap_or_else(|error| error.to_string());
                     *abuser.result_counts.lock().unwrap().entry(result).or_default() += 1;
                 }
             });
@@ -133,7 +133,7 @@ impl Abuser {
                 // The stride is coprime to the history's size, so that no id is drawn twice.
                 let first = rand::random_range(0..HISTORY_SIZE);
                 let body =
-                    build_batch(|it| format_old_transfer((first + it * 8209) % HISTORY_SIZE));
+                    build_batch(|index| format_old_transfer((first + index * 8209) % HISTORY_SIZE));
                 let resend = timeout(RESEND_TIMEOUT, send_request(&leader.0, TRANSFER_PATH, body));
                 resend.await.unwrap_or_else(|_| "abandoned".to_owned())
             }
@@ -187,7 +187,7 @@ fn format_old_transfer(number: u64) -> String {
 
 fn build_xml() -> String {
     let ([first, second], elements) =
-        (["a", "b"].map(|it| it.repeat(3996)), "<a:x/><b:x/>".repeat(249_000));
+        (["a", "b"].map(|letter| letter.repeat(3996)), "<a:x/><b:x/>".repeat(249_000));
     let root = "urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08";
     format!(
         r#"<Document xmlns="{root}" xmlns:a="urn:{first}" xmlns:b="urn:{second}">{elements}</Document>"#

@@ -151,7 +151,7 @@ async fn read_cpu_usage(file: &ClusterFile) -> Result<(Instant, f64)> {
         let reply = replica.send_raw_request("sg", Method::GET, "/metrics", "").await;
         for line in str::from_utf8(&reply.unwrap_or_default())?.lines() {
             if let Some((_, value)) =
-                line.strip_prefix("zledger_process_cpu_").and_then(|it| it.rsplit_once(' '))
+                line.strip_prefix("zledger_process_cpu_").and_then(|suffix| suffix.rsplit_once(' '))
             {
                 cpu_seconds += value.parse::<f64>()?;
             }
@@ -162,13 +162,15 @@ async fn read_cpu_usage(file: &ClusterFile) -> Result<(Instant, f64)> {
 
 /// Opens the accounts 1, which is funded, and 2 of `bank` in both regions.
 async fn create_accounts(bank: u16, client: &Client, treasury: &Client) -> Result<()> {
-    for id in ["sg", "fra"].into_iter().flat_map(|it| [1, 2].map(|n| format!("{it}:{bank}:{n}"))) {
+    for id in
+        ["sg", "fra"].into_iter().flat_map(|region| [1, 2].map(|n| format!("{region}:{bank}:{n}")))
+    {
         client
             .open_account(&OpenAccountRequest { id: id.into(), currency: CURRENCY.into() })
             .await?;
     }
     let (id, account) = (Uuid::new_v4(), format!("sg:{bank}:1").into());
     let (amount, currency) = ("1000000000".into(), CURRENCY.into());
-    treasury.issue_money(&SupplyRequest { id, account, amount, currency }).await?;
+    treasury.issue_money(&SupplyRequest { reference: None, id, account, amount, currency }).await?;
     Ok(())
 }

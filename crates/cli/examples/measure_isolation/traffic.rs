@@ -98,7 +98,7 @@ pub async fn measure_traffic(
                 timeout(TIMEOUT, operation.perform(client.with_retries(false), config.clone()));
             tasks.spawn(async move {
                 let result = result.await.unwrap_or_else(|error| Err(error.into()));
-                let result = result.map_err(|it| format!("{operation:?}: {it}"));
+                let result = result.map_err(|error| format!("{operation:?}: {error}"));
                 (start_time.elapsed(), (start_time - origin).as_secs(), result)
             });
         }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Args;
 use serde_json::json;
-use zledger_audit::{ExportReport, Finding, Manifest, RegionExport, export_history};
+use zledger_audit::{ExportOptions, ExportReport, Finding, Manifest, RegionExport, export_history};
 
 use super::{ClusterOptions, create_progress_bar, create_runtime, save_evidence};
 use crate::escape::escape_value;
@@ -21,6 +21,10 @@ pub struct Arguments {
     /// Read the blocks from this replica of each region [default: any follower]
     #[arg(long, value_name = "INDEX")]
     replica: Option<usize>,
+    /// Start a new export at each region's present state and its certified root, not at block 1
+    // Hidden while servers have no state roots (`Settings::are_state_roots_enabled`).
+    #[arg(long, hide = true)]
+    from_state: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -33,7 +37,8 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
         bar.set_length(total_count);
         bar.set_position(block_count);
     };
-    let export = export_history(&cluster, &arguments.output, arguments.replica, report_progress);
+    let options = ExportOptions { replica: arguments.replica, is_from_state: arguments.from_state };
+    let export = export_history(&cluster, &arguments.output, options, report_progress);
     let ExportReport { manifest, findings } = create_runtime()?.block_on(export);
     bar.finish_and_clear();
     save_evidence(&findings, &arguments.output.join("evidence.json"));

@@ -1,20 +1,22 @@
 //! `zledger audit verify-proof`.
 
+use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde::Serialize;
-use zledger_audit::{ProvenTransfer, parse_document, verify_proof_document};
-use zledger_client::api::Uuid;
+use serde::de::IgnoredAny;
+use zledger_audit::{ProvenTransfer, parse_document, verify_proof_document, verify_supply_proof};
+use zledger_client::api::{SupplyProof, Uuid};
 use zledger_types::Hash;
 
 use super::{open_input, read_document};
 
 #[derive(Args)]
 pub struct Arguments {
-    /// The reply of GET /v1/transfers/{id}/proof, or - for standard input
+    /// The proof of a transfer, issuance or redemption, or - for standard input
     file: PathBuf,
     /// The root of the proof's checkpoint, from a source that you trust
     #[arg(long, value_name = "HEX", value_parser = parse_root)]
@@ -22,6 +24,9 @@ pub struct Arguments {
     /// The id of the transfer that you asked for. A valid proof of another one fails
     #[arg(long, value_name = "ID")]
     transfer: Option<Uuid>,
+    /// The id of the issuance or redemption that you asked for
+    #[arg(long, value_name = "ID", conflicts_with = "transfer")]
+    record: Option<Uuid>,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -31,8 +36,8 @@ pub struct Arguments {
 struct Report<'a> {
     #[serde(flatten)]
     proven: &'a ProvenTransfer,
-    /// What the command takes on trust, because it has no keys.
-    unchecked: [&'static str; 1],
+    /// What the command takes on trust, because it has no keys, or the proof no sums.
+    unchecked: &'static [&'static str],
 }
 
 fn parse_root(text: &str) -> Result<Hash, &'static str> {
@@ -41,18 +46,62 @@ fn parse_root(text: &str) -> Result<Hash, &'static str> {
 
 pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<()> {
     let name = arguments.file.display();
-    let document = parse_document(&read_document(open_input(&arguments.file)?)?)
-        .with_context(|| format!("{name} is not a proof document"))?;
+    let bytes = read_document(open_input(&arguments.file)?)?;
+    // A transfer beside a valid `record` must not pass as verified.
+    let fields: BTreeMap<String, IgnoredAny> = serde_json::from_slice(&bytes).unwrap_or_default();
+    let has_record = fields.contains_key("record") && !fields.contains_key("transfer");
+    if arguments.record.is_some() || has_record && arguments.transfer.is_none() {
+        return check_supply_proof(arguments, &bytes, output);
+    }
+    ensure!(!has_record, "{name} is about an issuance or redemption; use --record, not --transfer");
+    let document =
+        parse_document(&bytes).with_context(|| format!("{name} is not a proof document"))?;
     let proven = verify_proof_document(&document, arguments.root)
         .with_context(|| format!("the proof in {name} is invalid"))?;
     let (actual, expected) = (proven.transfer.id, arguments.transfer.unwrap_or(proven.transfer.id));
     ensure!(actual == expected, "the proof in {name} is of transfer {actual}; expected {expected}");
-    let report = Report { proven: &proven, unchecked: ["signatures"] };
+    let unchecked: &[_] =
+        if proven.are_sums_concealed { &["signatures", "conservation"] } else { &["signatures"] };
+    let report = Report { proven: &proven, unchecked };
     match arguments.json {
         true => writeln!(output, "{}", serde_json::to_string_pretty(&report)?)?,
         false => write_proven_transfer(output, &proven)?,
     }
     Ok(())
+}
+
+fn check_supply_proof(arguments: &Arguments, bytes: &[u8], output: &mut impl Write) -> Result<()> {
+    let name = arguments.file.display();
+    let document =
+        parse_document(bytes).with_context(|| format!("{name} is not a proof document"))?;
+    verify_supply_proof(&document, arguments.root)
+        .with_context(|| format!("the proof in {name} is invalid"))?;
+    let SupplyProof { checkpoint, root, record, .. } = document;
+    let (operation, id, expected) =
+        (&record.operation, record.id, arguments.record.unwrap_or(record.id));
+    ensure!(id == expected, "the proof in {name} is of {operation} {id}; expected {expected}");
+    if arguments.json {
+        let proven = serde_json::json!({"checkpoint": checkpoint, "root": root, "record": record, "unchecked": ["signatures"]});
+        return Ok(writeln!(output, "{proven:#}")?);
+    }
+    let rows = [
+        ("verified", Some(format!("{operation} {id}"))),
+        (
+            "amount",
+            record.amount.zip(record.currency).map(|(amount, code)| format!("{amount} {code}")),
+        ),
+        ("account", record.account.map(|account| account.to_string())),
+        ("reference", record.reference.map(|reference| format!("{reference:?}"))),
+        ("credential", record.credential),
+        ("status", Some(record.status.to_string())),
+        ("reason", record.reason.map(|reason| reason.to_string())),
+        ("time", Some(record.time.to_string())),
+        ("checkpoint", Some(checkpoint.to_string())),
+        ("root", Some(root)),
+        ("unchecked", Some("signatures: all of this holds only if you trust that root".into())),
+    ];
+    let mut rows = rows.into_iter().filter_map(|(label, value)| Some((label, value?)));
+    Ok(rows.try_for_each(|(label, value)| writeln!(output, "{label:<12}{value}"))?)
 }
 
 fn write_proven_transfer(output: &mut impl Write, proven: &ProvenTransfer) -> io::Result<()> {
@@ -68,7 +117,8 @@ fn write_proven_transfer(output: &mut impl Write, proven: &ProvenTransfer) -> io
         write_row("deadline", deadline.to_string())?;
     }
     let reason = proven.reason.map(|reason| format!(" ({reason})")).unwrap_or_default();
-    write_row("status", format!("{}{reason}", proven.status))?;
+    let alternative = proven.may_be_cancelled.then_some(", or already cancelled or expired");
+    write_row("status", format!("{}{reason}{}", proven.status, alternative.unwrap_or_default()))?;
     for step in &proven.steps {
         write_row(&step.kind.to_string(), step.format_location())?;
     }
@@ -81,5 +131,8 @@ fn write_proven_transfer(output: &mut impl Write, proven: &ProvenTransfer) -> io
     write_row("checkpoint", format!("{} at {}", proven.checkpoint, proven.checkpoint_time))?;
     write_row("root", proven.root.to_string())?;
     write_row("unchecked", "signatures: all of this holds only if you trust that root".into())?;
+    if proven.are_sums_concealed {
+        write_row("unchecked", "conservation: only operators and auditors get the sums".into())?;
+    }
     write_row("ledger", proven.ledger.to_string())
 }

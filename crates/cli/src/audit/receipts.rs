@@ -127,7 +127,7 @@ fn list_saved_member_sets(replies_path: &Path) -> Result<Vec<PathBuf>> {
         entry
             .file_name()
             .to_str()
-            .is_some_and(|it| it.starts_with(&prefix) && it.ends_with(".json"))
+            .is_some_and(|name| name.starts_with(&prefix) && name.ends_with(".json"))
     });
     Ok(entries.iter().map(fs::DirEntry::path).collect())
 }
@@ -135,8 +135,9 @@ fn list_saved_member_sets(replies_path: &Path) -> Result<Vec<PathBuf>> {
 /// Offline, nothing shows whether a later set has retired a key.
 fn describe_known_keys(genesis: &Genesis) -> String {
     let history = genesis.get_member_history();
-    let describe_set =
-        |it| format!("{} of {}", history.get_latest(it).number, genesis.get_region_name(it));
+    let describe_set = |region| {
+        format!("{} of {}", history.get_latest(region).number, genesis.get_region_name(region))
+    };
     let sets: Vec<_> = genesis.region_ids().map(describe_set).collect();
     format!(
         "not checked: the present chain, and whether a key was retired after member set {}",
@@ -208,12 +209,13 @@ impl Batch<'_, '_> {
 
     /// Adds all of `input`, which is a pacs.002.
     async fn add_status_report(&mut self, input: impl Read) -> Result<()> {
-        let report = SavedReport::parse(&read_document(input)?).context("expected a pacs.002")?;
+        let report = SavedReport::parse(&read_document(input)?)
+            .context("expected a pacs.002 or camt.029")?;
         let reply = report.summary.to_batch_reply()?;
         let Some(mut events) = self.verify_reply(json!(reply).to_string().as_bytes()).await? else {
             return Ok(());
         };
-        let transfers = events.iter().map(|event| event.transfer.as_ref());
+        let transfers = events.iter().map(|event| Some((event.transfer.as_ref()?, event.time)));
         let ids = report.check_transfers(transfers, self.genesis)?;
         events.iter_mut().zip(ids).for_each(|(event, ids)| event.unverified_ids = ids);
         self.summary.unrecorded_count += report.summary.transactions.len() - events.len();

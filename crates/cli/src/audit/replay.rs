@@ -89,25 +89,54 @@ fn load_state_key() -> Result<[u8; 16]> {
 }
 
 fn write_report(output: &mut impl Write, report: &ReplayReport, seconds: f64) -> io::Result<()> {
-    for (name, it) in &report.regions {
+    for (name, region) in &report.regions {
         writeln!(
             output,
             "{name}: {} blocks, {} events, {} accounts",
-            it.height, it.event_count, it.account_count
+            region.height, region.event_count, region.account_count
         )?;
+        if let Some(height) = region.start_root_height {
+            writeln!(
+                output,
+                "{name}: started at the state root of block {height}; no earlier block or id was checked"
+            )?;
+        }
+        if let Some(height) = region.last_root_height {
+            writeln!(
+                output,
+                "{name}: {} state roots recomputed, the last of block {height}",
+                region.root_count
+            )?;
+        }
     }
-    for it in &report.channels {
+    for channel in &report.channels {
         writeln!(
             output,
             "{} -> {}: {} sent, {} released, {} refunded, {} open, {} unmatched",
-            it.source,
-            it.destination,
-            it.sent_count,
-            it.released_count,
-            it.refunded_count,
-            it.open_count,
-            it.unmatched_count
+            channel.source,
+            channel.destination,
+            channel.sent_count,
+            channel.released_count,
+            channel.refunded_count,
+            channel.open_count,
+            channel.unmatched_count
         )?;
+    }
+    for incident in &report.incidents {
+        writeln!(
+            output,
+            "incident: {}. It started at height {}, with {} indeterminate holds",
+            incident.incident, incident.start_height, incident.indeterminate_count
+        )?;
+        match &incident.lost_writes {
+            Some(writes) => zledger_types::LostWrite::format_summary(writes)
+                .iter()
+                .try_for_each(|line| writeln!(output, "  {line}"))?,
+            None => writeln!(output, "  its list of lost writes precedes the replayed blocks")?,
+        }
+    }
+    for (currency, amount) in &report.shortfalls {
+        writeln!(output, "shortfall: {amount} {currency}")?;
     }
     if report.has_unfinished_extension {
         writeln!(output, "not verified: the later blocks of an unfinished `audit export`")?;

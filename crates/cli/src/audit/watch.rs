@@ -46,12 +46,13 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
     };
     let deadline =
         Instant::now() + Duration::from_secs(arguments.cluster.connection.timeout.into());
+    let mut printed_incident_count = 0;
     loop {
         let other_watchers = arguments.compare.iter().map(|path| WatchState::load(path, genesis));
         let other_watchers = other_watchers.collect::<Result<Vec<_>>>()?;
         let report = runtime.block_on(watch_once(&cluster, &mut state, &other_watchers));
-        let has_answer = report.regions.values().any(|region| region.replica_count > 0);
-        if has_answer && let Err(error) = state.save(&arguments.state, genesis) {
+        let has_response = report.regions.values().any(|region| region.replica_count > 0);
+        if has_response && let Err(error) = state.save(&arguments.state, genesis) {
             if report.findings.is_empty() {
                 return Err(error);
             }
@@ -66,8 +67,9 @@ pub fn run(arguments: &Arguments, output: &mut impl Write) -> Result<Vec<Finding
         save_evidence(&report.findings, &get_evidence_path(&arguments.evidence, &arguments.state));
         match arguments.json {
             true => writeln!(output, "{}", serde_json::to_string(&report)?)?,
-            false => write_report(output, &report)?,
+            false => write_report(output, &report, printed_incident_count)?,
         }
+        printed_incident_count = report.incidents.len();
         output.flush()?;
         if arguments.once || !report.findings.is_empty() {
             ensure!(is_conclusive, "these regions were not checked: {}", unchecked.join(", "));
@@ -82,7 +84,14 @@ fn list_unchecked_regions(report: &WatchReport) -> Vec<&str> {
     unchecked.map(|(name, _)| name.as_str()).collect()
 }
 
-fn write_report(output: &mut impl Write, report: &WatchReport) -> io::Result<()> {
+fn write_report(
+    output: &mut impl Write,
+    report: &WatchReport,
+    printed_incident_count: usize,
+) -> io::Result<()> {
+    for incident in &report.incidents[printed_incident_count..] {
+        writeln!(output, "incident: {incident}")?;
+    }
     write!(output, "checkpoint {}, root {}", report.checkpoint, report.root)?;
     for (name, region) in &report.regions {
         write!(

@@ -34,6 +34,8 @@ enum Command {
     },
     /// Open the accounts in a CSV file with the columns id and currency
     Import(import::accounts::Arguments),
+    /// List accounts in the order of their opening, whose time --from and --to select
+    List(super::listings::AccountArguments),
     /// Show an account's status and balances
     Show(ShowArguments),
     /// Print an account's entries and balances for a period
@@ -81,6 +83,9 @@ struct SupplyArguments {
     amount: Amount,
     /// The account's currency
     currency: Currency,
+    /// Free text for the audit trail and the account's statement
+    #[arg(long)]
+    reference: Option<String>,
     /// The idempotency key. Pass the same one to resend: without it, each run is a new request
     /// [default: random]
     #[arg(long)]
@@ -96,6 +101,7 @@ pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
                 print_outcome(options.json, &client.open_account(&request).await?)
             }
             Command::Import(arguments) => import::accounts::run(&options, arguments).await,
+            Command::List(arguments) => super::listings::print_accounts(&options, arguments).await,
             Command::Show(arguments) => show_account(&options, arguments).await,
             Command::Statement(arguments) => statement::print_statement(&options, arguments).await,
             Command::Freeze(target) => change_status(&options, target, AccountAction::Freeze).await,
@@ -119,8 +125,8 @@ pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
 
 impl SupplyArguments {
     fn into_request(self) -> SupplyRequest {
-        let Self { account, amount, currency, id } = self;
-        SupplyRequest { id: resolve_request_id(id), account, amount, currency }
+        let Self { account, amount, currency, reference, id } = self;
+        SupplyRequest { id: resolve_request_id(id), account, amount, currency, reference }
     }
 }
 

@@ -4,10 +4,12 @@
 mod administrator;
 mod bank;
 mod credential;
+mod detour;
 mod drain;
 mod limits;
 mod link;
 mod members;
+mod readmission;
 mod show;
 mod time;
 mod version;
@@ -46,11 +48,15 @@ enum Command {
     Limits(limits::Command),
     /// Change the thresholds of the link modes
     SetLink(link::Arguments),
+    /// Allow or forbid the detour through a third region, for one link or for all
+    Detour(detour::Arguments),
     /// Slow, pause or resume the crediting of transfers from other regions
     #[command(subcommand)]
     Drain(drain::Command),
     #[command(flatten)]
     Members(members::Command),
+    #[command(flatten)]
+    Readmission(readmission::Command),
     /// Issue, rotate, revoke and list client credentials
     #[command(subcommand)]
     Credential(credential::Command),
@@ -80,6 +86,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
             Command::Limits(command) => limits::run(&connect()?, command).await,
             Command::SetLink(arguments) => link::run(&connect()?, arguments).await,
             Command::Members(command) => members::run(connect()?, command).await,
+            Command::Readmission(command) => readmission::run(connect()?, command).await,
+            Command::Detour(arguments) => detour::run(connect()?, arguments).await,
             Command::Drain(command) => drain::run(connect()?, command).await,
             Command::Time(command) => time::run(connect()?, command).await,
             Command::ResumeLocalWrites => {

@@ -1,6 +1,8 @@
-//! `zledger backup`: creates, verifies, checks and restores a copy of one region's log.
+//! `zledger backup`: creates, follows, verifies, checks and restores a copy of one region's log.
 
 mod added_replicas;
+mod follow;
+mod readmission;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -20,6 +22,7 @@ use zledger_server::RestoreScope;
 use super::output::print_document;
 use super::{Options, Session, run_to_completion};
 use crate::audit::load_genesis;
+use crate::unfinished::require_unfinished_features;
 
 /// The arguments of `zledger backup`.
 #[derive(Args)]
@@ -42,9 +45,35 @@ enum Command {
         /// Read the data directory of the stopped replica with this configuration file
         #[arg(long, value_name = "CONFIG", conflicts_with = "region")]
         from_disk: Option<PathBuf>,
+        /// Copy no block above this height, to leave out what follows a rollback or a fork
+        #[arg(long, value_name = "HEIGHT", requires = "from_disk", conflicts_with = "region")]
+        #[arg(hide = true)]
+        last_height: Option<u64>,
         /// The limit on reads from the running region
         #[arg(long, default_value_t = 16, value_name = "N", value_parser = value_parser!(u32).range(1..))]
         mib_per_second: u32,
+    },
+    /// Keep a backup within about a second of its region, until the process is stopped
+    Follow {
+        /// The backup's directory
+        directory: PathBuf,
+        /// The region to copy
+        #[arg(long, value_name = "NAME")]
+        region: String,
+        /// The limit on reads from the region. The backup lags while the log grows faster
+        #[arg(long, default_value_t = 64, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+        mib_per_second: u32,
+        /// Replace this file every second with metrics in Prometheus's text format
+        #[arg(long, value_name = "FILE")]
+        metrics_file: Option<PathBuf>,
+    },
+    /// Print the lag of a backup that `follow` extends, offline
+    Status {
+        /// The backup's directory
+        directory: PathBuf,
+        /// Fail if the lag exceeds this
+        #[arg(long, default_value_t = 5, value_name = "SECONDS")]
+        max_lag: u32,
     },
     /// Execute a backup and check its signatures, offline
     Verify {
@@ -74,6 +103,18 @@ enum Command {
         #[arg(long)]
         accept_rollback: bool,
     },
+    /// Write the request to continue a stopped region from a backup that lacks its last blocks
+    #[command(hide = true)]
+    RequestReadmission {
+        /// The backup's directory, which receives the request
+        directory: PathBuf,
+        /// Your statement that every old replica has stopped for good, which every chain records
+        #[arg(long, value_name = "TEXT")]
+        attestation: String,
+    },
+    /// Rebuild what the other regions have seen beyond a backup, once they have approved its request
+    #[command(hide = true)]
+    Readmit(readmission::Arguments),
     /// Write a stopped replica's data directory from a backup
     Restore {
         /// The backup's directory
@@ -81,7 +122,7 @@ enum Command {
         /// The replica's configuration file
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
-        /// Every replica of the region is restored from this backup, which has passed `check`
+        /// Every replica of the region is restored from this backup, after `check`
         #[arg(long)]
         whole_region: bool,
         /// Rename the present data directory if it is not empty
@@ -102,18 +143,27 @@ pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
         bar.set_position(block_count);
     };
     let (document, text) = match command {
-        Command::Create { directory, from_disk: Some(config), .. } => {
+        Command::Create { directory, from_disk: Some(config), last_height, .. } => {
+            if last_height.is_some() {
+                require_unfinished_features("--last-height")?;
+            }
             let config = ServerConfig::load(&config)?;
             let mut archive =
                 Archive::open_for_append(&directory, &config.load_trust_root()?, &config.region)?;
             let previous_height = archive.manifest().height;
-            copy_from_disk(&mut archive, &config.data_directory, progress)?;
+            copy_from_disk(&mut archive, &config.data_directory, last_height, progress)?;
             describe_copy(&archive, previous_height)
         }
         Command::Create { directory, region, mib_per_second, .. } => {
             let region = region.context("--region is missing")?;
             create_online(&options, &directory, &region, u64::from(mib_per_second) << 20, progress)?
         }
+        Command::Follow { directory, region, mib_per_second, metrics_file } => {
+            let (bytes_per_second, metrics_file) =
+                (u64::from(mib_per_second) << 20, metrics_file.as_deref());
+            follow::run_follower(&options, &directory, &region, bytes_per_second, metrics_file)?
+        }
+        Command::Status { directory, max_lag } => follow::describe_lag(&directory, max_lag)?,
         Command::Verify { directory, trust_root, member_sets } => {
             let genesis = Arc::new(load_genesis(&trust_root, &member_sets)?);
             let verification =
@@ -128,6 +178,10 @@ pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
             accept_rollback,
             progress,
         )?,
+        Command::RequestReadmission { directory, attestation } => {
+            readmission::write_request(&options, &directory, attestation, progress)?
+        }
+        Command::Readmit(arguments) => readmission::write_rebuild(&options, arguments, progress)?,
         Command::Restore { directory, config, whole_region, move_aside, accept_rollback } => {
             let scope = if whole_region { RestoreScope::Region } else { RestoreScope::Replica };
             restore(
@@ -169,6 +223,28 @@ fn create_online(
     Ok(describe_copy(&archive, previous_height))
 }
 
+/// A backup, and an operator's session with its ledger.
+struct OperatorBackup {
+    session: Session,
+    genesis: Arc<zledger_types::Genesis>,
+    archive: Archive,
+    replicas: BTreeMap<u8, String>,
+    operator: zledger_types::CredentialId,
+}
+
+impl OperatorBackup {
+    fn open(options: &Options, directory: &Path) -> Result<Self> {
+        let session = options.open_session("operator")?;
+        let genesis = Arc::new(load_trust_root(&session.cluster.trust_root)?);
+        let archive = Archive::open(directory, &genesis)?;
+        let mut replicas = session.list_added_replicas(&archive.manifest().region)?;
+        replicas.extend(list_replicas(&session, &archive.manifest().region)?);
+        let certificate = &session.cluster.credentials[&session.credential_name].certificate;
+        let operator = read_client_identity(certificate)?.credential;
+        Ok(Self { session, genesis, archive, replicas, operator })
+    }
+}
+
 fn check(
     options: &Options,
     directory: &Path,
@@ -177,13 +253,8 @@ fn check(
     accepts_rollback: bool,
     progress: Progress<'_>,
 ) -> Result<Report> {
-    let session = options.open_session("operator")?;
-    let genesis = Arc::new(load_trust_root(&session.cluster.trust_root)?);
-    let archive = Archive::open(directory, &genesis)?;
-    let mut replicas = session.list_added_replicas(&archive.manifest().region)?;
-    replicas.extend(list_replicas(&session, &archive.manifest().region)?);
-    let certificate = &session.cluster.credentials[&session.credential_name].certificate;
-    let operator = read_client_identity(certificate)?.credential;
+    let OperatorBackup { session, genesis, archive, replicas, operator } =
+        OperatorBackup::open(options, directory)?;
     let clearance = run_to_completion(check_backup(
         &archive,
         &genesis,
@@ -192,6 +263,11 @@ fn check(
         &CheckOptions { operator, skipped_regions, stopped_replicas, accepts_rollback },
         progress,
     ))?;
+    warn_of_loss(clearance.height);
+    Ok((json!(clearance), format_clearance(&clearance)))
+}
+
+fn format_clearance(clearance: &zledger_backup::Clearance) -> String {
     let findings = clearance.findings.iter().map(|(peer, finding)| format!("{peer} {finding}\n"));
     let CredentialChanges { revoked, issued, enforces_listing, activates_version_2, .. } =
         &clearance.credential_changes;
@@ -203,13 +279,11 @@ fn check(
             .then_some("the restore ends every initial credential that is not recorded\n"),
     ];
     let commands = commands.into_iter().flatten().map(str::to_owned);
-    let text = format!(
+    format!(
         "{}The backup may be restored with --whole-region until {:.0}.",
         findings.chain(revocations).chain(issuances).chain(commands).collect::<String>(),
         clearance.expires_at
-    );
-    warn_of_loss(clearance.height);
-    Ok((json!(clearance), text))
+    )
 }
 
 fn restore(
@@ -223,7 +297,7 @@ fn restore(
     let (genesis, signer) = zledger_server::load_identity(config)?;
     let options = RestoreOptions {
         config,
-        marker_path: &zledger_server::get_marker_path(&config.runtime_directory, &signer),
+        watermark_path: &zledger_server::get_watermark_path(&config.runtime_directory, &signer),
         scope,
         moves_aside,
         accepts_rollback,

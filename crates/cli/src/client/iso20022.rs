@@ -24,7 +24,8 @@ pub struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Send a pacs.008, pacs.009 or pacs.028, and show the pacs.002. Repeating it is safe
+    /// Send a pacs.004, pacs.008, pacs.009, pacs.028 or camt.056, and show the reply. Repeating it
+    /// is safe
     Submit(SubmitArguments),
 }
 
@@ -38,7 +39,7 @@ struct SubmitArguments {
     /// The debit account's region [default: the sending bank's home region]
     #[arg(long)]
     region: Option<String>,
-    /// Also write the pacs.002 to this file
+    /// Also write the pacs.002 or camt.029 to this file
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
 }
@@ -66,22 +67,30 @@ async fn submit_message(options: &Options, arguments: SubmitArguments) -> Result
             "--bank is {bank}, but the credential {name:?} belongs to {holder}; nothing was sent"
         );
     }
-    let has_payments =
-        matches!(parse_message(&message).map(|it| it.body), Ok(Ok(Body::Payments(_))));
+    let body = parse_message(&message).map(|message| message.body);
+    let has_payments = matches!(body, Ok(Ok(Body::Payments(_))));
+    let has_returns = matches!(body, Ok(Ok(Body::Returns(_))));
     let reply = session.client.send_iso20022(&region, message).await?;
-    let summary = ReportSummary::parse(&reply).context("the reply is not a pacs.002")?;
+    let summary =
+        ReportSummary::parse(&reply).context("the reply is not a pacs.002 or camt.029")?;
     print_summary(options.json, &summary)?;
     if let Some(path) = output {
         zledger_config::create_private_file(&path)
             .and_then(|mut file| file.write_all(&reply))
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let ReportSummary { group, transactions, .. } = summary;
+    let ReportSummary { group, transactions, is_resolution, .. } = summary;
     let (count, id) = (transactions.len(), group.original_id);
     ensure!(count > 0, "message {id} was rejected: {}", group.detail.unwrap_or_default());
-    let rejected_count = transactions.iter().filter(|it| it.status == "RJCT").count();
-    ensure!(rejected_count == 0, "{rejected_count} of {count} payments are rejected");
-    let is_undecided = |it: &&TransactionSummary| has_payments && it.reason.is_some();
+    let (code, state) = match (is_resolution, has_returns) {
+        (true, _) => ("RJCR", "not cancelled"),
+        (_, true) => ("RJCT", "not returned"),
+        _ => ("RJCT", "rejected"),
+    };
+    let rejected_count = transactions.iter().filter(|summary| summary.status == code).count();
+    ensure!(rejected_count == 0, "{rejected_count} of {count} payments are {state}");
+    let is_undecided =
+        |it: &&TransactionSummary| (has_payments || has_returns) && it.reason.is_some();
     let undecided_count = transactions.iter().filter(is_undecided).count();
     ensure!(undecided_count == 0, "{undecided_count} of {count} payments may be unpaid");
     Ok(())
@@ -123,6 +132,6 @@ fn convert_summary(summary: &TransactionSummary) -> Value {
     let TransactionSummary { original_id, status, reason, detail, transfer_id, .. } = summary;
     json!({
         "id": original_id, "status": status, "reason": reason, "detail": detail,
-        "transfer_id": transfer_id,
+        "transfer_id": transfer_id, "settlement_time": summary.settlement_time,
     })
 }

@@ -41,16 +41,21 @@ pub fn resolve_request_id(id: Option<Uuid>) -> Uuid {
     })
 }
 
-/// Prints `outcome`, and fails if the request was rejected or refunded.
-pub fn print_outcome<Id: Display + Serialize>(json: bool, outcome: &Outcome<Id>) -> Result<()> {
-    let status = format_status(outcome.status, outcome.reason);
+/// Prints `outcome`, whatever its status.
+pub fn print_any_outcome<Id: Display + Serialize>(json: bool, outcome: &Outcome<Id>) -> Result<()> {
     let fields = [
         ("id", Some(outcome.id.to_string())),
-        ("status", Some(status.clone())),
+        ("status", Some(format_status(outcome.status, outcome.reason))),
         ("position", Some(format_position(&outcome.position))),
     ];
-    print_document(json, outcome, &format_fields(fields))?;
+    print_document(json, outcome, &format_fields(fields))
+}
+
+/// Prints `outcome`, and fails if the request was rejected or refunded.
+pub fn print_outcome<Id: Display + Serialize>(json: bool, outcome: &Outcome<Id>) -> Result<()> {
+    print_any_outcome(json, outcome)?;
     if matches!(outcome.status, OutcomeStatus::Rejected | OutcomeStatus::Refunded) {
+        let status = format_status(outcome.status, outcome.reason);
         bail!("the request for {} was {status}", outcome.id);
     }
     Ok(())
@@ -76,6 +81,11 @@ pub fn format_table<const N: usize>(
     rows: impl IntoIterator<Item = [String; N]>,
 ) -> String {
     align_columns([header.map(str::to_owned)].into_iter().chain(rows).collect())
+}
+
+/// Returns nothing for a `table` without a row.
+pub fn format_section(title: &str, table: String) -> String {
+    if table.lines().count() > 1 { format!("\n{title}\n{table}") } else { String::new() }
 }
 
 fn align_columns<const N: usize>(mut rows: Vec<[String; N]>) -> String {

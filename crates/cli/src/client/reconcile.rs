@@ -4,24 +4,32 @@
 //! region without a report. So the command succeeds only if neither is the case.
 
 mod equations;
+mod flows;
 mod text;
 mod witnesses;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use futures_util::future::join_all;
+use jiff::Timestamp;
 use serde::Serialize;
-use zledger_client::api::{BankReport, ProblemCode, Reconciliation};
-use zledger_client::{Client, Error};
+use zledger_client::api::{BankReport, FlowReport, ProblemCode, Reconciliation};
+use zledger_client::{Client, Error, FlowQuery};
 use zledger_console::{Monitor, Overview};
 
 use self::equations::find_violations;
-use self::text::format_report;
-use self::witnesses::{fetch_checkpoints, find_rollbacks, wait_for_witnesses};
-use super::{Options, Session, output::print_document, run_to_completion};
+use self::flows::{
+    fetch_flows, fetch_period_end, find_flow_violations, merge_flows, pair_final_sides,
+    prove_finality, wait_until_final,
+};
+use self::text::{format_flows, format_report};
+use self::witnesses::{
+    fetch_checkpoints, find_rollbacks, wait_for_first_checkpoint, wait_for_witnesses,
+};
+use super::{Options, Session, output::print_document, parse_time, run_to_completion};
 
 /// With working links, checkpoints get a newer head of each region about once a second.
 const WITNESS_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -34,15 +42,28 @@ pub struct Arguments {
     /// Report only this bank [default: all that the credential may see]
     #[arg(long)]
     bank: Option<u16>,
+    /// Report the flows of the transfers that were held from this time on [default: the start of
+    /// the ledger]
+    #[arg(long, value_parser = parse_time, value_name = "TIME")]
+    from: Option<Timestamp>,
+    /// Report the flows of the transfers that were held before this time [default: now]
+    #[arg(long, visible_alias = "held-before", value_parser = parse_time, value_name = "TIME")]
+    to: Option<Timestamp>,
     /// Exit with 0 for a provisional result, as while a region is cut off
     #[arg(long, conflicts_with = "require_final")]
     allow_provisional: bool,
-    /// Also fail while a transfer is held, a region does not answer, or the checkpoint does not
-    /// cover the report
+    /// Wait up to --timeout until the period's transfers are final and a checkpoint proves it. Fail
+    /// otherwise, if a region does not answer, or, without --from and --to, while any transfer is held
     #[arg(long)]
     require_final: bool,
     #[command(flatten)]
     options: Options,
+}
+
+impl Arguments {
+    fn has_period(&self) -> bool {
+        self.from.is_some() || self.to.is_some()
+    }
 }
 
 /// What the command found, and what it could not check.
@@ -66,48 +87,71 @@ struct Verdict {
     /// With `--region` and `--require-final`: the open holds of other regions for that one.
     #[serde(skip)]
     incoming_open_count: u64,
+    /// Whether nothing failed, every transfer of the period is final, and a checkpoint proves it.
+    is_final: bool,
+}
+
+/// What the regions reported. Each part is missing if no region gave it.
+struct Reports {
+    ledger: Option<Reconciliation>,
+    flows: Option<FlowReport>,
 }
 
 #[derive(Serialize)]
 struct Document<'a> {
     #[serde(flatten)]
     report: &'a Reconciliation,
+    flows: Option<&'a FlowReport>,
     verdict: &'a Verdict,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let Arguments { region, bank, allow_provisional, require_final, options } = arguments;
     run_to_completion(async {
-        let session = options.open_session("auditor")?;
-        let (report, verdict) = check_ledger(&session, region, bank, require_final).await?;
-        let failures = verdict.list_failures().join("\n  ");
-        let report = report.with_context(|| {
+        let session = arguments.options.open_session("auditor")?;
+        let (Reports { ledger, flows }, mut verdict) = check_ledger(&session, &arguments).await?;
+        let (failures, flows) = (verdict.list_failures().join("\n  "), flows.as_ref());
+        let report = &ledger.with_context(|| {
             format!("no region returned a reconciliation report:\n  {failures}")
         })?;
-        let text = format!("{}\n{}", format_report(&report), verdict.describe_success(&report));
-        print_document(options.json, &Document { report: &report, verdict: &verdict }, &text)?;
-        ensure!(failures.is_empty(), "the ledger does not reconcile:\n  {failures}");
-        if require_final {
-            check_finality(&report, &verdict)?;
-        } else if !allow_provisional {
-            (verdict.check_not_provisional())
-                .context("the result is provisional, which only --allow-provisional accepts")?;
+        let proof = match flows {
+            None if arguments.require_final && !arguments.has_period() => {
+                prove_finality_without_flows(report, &verdict)
+            }
+            _ => prove_finality(flows, &verdict.unwitnessed_regions),
+        };
+        let finality = check_proof(&proof, report, &verdict, arguments.has_period());
+        verdict.is_final =
+            failures.is_empty() && proof.is_ok() && verdict.check_not_provisional().is_ok();
+        let mut text = format_report(report) + &flows.map(format_flows).unwrap_or_default();
+        if failures.is_empty() {
+            let response = proof.unwrap_or_else(|cause| format!("Not final: {cause}."));
+            text += &format!("\n{}\n{response}", verdict.describe_success(report, flows));
         }
-        Ok(())
+        let document = Document { report, flows, verdict: &verdict };
+        print_document(arguments.options.json, &document, &text)?;
+        ensure!(failures.is_empty(), "the ledger does not reconcile:\n  {failures}");
+        if arguments.require_final {
+            finality
+        } else if arguments.allow_provisional {
+            Ok(())
+        } else {
+            (verdict.check_not_provisional())
+                .context("the result is provisional, which only --allow-provisional accepts")
+        }
     })
 }
 
-/// Reports `only_region`, or else all. Alarms are read last, and from every region.
+/// Reports `--region`, or else all. Alarms are read last, and from every region.
 async fn check_ledger(
     Session { client, config, .. }: &Session,
-    only_region: Option<String>,
-    bank: Option<u16>,
-    require_final: bool,
-) -> Result<(Option<Reconciliation>, Verdict)> {
+    arguments: &Arguments,
+) -> Result<(Reports, Verdict)> {
+    let &Arguments { region: ref only_region, bank, from, to, require_final, .. } = arguments;
+    let start_time = Instant::now();
     let all_regions: Vec<_> = config.regions.keys().cloned().collect();
     let regions = only_region.clone().map_or_else(|| all_regions.clone(), |it| vec![it]);
     let (earlier_checkpoints, errors) = fetch_checkpoints(client, &all_regions).await;
-    let (mut reports, mut verdict) = (Vec::new(), Verdict::default());
+    let mut verdict = Verdict::default();
     for (region, error) in &errors {
         match require_final || regions.contains(region) {
             true => _ = verdict.unchecked_regions.insert(region.clone(), error.to_string()),
@@ -116,29 +160,37 @@ async fn check_ledger(
     }
     // Asking these again would only repeat the timeout.
     let is_available = |it: &String| !matches!(errors.get(it), Some(Error::Unavailable(_)));
+    let regions: Vec<_> = regions.into_iter().filter(is_available).collect();
+    if require_final {
+        wait_for_first_checkpoint(client, &regions).await;
+    }
+    let end = if to.is_some() { to } else { fetch_period_end(client, &regions).await };
+    if let Some((from, end)) = from.zip(end) {
+        ensure!(from <= end, "--from is {from}; expected at most the period's end, {end}");
+    }
+    let query = FlowQuery { from, to: end, bank, waits_for_checkpoint: false };
+    if require_final {
+        wait_until_final(client, &regions, query).await;
+    }
     if let Some(destination) = only_region.as_deref().filter(|_| require_final) {
         for source in all_regions.iter().filter(|it| *it != destination && is_available(it)) {
             verdict.add_incoming_holds(client, source, destination, bank).await;
         }
     }
-    let regions: Vec<_> = regions.into_iter().filter(is_available).collect();
     let queries = regions.iter().map(|region| client.wait_for_reconciliation(region, bank));
-    for (region, result) in regions.iter().zip(join_all(queries).await) {
-        match result {
-            Ok(report) => reports.push(report),
-            Err(error) if error.has_code(ProblemCode::InternalError) => {
-                verdict.violations.push(format!("{region}: {error}"));
-            }
-            Err(error) => _ = verdict.unchecked_regions.insert(region.clone(), error.to_string()),
-        }
-    }
+    let reports = verdict.collect_reports(regions.iter().zip(join_all(queries).await));
     verdict.violations.extend(find_violations(&reports)?);
-    let report = merge_reports(reports);
+    let (report, mut flows) = (merge_reports(reports), None);
     if let Some(report) = &report {
         verdict.undecided_holds = list_undecided_holds(report);
         verdict.violations.extend(find_rollbacks(report, &earlier_checkpoints));
-        let idle_timeout = if require_final { config.timeout } else { WITNESS_IDLE_TIMEOUT };
+        let mut idle_timeout = WITNESS_IDLE_TIMEOUT;
+        if require_final && report.stopped_regions.is_empty() {
+            idle_timeout =
+                idle_timeout.max(client.get_timeout().saturating_sub(start_time.elapsed()));
+        }
         verdict.unwitnessed_regions = wait_for_witnesses(client, report, idle_timeout).await;
+        flows = verdict.check_flows(client, report, query, arguments.has_period()).await?;
     }
     let overview = Monitor::new(config)?.poll_overview().await;
     verdict.add_alarms(&overview, report.as_ref());
@@ -147,7 +199,7 @@ async fn check_ledger(
         let cause = "the cluster file has no URL of it; add one, or pass --region";
         verdict.unchecked_regions.insert(name.clone(), cause.into());
     }
-    Ok((report, verdict))
+    Ok((Reports { ledger: report, flows }, verdict))
 }
 
 impl Verdict {
@@ -166,6 +218,44 @@ impl Verdict {
             }
             Err(error) => _ = self.unchecked_regions.insert(source.into(), error.to_string()),
         }
+    }
+
+    fn collect_reports<'a, Report>(
+        &mut self,
+        results: impl Iterator<Item = (&'a String, Result<Report, Error>)>,
+    ) -> Vec<Report> {
+        let mut reports = Vec::new();
+        for (region, result) in results {
+            match result {
+                Ok(report) => reports.push(report),
+                Err(error) if error.has_code(ProblemCode::InternalError) => {
+                    self.violations.push(format!("{region}: {error}"));
+                }
+                Err(error) => _ = self.unchecked_regions.insert(region.clone(), error.to_string()),
+            }
+        }
+        reports
+    }
+
+    /// Reads and compares the flows of the sources of `report`. A replica of release 0.3 has none,
+    /// which is a failure only if the result `is_required`.
+    async fn check_flows(
+        &mut self,
+        client: &Client,
+        report: &Reconciliation,
+        query: FlowQuery,
+        is_required: bool,
+    ) -> Result<Option<FlowReport>> {
+        let regions = Vec::from_iter(report.sources.keys().map(ToString::to_string));
+        let query = FlowQuery { waits_for_checkpoint: true, ..query };
+        let results = fetch_flows(client, &regions, query).await;
+        let mut errors = results.iter().filter_map(|result| result.as_ref().err());
+        if !is_required && errors.any(|error| error.has_code(ProblemCode::NotFound)) {
+            return Ok(None);
+        }
+        let flows = merge_flows(self.collect_reports(regions.iter().zip(results)));
+        self.violations.extend(flows.as_ref().map_or(Ok(Vec::new()), find_flow_violations)?);
+        Ok(flows)
     }
 
     fn add_alarms(&mut self, overview: &Overview, report: Option<&Reconciliation>) {
@@ -200,12 +290,10 @@ impl Verdict {
         Ok(())
     }
 
-    /// Returns an empty string after a failure.
-    fn describe_success(&self, report: &Reconciliation) -> String {
-        if !self.list_failures().is_empty() {
-            return String::new();
-        }
-        let sources = Vec::from_iter(report.sources.keys().map(|it| it.as_str())).join(", ");
+    fn describe_success(&self, report: &Reconciliation, flows: Option<&FlowReport>) -> String {
+        let channel_count = flows.map_or(0, |flows| pair_final_sides(flows).count());
+        let sources =
+            Vec::from_iter(report.sources.keys().map(|region| region.as_str())).join(", ");
         let totals = if report.totals.is_empty() { "but no totals" } else { "and the totals" };
         let verdict: String = match &self.unwitnessed_regions[..] {
             [] if self.unread_sources.is_empty() => "All equations hold.".into(),
@@ -224,7 +312,10 @@ impl Verdict {
             self.unreachable_replicas.iter().map(|it| format!("{it} gave no status."));
         let gaps = unreachable.chain(self.unread_sources.iter().cloned());
         let gaps: String = gaps.map(|gap| format!("not checked: {gap}\n")).collect();
-        format!("Checked: the rows from {sources}, {totals}.\n{gaps}{verdict}")
+        format!(
+            "Checked: the rows from {sources}, {totals}.\n\
+             Channels whose two sides are final and were compared: {channel_count}.\n{gaps}{verdict}"
+        )
     }
 }
 
@@ -259,6 +350,31 @@ fn merge_reports(mut reports: Vec<Reconciliation>) -> Option<Reconciliation> {
     Some(merged)
 }
 
+/// Returns the result of `--require-final`, which always needs the `proof`: a cancelled hold is not
+/// open at its source, but its destination has yet to refuse it.
+fn check_proof(
+    proof: &Result<String, String>,
+    report: &Reconciliation,
+    verdict: &Verdict,
+    has_period: bool,
+) -> Result<()> {
+    if !has_period {
+        check_finality(report, verdict)?;
+    }
+    proof.as_ref().map_err(|cause| anyhow!("the report is not final: {cause}"))?;
+    verdict.check_not_provisional()
+}
+
+/// For replicas of release 0.3, which report no flows and cancel no hold.
+fn prove_finality_without_flows(
+    report: &Reconciliation,
+    verdict: &Verdict,
+) -> Result<String, String> {
+    check_finality(report, verdict).map_err(|error| error.to_string())?;
+    let Reconciliation { checkpoint, root, .. } = report;
+    Ok(format!("Every transfer is final. Proof: checkpoint {checkpoint}, root {root}."))
+}
+
 fn check_finality(report: &Reconciliation, verdict: &Verdict) -> Result<()> {
     let open_count: u64 = report.banks.iter().map(|row| row.open.count).sum();
     let open_count = open_count + verdict.incoming_open_count;
@@ -287,5 +403,18 @@ mod tests {
         assert!(check(&[], vec![]).unwrap_err().contains("open holds is 2"));
         assert!(check(&edits, vec![]).unwrap_err().contains("does not cover sg"));
         assert!(check(&edits[..1], vec!["sg".into()]).unwrap_err().contains("state of sg"));
+    }
+
+    #[test]
+    fn a_report_without_open_holds_is_final_only_with_a_proof() {
+        let (report, verdict) =
+            (build_report(&[("/banks/0/open/count", json!(0))]), Verdict::default());
+        for has_period in [false, true] {
+            let check = |proof| check_proof(&proof, &report, &verdict, has_period);
+            assert!(check(prove_finality_without_flows(&report, &verdict)).is_ok());
+            let error = check(Err("a transfer may be open in sg to fra".into())).unwrap_err();
+            assert!(error.to_string().contains("open in sg to fra"), "{error}");
+        }
+        assert!(prove_finality_without_flows(&build_report(&[]), &verdict).is_err());
     }
 }

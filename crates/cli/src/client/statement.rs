@@ -7,12 +7,18 @@ use std::io::Write;
 use anyhow::Result;
 use clap::{Args, ValueEnum};
 use indicatif::ProgressBar;
-use jiff::Timestamp;
+use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use zledger_client::{
-    Pager, StatementQuery,
-    api::{AccountId, CsvEncoder, Direction, MAX_PAGE_ITEMS, StatementEncoder, StatementLine},
+    Client, Pager, StatementQuery,
+    api::{
+        AccountId, CsvEncoder, Direction, MAX_PAGE_ITEMS, StatementEncoder, StatementLine,
+        StatementPage, StatementTotals,
+    },
 };
-use zledger_iso20022::Camt053Encoder;
+use zledger_iso20022::{
+    BusinessCalendar, Camt053Encoder, MAX_SUMMARIZED_ITEM_COUNT, get_day_bounds, parse_time_zone,
+    select_bics,
+};
 
 use super::{Options, output::write_escaped};
 use crate::escape::Notation;
@@ -27,6 +33,14 @@ pub struct Arguments {
     /// The exclusive end [default: now]
     #[arg(long, value_name = "TIME", value_parser = super::parse_time)]
     to: Option<Timestamp>,
+    /// One business day, such as 2027-01-08
+    #[arg(long, conflicts_with_all = ["from", "to"])]
+    date: Option<Date>,
+    /// The IANA time zone of --date, and of the dates in a camt.053. With either option, a
+    /// camt.053 has booking dates and a summary [default: UTC]
+    #[arg(long, value_name = "NAME", env = "ZLEDGER_TIME_ZONE")]
+    #[arg(value_parser = parse_time_zone)]
+    time_zone: Option<TimeZone>,
     /// List only the entries in this direction
     #[arg(long, value_parser = ["credit", "debit"])]
     direction: Option<String>,
@@ -45,30 +59,39 @@ enum Format {
 }
 
 pub(super) async fn print_statement(options: &Options, arguments: Arguments) -> Result<()> {
-    let Arguments { account, from, to, direction, format } = arguments;
+    let Arguments { account, from, to, date, time_zone, direction, format } = arguments;
     let client = options.open_owner_session(&account)?.client;
+    let direction = direction.map(|name| serde_json::from_value(name.into())).transpose()?;
+    let [from, to] = match date {
+        Some(date) => get_day_bounds(date, time_zone.as_ref().unwrap_or(&TimeZone::UTC))?.map(Some),
+        None => [from, to],
+    };
     let is_camt053 = !options.json && matches!(format, Format::Camt053);
     let interim_end = match is_camt053 {
         true => camt053::find_interim_end(&client, &account, (from, to), options.timeout).await?,
         false => None,
     };
+    let to = interim_end.or(to);
+    let mut query =
+        StatementQuery { from, to, direction, cursor: None, limit: Some(MAX_PAGE_ITEMS) };
+    let mut pager = Pager::new(&client, account.get_region());
+    let mut page = pager.get_account_statement(&account, &query).await?;
     let (mut encoder, notation): (Box<dyn StatementEncoder>, _) =
         match if options.json { Format::Json } else { format } {
             Format::Text => (Box::new(TextEncoder::default()), Notation::Backslash),
             Format::Json => (Box::new(JsonEncoder::default()), Notation::Backslash),
             Format::Camt053 => {
-                (Box::new(Camt053Encoder::new(interim_end.unwrap_or_default())), Notation::Xml)
+                let calendar = match time_zone.or(date.map(|_| TimeZone::UTC)) {
+                    Some(time_zone) => Some(read_calendar(&client, &page, time_zone).await?.into()),
+                    None => None,
+                };
+                let encoder = Camt053Encoder::new(interim_end.unwrap_or_default());
+                (Box::new(encoder.with_calendar(calendar)), Notation::Xml)
             }
             Format::Csv => (Box::new(CsvEncoder::default()), Notation::choose_for_csv_on_stdout()),
         };
-    let to = interim_end.or(to);
-    let direction = direction.map(|name| serde_json::from_value(name.into())).transpose()?;
-    let mut query =
-        StatementQuery { from, to, direction, cursor: None, limit: Some(MAX_PAGE_ITEMS) };
     let (progress, mut entry_count) = (ProgressBar::new_spinner(), 0);
-    let mut pager = Pager::new(&client, account.get_region());
     loop {
-        let mut page = pager.get_account_statement(&account, &query).await?;
         let is_first = std::mem::replace(&mut query.cursor, page.next_cursor.take()).is_none();
         entry_count += page.entries.len();
         page.summary.is_closed &= interim_end.is_none();
@@ -84,6 +107,36 @@ pub(super) async fn print_statement(options: &Options, arguments: Arguments) -> 
             return Ok(());
         }
         progress.set_message(format!("{entry_count} entries"));
+        page = pager.get_account_statement(&account, &query).await?;
+    }
+}
+
+async fn read_calendar(
+    client: &Client,
+    first_page: &StatementPage,
+    time_zone: TimeZone,
+) -> Result<BusinessCalendar> {
+    let banks = client.get_directory(first_page.summary.account.get_region()).await?.banks;
+    let identifiers =
+        banks.into_iter().flat_map(|bank| std::iter::repeat(bank.bank).zip(bank.identifiers));
+    let (bics, totals) = (select_bics(identifiers), read_totals(client, first_page).await?);
+    Ok(BusinessCalendar { time_zone, bics, totals })
+}
+
+/// Reads ahead to the end of the statement, unless it is too long to summarize.
+async fn read_totals(
+    client: &Client,
+    first_page: &StatementPage,
+) -> Result<Option<StatementTotals>> {
+    let (account, mut page, mut item_count) = (&first_page.summary.account, first_page.clone(), 0);
+    loop {
+        item_count += page.entries.len() + page.open_holds.len();
+        if item_count > MAX_SUMMARIZED_ITEM_COUNT {
+            return Ok(None);
+        }
+        let cursor @ Some(_) = page.next_cursor else { return Ok(page.totals) };
+        let query = StatementQuery { cursor, limit: Some(MAX_PAGE_ITEMS), ..Default::default() };
+        page = client.get_account_statement(account, &query).await?;
     }
 }
 
@@ -130,8 +183,9 @@ impl StatementEncoder for TextEncoder {
                     ("debits", &totals.debits),
                     ("open holds", &totals.open_holds),
                 ];
-                let lines =
-                    tallies.map(|(name, it)| format!("{name:15}  {} in {}\n", it.amount, it.count));
+                let lines = tallies.map(|(name, tally)| {
+                    format!("{name:15}  {} in {}\n", tally.amount, tally.count)
+                });
                 lines.concat() + &self.closing_line
             }
         };

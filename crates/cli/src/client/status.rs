@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use zledger_client::api::LinkMode;
 use zledger_console::{
     LinkSummary, Monitor, Overview, PathState, RegionSummary, ReplicaReport, Severity, UnknownLink,
 };
@@ -48,7 +47,11 @@ pub fn run(Arguments { replicas, check, options }: Arguments) -> Result<()> {
         ensure!(overview.iter_statuses().next().is_some(), "no replica returned its status");
         if check {
             let alerts = BTreeSet::from_iter(overview.notices.iter().map(|notice| notice.alert));
-            ensure!(alerts.is_empty(), "these conditions need attention: {alerts:?}");
+            ensure!(
+                alerts.is_empty(),
+                "these conditions need attention: {}",
+                Vec::from_iter(alerts).join(", ")
+            );
             ensure!(overview.unchecked.is_empty(), "not checked: {}", overview.unchecked.join(" "));
         }
         Ok(())
@@ -56,7 +59,7 @@ pub fn run(Arguments { replicas, check, options }: Arguments) -> Result<()> {
 }
 
 fn needs_drain_rate(summary: &LinkSummary) -> bool {
-    summary.link.mode == LinkMode::Reconciling
+    summary.link.is_draining()
         && summary.drain.is_none_or(|drain| drain.transfers_per_second == 0.0)
 }
 
@@ -75,8 +78,9 @@ fn format_overview(overview: &Overview, lists_all_replicas: bool) -> String {
     let rows = overview.summaries.iter().map(|(name, summary)| format_region(name, summary));
     let mut sections = vec![format_table(header, rows)];
     if !overview.links.is_empty() {
-        let header =
-            ["LINK", "MODE", "PATH", "RTT", "BACKLOG", "OLDEST", "DRAIN/S", "LEFT", "VALUE"];
+        let header = [
+            "LINK", "MODE", "PATH", "ROUTE", "RTT", "BACKLOG", "OLDEST", "DRAIN/S", "LEFT", "VALUE",
+        ];
         let unknown_rows = overview.unknown_links.iter().map(format_unknown_link);
         let table =
             format_table(header, overview.links.iter().map(format_link).chain(unknown_rows));
@@ -116,22 +120,29 @@ fn format_region(name: &str, summary: &RegionSummary) -> [String; 9] {
 
 fn format_link(
     LinkSummary { source, destination, path, blocked_reason, link, drain, is_stale, .. }: &LinkSummary,
-) -> [String; 9] {
+) -> [String; 10] {
     let path = match path {
         PathState::Up => "up",
         PathState::Down => "DOWN",
         PathState::Unknown => "unknown",
     };
-    let remaining_ms = drain.and_then(|drain| drain.remaining_seconds).map(|it| (it * 1e3) as u64);
-    let amounts =
-        link.buffered_amounts.iter().filter(|(_, it)| !it.trim_matches(['0', '.']).is_empty());
+    let remaining_ms =
+        drain.and_then(|drain| drain.remaining_seconds).map(|seconds| (seconds * 1e3) as u64);
+    let amounts = link
+        .buffered_amounts
+        .iter()
+        .filter(|(_, amount)| !amount.trim_matches(['0', '.']).is_empty());
     let amounts: Vec<_> =
         amounts.map(|(currency, amount)| format!("{amount} {currency}")).collect();
     [
         format!("{source} -> {destination}"),
         if blocked_reason.is_some() { "BLOCKED".into() } else { link.mode.to_string() },
         path.into(),
-        format_optional(link.rtt_ms.map(|ms| format_duration(ms.into()))),
+        match &link.via {
+            Some(via) => format!("via {via}"),
+            None => format_optional(link.route),
+        },
+        format_optional(link.detour_rtt_ms.or(link.rtt_ms).map(|ms| format_duration(ms.into()))),
         format!("{}{}", link.buffered_count, if *is_stale { " (stale)" } else { "" }),
         format_optional(link.oldest_held_age_ms.map(format_duration)),
         format_optional(drain.map(|drain| drain.transfers_per_second.round())),
@@ -140,7 +151,7 @@ fn format_link(
     ]
 }
 
-fn format_unknown_link(UnknownLink { source, destination }: &UnknownLink) -> [String; 9] {
+fn format_unknown_link(UnknownLink { source, destination }: &UnknownLink) -> [String; 10] {
     std::array::from_fn(|column| match column {
         0 => format!("{source} -> {destination}"),
         1 | 2 => "unknown".into(),

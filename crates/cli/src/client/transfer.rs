@@ -1,5 +1,7 @@
 //! `zledger transfer`.
 
+mod returns;
+
 use std::io::Write;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -13,14 +15,14 @@ use zledger_client::{Client, Origin};
 use super::{
     Options, import,
     output::{
-        format_fields, format_position, format_status, print_document, print_outcome,
-        resolve_request_id,
+        format_fields, format_position, format_status, print_any_outcome, print_document,
+        print_outcome, resolve_request_id,
     },
     run_to_completion,
 };
 
 /// Checkpoints are about a second apart.
-const PROOF_POLL_INTERVAL: Duration = Duration::from_millis(200);
+pub(super) const PROOF_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Args)]
 pub struct Arguments {
@@ -40,6 +42,16 @@ enum Command {
     /// reference and deadline. A file without ids needs a --label. Running the same command again
     /// pays no row twice.
     Import(import::transfers::Arguments),
+    /// Cancel a held transfer that has not left its region, and refund it at once
+    ///
+    /// It fails with "Too late" if the transfer may have been sent. The payee's region then decides it.
+    Cancel(CancelArguments),
+    /// Pay back part or all of a transfer that the bank has received
+    Return(returns::ReturnArguments),
+    /// List the returns of a transfer, and the amount that can still be returned
+    Returns(returns::OriginalKey),
+    /// List or search transfers, by bank, account, time or reference
+    List(super::listings::Search),
     /// Show a transfer and its current status
     Show(TransferKey),
     /// Fetch a transfer's proof, for `audit verify-proof`
@@ -64,9 +76,22 @@ struct SendArguments {
     /// Free text for the receiving bank
     #[arg(long)]
     reference: Option<String>,
-    /// The RFC 3339 time after which the payee's region refuses the credit
+    /// The RFC 3339 time after which the payee's region refuses the credit, and a hold that has not
+    /// left the payer's region is refunded
     #[arg(long, value_name = "TIME", value_parser = super::parse_time)]
     deadline: Option<Timestamp>,
+}
+
+#[derive(Args)]
+struct CancelArguments {
+    /// The transfer's id
+    id: Uuid,
+    /// The sending bank [default: the credential's]
+    #[arg(long)]
+    bank: Option<u16>,
+    /// The debit account's region [default: the sending bank's home region]
+    #[arg(long)]
+    region: Option<String>,
 }
 
 #[derive(Args)]
@@ -112,6 +137,10 @@ pub fn run(Arguments { command, options }: Arguments) -> Result<()> {
         match command {
             Command::Send(arguments) => send_transfer(&options, arguments).await,
             Command::Import(arguments) => import::transfers::run(&options, arguments).await,
+            Command::Cancel(arguments) => cancel_transfer(&options, arguments).await,
+            Command::Return(arguments) => returns::return_transfer(&options, arguments).await,
+            Command::Returns(original) => returns::list_returns(&options, original).await,
+            Command::List(search) => super::listings::print_transfers(&options, search).await,
             Command::Show(key) => show_transfer(&options, key).await,
             Command::Proof(arguments) => fetch_proof(&options, arguments).await,
         }
@@ -136,6 +165,14 @@ async fn send_transfer(options: &Options, arguments: SendArguments) -> Result<()
     print_outcome(options.json, &outcome)
 }
 
+async fn cancel_transfer(options: &Options, arguments: CancelArguments) -> Result<()> {
+    let CancelArguments { id, bank, region } = arguments;
+    options.check_acting_bank(bank)?;
+    let (client, region) = options.open_sender_route(bank, region).await?;
+    let outcome = client.cancel_transfer(&region, id).await.context(format!("transfer {id}"))?;
+    print_any_outcome(options.json, &outcome)
+}
+
 async fn show_transfer(options: &Options, key: TransferKey) -> Result<()> {
     let (client, region) = key.open_route(options).await?;
     let transfer = client.get_transfer(&region, key.id, key.get_origin()).await?;
@@ -146,7 +183,9 @@ async fn show_transfer(options: &Options, key: TransferKey) -> Result<()> {
         ("credit_account", Some(transfer.credit_account.to_string())),
         ("amount", Some(format!("{} {}", transfer.amount, transfer.currency))),
         ("reference", transfer.reference.clone()),
+        ("return_of", transfer.return_of.as_ref().map(|link| link.original_id.to_string())),
         ("deadline", transfer.deadline.map(|time| time.to_string())),
+        ("time", transfer.time.map(|time| time.to_string())),
         ("position", Some(format_position(&transfer.position))),
     ];
     print_document(options.json, &transfer, &format_fields(fields))

@@ -37,7 +37,7 @@ impl Chain {
 
     pub fn certify_head(&self, head: Head) -> Arc<CertifiedHead> {
         let signatures =
-            (0..2).map(|it| self.create_signer(it).sign(head.compute_hash())).collect();
+            (0..2).map(|replica| self.create_signer(replica).sign(head.compute_hash())).collect();
         Arc::new(CertifiedHead { head, signatures })
     }
 
@@ -75,14 +75,17 @@ impl Chain {
 
     pub fn build_tree(&self, tree: AuditTree) -> MemoryTree {
         MemoryTree::from_leaves(match tree {
-            AuditTree::Blocks => self.blocks.iter().map(|it| it.header.compute_hash()).collect(),
+            AuditTree::Blocks => {
+                self.blocks.iter().map(|block| block.header.compute_hash()).collect()
+            }
             AuditTree::Checkpoints => self.checkpoints.iter().map(Format::compute_hash).collect(),
         })
     }
 
     /// Returns the index of the block, and of the event in it, that records the request `id`.
     pub fn find_transfer(&self, id: TransferId) -> (usize, usize) {
-        let is_match = |event: &Event| event.get_transfer().is_some_and(|it| it.id == id);
+        let is_match =
+            |event: &Event| event.get_transfer().is_some_and(|transfer| transfer.id == id);
         let mut blocks = self.blocks.iter().enumerate();
         blocks
             .find_map(|(index, block)| Some((index, block.events.iter().position(is_match)?)))
@@ -124,7 +127,7 @@ pub fn create_genesis(first_bank: u16) -> Arc<Genesis> {
         name: name.into(),
         banks: vec![BankId(if index == 0 { first_bank } else { u16::from(index) + 1 })],
         replica_keys: (0..REPLICA_COUNT)
-            .map(|it| (&create_key(RegionId(index), it)).into())
+            .map(|replica| (&create_key(RegionId(index), replica)).into())
             .collect(),
     });
     Arc::new(Genesis::new(regions.collect()).unwrap())
@@ -139,10 +142,11 @@ pub fn create_id(round: u8, index: u16) -> TransferId {
     TransferId((u128::from(round) << 16 | u128::from(index)).to_be_bytes())
 }
 
-/// Covers every type of request and most outcomes. Round 3 fills more than one parcel.
+/// Covers every type of request and most outcomes. Round 3 fills more than one channel batch.
 fn list_requests(region: RegionId, round: u8) -> Vec<Request> {
     let (currency, peer) = ("JPY".parse().unwrap(), RegionId((region.0 + 1) % 3));
-    let (own, amount) = (|number| create_account_id(region, number), |it| Amount::new(it).unwrap());
+    let (own, amount) =
+        (|number| create_account_id(region, number), |units| Amount::new(units).unwrap());
     let create_transfer = |index, credit_account, value| Transfer {
         id: create_id(round, index),
         debit_account: own(1),
@@ -162,7 +166,7 @@ fn list_requests(region: RegionId, round: u8) -> Vec<Request> {
         let items = vec![(own(1), amount(1_000_000)), (own(2), amount(5))];
         let issuance = Request::IssueBulk(BulkIssuance { id: create_id(1, 0), currency, items });
         return (1..=3)
-            .map(|it| Request::OpenAccount(own(it), currency))
+            .map(|number| Request::OpenAccount(own(number), currency))
             .chain([issuance])
             .collect();
     }
@@ -178,7 +182,7 @@ fn list_requests(region: RegionId, round: u8) -> Vec<Request> {
         Transfer { deadline_ms: Some(1), ..create_transfer(6, create_account_id(peer, 2), 50) },
     ];
     let backlog = (20..if round == 3 { 620 } else { 0 })
-        .map(|it| create_transfer(it, create_account_id(peer, 2), 1));
+        .map(|number| create_transfer(number, create_account_id(peer, 2), 1));
     let others = [
         Request::Issue(change_supply(10, 9)),
         Request::Redeem(change_supply(11, 8)),
@@ -205,22 +209,29 @@ impl ExecutingRegion {
         let mut events = Vec::new();
         execution.results.visit_events(block, |event| events.push(event.into_owned()));
         self.chain.blocks.push(ExportedBlock { header: execution.header, events });
-        self.chain.checkpoints.extend(execution.checkpoints.iter().map(|it| Checkpoint::clone(it)));
-        if let Some(seal) = execution.seal {
-            self.chain.head = Some(self.chain.certify_head(seal.head));
+        self.chain
+            .checkpoints
+            .extend(execution.checkpoints.iter().map(|checkpoint| Checkpoint::clone(checkpoint)));
+        if let Some(signing_point) = execution.signing_point {
+            self.chain.head = Some(self.chain.certify_head(signing_point.head));
         }
     }
 
     fn list_deliveries(&self, peer: &Self) -> Vec<Command> {
         let (from, head) = (peer.chain.region, peer.chain.head.clone().unwrap());
         let view = &self.ledger.get_view().peers[from.index()];
-        let list_parcels =
-            |stream, start| &peer.outbox.get_parcels(self.chain.region, stream)[start as usize..];
-        let holds = list_parcels(Stream::Holds, view.delivered_hold_parcels).iter();
-        let outcomes = list_parcels(Stream::Outcomes, view.delivered_outcome_parcels).iter();
+        let list_channel_batches = |stream, start| {
+            &peer.outbox.get_channel_batches(self.chain.region, stream)[start as usize..]
+        };
+        let holds = list_channel_batches(Stream::Holds, view.delivered_hold_batches).iter();
+        let outcomes =
+            list_channel_batches(Stream::Outcomes, view.delivered_outcome_batches).iter();
         std::iter::once(Command::Control(Control::RecordHeads { head, dependencies: Vec::new() }))
-            .chain(holds.map(|it| Command::DeliverHolds(from, Format::decode(it).unwrap())))
-            .chain(outcomes.map(|it| Command::DeliverOutcomes(from, Format::decode(it).unwrap())))
+            .chain(holds.map(|bytes| Command::DeliverHolds(from, Format::decode(bytes).unwrap())))
+            .chain(
+                outcomes
+                    .map(|bytes| Command::DeliverOutcomes(from, Format::decode(bytes).unwrap())),
+            )
             .collect()
     }
 }
@@ -248,8 +259,8 @@ pub fn execute_edited_rounds(
     let mut regions: Vec<_> = genesis.region_ids().map(create_region).collect();
     for round in 1..=round_count {
         let time_ms = 1000 * u64::from(round);
-        let execute_block = |region: &mut ExecutingRegion, is_sealed, requests, commands| {
-            let mut block = Block { time_ms, is_sealed, requests, commands };
+        let execute_block = |region: &mut ExecutingRegion, is_signing_point, requests, commands| {
+            let mut block = Block { time_ms, is_signing_point, requests, commands };
             edit(region.chain.region, round, &mut block);
             region.execute_block(&block);
         };
@@ -277,8 +288,10 @@ pub fn execute_edited_rounds(
 /// 100 to 101 yen, and in which every head and checkpoint is properly signed.
 pub fn execute_forked_rounds(genesis: Arc<Genesis>, round_count: u8) -> Vec<Chain> {
     execute_edited_rounds(genesis, round_count, |region, round, block| {
-        if let (SG, 5, Some(Request::Transfer(it))) = (region, round, block.requests.first_mut()) {
-            it.amount = Amount::new(101).unwrap();
+        if let (SG, 5, Some(Request::Transfer(transfer))) =
+            (region, round, block.requests.first_mut())
+        {
+            transfer.amount = Amount::new(101).unwrap();
         }
     })
 }

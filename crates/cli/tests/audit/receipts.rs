@@ -2,7 +2,7 @@
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use serde_json::json;
-use zledger_audit::{Challenge, Evidence, Witness};
+use zledger_audit::{Challenge, Evidence, SignedCommitment};
 use zledger_config::{read_json, write_json};
 use zledger_types::encoding::Format;
 use zledger_types::*;
@@ -108,28 +108,28 @@ fn honest_signatures_prove_no_fault() {
     let servers = start_with_receipts();
     servers.serve_chains(&execute_rounds(5));
     verify_receipts(&servers, "");
-    let Evidence::Rollback { witness, .. } = read_evidence(&servers) else { panic!() };
-    let Witness::Receipt(receipt) = witness.clone() else { panic!() };
+    let Evidence::Rollback { commitment, .. } = read_evidence(&servers) else { panic!() };
+    let SignedCommitment::Receipt(receipt) = commitment.clone() else { panic!() };
     let sign_statement = |chain: &Chain, challenge: &Challenge| {
         let [blocks, checkpoints] =
-            [AuditTree::Blocks, AuditTree::Checkpoints].map(|it| chain.build_tree(it).head());
-        let statement = Statement {
+            [AuditTree::Blocks, AuditTree::Checkpoints].map(|tree| chain.build_tree(tree).head());
+        let statement = TreeHeadClaim {
             region: chain.region,
             nonce: challenge.compute_hash(),
             blocks,
             checkpoints,
         };
-        SignedStatement {
+        SignedTreeHead {
             statement,
             signature: chain.create_signer(0).sign(statement.compute_hash()),
         }
     };
     let (early, late) = (execute_rounds(5), execute_rounds(8));
-    let (unbound, bound) = (Challenge::new(&[]), Challenge::new(std::slice::from_ref(&witness)));
+    let (unbound, bound) = (Challenge::new(&[]), Challenge::new(std::slice::from_ref(&commitment)));
     let (early_statement, statement) =
         (sign_statement(&early[0], &unbound), sign_statement(&late[0], &bound));
     let claim_rollback = |challenge: &Challenge, statement| Evidence::Rollback {
-        witness: witness.clone(),
+        commitment: commitment.clone(),
         challenge: challenge.clone(),
         statement,
     };
@@ -139,11 +139,11 @@ fn honest_signatures_prove_no_fault() {
         let header = HeaderProof { header: late[0].blocks[height as usize - 1].header, path };
         Evidence::ContradictedReceipt { receipt: receipt.clone(), statement, header }
     };
-    let claim_fork = |earlier: SignedStatement, size| {
+    let claim_fork = |earlier: SignedTreeHead, size| {
         let Ok(prefix) = PrefixProof::create(&tree, size, tree.head().size);
         Evidence::Fork {
             tree: AuditTree::Blocks,
-            witness: Witness::Statement(earlier),
+            commitment: SignedCommitment::Statement(earlier),
             statement,
             prefix,
         }

@@ -68,7 +68,8 @@ fn rewrite_events(rewrite: fn(&mut Vec<Request>)) -> Vec<Chain> {
     };
     let mut requests = events.drain(..2).map(read_request).collect();
     rewrite(&mut requests);
-    let create_event = |it| Event::Request { request: Cow::Owned(it), outcome: Outcome::Settled };
+    let create_event =
+        |recorded| Event::Request { request: Cow::Owned(recorded), outcome: Outcome::Settled };
     events.splice(..0, requests.into_iter().map(create_event));
     chains
 }
@@ -221,8 +222,8 @@ fn second_credit_and_second_ending_are_detected() {
     for is_target in predicates {
         let mut chains = execute_rounds(4);
         let block =
-            chains[1].blocks.iter_mut().rfind(|it| it.events.iter().any(is_target)).unwrap();
-        block.events.push(block.events.iter().find(|it| is_target(it)).unwrap().clone());
+            chains[1].blocks.iter_mut().rfind(|block| block.events.iter().any(is_target)).unwrap();
+        block.events.push(block.events.iter().find(|event| is_target(event)).unwrap().clone());
         chains[1].rehash_blocks();
         export_and_replay(chains).expect_findings(&["fra"], "rule_violation", "is for hold");
     }
@@ -231,8 +232,10 @@ fn second_credit_and_second_ending_are_detected() {
 #[test]
 fn repeated_key_is_detected() {
     let run = replay_edited(|region, round, block| {
-        if let (FRA, 7, Some(Request::Transfer(it))) = (region, round, block.requests.first_mut()) {
-            it.id = create_id(2, 0);
+        if let (FRA, 7, Some(Request::Transfer(transfer))) =
+            (region, round, block.requests.first_mut())
+        {
+            transfer.id = create_id(2, 0);
         }
     });
     run.expect_findings(&["fra"], "rule_violation", &format!("id {} of bank 1", create_id(2, 0)));
@@ -241,10 +244,10 @@ fn repeated_key_is_detected() {
 #[test]
 fn credit_to_another_account_is_detected() {
     let run = replay_edited(|region, round, block| {
-        if let (FRA, 5, Some(Command::DeliverHolds(_, it))) =
+        if let (FRA, 5, Some(Command::DeliverHolds(_, holds))) =
             (region, round, block.commands.get_mut(1))
         {
-            it.transfers[0].credit_account = create_account_id(FRA, 1);
+            holds.transfers[0].credit_account = create_account_id(FRA, 1);
         }
     });
     run.expect_findings(&["fra"], "rule_violation", "the decision is on another transfer");
@@ -253,10 +256,10 @@ fn credit_to_another_account_is_detected() {
 #[test]
 fn ending_that_differs_from_the_decision_is_detected() {
     let run = replay_edited(|region, round, block| {
-        if let (SG, 5, Some(Command::DeliverOutcomes(_, it))) =
+        if let (SG, 5, Some(Command::DeliverOutcomes(_, outcomes))) =
             (region, round, block.commands.get_mut(1))
         {
-            it.refusals[0].reason = Reason::AccountClosed;
+            outcomes.refusals[0].reason = Reason::AccountClosed;
         }
     });
     run.expect_findings(&["sg"], "rule_violation", "its refund is Some(AccountClosed)");
@@ -266,10 +269,10 @@ fn ending_that_differs_from_the_decision_is_detected() {
 #[test]
 fn refund_of_a_credited_transfer_is_detected() {
     let run = replay_edited(|region, round, block| {
-        if let (FRA, 5, Some(Command::DeliverOutcomes(_, it))) =
+        if let (FRA, 5, Some(Command::DeliverOutcomes(_, outcomes))) =
             (region, round, block.commands.get_mut(1))
         {
-            it.refusals.insert(0, Refusal { offset: 0, reason: Reason::AccountClosed });
+            outcomes.refusals.insert(0, Refusal { offset: 0, reason: Reason::AccountClosed });
         }
     });
     run.expect_findings(&["fra"], "rule_violation", "but its refusal is None");
@@ -307,8 +310,10 @@ fn export_resumes_and_extends_only_the_same_chain() {
 #[test]
 fn replay_resumes_after_every_page() {
     let repeat_key = |region, round, block: &mut Block| {
-        if let (FRA, 7, Some(Request::Transfer(it))) = (region, round, block.requests.first_mut()) {
-            it.id = create_id(2, 0);
+        if let (FRA, 7, Some(Request::Transfer(transfer))) =
+            (region, round, block.requests.first_mut())
+        {
+            transfer.id = create_id(2, 0);
         }
     };
     let histories = [execute_rounds(8), execute_edited_rounds(create_genesis(1), 8, repeat_key)];
@@ -411,7 +416,7 @@ fn replay_starts_again_unless_the_state_is_its_own_and_intact() {
 fn admission_of_a_rollback_is_a_finding_and_does_not_hide_the_rollback() {
     let alarm = Alarm { region: SG, kind: AlarmKind::Rollback, evidence: vec![], proof: None };
     let mut chains = execute_edited_rounds(create_genesis(1), 6, |region, round, block| {
-        if (region, round) == (SG, 6) && !block.is_sealed {
+        if (region, round) == (SG, 6) && !block.is_signing_point {
             block.commands.push(Command::Control(Control::RaiseAlarm(alarm.clone().into())));
         }
     });
@@ -424,7 +429,7 @@ fn admission_of_a_rollback_is_a_finding_and_does_not_hide_the_rollback() {
 fn execute_rounds_with_alarm(edit: impl Fn(RegionId, u8, &mut Block)) -> Vec<Chain> {
     let alarm = create_fork_alarm();
     execute_edited_rounds(create_genesis(1), 8, |region, round, block| {
-        if region != SG && round == 8 && !block.is_sealed {
+        if region != SG && round == 8 && !block.is_signing_point {
             block.commands.push(Command::Control(Control::RaiseAlarm(alarm.clone())));
         }
         edit(region, round, block);
@@ -642,7 +647,7 @@ fn regions_are_compared_although_the_blocks_of_another_fail() {
 fn retired_key_of_one_statement_does_not_hide_the_rollback_of_another_region() {
     let endorsed = execute_rounds(1)[0].retire_keys(2);
     let mut chains = execute_edited_rounds(create_genesis(1), 8, |region, round, block| {
-        if (region, round) == (VA, 8) && !block.is_sealed {
+        if (region, round) == (VA, 8) && !block.is_signing_point {
             block.commands.push(Command::Control(Control::RecordMemberSet(endorsed.clone())));
         }
     });
@@ -801,4 +806,78 @@ fn part_of_a_later_export_does_not_accuse_another_region_of_a_rollback() {
     zledger_config::write_json(&servers.get_path("export/manifest.json"), &manifest).unwrap();
     let run = servers.run_audit(REPLAY);
     run.expect_mixed_findings(&["null rollback", "null rollback"]);
+}
+
+#[test]
+fn certified_state_root_that_the_blocks_do_not_produce_is_detected() {
+    let chain = execute_rounds(1).remove(FRA.index());
+    let (state, ids, tree) = (Hash::default(), Hash::default(), TreeHead::default());
+    let root = StateRoot {
+        region: FRA,
+        height: 1,
+        state,
+        accounts: tree,
+        ids,
+        summary: tree,
+        sections: tree,
+    };
+    let signatures = (0..2)
+        .map(|replica| chain.create_signer(replica).sign(encoding::Format::compute_hash(&root)));
+    let certified =
+        std::sync::Arc::new(CertifiedStateRoot { root, signatures: signatures.collect() });
+    let run = replay_edited(|region, round, block| match (region, round) {
+        _ if block.requests.is_empty() => {}
+        (FRA, 1) => {
+            block.commands.push(Command::Control(Control::CaptureState { is_retained: false }))
+        }
+        (FRA, 2) => {
+            block.commands.push(Command::Control(Control::RecordStateRoot(certified.clone())))
+        }
+        _ => {}
+    });
+    run.expect_findings(&["fra"], "rule_violation", "the state root of block 1 has");
+}
+
+/// `va` cancels two of its holds for `sg`, and a final head then passes over one and ends the rest.
+#[test]
+fn cancelled_holds_of_a_stopped_channel_end_once() {
+    const FIRST_SEQUENCE: u64 = 624;
+    let mut final_head = execute_rounds(7).remove(0).head.unwrap().head.clone();
+    final_head.channels[SG.index()].is_stopped = true;
+    let final_head = execute_rounds(1)[0].certify_head(final_head);
+    let alarm = create_fork_alarm();
+    let mut chains = execute_edited_rounds(create_genesis(1), 9, |region, round, block| {
+        if region != VA || block.requests.is_empty() {
+            return;
+        }
+        if round == 8 {
+            let cancel = |offset: usize| {
+                let Request::Transfer(transfer) = block.requests[3 + offset].clone() else {
+                    panic!()
+                };
+                Request::Cancel(
+                    NumberedHold { sequence: FIRST_SEQUENCE + offset as u64, transfer }.into(),
+                )
+            };
+            block.requests.extend([0, 2].map(cancel));
+            block.commands.push(Command::Control(Control::RaiseAlarm(alarm.clone())));
+        } else if round == 9 {
+            let outcomes = OutcomeBatch::refuse_undecided(FIRST_SEQUENCE + 1, 3);
+            block.commands.push(Command::DeliverFinalOutcomes(final_head.clone(), outcomes, 1));
+        }
+    });
+    let events = Vec::from_iter(chains[2].blocks.iter().flat_map(|block| &block.events));
+    let count_matches =
+        |is_match: fn(&Event) -> bool| events.iter().filter(|it| is_match(it)).count();
+    assert_eq!(count_matches(|event| matches!(event, Event::Cancellation { .. })), 2);
+    assert_eq!(count_matches(|event| matches!(event, Event::Skip { .. })), 1);
+    export_and_replay(chains.clone()).expect_mixed_findings(&["sg fork"]);
+
+    let events = &mut chains[2].blocks[4 * 8].events;
+    let index = events.iter().position(|event| matches!(event, Event::Skip { .. })).unwrap();
+    let Event::Refund { transfer, reason, .. } = events[index - 1].clone() else { panic!() };
+    events[index] = Event::Refund { sequence: FIRST_SEQUENCE + 2, transfer, reason };
+    chains[2].rehash_blocks();
+    let run = export_and_replay(chains);
+    assert!(run.stdout.contains("ends again after its cancellation"), "{run:?}");
 }

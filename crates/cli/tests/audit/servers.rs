@@ -17,6 +17,12 @@ use zledger_config::{
 use zledger_http::{Backend, ServeOptions, serve};
 use zledger_merkle::{compute_tree_head, prove_inclusion};
 use zledger_types::encoding::Format;
+use zledger_types::service::{
+    Acknowledgement, AuditRecord, BankReport, FeedPage, FlowReport, HoldPeriod, ListPage,
+    ListQuery, PublishedCheckpoint, PublishedProof, ReceiptMode, RemoteAccount, ReplicaStatus,
+    ServiceError, StatementCursor, StatementPage, StatementQuery, Status, StorageStatus,
+    TransferRecord,
+};
 use zledger_types::*;
 
 use crate::history::{Chain, NAMES, REPLICA_COUNT, build_event_tree};
@@ -77,6 +83,14 @@ fn refuse_request<T>() -> Answer<T> {
 }
 
 impl Backend for ChainBackend {
+    async fn read_release_times(
+        &self,
+        _: BankId,
+        positions: Vec<Position>,
+    ) -> Result<Vec<Option<u64>>, ServiceError> {
+        Ok(vec![None; positions.len()])
+    }
+
     fn get_status(&self) -> ReplicaStatus {
         let served = self.lock_served();
         ReplicaStatus {
@@ -109,7 +123,7 @@ impl Backend for ChainBackend {
         Arc::default()
     }
 
-    async fn read_settings(&self) -> Answer<zledger_types::RegionSettings> {
+    async fn read_settings(&self) -> Answer<zledger_types::service::RegionSettings> {
         refuse_request()
     }
 
@@ -117,7 +131,19 @@ impl Backend for ChainBackend {
         refuse_request()
     }
 
+    async fn read_retained_state(&self, _: zledger_types::service::StateQuery) -> Answer<Vec<u8>> {
+        Err(ServiceError::NotFound("this server retains no state".into()))
+    }
+
     async fn read_log(&self, _: RangeInclusive<u64>) -> Answer<Vec<u8>> {
+        refuse_request()
+    }
+
+    async fn read_channel_evidence(
+        &self,
+        _: RegionId,
+        _: zledger_types::service::EvidenceQuery,
+    ) -> Answer<zledger_types::service::EvidencePage> {
         refuse_request()
     }
 
@@ -164,6 +190,16 @@ impl Backend for ChainBackend {
         refuse_request()
     }
 
+    async fn cancel_transfers(
+        &self,
+        _: zledger_types::CredentialId,
+        _: BankId,
+        _: Vec<TransferId>,
+        _: ReceiptMode,
+    ) -> Answer<Acknowledgement> {
+        refuse_request()
+    }
+
     async fn read_accounts(&self, _: Vec<AccountId>) -> Answer<Vec<Option<Account>>> {
         refuse_request()
     }
@@ -172,8 +208,36 @@ impl Backend for ChainBackend {
         refuse_request()
     }
 
+    async fn read_flows(&self, _: HoldPeriod) -> Answer<FlowReport> {
+        refuse_request()
+    }
+
     async fn read_remote_account(&self, _: AccountId, _: u64) -> Answer<RemoteAccount> {
         refuse_request()
+    }
+
+    async fn list_items(
+        &self,
+        _: ListQuery,
+        _: Option<Position>,
+        _: usize,
+    ) -> std::result::Result<ListPage, ServiceError> {
+        Err(ServiceError::NotFound("this backend has no index".to_owned()))
+    }
+
+    async fn read_audit_record(
+        &self,
+        _: TransferId,
+    ) -> std::result::Result<Option<AuditRecord>, ServiceError> {
+        Err(ServiceError::NotFound("this backend has no index".to_owned()))
+    }
+
+    async fn prove_audit_record(
+        &self,
+        _: Position,
+        _: Option<u64>,
+    ) -> std::result::Result<PublishedProof, ServiceError> {
+        Err(ServiceError::NotFound("this backend has no index".to_owned()))
     }
 
     /// Serves only settled local transfers.
@@ -187,7 +251,8 @@ impl Backend for ChainBackend {
             let (block_index, index) = chain.find_transfer(id);
             let transfer = chain.blocks[block_index].events[index].get_transfer()?.clone();
             let position = Position { height: block_index as u64 + 1, index: index as u32 };
-            Some(TransferRecord { transfer, status: Status::Settled, position })
+            let time_ms = chain.blocks[block_index].header.time_ms;
+            Some(TransferRecord { time_ms, transfer, status: Status::Settled, position })
         };
         Ok(ids.into_iter().map(read_transfer).map(Vec::from_iter).collect())
     }
@@ -256,18 +321,18 @@ impl Backend for ChainBackend {
         Ok(self.lock_served().chain.head.clone().unwrap())
     }
 
-    async fn sign_statement(&self, nonce: Hash) -> Answer<SignedStatement> {
+    async fn sign_statement(&self, nonce: Hash) -> Answer<SignedTreeHead> {
         let Served { ref chain, has_quorum: true, fixed_nonce, .. } = *self.lock_served() else {
             return refuse_request();
         };
-        let statement = Statement {
+        let statement = TreeHeadClaim {
             region: chain.region,
             nonce: fixed_nonce.unwrap_or(nonce),
             blocks: chain.build_tree(AuditTree::Blocks).head(),
             checkpoints: chain.build_tree(AuditTree::Checkpoints).head(),
         };
         let signature = chain.create_signer(self.replica).sign(statement.compute_hash());
-        Ok(SignedStatement { statement, signature })
+        Ok(SignedTreeHead { statement, signature })
     }
 
     async fn prove_headers(&self, heights: Vec<u64>, size: u64) -> Answer<Vec<HeaderProof>> {
@@ -304,10 +369,10 @@ impl Backend for ChainBackend {
         match tree {
             _ if *range.start() > max_page_start => refuse_request(),
             AuditTree::Blocks => {
-                Ok(BlockPage(indexes.map(|it| chain.blocks[it].clone()).collect()).encode())
+                Ok(BlockPage(indexes.map(|index| chain.blocks[index].clone()).collect()).encode())
             }
             AuditTree::Checkpoints => {
-                Ok(CheckpointPage(indexes.map(|it| chain.checkpoints[it].clone()).collect())
+                Ok(CheckpointPage(indexes.map(|index| chain.checkpoints[index].clone()).collect())
                     .encode())
             }
         }
@@ -352,7 +417,7 @@ impl Run {
         assert_eq!(self.status, 3, "{self:?}");
         let findings = self.parse_last_line()["findings"].as_array().unwrap().clone();
         assert_eq!(
-            findings.iter().map(|it| &it["region"]).collect::<Vec<_>>(),
+            findings.iter().map(|finding| &finding["region"]).collect::<Vec<_>>(),
             regions,
             "{self:?}"
         );
@@ -451,7 +516,7 @@ impl Servers {
             .args(arguments.split(' '));
         let output = zledger.output().unwrap();
         let [stdout, stderr] =
-            [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+            [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
         Run { status: output.status.code().unwrap(), stdout, stderr }
     }
 

@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine as _};
 use serde_json::{Value, json};
-use zledger_audit::{WatchState, Witness, decode_evidence};
+use zledger_audit::{SignedCommitment, WatchState, decode_evidence};
 use zledger_client::api::Uuid;
 use zledger_config::{ClusterFile, write_json};
 use zledger_merkle::compute_tree_head;
+use zledger_state::rules::derive_successor;
 use zledger_types::encoding::Format;
 use zledger_types::*;
 
@@ -70,7 +71,8 @@ fn expect_round(servers: &Servers, failed_regions: &[&str], check_run: impl Fn(R
 /// Requires that each of `pins` is a prefix of `chain`, and that the highest is all of it.
 #[track_caller]
 fn expect_current_pins(chain: &Chain, pins: &Value) {
-    let decode_pin = |it: &Value| decode_evidence::<Witness>(it.as_str().unwrap()).unwrap();
+    let decode_pin =
+        |it: &Value| decode_evidence::<SignedCommitment>(it.as_str().unwrap()).unwrap();
     let pins = Vec::from_iter(pins.as_array().unwrap().iter().map(decode_pin));
     for name in [AuditTree::Blocks, AuditTree::Checkpoints] {
         let (tree, claims) =
@@ -170,9 +172,9 @@ fn watchers_with_different_member_sets_prove_a_fork() {
     let chain = &chains[0];
     for (name, removed) in [("other", 1), ("state", 2)] {
         let membership = Membership::new(&chain.genesis, chain.region);
-        let set = membership.derive_successor(&MemberChange::Remove(removed), 1000).unwrap();
+        let set = derive_successor(&membership, &MemberChange::Remove(removed), 1000).unwrap();
         let signatures =
-            (0..2).map(|it| chain.create_signer(it).sign(set.compute_hash())).collect();
+            (0..2).map(|replica| chain.create_signer(replica).sign(set.compute_hash())).collect();
         let endorsed = EndorsedMemberSet { set, signatures };
         let mut state: Value = zledger_config::read_json(&servers.get_path("state")).unwrap();
         state["member_sets"] = json!([BASE64_STANDARD.encode(endorsed.encode())]);
@@ -273,7 +275,8 @@ fn unreachable_region_fails_a_single_round_and_is_no_finding() {
     // The heads that the checkpoints had of the unreachable region are held against it later.
     servers.serve_chains(&execute_rounds(7)[1..2]);
     expect_findings(&servers, &["fra"], "rollback", "a certified head");
-    (0..3).for_each(|it| servers.edit_region(RegionId(it), |served| served.has_quorum = false));
+    (0..3)
+        .for_each(|index| servers.edit_region(RegionId(index), |served| served.has_quorum = false));
     run_watch(&servers, "--timeout 1").expect_error("were not checked: fra, sg, va");
 }
 
@@ -384,9 +387,10 @@ fn alarm_that_cannot_be_verified_fails_the_round_and_accuses_no_region() {
     servers.lock_replica(FRA, 1).refuses_member_sets = true;
     run_watch(&servers, "--timeout 1").expect_unattributed(1, "alarm", "serves its member sets");
 
-    let (peer, stream, parcels) = (FRA, Stream::Holds, vec![Vec::new()]);
-    let proof = ParcelProof { peer, stream, first_index: 0, parcels, hashes: Vec::new() };
-    let alarm = Alarm { proof: Some(AlarmProof::Parcels(proof)), ..alarm };
+    let (peer, stream, channel_batches) = (FRA, Stream::Holds, vec![Vec::new()]);
+    let proof =
+        ChannelBatchProof { peer, stream, first_index: 0, channel_batches, hashes: Vec::new() };
+    let alarm = Alarm { proof: Some(AlarmProof::ChannelBatches(proof)), ..alarm };
     servers.lock_replica(FRA, 1).alarms = vec![Arc::new(alarm)];
     servers.lock_replica(FRA, 1).refuses_member_sets = false;
     run_watch(&servers, "--credential bank-1").expect_unattributed(1, "alarm", "may read");
@@ -430,9 +434,9 @@ fn damaged_checkpoints_in_the_state_file_are_refused_and_accuse_no_region() {
         ),
         ("/witnesses", json!({})),
     ] {
-        let mut damaged = state.clone();
-        *damaged.pointer_mut(pointer).unwrap() = value;
-        write_json(&servers.get_path("state"), &damaged).unwrap();
+        let mut corrupted = state.clone();
+        *corrupted.pointer_mut(pointer).unwrap() = value;
+        write_json(&servers.get_path("state"), &corrupted).unwrap();
         run_watch(&servers, "").expect_error("the watch state in state is invalid");
     }
 }

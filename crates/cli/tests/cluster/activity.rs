@@ -53,7 +53,8 @@ async fn read_closed_statement(
     query: StatementQuery,
 ) -> StatementPage {
     wait_for_value("the statement is closed", async || {
-        Some(read_statement(client, account, query.clone()).await).filter(|it| it.summary.is_closed)
+        Some(read_statement(client, account, query.clone()).await)
+            .filter(|page| page.summary.is_closed)
     })
     .await
 }
@@ -94,8 +95,12 @@ async fn pages_within_one_block_keep_their_filter_across_replicas_and_new_entrie
     let full = read_statement(&clients[0], account, query.clone()).await;
     let summary = &full.summary;
     assert_eq!([&*summary.opening_balance, &*summary.closing_balance], ["100", "218"]);
-    assert!(full.entries.iter().map(|entry| entry.id).eq(requests.iter().map(|it| it.id)));
-    assert!(full.entries.iter().all(|it| it.position.height == full.entries[0].position.height));
+    assert!(
+        full.entries.iter().map(|entry| entry.id).eq(requests.iter().map(|request| request.id))
+    );
+    assert!(
+        full.entries.iter().all(|entry| entry.position.height == full.entries[0].position.height)
+    );
     assert_eq!(full.entries[24].balance, "218");
 
     let (mut query, mut pages) =
@@ -200,9 +205,12 @@ async fn day_closes_during_an_outage_and_its_statement_never_changes() {
     let day = StatementQuery { to: Some(end), limit: Some(2), ..Default::default() };
     let next_day = StatementQuery { from: Some(end), ..Default::default() };
     let closed = read_closed_statement(sender, payer, day.clone()).await;
-    assert_eq!(closed.entries.iter().map(|it| it.kind).collect::<Vec<_>>(), [Issuance, Hold, Hold]);
     assert_eq!(
-        closed.open_holds.iter().map(|it| it.id).collect::<Vec<_>>(),
+        closed.entries.iter().map(|entry| entry.kind).collect::<Vec<_>>(),
+        [Issuance, Hold, Hold]
+    );
+    assert_eq!(
+        closed.open_holds.iter().map(|hold| hold.id).collect::<Vec<_>>(),
         [credited.id, refunded.id]
     );
     let held = &closed.totals.as_ref().unwrap().open_holds;
@@ -236,7 +244,7 @@ async fn day_closes_during_an_outage_and_its_statement_never_changes() {
     assert_eq!((events[4].id, events[4].counterparty.as_deref()), (credited.id, Some(payee)));
     let incoming = read_feed(receiver, "fra", FeedQuery::default()).await;
     assert_eq!(
-        incoming.iter().map(|it| (it.kind, it.id)).collect::<Vec<_>>(),
+        incoming.iter().map(|event| (event.kind, event.id)).collect::<Vec<_>>(),
         [(Credit, credited.id)]
     );
     let transfer = receiver.get_transfer("fra", credited.id, Some(1)).await.unwrap();
@@ -307,7 +315,7 @@ async fn no_bank_reads_the_feed_or_statements_of_another() {
 }
 
 #[tokio::test]
-async fn long_history_is_identical_on_every_replica_after_restarts_and_damage() {
+async fn long_history_is_identical_on_every_replica_after_restarts_and_corruption() {
     const TRANSFER_COUNT: usize = 5 * MAX_BATCH_ITEMS;
     let cluster = TestCluster::start(&["sg"], 3).await;
     let (payer, payee) = ("sg:1:1", "sg:2:1");
@@ -319,13 +327,18 @@ async fn long_history_is_identical_on_every_replica_after_restarts_and_damage() 
         client.send_transfers(batch, ReceiptMode::Shared).await.unwrap();
     }
     let statement = read_statement(client, payer, StatementQuery::default()).await;
-    assert!(statement.entries[1..].iter().map(|it| it.id).eq(requests.iter().map(|it| it.id)));
+    assert!(
+        statement.entries[1..]
+            .iter()
+            .map(|entry| entry.id)
+            .eq(requests.iter().map(|request| request.id))
+    );
     let events = read_feed(client, "sg", FeedQuery::default()).await;
     assert!(events.iter().map(|event| event.sequence).eq(1..=1 + TRANSFER_COUNT as u64));
     // This read makes the replica index everything, so that its next snapshot includes a leaf.
-    let [_, damaged_client, _] = pin_clients(&cluster, "sg");
-    assert!(read_feed(&damaged_client, "sg", FeedQuery::default()).await == events);
-    let height = damaged_client.get_status("sg").await.unwrap().height + 1;
+    let [_, corrupted_client, _] = pin_clients(&cluster, "sg");
+    assert!(read_feed(&corrupted_client, "sg", FeedQuery::default()).await == events);
+    let height = corrupted_client.get_status("sg").await.unwrap().height + 1;
     wait_until("snapshots cover the index", async || cluster.has_snapshots("sg", height)).await;
     let replicas = cluster.topology.list_replicas();
     cluster.kill_replicas(&replicas).await;
@@ -345,7 +358,7 @@ async fn long_history_is_identical_on_every_replica_after_restarts_and_damage() 
         let text = read_text(&client, "sg", "/v1/events?format=ndjson").await.unwrap();
         assert!(parse_lines::<FeedEvent>(&text) == events);
     }
-    assert!(damaged_client.get_status("sg").await.unwrap().storage.damage_count > 0);
+    assert!(corrupted_client.get_status("sg").await.unwrap().storage.damage_count > 0);
 
     // Nothing reads this stream's 10 MB until a transfer and another reader have finished.
     let mut curl = spawn_curl(&cluster, "/v1/events?format=ndjson&follow=true");

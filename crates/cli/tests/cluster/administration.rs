@@ -142,7 +142,7 @@ async fn repeated_command_completes_an_unreachable_region_and_changes_nothing_tw
 }
 
 #[tokio::test]
-async fn outbox_limit_counts_holds_that_are_not_sealed_yet() {
+async fn outbox_limit_counts_holds_after_the_last_signing_point() {
     let cluster = TestCluster::start(&REGIONS, 1).await;
     cluster.open_account("sg:1:1", 100).await;
     cluster.kill_replicas(&[ReplicaName::new("fra", 0)]).await;

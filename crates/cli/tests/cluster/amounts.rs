@@ -99,6 +99,7 @@ async fn sums_of_the_largest_amount_do_not_overflow() {
         .for_each(|outcome| assert_outcome(outcome, Rejected, Some(Reason::InsufficientFunds)));
 
     let excess = SupplyRequest {
+        reference: None,
         id: Uuid::new_v4(),
         account: "sg:1:1".into(),
         amount: "1".into(),

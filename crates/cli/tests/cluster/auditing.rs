@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use serde_json::{Value, json};
-use zledger_audit::decode_evidence;
+use zledger_audit::{decode_evidence, verify_proof_document};
 use zledger_client::api::{
     OpenAccountRequest, OutcomeStatus, SupplyRequest, TransferRequest, TreeName, Uuid,
 };
@@ -45,8 +45,8 @@ async fn send_and_audit(cluster: &TestCluster, replies: &mut String) {
         height = outcome.position.height;
         *replies += &format!("{}\n", json!(outcome));
     }
-    wait_for_audit(cluster, WATCH, |it| {
-        it["regions"]["sg"]["certified_height"].as_u64() >= Some(height)
+    wait_for_audit(cluster, WATCH, |value| {
+        value["regions"]["sg"]["certified_height"].as_u64() >= Some(height)
     })
     .await;
     std::fs::write(cluster.controller.get_directory().join("replies"), &replies).unwrap();
@@ -69,12 +69,12 @@ async fn honest_cluster_has_no_finding_under_faults() {
     controller.pause(&leader).await.unwrap();
     send_and_audit(&cluster, &mut replies).await;
     controller.resume(&leader).await.unwrap();
-    wait_for_audit(&cluster, WATCH, |it| it["regions"]["sg"]["replica_count"] == 3).await;
+    wait_for_audit(&cluster, WATCH, |value| value["regions"]["sg"]["replica_count"] == 3).await;
 
     controller.cut(None, false).await.unwrap();
     send_and_audit(&cluster, &mut replies).await;
     controller.restore_disk(&leader).await.unwrap();
-    wait_for_audit(&cluster, WATCH, |it| it["regions"]["sg"]["replica_count"] == 3).await;
+    wait_for_audit(&cluster, WATCH, |value| value["regions"]["sg"]["replica_count"] == 3).await;
 
     let (export, replay) = (
         "export --cluster cluster.json --output export",
@@ -88,7 +88,7 @@ async fn honest_cluster_has_no_finding_under_faults() {
     cluster.replace_leader("fra").await;
     cluster.settle_transfer("sg:1:1", "fra:2:1", 1).await;
     let checkpoint = report["checkpoint"].as_u64();
-    wait_for_audit(&cluster, WATCH, |it| it["checkpoint"].as_u64() > checkpoint).await;
+    wait_for_audit(&cluster, WATCH, |value| value["checkpoint"].as_u64() > checkpoint).await;
     wait_for_audit(&cluster, export, |_| true).await;
     let report = wait_for_audit(&cluster, replay, |_| true).await;
     assert_eq!(report["channels"][0]["released_count"], 4, "{report}");
@@ -111,6 +111,7 @@ async fn page_of_blocks_is_bounded_in_bytes() {
             account: opening.id,
             amount: amount.to_string().into(),
             currency: currency.into(),
+            reference: None,
         };
         treasury.issue_money(&issuance).await.unwrap();
         let transfer = build_transfer(&account, "sg:1:404", amount);
@@ -129,9 +130,8 @@ async fn page_of_blocks_is_bounded_in_bytes() {
     .await;
 }
 
-/// A known issue: a proof has every region's head, with the sums of each channel.
+/// A proof has every region's head, whose sums a bank gets only as a commitment.
 #[tokio::test]
-#[should_panic(expected = "the proofs reveal the amount")]
 async fn proof_hides_the_amount_of_a_transfer_of_another_bank() {
     const AMOUNT: u64 = 4711;
     let cluster = TestCluster::start(&REGIONS[..2], 1).await;
@@ -140,15 +140,22 @@ async fn proof_hides_the_amount_of_a_transfer_of_another_bank() {
     }
     let own_transfer = build_transfer("sg:1:1", "sg:1:2", 1);
     cluster.send_transfer(&own_transfer).await;
-    let read_sent_sum = async || {
+    let read_sent_sum = async |credential: &str| {
         let document = wait_for_value("the transfer has a proof", async || {
-            cluster.get_client("bank-1").get_proof("sg", own_transfer.id, None, None).await.ok()
+            cluster
+                .get_client(credential)
+                .get_proof("sg", own_transfer.id, Some(1), None)
+                .await
+                .ok()
         });
-        let proof: TransferProof = decode_evidence(&document.await.proof).unwrap();
+        let document = document.await;
+        let proven = verify_proof_document(&document, document.root.parse().unwrap()).unwrap();
+        assert_eq!(proven.are_sums_concealed, credential == "bank-1");
+        let proof: TransferProof = decode_evidence(&document.proof).unwrap();
         let channel = proof.checkpoint.cut.get_channel(RegionId(1), RegionId(0));
         channel.iter().flat_map(|it| it.flows.values()).map(|it| it.sent.amount).sum::<u128>()
     };
-    let earlier_sum = read_sent_sum().await;
+    let earlier_sum = read_sent_sum("bank-1").await;
     let outcome = cluster.send_transfer(&build_transfer("fra:2:1", "sg:2:1", AMOUNT)).await;
     let height = outcome.position.height;
     cluster
@@ -157,8 +164,9 @@ async fn proof_hides_the_amount_of_a_transfer_of_another_bank() {
         })
         .await;
     assert_ne!(
-        read_sent_sum().await - earlier_sum,
+        read_sent_sum("bank-1").await - earlier_sum,
         u128::from(AMOUNT),
         "the proofs reveal the amount"
     );
+    assert_eq!(read_sent_sum("auditor").await, u128::from(AMOUNT));
 }

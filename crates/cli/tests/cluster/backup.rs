@@ -1,6 +1,11 @@
 //! `zledger backup`: online and incremental copies, their verification, and restores.
 
 mod accepted_rollback;
+mod alarms;
+mod approval;
+mod drill;
+mod evidence;
+mod follow;
 mod members;
 mod receipts;
 mod surviving_disks;
@@ -119,7 +124,7 @@ async fn restored_replica_catches_up_from_an_incremental_backup() {
     assert!(cluster.run_failing(&format_restore(&replicas[0])).await.contains("must be stopped"));
     cluster.kill_replicas(&replicas).await;
     cluster.run_json(&format_restore(&replicas[0])).await;
-    cluster.remove_marker(&replicas[0]);
+    cluster.remove_watermark(&replicas[0]);
 
     // The restored replica is no part of a majority until it has caught up.
     for replica in &replicas[..2] {
@@ -128,8 +133,8 @@ async fn restored_replica_catches_up_from_an_incremental_backup() {
     wait_until("the restored replica waits for the third", async || {
         let status = cluster.get_replica_status(&replicas[0]).await;
         status
-            .and_then(|it| it.waiting_for)
-            .is_some_and(|it| it.contains("1 proven, 0 unverified, 1 behind"))
+            .and_then(|status| status.waiting_for)
+            .is_some_and(|cause| cause.contains("1 proven, 0 unverified, 1 behind"))
     })
     .await;
     cluster.restart_replicas(&replicas).await;
@@ -157,7 +162,7 @@ async fn removed_leader_offers_no_head_to_a_backup() {
 }
 
 #[tokio::test]
-async fn verification_refuses_a_damaged_shortened_or_rewritten_backup() {
+async fn verification_refuses_a_corrupted_shortened_or_rewritten_backup() {
     let cluster = TestCluster::start(&["sg"], 1).await;
     cluster.open_account("sg:1:1", 100).await;
     cluster.open_account("sg:2:1", 0).await;
@@ -246,7 +251,7 @@ async fn restored_region_is_no_part_of_a_global_majority_until_the_others_meet()
         cluster.wait_for_checkpoint(region, |checkpoint| checkpoint.number > number).await;
     };
     // A backup from a disk is verified by the region's own heads in its checkpoints.
-    cluster.wait_for_checkpoint("sg", |it| it.heads.contains_key("sg")).await;
+    cluster.wait_for_checkpoint("sg", |checkpoint| checkpoint.heads.contains_key("sg")).await;
     for region in ["sg", "fra"] {
         cluster.controller.cut(Some([region, "va"]), false).await.unwrap();
     }
@@ -268,7 +273,9 @@ async fn restored_region_is_no_part_of_a_global_majority_until_the_others_meet()
     cluster.controller.heal(Some(["sg", "fra"]), false).await.unwrap();
     wait_for_new_checkpoints("sg", "fra").await;
     // The first of them can be entries that fra proposed before the restore.
-    cluster.wait_for_checkpoint("sg", |it| it.heads["sg"].height > restored_height).await;
+    cluster
+        .wait_for_checkpoint("sg", |checkpoint| checkpoint.heads["sg"].height > restored_height)
+        .await;
     cluster.run_json("audit watch --state watch.json --once").await;
     cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
     wait_for_new_checkpoints("va", "sg").await;
@@ -346,7 +353,7 @@ async fn clearance_need_not_outlast_the_verification() {
     let (genesis, signer) = zledger_server::load_identity(config).unwrap();
     let options = RestoreOptions {
         config,
-        marker_path: &zledger_server::get_marker_path(&config.runtime_directory, &signer),
+        watermark_path: &zledger_server::get_watermark_path(&config.runtime_directory, &signer),
         scope: zledger_server::RestoreScope::Region,
         moves_aside: true,
         accepts_rollback: false,

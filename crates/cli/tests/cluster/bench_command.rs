@@ -90,6 +90,7 @@ async fn tiny_scenario_passes_and_leaves_no_data() {
 
     let get_count = |pointer: &str| report.pointer(pointer).and_then(Value::as_u64).unwrap();
     assert!(get_count("/buffered_count") > 8000 && get_count("/refunded_count") > 500);
+    assert!(get_count("/cancelled_count") > 0);
     assert_eq!(
         get_count("/credited_count") + get_count("/refunded_count"),
         get_count("/buffered_count")
@@ -110,7 +111,7 @@ async fn check_rewrite_scenario(scenario: &str, process_count: usize, kinds: &[&
     let alarms = report["alarms"].as_array().unwrap();
     assert!(status.success() && report["rewritten_regions"] == json!(["sg"]));
     let is_expected =
-        |it: &Value| it["region"] == "sg" && kinds.iter().any(|kind| it["kind"] == *kind);
+        |value: &Value| value["region"] == "sg" && kinds.iter().any(|kind| value["kind"] == *kind);
     assert!(
         alarms.iter().all(is_expected) && report["findings"][0]["region"] == "sg",
         "{alarms:?}"
@@ -173,11 +174,8 @@ async fn existing_cluster_can_be_driven_twice_and_a_failed_expectation_fails_the
     }
 }
 
-#[tokio::test]
-async fn cluster_without_a_supervisor_is_cut_and_healed_from_outside() {
-    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
-    let directory = tempfile::tempdir().unwrap();
-    link_client_files(&cluster, directory.path());
+/// Returns an outage with a backlog of 500, between two regions of one replica.
+fn create_outage_scenario() -> String {
     let scenario = SINGLE_REGION
         .replace("[\"sg\"]", "[\"sg\", \"fra\"]")
         .replace("replica_count = 3", "replica_count = 1")
@@ -188,8 +186,48 @@ async fn cluster_without_a_supervisor_is_cut_and_healed_from_outside() {
         { action = "heal" },
         { action = "drain" },
     ]"#;
+    format!("{scenario}{steps}")
+}
+
+#[tokio::test]
+async fn hook_cuts_heals_and_evicts_and_its_failure_fails_the_run() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    let directory = tempfile::tempdir().unwrap();
+    link_client_files(&cluster, directory.path());
+    let run_bench = async |script: &str| {
+        let path = directory.path().join("hook");
+        // A descriptor that a concurrent test's child inherits would make the file busy.
+        let mut command = Command::new("sh");
+        command.args(["-c", "printf '#!/bin/sh\\n%s\\n' \"$1\" > \"$0\" && chmod +x \"$0\""]);
+        assert!(command.arg(&path).arg(script).status().await.unwrap().success());
+        let options = ["--cluster", "cluster.json", "--hook", "hook"];
+        let child = spawn_bench(directory.path(), &create_outage_scenario(), &options);
+        finish_bench(child, directory.path()).await
+    };
+    let (status, report) = run_bench("echo no route >&2; exit 3").await;
+    let error = report["errors"][0].as_str().unwrap();
+    assert!(!status.success() && error.contains("hook cut") && error.contains("no route"));
+
+    let change =
+        format!("{BINARY} dev \"$@\" --one-way --dir {}", cluster.get_directory().display());
+    let (status, report) =
+        run_bench(&format!("echo $* >> calls; [ $1 = evict ] || {change}")).await;
+    assert!(status.success());
+    assert_eq!(report["backlog_at_heal"]["evicted_replica_count"], 2);
+    assert_eq!(report["drain_links"]["sg"]["fra"]["buffered_count"], 500);
+    let calls = fs::read_to_string(directory.path().join("calls")).unwrap();
+    let mut calls: Vec<_> = calls.lines().collect();
+    calls.sort_unstable();
+    assert_eq!(calls, ["cut fra sg", "cut sg fra", "evict", "evict", "heal fra sg", "heal sg fra"]);
+}
+
+#[tokio::test]
+async fn cluster_without_a_supervisor_is_cut_and_healed_from_outside() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    let directory = tempfile::tempdir().unwrap();
+    link_client_files(&cluster, directory.path());
     let options = ["--cluster", "cluster.json"];
-    let mut child = spawn_bench(directory.path(), &format!("{scenario}{steps}"), &options);
+    let mut child = spawn_bench(directory.path(), &create_outage_scenario(), &options);
     let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
     while let Some(line) = lines.next_line().await.unwrap() {
         eprintln!("{line}");

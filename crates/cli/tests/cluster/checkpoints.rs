@@ -91,10 +91,10 @@ async fn remote_reads_work_during_an_outage_and_their_checkpoint_never_decreases
 }
 
 #[tokio::test]
-async fn remote_reads_advance_while_two_mirror_holders_stay_down() {
+async fn remote_reads_advance_while_two_mirror_replicas_stay_down() {
     let cluster = start_funded_cluster(5).await;
     let replicas = cluster.topology.list_region_replicas("sg");
-    let (holders, survivors) = replicas.split_at(2);
+    let (mirror_replicas, survivors) = replicas.split_at(2);
     let clients = survivors.iter().map(|replica| cluster.pin_client("bank-1", replica)).collect();
     let mut reader = RemoteReader { clients, highest_checkpoint: 0 };
     write_and_wait_for_checkpoint(&cluster, &REGIONS).await;
@@ -102,11 +102,11 @@ async fn remote_reads_advance_while_two_mirror_holders_stay_down() {
         wait_for_remote_read(&cluster, "sg", account, |account| account.available == "1").await;
     }
 
-    cluster.kill_replicas(holders).await;
+    cluster.kill_replicas(mirror_replicas).await;
     write_and_wait_for_checkpoint(&cluster, &["fra", "va"]).await;
     wait_until("the remote reads advance", async || reader.read_everywhere().await == [2; 6]).await;
 
-    cluster.restart_replicas(holders).await;
+    cluster.restart_replicas(mirror_replicas).await;
     write_and_wait_for_checkpoint(&cluster, &["fra", "va"]).await;
     wait_until("they advance again", async || reader.read_everywhere().await == [3; 6]).await;
     cluster.check_invariants().await;
@@ -137,6 +137,33 @@ async fn replaced_disk_is_not_ready_before_it_has_the_accounts_of_a_cut_off_regi
     assert_eq!(RemoteReader { clients, highest_checkpoint: 0 }.read_everywhere().await, [1; 6]);
 }
 
+#[tokio::test]
+async fn remote_reads_continue_in_an_outage_after_three_mirror_replicas_crash() {
+    let cluster = TestCluster::start(&["sg", "fra"], 7).await;
+    cluster.open_account("fra:1:1", 7).await;
+    let replicas = cluster.topology.list_region_replicas("sg");
+    let read_account = async |replica| {
+        let client = cluster.pin_client("bank-1", replica);
+        let body = client.send_raw_request("sg", Method::GET, "/v1/accounts/fra:1:1", "").await;
+        serde_json::from_slice::<Account>(&body.ok()?)
+            .ok()
+            .filter(|account| account.available == "7")
+    };
+    let first = wait_for_value("sg answers", async || read_account(&replicas[3]).await).await;
+    // A later checkpoint shows that the first load has ended on every mirror replica.
+    let mut checkpoint = first.checkpoint.map(|number| number + 2);
+    let is_later = |account: &Account| account.checkpoint >= checkpoint;
+    wait_for_remote_read(&cluster, "sg", "fra:1:1", is_later).await;
+
+    cluster.controller.cut(None, false).await.unwrap();
+    cluster.kill_replicas(&replicas[..3]).await;
+    for replica in &replicas[3..] {
+        let account = wait_for_value("sg answers", async || read_account(replica).await).await;
+        assert!(account.checkpoint >= checkpoint, "{account:?} after {checkpoint:?}");
+        checkpoint = account.checkpoint;
+    }
+}
+
 /// Reads through the replicas of sg without `min_checkpoint`, so that only the region itself
 /// keeps the checkpoint number from decreasing.
 struct RemoteReader {
@@ -153,7 +180,7 @@ impl RemoteReader {
                 let read = async || match client.send_raw_request("sg", Method::GET, path, "").await
                 {
                     Err(Error::Unavailable(_)) => None,
-                    answer => Some(answer.unwrap()),
+                    response => Some(response.unwrap()),
                 };
                 let account: Account =
                     serde_json::from_slice(&wait_for_value("the read is answered", read).await)
@@ -174,7 +201,7 @@ impl RemoteReader {
 
 /// Starts three regions, each with a funded account `REGION:1:1` and an empty `REGION:1:2`.
 async fn start_funded_cluster(replica_count: u8) -> TestCluster {
-    let cluster = TestCluster::start(&REGIONS, replica_count).await;
+    let cluster = TestCluster::start_without_detours(&REGIONS, replica_count).await;
     for region in REGIONS {
         cluster.open_account(&format!("{region}:1:1"), 1000).await;
         cluster.open_account(&format!("{region}:1:2"), 0).await;
@@ -243,7 +270,7 @@ async fn rebooted_region_is_no_part_of_a_global_majority_until_the_others_meet()
     cluster.wait_for_checkpoint("fra", |it| it.number > number + 2).await;
     let replicas = [ReplicaName::new("sg", 0)];
     cluster.kill_replicas(&replicas).await;
-    cluster.remove_marker(&replicas[0]);
+    cluster.remove_watermark(&replicas[0]);
     cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
     cluster.restart_replicas(&replicas).await;
 

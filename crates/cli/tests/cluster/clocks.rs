@@ -3,11 +3,13 @@
 mod unconfirmed;
 
 use std::ops::Deref;
+use std::time::{Duration, Instant};
 
 use jiff::{SignedDuration, Timestamp};
 use tempfile::TempDir;
 use zledger_client::api::{
-    Clock, OutcomeStatus, ProblemCode, Reason, StatementPage, TimeSource, TransferRequest,
+    Checkpoint, Clock, OutcomeStatus, ProblemCode, Reason, StatementPage, TimeSource,
+    TransferRequest,
 };
 use zledger_client::{FeedQuery, StatementQuery};
 use zledger_config::MAX_VALIDITY_DAYS;
@@ -92,9 +94,12 @@ impl SteppedCluster {
 
     /// Settles a transfer whose deadline is in an hour, and returns the time of its credit.
     async fn settle_before_deadline(&self, payer: &str, payee: &str) -> Timestamp {
-        let request = build_transfer_with_deadline(payer, payee, HOUR);
-        self.send_transfer(&request).await;
-        assert_eq!(self.wait_until_final(&request).await, (OutcomeStatus::Settled, None));
+        self.settle_request(&build_transfer_with_deadline(payer, payee, HOUR), payee).await
+    }
+
+    async fn settle_request(&self, request: &TransferRequest, payee: &str) -> Timestamp {
+        self.send_transfer(request).await;
+        assert_eq!(self.wait_until_final(request).await, (OutcomeStatus::Settled, None));
         let entry = self.read_statement(payee, None).await.entries.pop().unwrap();
         assert_eq!(entry.id, request.id);
         assert!(entry.original_time <= Some(entry.time), "{entry:?}");
@@ -117,7 +122,8 @@ impl SteppedCluster {
     /// Waits for a checkpoint whose time is after this call, and not in the future.
     async fn check_checkpoint_time(&self, region: &str) {
         let start = Timestamp::now();
-        let checkpoint = self.wait_for_checkpoint(region, |it| it.time >= start).await;
+        let checkpoint =
+            self.wait_for_checkpoint(region, |checkpoint| checkpoint.time >= start).await;
         assert!(checkpoint.time <= Timestamp::now() + TOLERANCE, "{checkpoint:?}");
     }
 
@@ -150,7 +156,7 @@ async fn wrong_clock_of_the_leader_is_reported_and_moves_no_time() {
         cluster.set_clock_offset(&leader, sign * STEP_SECONDS);
         cluster.check_time("sg:1:1", "sg:1:2").await;
         cluster.check_checkpoint_time("sg").await;
-        cluster.wait_for_clock(&leader, |it| is_near(it.skew_ms, sign * STEP_MS)).await;
+        cluster.wait_for_clock(&leader, |clock| is_near(clock.skew_ms, sign * STEP_MS)).await;
         cluster.wait_for_status_text("ClockSkewed").await;
         let status = cluster.pin_client("operator", &leader).get_status("sg").await.unwrap();
         assert!(status.head_age_ms < Some(HOUR.as_millis() as u64), "{status:?}");
@@ -165,7 +171,7 @@ async fn wrong_clock_of_the_leader_is_reported_and_moves_no_time() {
         let outcome = cluster.send_transfer(&late).await;
         assert_outcome(&outcome, OutcomeStatus::Rejected, Some(Reason::DeadlineExpired));
         cluster.set_clock_offset(&leader, 0);
-        cluster.wait_for_region_clocks("sg", |it| is_near(it.skew_ms, 0)).await;
+        cluster.wait_for_region_clocks("sg", |clock| is_near(clock.skew_ms, 0)).await;
     }
     cluster.check_time("sg:1:1", "sg:1:2").await;
     cluster.cluster.check_invariants().await;
@@ -209,11 +215,13 @@ async fn time_pauses_without_agreement_while_writes_and_elections_continue() {
     let replicas = cluster.topology.list_replicas();
     cluster.set_clock_offset(&replicas[0], -STEP_SECONDS);
     cluster.set_clock_offset(&replicas[1], STEP_SECONDS);
-    cluster.wait_for_region_clocks("sg", |it| it.source == TimeSource::None).await;
+    cluster.wait_for_region_clocks("sg", |clock| clock.source == TimeSource::None).await;
     cluster.wait_for_status_text("LedgerTimePaused").await;
-    let paused_time = cluster.settle_before_deadline("sg:1:1", "sg:1:2").await;
+    // No clock has reached this deadline.
+    let create_request = || build_transfer_with_deadline("sg:1:1", "sg:1:2", 21 * HOUR);
+    let paused_time = cluster.settle_request(&create_request(), "sg:1:2").await;
     cluster.replace_leader("sg").await;
-    assert_eq!(cluster.settle_before_deadline("sg:1:1", "sg:1:2").await, paused_time);
+    assert_eq!(cluster.settle_request(&create_request(), "sg:1:2").await, paused_time);
     let output = cluster.run_failing("admin time reset").await;
     assert!(output.contains("no majority of the clocks of sg agrees"), "{output}");
 
@@ -223,13 +231,73 @@ async fn time_pauses_without_agreement_while_writes_and_elections_continue() {
 }
 
 #[tokio::test]
+async fn deadline_that_passes_while_time_is_paused_is_never_credited() {
+    let cluster = SteppedCluster::start(&REGIONS[..2], 3).await;
+    let replicas = cluster.topology.list_region_replicas("sg");
+    cluster.set_clock_offset(&replicas[0], -STEP_SECONDS);
+    cluster.set_clock_offset(&replicas[1], STEP_SECONDS);
+    cluster.wait_for_region_clocks("sg", |clock| clock.source == TimeSource::None).await;
+    let [local, remote] = ["sg:1:1", "fra:1:1"]
+        .map(|payer| build_transfer_with_deadline(payer, "sg:1:2", SignedDuration::ZERO));
+    tokio::time::sleep(3 * TOLERANCE.unsigned_abs()).await;
+    assert_outcome(&cluster.send_transfer(&remote).await, OutcomeStatus::Held, None);
+    let client = cluster.pin_client("bank-1", &replicas[2]);
+    let error = client.send_transfer(&local).await.unwrap_err().to_string();
+    assert!(error.contains("time is paused"), "{error}");
+    cluster
+        .wait_for_checkpoint("fra", |checkpoint| {
+            checkpoint.heads["fra"].time > remote.deadline.unwrap() + 5 * TOLERANCE
+        })
+        .await;
+
+    // The outcome of this transfer does not wait behind that hold.
+    cluster.settle_transfer("sg:1:1", "fra:1:2", 1).await;
+
+    cluster.set_clock_offset(&replicas[0], 0);
+    let expired = Some(Reason::DeadlineExpired);
+    assert_eq!(cluster.wait_until_final(&remote).await, (OutcomeStatus::Refunded, expired));
+    assert_outcome(&cluster.send_transfer(&local).await, OutcomeStatus::Rejected, expired);
+    cluster.cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn undecidable_deadline_delays_no_transfer_from_another_source() {
+    let cluster = SteppedCluster::start(&REGIONS, 3).await;
+    let replicas = cluster.topology.list_region_replicas("sg");
+    cluster.set_clock_offset(&replicas[0], -STEP_SECONDS);
+    cluster.set_clock_offset(&replicas[1], STEP_SECONDS);
+    cluster.wait_for_region_clocks("sg", |clock| clock.source == TimeSource::None).await;
+    let overdue = build_transfer_with_deadline("fra:1:1", "sg:1:2", SignedDuration::ZERO);
+    let successor = build_transfer("fra:1:1", "sg:1:2", 10);
+    tokio::time::sleep(3 * TOLERANCE.unsigned_abs()).await;
+    for request in [&overdue, &successor] {
+        assert_outcome(&cluster.send_transfer(request).await, OutcomeStatus::Held, None);
+    }
+    cluster
+        .wait_for_checkpoint("sg", |checkpoint| &*checkpoint.totals["JPY"].in_flight == "11")
+        .await;
+
+    cluster.settle_transfer("va:1:1", "sg:1:2", 100).await;
+    cluster.replace_leader("sg").await;
+    cluster.settle_transfer("va:1:1", "sg:1:2", 100).await;
+    cluster.settle_transfer("sg:1:1", "va:1:2", 100).await;
+    assert_eq!(cluster.get_balances("sg:1:2").await, (1200, 0));
+
+    cluster.set_region_offset("sg", 0);
+    let refund = (OutcomeStatus::Refunded, Some(Reason::DeadlineExpired));
+    assert_eq!(cluster.wait_until_final(&overdue).await, refund);
+    assert_eq!(cluster.wait_until_final(&successor).await, (OutcomeStatus::Settled, None));
+    cluster.cluster.check_invariants().await;
+}
+
+#[tokio::test]
 async fn replica_whose_clock_is_behind_refuses_an_expired_credential() {
     let cluster = SteppedCluster::start(&["sg"], 3).await;
     let replicas = cluster.topology.list_replicas();
-    cluster.wait_for_region_clocks("sg", |it| it.source == TimeSource::Majority).await;
+    cluster.wait_for_region_clocks("sg", |clock| clock.source == TimeSource::Majority).await;
     let after_expiry_seconds = (i64::from(MAX_VALIDITY_DAYS) + 1) * 86_400;
     for (offset_seconds, is_served) in [(0, true), (after_expiry_seconds, false), (0, true)] {
-        replicas[1..].iter().for_each(|it| cluster.set_clock_offset(it, offset_seconds));
+        replicas[1..].iter().for_each(|replica| cluster.set_clock_offset(replica, offset_seconds));
         wait_until(&format!("the credential is served: {is_served}"), async || {
             let output = run_command(cluster.get_directory(), "status --timeout 2 --json").await;
             let overview: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
@@ -245,16 +313,16 @@ async fn wrong_majority_is_reported_and_overruled_by_the_other_regions() {
     // A follower can lead at any time, so each must know of both other regions.
     cluster.check_time("fra:1:1", "sg:1:1").await;
     cluster.check_time("va:1:1", "sg:1:1").await;
-    cluster.wait_for_region_clocks("sg", |it| it.sampled_region_count == 2).await;
+    cluster.wait_for_region_clocks("sg", |clock| clock.sampled_region_count == 2).await;
     cluster.set_region_offset("sg", STEP_SECONDS);
-    cluster.wait_for_region_clocks("sg", |it| it.source == TimeSource::OtherRegions).await;
+    cluster.wait_for_region_clocks("sg", |clock| clock.source == TimeSource::OtherRegions).await;
     cluster.wait_for_status_text("RegionClocksSkewed").await;
     cluster.check_time("fra:1:1", "sg:1:1").await;
     cluster.replace_leader("sg").await;
     cluster.check_time("fra:1:1", "sg:1:1").await;
     cluster.check_time("sg:1:1", "fra:1:1").await;
     cluster.check_checkpoint_time("fra").await;
-    cluster.wait_for_region_clocks("fra", |it| is_near(it.region_skew_ms, 0)).await;
+    cluster.wait_for_region_clocks("fra", |clock| is_near(clock.region_skew_ms, 0)).await;
     cluster.cluster.check_invariants().await;
 }
 
@@ -263,11 +331,13 @@ async fn isolated_wrong_majority_does_not_spread_and_is_reset() {
     let cluster = SteppedCluster::start(&REGIONS, 1).await;
     let replica = ReplicaName::new("sg", 0);
     cluster.settle_transfer("sg:1:1", "fra:1:1", 1).await;
+    // On an autonomous link, the source would expire the hold by its own wrong time.
+    cluster.run_text("admin set-link --silence-timeout-ms 600000").await;
     cluster.controller.cut(None, false).await.unwrap();
     cluster.controller.kill(&replica).await.unwrap();
     cluster.set_clock_offset(&replica, STEP_SECONDS);
     // Only after a reboot does the uptime not contradict the clock.
-    cluster.remove_marker(&replica);
+    cluster.remove_watermark(&replica);
     cluster.restart_replicas(std::slice::from_ref(&replica)).await;
     let held = build_transfer_with_deadline("sg:1:1", "fra:1:1", HOUR);
     assert_outcome(&cluster.send_transfer(&held).await, OutcomeStatus::Held, None);
@@ -279,12 +349,16 @@ async fn isolated_wrong_majority_does_not_spread_and_is_reset() {
     assert_eq!(cluster.wait_until_final(&held).await, (OutcomeStatus::Settled, None));
     let credit = cluster.read_statement("fra:1:1", None).await.entries.pop().unwrap();
     assert!(credit.original_time.unwrap() <= Timestamp::now(), "{credit:?}");
-    cluster.wait_for_checkpoint("fra", |it| it.heads["sg"].time > Timestamp::now() + HOUR).await;
+    cluster
+        .wait_for_checkpoint("fra", |checkpoint| {
+            checkpoint.heads["sg"].time > Timestamp::now() + HOUR
+        })
+        .await;
     cluster.check_checkpoint_time("fra").await;
     cluster.wait_for_status_text("LedgerTimeAhead").await;
 
     cluster.run_text("admin time reset --region sg").await;
-    cluster.wait_for_clock(&replica, |it| it.ledger_lead_ms == 0).await;
+    cluster.wait_for_clock(&replica, |clock| clock.ledger_lead_ms == 0).await;
     cluster.check_time("fra:1:1", "sg:1:1").await;
     cluster.cluster.check_invariants().await;
 }
@@ -317,13 +391,14 @@ async fn reset_brings_all_times_back_and_the_auditor_accepts_it() {
     run_audit(watch).await;
 
     for region in REGIONS {
-        let is_reported = |it: &Clock| it.checkpoint_lead_ms > 0 && is_near(it.region_skew_ms, 0);
+        let is_reported =
+            |clock: &Clock| clock.checkpoint_lead_ms > 0 && is_near(clock.region_skew_ms, 0);
         cluster.wait_for_region_clocks(region, is_reported).await;
     }
     cluster.run_text("admin drain pause --region fra").await;
     cluster.run_text("admin time reset").await;
     for region in REGIONS {
-        let is_current = |it: &Clock| it.ledger_lead_ms.max(it.checkpoint_lead_ms) <= 1000;
+        let is_current = |clock: &Clock| clock.ledger_lead_ms.max(clock.checkpoint_lead_ms) <= 1000;
         cluster.wait_for_region_clocks(region, is_current).await;
     }
     cluster.check_time("sg:1:1", "fra:1:1").await;
@@ -340,4 +415,36 @@ async fn reset_brings_all_times_back_and_the_auditor_accepts_it() {
     run_audit("export --cluster cluster.json --output export").await;
     run_audit("replay export --trust-root trust-root.json").await;
     cluster.cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn idle_ledger_stops_its_checkpoints_until_a_reconciliation_needs_one() {
+    let cluster = SteppedCluster::start(&REGIONS[..2], 3).await;
+    cluster.settle_transfer("sg:1:1", "fra:1:1", 1).await;
+    // Heads are 4 s apart after 66 idle seconds. A step of the clocks would count as activity.
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    let latest = std::cell::Cell::new((0, Instant::now()));
+    wait_until("there is no checkpoint for 3 s", async || {
+        let asked_at = Instant::now();
+        let number = cluster.wait_for_checkpoint("sg", |_| true).await.number;
+        if number != latest.get().0 {
+            latest.set((number, Instant::now()));
+        }
+        asked_at >= latest.get().1 + Duration::from_secs(3)
+    })
+    .await;
+    let output = run_command(cluster.get_directory(), "reconcile --require-final").await;
+    assert!(output.status.success(), "{output:?}");
+
+    // Heads that are 4 s apart also arrive within the command's timeout, so its success does not
+    // show that it ended the idle schedule.
+    for region in &REGIONS[..2] {
+        wait_until(&format!("two heads of {region} are under 1.5 s apart"), async || {
+            let get_time = |checkpoint: &Checkpoint| checkpoint.heads[*region].time;
+            let first_time = get_time(&cluster.wait_for_checkpoint("sg", |_| true).await);
+            let next = cluster.wait_for_checkpoint("sg", |next| get_time(next) > first_time).await;
+            get_time(&next).duration_since(first_time) < SignedDuration::from_millis(1500)
+        })
+        .await;
+    }
 }

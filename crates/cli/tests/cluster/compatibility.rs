@@ -2,7 +2,7 @@
 //!
 //! A set in `tests/fixtures` is a stopped cluster, with what its clients and its auditor saved.
 //! **A set is never regenerated.** If a test here fails, the change has broken existing ledgers:
-//! keep a reader for the old format, and add a set as `docs/formats.md` describes.
+//! keep a reader for the old format, and add a set; see `docs/contributors/testing.md`.
 
 mod archive;
 mod payments;
@@ -15,8 +15,9 @@ use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
 use zledger_client::api::{OutcomeStatus, Reason, TransferRequest, Uuid};
+use zledger_config::DestinationConfig;
 use zledger_testbed::relay::LinkConditions;
-use zledger_testbed::{LinkOptions, ReplicaName};
+use zledger_testbed::{ClusterOptions, LinkOptions, ReplicaName};
 
 use crate::support::{TestCluster, assert_outcome, build_transfer, wait_until};
 
@@ -63,6 +64,22 @@ async fn release_0_1_0_is_opened_verified_and_continued() {
 }
 
 #[tokio::test]
+async fn history_of_release_0_1_0_is_archived_and_still_served() {
+    let cluster = start_set("0.1.0", |_| {}).await;
+    continue_ledger(&cluster).await;
+    activate_latest_version(&cluster, "0.1.0").await;
+    let original = cluster.send_transfer(&LOCAL.build_request()).await;
+    let directory = cluster.get_directory().join("archive");
+    fs::create_dir(&directory).unwrap();
+    let destination = DestinationConfig { directory: Some(directory), s3: None, replicated: true };
+    crate::archive::archive_history(&cluster, vec![destination]).await;
+
+    let resend = cluster.send_transfer(&LOCAL.build_request()).await;
+    assert_eq!((resend.status, resend.position), (original.status, original.position));
+    audit_continuation(&cluster).await;
+}
+
+#[tokio::test]
 async fn release_0_2_0_is_opened_verified_and_continued() {
     check_set("0.2.0").await;
 }
@@ -73,7 +90,7 @@ async fn release_0_3_0_is_opened_verified_and_continued() {
 }
 
 /// An activity index that is truncated and rebuilt has the same inode and contents. Only one that
-/// is kept can show damage from before the start.
+/// is kept can show corruption from before the start.
 #[tokio::test]
 async fn stored_activity_index_is_read_instead_of_rebuilt() {
     let names = ["derived-activity-level-0", "derived-activity-segments"];
@@ -89,7 +106,7 @@ async fn stored_activity_index_is_read_instead_of_rebuilt() {
     for (region, name) in REGIONS.into_iter().zip(names) {
         wait_until(&format!("{region} reports damage in {name}"), async || {
             let storage = cluster.get_newest_status(region).await.storage;
-            storage.last_damage.is_some_and(|damage| damage.contains(name))
+            storage.last_damage.is_some_and(|corruption| corruption.contains(name))
         })
         .await;
     }
@@ -128,7 +145,8 @@ fn table_of_versions_lists_every_tag() {
 
 async fn check_set(name: &str) {
     let mut files = Vec::new();
-    let cluster = start_set(name, |root| files = REGIONS.map(|it| open_files(root, it)).into());
+    let cluster =
+        start_set(name, |root| files = REGIONS.map(|region| open_files(root, region)).into());
     let cluster = cluster.await;
     verify_saved_documents(&cluster).await;
     replies::compare_replies(&cluster).await;
@@ -144,9 +162,16 @@ async fn check_set(name: &str) {
 /// Starts the cluster of a set after `prepare` has seen its directory. The link drops every
 /// datagram, so holds stay open and only the stored mirrors can answer remote reads.
 pub async fn start_set(name: &str, prepare: impl FnOnce(&Path)) -> TestCluster {
+    start_set_with_options(name, |options| prepare(&options.directory)).await
+}
+
+pub async fn start_set_with_options(
+    name: &str,
+    prepare: impl FnOnce(&mut ClusterOptions),
+) -> TestCluster {
     TestCluster::start_with_options(&REGIONS, 1, |options| {
         archive::unpack_set(name, &options.directory);
-        prepare(&options.directory);
+        prepare(options);
         let conditions = LinkConditions { loss_percent: 100.0, ..LinkConditions::default() };
         options.links = vec![LinkOptions { between: REGIONS.map(String::from), conditions }];
         // The default is too long for a new snapshot to replace the stored ones.
@@ -298,15 +323,17 @@ async fn activate_latest_version(cluster: &TestCluster, name: &str) {
 
 /// Requires the new history to extend everything that was saved of the old one.
 async fn audit_continuation(cluster: &TestCluster) {
-    cluster.wait_for_checkpoint("sg", |it| it.totals["JPY"].held == "0").await;
+    cluster.wait_for_checkpoint("sg", |checkpoint| checkpoint.totals["JPY"].held == "0").await;
     let online = "--cluster cluster.json --trust-root trust-root.json --timeout 60";
     cluster.run_text(&format!("audit verify-receipt saved/receipts.jsonl {online}")).await;
     cluster.run_text(&format!("audit watch --once --state saved/watch.json {online}")).await;
     cluster.run_text(&format!("audit export --output saved/export {online}")).await;
     let report = cluster.run_json("audit replay saved/export --trust-root trust-root.json").await;
     let channels = report["channels"].as_array().unwrap();
-    let counts: Vec<_> =
-        channels.iter().map(|it| json!([it["sent_count"], it["open_count"]])).collect();
+    let counts: Vec<_> = channels
+        .iter()
+        .map(|channel| json!([channel["sent_count"], channel["open_count"]]))
+        .collect();
     assert_eq!(counts, [json!([6, 0]), json!([1, 0])], "{report}");
     cluster.run_text("backup create saved/backup --region sg --timeout 60").await;
     cluster.run_text("backup verify saved/backup --trust-root trust-root.json").await;

@@ -1,6 +1,7 @@
 //! Issuing, rotating and revoking credentials, through signing requests and `zledger admin`.
 
 pub mod listing;
+mod selection;
 
 use std::process::Stdio;
 use std::time::Duration;
@@ -27,7 +28,7 @@ pub async fn create_credential(cluster: &TestCluster, name: &str, role: &str) ->
     let path = cluster.controller.get_directory().join(ClusterFile::FILE_NAME);
     let mut file = ClusterFile::load(&path).unwrap();
     let [certificate, key] =
-        ["pem", "key"].map(|it| path.with_file_name(format!("{name}/{role}.{it}")));
+        ["pem", "key"].map(|extension| path.with_file_name(format!("{name}/{role}.{extension}")));
     file.credentials.insert(name.to_owned(), Credential { certificate, key });
     file.save(&path).unwrap();
     let config = ClientConfig::from_cluster_file(&file, name).unwrap();
@@ -68,7 +69,7 @@ async fn rotation_keeps_outcomes_and_stops_the_old_credential_in_every_region() 
     assert!(cluster.run_failing(&mistyped).await.contains("no region lists"));
 
     let list = cluster.run_json("admin credential list").await["fra"].take();
-    let issued = list.as_array().unwrap().iter().find(|it| it["holder"] == "hub").unwrap();
+    let issued = list.as_array().unwrap().iter().find(|value| value["holder"] == "hub").unwrap();
     cluster.run_json(&format!("admin credential revoke {}", issued["id"].as_str().unwrap())).await;
     assert_forbidden(new.get_status("sg").await, "is revoked");
     cluster.run_json("audit export --cluster cluster.json --output export").await;
@@ -90,7 +91,8 @@ async fn status_and_metrics_have_the_expiry_of_initial_and_recorded_credentials(
     cluster.run_json("admin credential issue new/treasury.pem --holder desk").await;
     let list = cluster.run_json("admin credential list").await;
     let expiry = get_expiries().await["treasury"];
-    let record = list["sg"].as_array().unwrap().iter().find(|it| it["holder"] == "desk").unwrap();
+    let record =
+        list["sg"].as_array().unwrap().iter().find(|value| value["holder"] == "desk").unwrap();
     assert_eq!(record["expires_at"], expiry.to_string());
     let metrics = client.send_raw_request("sg", Method::GET, "/metrics", "").await.unwrap();
     let expected = format!(r#"="treasury",region="sg",replica="0"}} {}"#, expiry.as_second());
@@ -134,7 +136,8 @@ async fn operator_can_neither_lock_out_the_last_operator_nor_gain_another_role()
 
     // A record does not change the role that the authority signed.
     let list = second.list_credentials("sg").await.unwrap();
-    let own_id = &list.iter().find(|it| it.holder.as_deref() == Some("Tan")).unwrap().id;
+    let own_id =
+        &list.iter().find(|credential| credential.holder.as_deref() == Some("Tan")).unwrap().id;
     let action = json!({"issue_credential": {
         "credential": own_id, "principal": "bank-1", "holder": "Tan", "expires_at": "2040-01-01T00:00:00Z",
     }});
@@ -151,7 +154,8 @@ async fn operator_can_neither_lock_out_the_last_operator_nor_gain_another_role()
 
 #[tokio::test]
 async fn replica_that_missed_a_revocation_moves_no_money_for_the_credential() {
-    let cluster = TestCluster::start_with_options(&["sg"], 3, |it| it.peer_proxies = true).await;
+    let cluster =
+        TestCluster::start_with_options(&["sg"], 3, |options| options.peer_proxies = true).await;
     cluster.open_account("sg:1:1", 100).await;
     cluster.open_account("sg:2:1", 0).await;
     let follower = cluster.list_leader_first("sg").await.pop().unwrap();
@@ -179,7 +183,8 @@ async fn replica_that_missed_a_revocation_moves_no_money_for_the_credential() {
 
 #[tokio::test]
 async fn replica_that_missed_a_revocation_reveals_no_transfer_that_it_has() {
-    let cluster = TestCluster::start_with_options(&["sg"], 3, |it| it.peer_proxies = true).await;
+    let cluster =
+        TestCluster::start_with_options(&["sg"], 3, |options| options.peer_proxies = true).await;
     cluster.open_account("sg:1:1", 100).await;
     cluster.open_account("sg:2:1", 0).await;
     let request = build_transfer("sg:1:1", "sg:2:1", 10);

@@ -1,9 +1,10 @@
-//! Follows `docs/deployment.md` on loopback, with a directory in place of each machine.
+//! Follows `docs/operators/deployment.md` on loopback, with a directory in place of each machine.
 //!
 //! The guide's `bash` blocks run as written, apart from paths and addresses. `sudo` runs its command
 //! as the test's user, and the test stands in for systemd with the unit's own `ExecStart`.
 
 mod procedures;
+mod rollover;
 
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
@@ -16,7 +17,7 @@ use tokio::process::{Child, Command};
 use crate::init_command::adapt_example;
 use crate::support::{BINARY, reserve_processes, run_command, wait_until};
 
-const GUIDE: &str = include_str!("../../../../docs/deployment.md");
+const GUIDE: &str = include_str!("../../../../docs/operators/deployment.md");
 const UNIT: &str = include_str!("../../../../deploy/zledger.service");
 const REPLICAS: [&str; 6] = ["sg-0", "sg-1", "sg-2", "fra-0", "fra-1", "fra-2"];
 const ROLES: [&str; 4] = ["operator", "bank-1", "bank-3", "treasury"];
@@ -44,7 +45,7 @@ impl Machine {
             ("BINARY", BINARY),
             ("REPLICA", subject),
             ("ROLE", subject),
-            ("ADDRESS", "127.0.0.1"),
+            ("ADDRESS", if subject.starts_with("sg") { "127.0.0.1" } else { "localhost" }),
         ]);
         let output = bash.current_dir(&self.0).output().await.unwrap();
         assert!(output.status.success(), "{script}: {}", String::from_utf8_lossy(&output.stderr));
@@ -165,8 +166,8 @@ async fn deploy_ledger(root: &Path) -> Deployment {
 async fn guide_settles_a_transfer_and_renews_a_certificate_without_moving_a_key() {
     let (_permit, directory) = (reserve_processes(6).await, tempfile::tempdir().unwrap());
     let root = directory.path();
-    let Deployment { authority, hosts, clients: [operator, ..], services, .. } =
-        &mut deploy_ledger(root).await;
+    let Deployment { authority, hosts, clients, services, .. } = &mut deploy_ledger(root).await;
+    let (hosts, operator) = (&*hosts, &clients[0]);
     let [request_host, .., restart, sign_host, renew] = list_scripts();
 
     let (host, name) = (&hosts[0], REPLICAS[0]);
@@ -180,6 +181,8 @@ async fn guide_settles_a_transfer_and_renews_a_certificate_without_moving_a_key(
     stop_service(&mut services[0]).await;
     services[0] = host.start_service();
     wait_until_ready(operator).await;
+
+    rollover::replace_authority(authority, (hosts, services), clients, request_host).await;
 
     for service in services {
         stop_service(service).await;

@@ -51,7 +51,7 @@ async fn reboot_with_two_old_disks(
         assert_eq!(cluster.wait_until_final(transfer).await, (Settled, None));
     }
     cluster.kill_replicas(&replicas[..4]).await;
-    replicas.iter().for_each(|replica| cluster.remove_marker(replica));
+    replicas.iter().for_each(|replica| cluster.remove_watermark(replica));
     for replica in &replicas[2..4] {
         restore_disk(cluster, replica, rollback).await;
     }
@@ -172,7 +172,7 @@ async fn check_grown_region(rollback: Option<Rollback>) {
     .await;
     cluster.kill_replicas(&replicas).await;
     if let Some(rollback) = rollback {
-        cluster.remove_marker(&replicas[0]);
+        cluster.remove_watermark(&replicas[0]);
         restore_disk(&cluster, &replicas[0], rollback).await;
     } else {
         std::fs::remove_dir_all(&config.data_directory).unwrap();
@@ -212,7 +212,7 @@ async fn rollback_of_every_disk_loses_no_transfer() {
         Vec::from_iter(replicas.iter().map(|it| cluster.load_config(it).data_directory));
     for (replica, directory) in replicas.iter().zip(&directories) {
         std::fs::rename(directory, directory.with_extension("current")).unwrap();
-        cluster.remove_marker(replica);
+        cluster.remove_watermark(replica);
         cluster.controller.restore_disk(replica).await.unwrap();
     }
     for replica in &replicas {
@@ -236,7 +236,7 @@ async fn rollback_of_every_disk_loses_no_transfer() {
     for (replica, directory) in replicas.iter().zip(&directories) {
         std::fs::remove_dir_all(directory).unwrap();
         std::fs::rename(directory.with_extension("current"), directory).unwrap();
-        cluster.remove_marker(replica);
+        cluster.remove_watermark(replica);
     }
     cluster.restart_replicas(&replicas).await;
     assert_eq!(cluster.get_balances(PAYER).await, (0, 0), "the settled transfer is lost");

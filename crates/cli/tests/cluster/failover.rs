@@ -157,7 +157,7 @@ async fn send_through_isolated_leader(cluster: &TestCluster, request: &TransferR
         // It still believes that it leads.
         old_client.get_account(&request.debit_account).await
     };
-    let (first_answer, early_read) =
+    let (first_response, early_read) =
         tokio::join!(old_client.send_transfer(request), complete_isolation);
     assert!(matches!(early_read, Err(Error::Unavailable(_))), "{early_read:?}");
 
@@ -168,11 +168,13 @@ async fn send_through_isolated_leader(cluster: &TestCluster, request: &TransferR
             Err(error) if error.has_code(ProblemCode::NotFound) => false,
             Err(error) => panic!("{error}"),
         };
-    match first_answer {
+    match first_response {
         Err(Error::OutcomeUnknown(_)) => {}
         Err(Error::Unavailable(_)) if !was_committed => {}
-        answer => {
-            panic!("was_committed is {was_committed}, but the isolated leader answered {answer:?}")
+        response => {
+            panic!(
+                "was_committed is {was_committed}, but the isolated leader answered {response:?}"
+            )
         }
     }
     let new_client = cluster.pin_client("bank-1", &new_leader);
@@ -194,14 +196,14 @@ async fn send_through_isolated_leader(cluster: &TestCluster, request: &TransferR
 
 /// Checks that the first answer of `client` other than "unavailable" is `expected_available`.
 async fn assert_first_read(client: &Client, account: &str, expected_available: &str) {
-    let answer = wait_for_value("the read is answered", async || {
+    let response = wait_for_value("the read is answered", async || {
         match client.get_account(&account.into()).await {
             Err(Error::Unavailable(_)) => None,
-            answer => Some(answer),
+            response => Some(response),
         }
     })
     .await;
-    assert_eq!(answer.unwrap().available, expected_available);
+    assert_eq!(response.unwrap().available, expected_available);
 }
 
 #[tokio::test]
@@ -237,4 +239,32 @@ async fn replica_that_restarts_without_a_quorum_reports_the_value_of_its_backlog
     let read_status = async || cluster.get_replica_status(&replicas[0]).await;
     let status = crate::support::wait_for_value("the replica runs", read_status).await;
     assert_eq!(serde_json::json!(status.links["fra"].buffered_amounts)["JPY"], "70");
+}
+
+#[tokio::test]
+async fn isolated_replica_refuses_requests_without_waiting_for_their_deadline() {
+    let cluster =
+        TestCluster::start_with_options(&["sg"], 3, |options| options.peer_proxies = true).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("sg:1:2", 0).await;
+    for role_index in [0, 2] {
+        let replica = cluster.list_leader_first("sg").await.swap_remove(role_index);
+        let client = cluster.pin_client("bank-1", &replica).with_timeout(TIMEOUT);
+        cluster.controller.isolate(&replica, Isolation::Full).await.unwrap();
+        let account = "sg:1:1".into();
+        client.get_account(&account).await.unwrap_err();
+        // Each of these would otherwise wait for at least 3 s.
+        let send_requests = async {
+            for _ in 0..20 {
+                let write = client.send_transfer(&build_transfer("sg:1:1", "sg:1:2", 1)).await;
+                assert!(matches!(write, Err(Error::Unavailable(_))), "{write:?}");
+                let read = client.get_account(&account).await;
+                assert!(matches!(read, Err(Error::Unavailable(_))), "{read:?}");
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(30), send_requests).await.unwrap();
+        assert!(!client.get_status("sg").await.unwrap().ready);
+        cluster.controller.rejoin(&replica).await.unwrap();
+        assert_first_read(&client, "sg:1:1", "100").await;
+    }
 }

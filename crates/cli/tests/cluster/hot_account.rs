@@ -20,7 +20,7 @@ const CONCURRENT_REQUEST_COUNT: usize = 64;
 const REQUEST_INTERVAL: Duration = Duration::from_millis(1);
 
 #[tokio::test]
-async fn hot_account_loses_no_update_during_a_replay() {
+async fn hot_account_loses_no_update_during_a_drain() {
     let cluster = TestCluster::start(&["sg", "fra"], 3).await;
     cluster.open_account(HOT_ACCOUNT, 500).await;
     cluster.open_account("sg:2:2", 100).await;
@@ -55,7 +55,7 @@ async fn hot_account_loses_no_update_during_a_replay() {
         requests.push(build_transfer(HOT_ACCOUNT, "sg:2:2", 1));
     }
     cluster.controller.heal(None, false).await.unwrap();
-    let outcomes = send_during_replay(&cluster, &requests).await;
+    let outcomes = send_during_drain(&cluster, &requests).await;
 
     outcomes.iter().for_each(|outcome| assert_outcome(outcome, Settled, None));
     let positions: BTreeSet<_> =
@@ -65,9 +65,9 @@ async fn hot_account_loses_no_update_during_a_replay() {
     cluster.check_invariants().await;
 }
 
-/// Sends `requests` concurrently, and waits until the backlog is final. The replay itself is brief,
+/// Sends `requests` concurrently, and waits until the backlog is final. The drain itself is brief,
 /// so until it has ended the requests are spaced out, and it lands among them.
-async fn send_during_replay(
+async fn send_during_drain(
     cluster: &TestCluster,
     requests: &[TransferRequest],
 ) -> Vec<Outcome<Uuid>> {

@@ -76,17 +76,17 @@ async fn run_race(
         tokio::time::sleep(kill_delay).await;
         cluster.controller.kill(&leader).await.unwrap();
     };
-    let (answers, ()) = tokio::join!(join_all(calls), kill_leader);
+    let (responses, ()) = tokio::join!(join_all(calls), kill_leader);
     cluster.restart_replicas(&[leader]).await;
 
-    let winner_index = usize::from(answers[0].is_err());
-    let outcome = answers[winner_index].clone().expect("one of the two bodies wins");
-    for (caller, answer) in answers.into_iter().enumerate() {
+    let winner_index = usize::from(responses[0].is_err());
+    let outcome = responses[winner_index].clone().expect("one of the two bodies wins");
+    for (caller, response) in responses.into_iter().enumerate() {
         if caller % 2 == winner_index {
-            let answer = answer.unwrap();
-            assert_eq!((answer.status, &answer.position), (Settled, &outcome.position));
+            let response = response.unwrap();
+            assert_eq!((response.status, &response.position), (Settled, &outcome.position));
         } else {
-            let error = answer.unwrap_err();
+            let error = response.unwrap_err();
             assert!(error.has_code(ProblemCode::IdConflict), "{error}");
         }
     }
@@ -103,7 +103,7 @@ async fn send_until_answered(
     wait_for_value("the transfer is answered", async || {
         match clients.next()?.send_transfer(request).await {
             Err(Error::Unavailable(_) | Error::OutcomeUnknown(_)) => None,
-            answer => Some(answer),
+            response => Some(response),
         }
     })
     .await

@@ -278,8 +278,8 @@ async fn label_needs_an_answer_from_every_region_that_is_not_skipped() {
 #[tokio::test]
 async fn one_of_several_concurrent_files_under_a_label_is_paid() {
     let cluster = start_funded_cluster().await;
-    let files =
-        ["a", "b", "c", "d"].map(|it| create_file(format!("{HEADER}sg:1:1,sg:2:1,1,JPY,{it}")));
+    let files = ["a", "b", "c", "d"]
+        .map(|reference| create_file(format!("{HEADER}sg:1:1,sg:2:1,1,JPY,{reference}")));
     let children = files.each_ref().map(|file| {
         let arguments = ["transfer", "import", file.path().to_str().unwrap(), "--label=rent"];
         cluster.build_command(&arguments).stdout(Stdio::null()).spawn().unwrap()

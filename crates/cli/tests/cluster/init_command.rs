@@ -7,13 +7,13 @@ use std::path::Path;
 use std::process::Output;
 
 use tokio::process::{Child, Command};
-use zledger_config::ClusterFile;
+use zledger_config::{ClusterFile, ServerConfig};
 
 use crate::support::{BINARY, Ledger, reserve_processes, run_command};
 
 /// Returns the example in the documentation.
 fn get_example() -> &'static str {
-    let page = include_str!("../../../../docs/deployment.md");
+    let page = include_str!("../../../../docs/operators/deployment.md");
     page.split_once("```toml\n").unwrap().1.split_once("```").unwrap().0
 }
 
@@ -39,6 +39,7 @@ fn claim_ports(count: u16) -> (u16, TcpListener) {
 
 /// Returns the example with loopback addresses and directories under `root`, and its ports' claim.
 /// The claim includes the next four ports, for two added replicas.
+/// The hosts of `sg` have an IP address, and those of `fra` a DNS name.
 pub fn adapt_example(root: &Path) -> (String, TcpListener) {
     let mut deployment = get_example()
         .replace("/var/lib/zledger", root.join("data").to_str().unwrap())
@@ -46,10 +47,11 @@ pub fn adapt_example(root: &Path) -> (String, TcpListener) {
     let (first_port, claim) = claim_ports(16);
     let hosts = get_example().split('"').filter(|text| text.ends_with(":7100"));
     for (host, port) in hosts.zip((first_port..).step_by(2)) {
-        deployment = deployment.replace(host, &format!("127.0.0.1:{port}"));
+        let name = if host.starts_with("10.1.") { "127.0.0.1" } else { "localhost" };
+        deployment = deployment.replace(host, &format!("{name}:{port}"));
     }
-    assert_eq!(deployment.matches("127.0.0.1:").count(), 6);
-    (deployment, claim)
+    assert_eq!(["127.0.0.1:", "localhost:"].map(|host| deployment.matches(host).count()), [3, 3]);
+    (format!("listen_address = '127.0.0.1'\n{deployment}"), claim)
 }
 
 async fn start_replica(directory: &Path) -> Child {
@@ -93,6 +95,19 @@ async fn documented_example_settles_a_cross_region_transfer() {
 }
 
 #[tokio::test]
+async fn host_with_a_name_listens_on_all_addresses_and_any_other_on_its_own() {
+    let directory = tempfile::tempdir().unwrap();
+    let deployment = get_example().replace("10.1.0.1", "localhost");
+    assert!(run_init(directory.path(), &deployment).await.status.success());
+    for (replica, expected) in [("sg-0", "0.0.0.0:7100"), ("sg-1", "10.1.0.2:7100")] {
+        let path = directory.path().join(format!("ledger/replicas/{replica}/server.toml"));
+        let config = ServerConfig::load(&path).unwrap();
+        assert_eq!(config.api_address.to_string(), expected);
+        assert_eq!(config.peers[0].peer_address.to_string(), "localhost:7101");
+    }
+}
+
+#[tokio::test]
 async fn region_of_any_size_gets_the_warning_about_power_cuts() {
     let directory = tempfile::tempdir().unwrap();
     let last_host = get_example().split('"').rfind(|text| text.ends_with(":7100")).unwrap();
@@ -127,6 +142,12 @@ async fn invalid_deployment_names_the_cause_and_writes_nothing() {
         ("/var/lib/zledger", "data", "data_directory is \"data\", expected an absolute path"),
         ("/run/zledger", "/var/lib/zledger/run", "is inside data_directory"),
         ("10.1.0.2:7100", "10.1.0.2", "invalid socket address"),
+        ("10.1.0.2:7100", "localhost", "expected IP:PORT or NAME:PORT"),
+        ("10.1.0.2:7100", "localhost:0", "a port from 1 to 65534"),
+        ("10.1.0.2:7100", "localhost:7100\", \"LOCALHOST:7101", "two replicas use localhost:7101"),
+        ("10.1.0.2:7100", "10.1.0.256:7100", "neither an IP address nor a DNS name"),
+        ("10.1.0.2:7100", "https://localhost:7100", "neither an IP address nor a DNS name"),
+        ("10.1.0.2:7100", "replica-0.sg.zledger:7100", "reserved for identities"),
         ("10.1.0.2:7100", "10.1.0.2:65535", "a port from 1 to 65534"),
         ("10.1.0.2:7100", "10.1.0.1:7101", "two replicas use 10.1.0.1:7101"),
         (

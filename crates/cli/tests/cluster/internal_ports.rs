@@ -23,7 +23,8 @@ const OBSERVATION_PERIOD: Duration = Duration::from_secs(3);
 /// Returns `config` with the certificate of a bank, of the operator, and of a replica of `va`.
 fn substitute_certificates(cluster: &TestCluster, config: &ServerConfig) -> [ServerConfig; 3] {
     let root = cluster.controller.get_directory();
-    let [bank, operator] = ["bank-1", "operator"].map(|it| layout::get_client_credential(root, it));
+    let [bank, operator] =
+        ["bank-1", "operator"].map(|principal| layout::get_client_credential(root, principal));
     let replica = cluster.get_replica_files(&ReplicaName::new("va", 0)).credential;
     [bank, operator, replica].map(|Credential { certificate, key }| ServerConfig {
         certificate,
@@ -34,10 +35,13 @@ fn substitute_certificates(cluster: &TestCluster, config: &ServerConfig) -> [Ser
 
 /// Returns whether replica 0 of `sg` leaves a connection from `config` open for `period`.
 async fn is_connection_kept(config: &ServerConfig, period: Duration) -> bool {
-    let mut stream =
-        dial_peer_port(config, (0, config.peers[0].peer_address), ProtocolVersion::LATEST)
-            .await
-            .unwrap();
+    let mut stream = dial_peer_port(
+        config,
+        (0, config.peers[0].peer_address.get_socket_address().unwrap()),
+        ProtocolVersion::LATEST,
+    )
+    .await
+    .unwrap();
     timeout(period, stream.read_u8()).await.is_err()
 }
 
@@ -59,7 +63,7 @@ async fn is_session_opened(config: &ServerConfig, max_version: u8, period: Durat
     let genesis = config.load_trust_root().unwrap();
     let remote = config.remote_regions.iter().find(|remote| remote.name == "sg").unwrap();
     let replica = PeerReplica {
-        address: remote.wan_addresses[0],
+        address: remote.wan_addresses[0].get_socket_address().unwrap(),
         server_name: get_replica_server_name("sg", 0),
     };
     let peer =
@@ -91,8 +95,13 @@ async fn replica_port_refuses_clients_other_regions_and_old_versions() {
         assert!(!is_connection_kept(&substitute, TIMEOUT).await, "{:?}", substitute.certificate);
     }
     for version in [ProtocolVersion::V1, ProtocolVersion::V2] {
-        let error =
-            dial_peer_port(&config, (0, config.peers[0].peer_address), version).await.unwrap_err();
+        let error = dial_peer_port(
+            &config,
+            (0, config.peers[0].peer_address.get_socket_address().unwrap()),
+            version,
+        )
+        .await
+        .unwrap_err();
         assert!(error.to_string().contains("NoApplicationProtocol"), "{error}");
     }
     assert!(is_connection_kept(&config, OBSERVATION_PERIOD).await);

@@ -1,9 +1,11 @@
 //! ISO 20022 messages settle through the directory, once, and only on the sender's accounts.
 
+mod cancellation;
 mod new_bank;
 pub mod payment;
 pub mod queries;
 pub mod resends;
+pub mod returns;
 mod saved_reports;
 mod semantics;
 mod statements;
@@ -18,10 +20,10 @@ use self::payment::{CUSTOMER_NAME, Payment, format_message, send_message};
 use crate::support::{TestCluster, wait_until};
 
 const REGIONS: [&str; 2] = ["sg", "fra"];
-const BICS: [&str; 3] = ["AAAASGSG", "BBBBSGSG", "CCCCDEFF"];
+pub const BICS: [&str; 3] = ["AAAASGSG", "BBBBSGSG", "CCCCDEFF"];
 
 /// Gives banks 1 and 2 of `sg`, and bank 3 of `fra`, a BIC and a default account with 1000 yen.
-async fn start_cluster(replica_count: u8) -> TestCluster {
+pub async fn start_cluster(replica_count: u8) -> TestCluster {
     let cluster = TestCluster::start(&REGIONS, replica_count).await;
     for ((bank, bic), account) in (1..).zip(BICS).zip(["sg:1:1", "sg:2:1", "fra:3:1"]) {
         cluster.open_account(account, 1000).await;
@@ -86,7 +88,7 @@ async fn resend_gets_the_original_status_after_an_outage_and_a_directory_change(
 async fn bank_cannot_debit_or_learn_about_another_bank() {
     let cluster = start_cluster(1).await;
     let foreign =
-        [BICS[1], "sg:2:1", "sg:2:404", "fra:3:1"].map(|it| Payment::new(it, "sg:1:1", 1));
+        [BICS[1], "sg:2:1", "sg:2:404", "fra:3:1"].map(|payer| Payment::new(payer, "sg:1:1", 1));
     assert_eq!(cluster.send_payments(&foreign.each_ref()).await, ["RJCT AG01"; 4]);
 
     let payment = Payment::new(BICS[0], BICS[1], 10);
@@ -217,4 +219,23 @@ async fn region_without_a_majority_sends_no_report() {
     }
     cluster.restart_replicas(&stopped).await;
     cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn unusable_default_account_is_refused() {
+    let cluster = start_cluster(1).await;
+    cluster.open_account("sg:2:2", 0).await;
+    cluster.run_text("account close sg:2:2").await;
+    let get_directory = async || cluster.get_client("auditor").get_directory("fra").await.unwrap();
+    let directory = get_directory().await;
+    for (entry, expected) in [
+        ("JPY=sg:2:404", "does not exist"),
+        ("EUR=sg:2:1", "is in JPY, not EUR"),
+        ("JPY=sg:2:2", "is closed"),
+    ] {
+        let output =
+            cluster.run_failing(&format!("admin bank set 2 --settlement-account {entry}")).await;
+        assert!(output.contains(expected), "{output}");
+    }
+    assert_eq!(get_directory().await, directory);
 }

@@ -100,14 +100,15 @@ async fn flood_of_rejected_transfers_gets_429_while_resends_and_other_banks_pass
 async fn has_delayed_requests(operator: &Client) -> bool {
     let metrics = operator.send_raw_request("sg", Method::GET, "/metrics", "").await.unwrap();
     let metrics = String::from_utf8_lossy(&metrics);
-    let line = metrics.lines().find(|it| it.starts_with("zledger_http_delayed_requests_total"));
+    let line = metrics.lines().find(|line| line.starts_with("zledger_http_delayed_requests_total"));
     !line.unwrap().ends_with(" 0")
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn refused_batches_delay_their_bank_whose_resend_still_gets_its_outcome() {
     let cluster = start_region(1).await;
-    let [bank, operator] = ["bank-1", "operator"].map(|it| pin_clients(&cluster, it).remove(0));
+    let [bank, operator] =
+        ["bank-1", "operator"].map(|principal| pin_clients(&cluster, principal).remove(0));
     let recorded = build_transfers(MAX_BATCH_ITEMS, 1);
     bank.send_transfers(&recorded, ReceiptMode::Shared).await.unwrap();
     run_limits_command(&cluster, "set --bank 1 --writes-per-second 0 --write-burst 0").await;
@@ -116,7 +117,10 @@ async fn refused_batches_delay_their_bank_whose_resend_still_gets_its_outcome() 
     let refused = build_transfers(MAX_BATCH_ITEMS, 1);
     wait_until("a request is delayed", async || {
         let replies = [(); 8].map(|()| bank.send_transfers(&refused, ReceiptMode::Shared));
-        join_all(replies).await.into_iter().for_each(|it| assert_limited(it, "write_burst"));
+        join_all(replies)
+            .await
+            .into_iter()
+            .for_each(|result| assert_limited(result, "write_burst"));
         has_delayed_requests(&operator).await
     })
     .await;

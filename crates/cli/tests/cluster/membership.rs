@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
-use zledger_client::api::{AdminAction, AdminRequest, OutcomeStatus, TransferRequest, Uuid};
+use zledger_client::api::{
+    AdminAction, AdminRequest, OutcomeStatus, ProblemCode, TransferRequest, Uuid,
+};
 use zledger_testbed::{ClusterOptions, Isolation, ReplicaName};
 use zledger_types::ProtocolVersion;
 
@@ -48,7 +50,8 @@ async fn run_under_load(cluster: &TestCluster, script: impl AsyncFnOnce()) {
     let (requests, replies) = (RefCell::new(Vec::new()), RefCell::new(String::new()));
     let send_transfers = async |sender: usize| {
         for round in (0..).take_while(|&round| round == 0 || !is_done.get()) {
-            let [source, destination] = [sender, round].map(|it| &regions[it % regions.len()]);
+            let [source, destination] =
+                [sender, round].map(|index| &regions[index % regions.len()]);
             let request =
                 build_transfer(&format!("{source}:1:1"), &format!("{destination}:1:2"), 1);
             let start_time = Instant::now();
@@ -97,7 +100,7 @@ pub async fn save_proof(cluster: &TestCluster, request: &TransferRequest) -> Str
 async fn check_balances(cluster: &TestCluster, requests: &[TransferRequest]) {
     cluster.check_conservation().await;
     for region in &cluster.topology.regions {
-        let paid = requests.iter().filter(|it| it.credit_account.get_region() == region);
+        let paid = requests.iter().filter(|request| request.credit_account.get_region() == region);
         assert_eq!(cluster.get_balances(&format!("{region}:1:2")).await, (paid.count() as u64, 0));
     }
 }
@@ -119,7 +122,7 @@ async fn check_evidence(cluster: &TestCluster, first: &TransferRequest, mut repl
     cluster.run_text(&offline).await;
     let report = cluster.run_json(WATCH).await;
     assert!(
-        report["regions"].as_object().unwrap().values().all(|it| it["unavailable"].is_null()),
+        report["regions"].as_object().unwrap().values().all(|value| value["unavailable"].is_null()),
         "{report}"
     );
     cluster.run_text("audit export --cluster cluster.json --output export").await;
@@ -128,7 +131,11 @@ async fn check_evidence(cluster: &TestCluster, first: &TransferRequest, mut repl
 
 async fn get_url(cluster: &TestCluster, region: &str, index: u8) -> String {
     let replicas = cluster.controller.get_status().await.unwrap().replicas;
-    replicas.into_iter().find(|it| it.name == ReplicaName::new(region, index)).unwrap().url
+    replicas
+        .into_iter()
+        .find(|replica| replica.name == ReplicaName::new(region, index))
+        .unwrap()
+        .url
 }
 
 fn list_field(report: &Value, field: &str) -> Vec<Value> {
@@ -253,7 +260,8 @@ async fn replacements_of_all_initial_replicas_repair_each_others_logs() {
 
 #[tokio::test]
 async fn keys_rotate_while_the_changes_reach_a_region_through_a_relay() {
-    let cluster = start_cluster(&["sg", "fra", "va"], 3, |_| {}).await;
+    let cluster =
+        start_cluster(&["sg", "fra", "va"], 3, |options| options.allows_detours = false).await;
     let before = cluster.run_json("admin members sg").await;
     let key_file = cluster.load_config(&ReplicaName::new("sg", 0)).signing_key;
     let old_key = std::fs::read(&key_file).unwrap();
@@ -265,8 +273,8 @@ async fn keys_rotate_while_the_changes_reach_a_region_through_a_relay() {
         );
         let height = cluster.get_newest_status("sg").await.height;
         cluster
-            .wait_for_checkpoint("va", |it| {
-                json!(it)["heads"]["sg"]["height"].as_u64() > Some(height)
+            .wait_for_checkpoint("va", |checkpoint| {
+                json!(checkpoint)["heads"]["sg"]["height"].as_u64() > Some(height)
             })
             .await;
         cluster.controller.heal(None, false).await.unwrap();
@@ -404,4 +412,30 @@ async fn check_removed_replica_with_old_disk(has_commit_record: bool, expected_s
     client.send_transfer(&build_transfer("sg:1:1", "sg:1:2", 1)).await.unwrap_err();
     client.get_account(&"sg:1:1".into()).await.unwrap_err();
     cluster.settle_transfer("fra:1:1", "sg:1:2", 1).await;
+}
+
+/// After `init --requests`, or a rotation, only the chain lists the operator's credential.
+#[tokio::test]
+async fn operator_that_the_trust_root_does_not_list_adds_a_replica() {
+    let cluster = start_cluster(&["sg"], 1, |options| options.topology.spare_count = 1).await;
+    let url = get_url(&cluster, "sg", 1).await;
+    create_credential(&cluster, "issued", "operator").await;
+    cluster.run_text("admin credential issue issued/operator.pem --holder second").await;
+    let unrecorded_operator = create_credential(&cluster, "unrecorded", "operator").await;
+    let unrecorded_operator = unrecorded_operator.pin_url(&url).unwrap();
+    let unrecorded_bank = create_credential(&cluster, "bank", "bank-1").await;
+
+    let key_file = cluster.load_config(&ReplicaName::new("sg", 1)).signing_key;
+    let key = std::fs::read(&key_file).unwrap();
+    unrecorded_operator.clone().with_retries(true).enroll_key("sg").await.unwrap();
+    // Any other role must be recorded, which this replica cannot know yet.
+    let error = unrecorded_bank.pin_url(&url).unwrap().enroll_key("sg").await.unwrap_err();
+    assert!(error.to_string().contains("waiting for its addition"), "{error}");
+
+    let report = cluster.run_json(&format!("admin add-replica sg {url} --credential issued")).await;
+    assert_eq!(list_field(&report, "is_voter"), [true, true]);
+    cluster.controller.wait_until_ready(&ReplicaName::new("sg", 1), TIMEOUT).await.unwrap();
+    let error = unrecorded_operator.enroll_key("sg").await.unwrap_err();
+    assert!(error.has_code(ProblemCode::Forbidden), "{error}");
+    assert_eq!(std::fs::read(&key_file).unwrap(), key);
 }

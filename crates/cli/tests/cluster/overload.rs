@@ -276,6 +276,7 @@ async fn full_outbox_share_refuses_only_new_transfers_of_its_bank_to_its_region(
     const LIMIT: u64 = 5;
     let cluster = TestCluster::start_with_options(&["sg", "fra", "va"], 1, |options| {
         options.link_settings.max_buffered_count = 2 * LIMIT;
+        options.allows_detours = false;
     })
     .await;
     for account in ["sg:1:1", "sg:1:2", "sg:2:1", "fra:2:1", "va:2:1"] {

@@ -11,7 +11,10 @@ use crate::support::{TestCluster, build_transfer, wait_for_value, wait_until};
 const REGIONS: [&str; 3] = ["sg", "fra", "va"];
 
 async fn start_cluster() -> TestCluster {
-    let cluster = TestCluster::start(&REGIONS, 1).await;
+    open_accounts(TestCluster::start(&REGIONS, 1).await).await
+}
+
+async fn open_accounts(cluster: TestCluster) -> TestCluster {
     cluster.open_account("sg:1:1", 1000).await;
     cluster.open_account("fra:2:1", 0).await;
     cluster
@@ -39,7 +42,9 @@ async fn wait_for_steps(
     step_count: usize,
 ) -> ProvenTransfer {
     wait_for_value(&format!("region {region} proves {step_count} steps"), async || {
-        fetch_proof(cluster, region, request, None).await.filter(|it| it.steps.len() == step_count)
+        fetch_proof(cluster, region, request, None)
+            .await
+            .filter(|transfer| transfer.steps.len() == step_count)
     })
     .await
 }
@@ -113,7 +118,7 @@ async fn cut_link_after_credit(cluster: &TestCluster) -> TransferRequest {
 
 #[tokio::test]
 async fn only_an_outcome_that_has_not_arrived_needs_the_destination() {
-    let cluster = start_cluster().await;
+    let cluster = open_accounts(TestCluster::start_without_detours(&REGIONS, 1).await).await;
     let controller = &cluster.controller;
     let conditions = controller.get_link(["sg", "fra"]).await.unwrap();
     let conditions = LinkConditions { rtt_ms: 300.0, ..conditions };
@@ -122,10 +127,14 @@ async fn only_an_outcome_that_has_not_arrived_needs_the_destination() {
     cluster.send_transfer(&earlier).await;
     wait_for_steps(&cluster, "sg", &earlier, 3).await;
 
-    // The checkpoints, and the request for the decision, go through va.
+    // The checkpoints go through va. The decision must not, because the detour is off.
     let pending = cut_link_after_credit(&cluster).await;
-    let proven = wait_for_steps(&cluster, "sg", &pending, 2).await;
-    assert_eq!(list_events(&proven), [StepKind::Hold, StepKind::Credit]);
+    let proven = wait_for_value("a checkpoint covers the credit", async || {
+        let proven = fetch_proof(&cluster, "sg", &pending, None).await?;
+        assert_eq!(list_events(&proven), [StepKind::Hold]);
+        (proven.unavailable_regions == ["fra"]).then_some(proven)
+    })
+    .await;
 
     let number = Some(proven.checkpoint);
     cluster.wait_for_checkpoint("va", |checkpoint| Some(checkpoint.number) >= number).await;
@@ -139,6 +148,26 @@ async fn only_an_outcome_that_has_not_arrived_needs_the_destination() {
     cluster.wait_until_final(&pending).await;
     let proven = fetch_proof(&cluster, "sg", &pending, number).await.unwrap();
     assert_eq!((proven.steps.len(), list_events(&proven)), (2, vec![StepKind::Hold]));
+    cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn both_regions_prove_every_step_while_their_link_is_cut_if_detours_are_allowed() {
+    let cluster = start_cluster().await;
+    let conditions = cluster.controller.get_link(["sg", "fra"]).await.unwrap();
+    let conditions = LinkConditions { rtt_ms: 300.0, ..conditions };
+    cluster.controller.set_link(["sg", "fra"], conditions).await.unwrap();
+
+    // The checkpoints and the outcome go through va.
+    let pending = cut_link_after_credit(&cluster).await;
+    for (region, events) in
+        [("sg", vec![StepKind::Hold, StepKind::Release]), ("fra", vec![StepKind::Credit])]
+    {
+        let proven = wait_for_steps(&cluster, region, &pending, 3).await;
+        assert_eq!((proven.status, list_events(&proven)), (Settled, events));
+        assert!(proven.unavailable_regions.is_empty(), "{:?}", proven.unavailable_regions);
+    }
+    cluster.controller.heal(None, false).await.unwrap();
     cluster.check_invariants().await;
 }
 
@@ -199,7 +228,10 @@ async fn each_transfer_under_an_id_that_several_regions_used_is_readable_and_pro
         ] {
             assert!(error.has_code(ProblemCode::AmbiguousId), "{error}");
             let detail = &error.get_problem().unwrap().detail;
-            assert_eq!(["sg", "va", "fra"].map(|it| detail.contains(it)), [true, true, names_fra]);
+            assert_eq!(
+                ["sg", "va", "fra"].map(|region| detail.contains(region)),
+                [true, true, names_fra]
+            );
         }
     }
     let client = cluster.get_client("bank-3");

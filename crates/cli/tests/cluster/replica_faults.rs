@@ -63,7 +63,7 @@ async fn region_that_lost_its_markers_resumes_with_all_replicas_and_no_operator(
 
 /// Kills all of `sg`, which must resume with `quorum_size` replicas and not with fewer. The former
 /// leader is among the last to return.
-async fn check_region_failure(loses_markers: bool, quorum_size: usize) {
+async fn check_region_failure(loses_watermarks: bool, quorum_size: usize) {
     let conditions = get_default_link_conditions("sg", "fra");
     let cluster = TestCluster::start_two_regions(conditions, |_| {}).await;
     let mut record = Record::open(&cluster).await;
@@ -73,8 +73,8 @@ async fn check_region_failure(loses_markers: bool, quorum_size: usize) {
         replicas.reverse();
         let kills = replicas.iter().map(|replica| cluster.controller.kill(replica));
         join_all(kills).await.into_iter().for_each(Result::unwrap);
-        if loses_markers {
-            replicas.iter().for_each(|replica| cluster.remove_marker(replica));
+        if loses_watermarks {
+            replicas.iter().for_each(|replica| cluster.remove_watermark(replica));
         }
         phases.start_next().await;
         for replica in &replicas[..quorum_size - 1] {
@@ -178,10 +178,10 @@ async fn check_restored_disk(marker_state: MarkerState, record_state: RecordStat
             controller.isolate(replica, Isolation::Full).await.unwrap();
         }
         let entries = std::fs::read_dir(cluster.load_config(restored).runtime_directory).unwrap();
-        let marker_path = (entries.map(|entry| entry.unwrap().path()))
+        let watermark_path = (entries.map(|entry| entry.unwrap().path()))
             .find(|path| path.file_name().unwrap().to_str().unwrap().starts_with("marker-"))
             .unwrap();
-        let marker = std::fs::read(&marker_path).unwrap();
+        let marker = std::fs::read(&watermark_path).unwrap();
         controller.save_disk(restored).await.unwrap();
         // A copy cannot be told from the original within the tolerance of file timestamps.
         tokio::time::sleep(Duration::from_millis(300)).await;
@@ -193,8 +193,8 @@ async fn check_restored_disk(marker_state: MarkerState, record_state: RecordStat
         }
         match marker_state {
             MarkerState::Current => {}
-            MarkerState::Removed => cluster.remove_marker(restored),
-            MarkerState::Restored => std::fs::write(marker_path, marker).unwrap(),
+            MarkerState::Removed => cluster.remove_watermark(restored),
+            MarkerState::Restored => std::fs::write(watermark_path, marker).unwrap(),
         }
         controller.restore_disk(restored).await.unwrap();
         for replica in stale {

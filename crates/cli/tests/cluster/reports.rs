@@ -56,7 +56,7 @@ async fn an_alarm_fails_reconcile_and_blocks_the_links() {
     );
     let text = cluster.run_text("status").await;
     assert!(text.contains("from fra to sg: sg is stopped by a fork alarm"), "{text}");
-    assert!(cluster.run_failing("status --check").await.contains("ZledgerTamperAlarm"));
+    assert!(cluster.run_failing("status --check").await.contains(" ZledgerTamperAlarm"));
 }
 
 /// No alarm can be raised, because the regions have no contact.
@@ -72,7 +72,7 @@ async fn a_rollback_behind_a_cut_link_fails_reconcile() {
         let transfer = crate::support::build_transfer("sg:1:1", "sg:1:404", 1);
         height = client.send_transfer(&transfer).await.unwrap().position.height;
     }
-    cluster.wait_for_checkpoint("fra", |it| it.heads["sg"].height >= height).await;
+    cluster.wait_for_checkpoint("fra", |checkpoint| checkpoint.heads["sg"].height >= height).await;
     cluster.controller.cut(None, false).await.unwrap();
     cluster.run_text("dev restore-region --dir . sg").await;
     cluster.controller.wait_until_ready(&replica, TIMEOUT).await.unwrap();

@@ -1,4 +1,4 @@
-//! A graceful shutdown hands over the leadership and answers what it has accepted.
+//! A graceful shutdown transfers the leadership and answers what it has accepted.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -43,7 +43,8 @@ async fn restart_region(cluster: &TestCluster, region: &str) {
     let mut remaining = cluster.topology.list_region_replicas(region);
     while !remaining.is_empty() {
         let leader = cluster.wait_for_leader(region, None).await;
-        let replica = remaining.remove(remaining.iter().position(|it| *it == leader).unwrap_or(0));
+        let replica =
+            remaining.remove(remaining.iter().position(|replica| *replica == leader).unwrap_or(0));
         cluster.controller.apply_action(&replica, ReplicaAction::Stop).await.unwrap();
         cluster.restart_replicas(&[replica]).await;
     }
@@ -51,9 +52,10 @@ async fn restart_region(cluster: &TestCluster, region: &str) {
 
 #[tokio::test]
 async fn restart_of_all_21_replicas_under_load_fails_no_request_and_loses_nothing() {
-    let cluster =
-        TestCluster::start_with_options(&REGIONS, 7, |it| it.snapshot_interval = Some(20_000))
-            .await;
+    let cluster = TestCluster::start_with_options(&REGIONS, 7, |options| {
+        options.snapshot_interval = Some(20_000)
+    })
+    .await;
     for region in REGIONS {
         cluster.open_account(&format!("{region}:1:1"), 1_000_000_000).await;
         cluster.open_account(&format!("{region}:2:1"), 0).await;
@@ -76,11 +78,13 @@ async fn restart_of_all_21_replicas_under_load_fails_no_request_and_loses_nothin
     cluster.check_conservation().await;
     for region in REGIONS {
         let payee = format!("{region}:2:1");
-        let expected = requests.iter().filter(|it| *it.credit_account == *payee).count();
+        let expected = requests.iter().filter(|request| *request.credit_account == *payee).count();
         assert_eq!(cluster.get_balances(&payee).await, (expected as u64, 0));
         let replicas = cluster.topology.list_region_replicas(region);
         assert!(
-            replicas.iter().any(|it| cluster.read_log(it).contains("handed over the leadership"))
+            replicas
+                .iter()
+                .any(|replica| cluster.read_log(replica).contains("handed over the leadership"))
         );
     }
     cluster.check_invariants().await;
@@ -89,7 +93,8 @@ async fn restart_of_all_21_replicas_under_load_fails_no_request_and_loses_nothin
 #[tokio::test]
 async fn stopping_leader_of_a_region_that_has_grown_hands_over() {
     let cluster =
-        TestCluster::start_with_options(&["sg"], 1, |it| it.topology.spare_count = 1).await;
+        TestCluster::start_with_options(&["sg"], 1, |options| options.topology.spare_count = 1)
+            .await;
     let replicas = cluster.controller.get_status().await.unwrap().replicas;
     cluster.run_text(&format!("admin add-replica sg {}", replicas[1].url)).await;
     cluster.run_text("admin transfer-leadership sg 0").await;
@@ -120,8 +125,9 @@ async fn check_reply_during_shutdown(election_timeout_ms: Option<u64>) {
     let client = cluster.pin_client("bank-1", &follower).with_timeout(TIMEOUT);
     client.get_status("sg").await.unwrap();
 
-    // The isolation holds the request in the replica, which ends it with a problem document.
-    cluster.controller.isolate(&follower, Isolation::Full).await.unwrap();
+    // The replica still hears its leader, so it holds the request until the deadline, and then ends
+    // it with a problem document.
+    cluster.controller.isolate(&follower, Isolation::Outbound).await.unwrap();
     let request = build_transfer("sg:1:1", "sg:2:1", 1);
     let stop = async {
         // Requests on one connection arrive in order.

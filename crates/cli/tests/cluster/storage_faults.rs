@@ -1,4 +1,4 @@
-//! Damaged data directories of real processes, which no supervisor restarts.
+//! Corrupted data directories of real processes, which no supervisor restarts.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -218,8 +218,9 @@ async fn attested_majority_resumes_after_a_reboot() {
         fs::remove_dir_all(cluster.load_config(replica).runtime_directory).unwrap();
         cluster.controller.restart(replica).await.unwrap();
     }
-    let is_stuck =
-        |status: &Status| status.waiting_for.as_ref().is_some_and(|it| it.contains("2 unverified"));
+    let is_stuck = |status: &Status| {
+        status.waiting_for.as_ref().is_some_and(|waiting_for| waiting_for.contains("2 unverified"))
+    };
     for replica in &replicas[..2] {
         wait_for_status(&cluster, replica, is_stuck).await;
     }
@@ -289,7 +290,7 @@ async fn destroyed_last_physical_sector_of_every_voter_needs_no_operator() {
         let offset = (last_offset - last_offset % PHYSICAL_SECTOR_BYTES) as u64;
         let file = File::options().write(true).open(path).unwrap();
         file.write_all_at(&[0xa5; PHYSICAL_SECTOR_BYTES], offset).unwrap();
-        cluster.remove_marker(replica);
+        cluster.remove_watermark(replica);
     }
     cluster.restart_replicas(&replicas).await;
     check_replicas(&cluster, &transfers).await;

@@ -37,6 +37,11 @@ pub async fn reserve_processes(process_count: usize) -> SemaphorePermit<'static>
     SEMAPHORE.acquire_many(process_count.min(*BUDGET).try_into().unwrap()).await.unwrap()
 }
 
+/// Makes the replicas record state roots, which snapshot installation needs too.
+pub fn enable_state_roots(options: &mut zledger_testbed::ClusterOptions) {
+    options.environment.push(("ZLEDGER_STATE_ROOTS".into(), "1".into()));
+}
+
 /// Polls until `probe` returns a value. It panics with `description` after [`TIMEOUT`].
 pub async fn wait_for_value<T>(description: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> T {
     let deadline = Instant::now() + TIMEOUT;

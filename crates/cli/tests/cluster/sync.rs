@@ -113,7 +113,9 @@ impl ShimmedRegion {
 
     fn has_sealed_segment(&self, replica: &ReplicaName) -> bool {
         let mut entries = fs::read_dir(self.cluster.load_config(replica).data_directory).unwrap();
-        entries.any(|it| it.unwrap().file_name().to_string_lossy().starts_with("log-0000000000-"))
+        entries.any(|entry| {
+            entry.unwrap().file_name().to_string_lossy().starts_with("log-0000000000-")
+        })
     }
 
     /// Writes until `replica` has exited `exit_count` times, and returns the last exit.
@@ -246,8 +248,9 @@ async fn follower_whose_syncs_hang_is_not_ready_in_an_idle_region() {
 async fn region_whose_syncs_hang_is_not_ready() {
     let region = ShimmedRegion::start(3).await;
     let ShimmedRegion { cluster, replicas, .. } = &region;
-    let paths =
-        Vec::from_iter(replicas.iter().map(|it| get_control_path(cluster, it, "sync-hang")));
+    let paths = Vec::from_iter(
+        replicas.iter().map(|replica| get_control_path(cluster, replica, "sync-hang")),
+    );
     paths.iter().for_each(|path| fs::write(path, "").unwrap());
     for replica in replicas {
         let client = cluster.pin_client("operator", replica);

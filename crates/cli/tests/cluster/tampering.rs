@@ -9,9 +9,11 @@ use zledger_client::Method;
 use zledger_client::api::{
     Checkpoint, LinkMode, Outcome, OutcomeStatus, ProblemCode, Status, TransferRequest, Uuid,
 };
-use zledger_testbed::ReplicaName;
+use zledger_testbed::{ClusterOptions, ReplicaName};
 
-use crate::support::{BINARY, TIMEOUT, TestCluster, build_transfer, wait_for_value, wait_until};
+use crate::support::{
+    BINARY, TIMEOUT, TestCluster, build_transfer, enable_state_roots, wait_for_value, wait_until,
+};
 
 const REGIONS: [&str; 3] = ["sg", "fra", "va"];
 const HONEST_REGIONS: [&str; 2] = ["fra", "va"];
@@ -41,10 +43,22 @@ struct Fixture {
 
 impl Fixture {
     async fn start(regions: &[&str], replica_count: u8) -> Self {
-        let cluster = TestCluster::start(regions, replica_count).await;
+        Self::start_with_options(regions, replica_count, |_| {}).await
+    }
+
+    async fn start_with_options(
+        regions: &[&str],
+        replica_count: u8,
+        customize: impl FnOnce(&mut ClusterOptions),
+    ) -> Self {
+        let cluster = TestCluster::start_with_options(regions, replica_count, |options| {
+            options.allows_detours = false;
+            customize(options);
+        })
+        .await;
         for region in regions {
             cluster
-                .open_accounts(&[1, 2].map(|it| format!("{region}:1:{it}").into()), 100_000)
+                .open_accounts(&[1, 2].map(|number| format!("{region}:1:{number}").into()), 100_000)
                 .await;
         }
         let directory = tempfile::tempdir().unwrap();
@@ -77,8 +91,9 @@ impl Fixture {
         assert_eq!(status, FINDING_STATUS, "{line}");
         let report: Value = serde_json::from_str(&output).unwrap();
         let findings = report["findings"].as_array().unwrap();
-        let is_expected =
-            |it: &Value| it["region"] == "sg" && kinds.iter().any(|kind| it["kind"] == *kind);
+        let is_expected = |value: &Value| {
+            value["region"] == "sg" && kinds.iter().any(|kind| value["kind"] == *kind)
+        };
         assert!(!findings.is_empty() && findings.iter().all(is_expected), "{line}: {findings:?}");
     }
 
@@ -101,7 +116,7 @@ impl Fixture {
     }
 
     async fn wait_until_checkpointed(&self, region: &str, height: u64) {
-        for observer in self.cluster.topology.regions.iter().filter(|it| *it != "sg") {
+        for observer in self.cluster.topology.regions.iter().filter(|region| *region != "sg") {
             let is_covered = |checkpoint: &Checkpoint| {
                 checkpoint.heads.get(region).is_some_and(|head| head.height >= height)
             };
@@ -156,8 +171,10 @@ impl Fixture {
         let status = wait_for_value(&format!("{replica} has an alarm"), async || {
             let status = client.get_status(&replica.region).await.ok()?;
             // A replica restarts into its quarantine, and is unreachable meanwhile.
-            let is_restarting =
-                status.waiting_for.as_ref().is_some_and(|it| it.contains("its recovery"));
+            let is_restarting = status
+                .waiting_for
+                .as_ref()
+                .is_some_and(|waiting_for| waiting_for.contains("its recovery"));
             (!status.alarms.is_empty() && !is_restarting).then_some(status)
         })
         .await;
@@ -178,7 +195,9 @@ impl Fixture {
     /// `held` is from [`Self::hold_transfer`], and must not be delivered once its link is healed.
     async fn assert_region_is_stopped(&self, kinds: &[&str], held: &TransferRequest) {
         let cluster = &self.cluster;
-        for replica in HONEST_REGIONS.map(|it| cluster.topology.list_region_replicas(it)).concat() {
+        for replica in
+            HONEST_REGIONS.map(|region| cluster.topology.list_region_replicas(region)).concat()
+        {
             let status = self.wait_for_alarm(&replica, kinds).await;
             let alarm = serde_json::to_vec(&status.alarms[0]).unwrap();
             fs::write(self.directory.path().join("evidence.json"), alarm).unwrap();
@@ -415,7 +434,7 @@ async fn restore_below_a_checkpoint_is_proven() {
     fixture.wait_until_checkpointed("sg", height).await;
     fixture.assert_no_finding().await;
 
-    // The rollback becomes a fork once the restored chain has grown past the witnesses.
+    // The rollback becomes a fork once the restored chain has grown past the signed commitments.
     let kinds = ["rollback", "fork"];
     let held = fixture.hold_transfer("va:1:2", "sg:1:2").await;
     fixture.restart_region("dev restore-region --dir CLUSTER sg").await;
@@ -477,6 +496,20 @@ async fn check_rewrite_without_rehashing(alteration: &str) {
 #[tokio::test]
 async fn edit_without_rehashing_is_detected() {
     check_rewrite_without_rehashing("edit").await;
+}
+
+/// A restart may hash the transfers' section again, and a later state root then contradicts it.
+#[tokio::test]
+async fn edit_without_rehashing_is_detected_before_a_state_root_covers_it() {
+    let mut fixture = Fixture::start_with_options(&["sg"], 3, enable_state_roots).await;
+    let height = fixture.send_transfers(&["sg:1:2"; 3]).await;
+    wait_until("sg has snapshots", async || fixture.cluster.has_snapshots("sg", height)).await;
+    fixture.assert_no_finding().await;
+    fixture.assert_success("dev tamper --dir CLUSTER sg --alteration edit").await;
+    for replica in fixture.cluster.topology.list_region_replicas("sg") {
+        fixture.wait_for_alarm(&replica, &["rewritten_block", "divergence"]).await;
+    }
+    fixture.assert_finding(WATCH_UNPINNED, &["alarm"]).await;
 }
 
 #[tokio::test]

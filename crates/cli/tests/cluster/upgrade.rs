@@ -10,7 +10,7 @@ use std::process::Command;
 use futures_util::future::join_all;
 use serde_json::json;
 use tempfile::TempDir;
-use zledger_client::api::{Outcome, OutcomeStatus, TransferRequest, Uuid};
+use zledger_client::api::{LinkRoute, Outcome, OutcomeStatus, TransferRequest, Uuid};
 use zledger_config::ClusterFile;
 use zledger_testbed::{Controller, ReplicaAction, ReplicaName};
 use zledger_types::ProtocolVersion;
@@ -41,7 +41,7 @@ struct Deployment {
 }
 
 impl Deployment {
-    async fn start(old_binary: PathBuf) -> Self {
+    async fn start(old_binary: PathBuf, replica_count: u8) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let [installed_binary, root] = ["zledger", "cluster"].map(|it| directory.path().join(it));
         // If this process wrote the file, a child that another thread forks meanwhile would inherit
@@ -50,7 +50,7 @@ impl Deployment {
             Command::new("cp").args([&old_binary, &installed_binary]).status().unwrap().success()
         );
         let mut command = Command::new(&installed_binary);
-        command.args(["dev", "up", "--dir"]).arg(&root);
+        command.args(["dev", "up", "--replicas", &replica_count.to_string(), "--dir"]).arg(&root);
         let supervisor = DevUp::start(command, &root).await;
         let ledger = Ledger::new(&ClusterFile::load(&root.join(ClusterFile::FILE_NAME)).unwrap());
         let settings = ledger.get_client("operator").get_settings("sg").await.unwrap();
@@ -279,7 +279,7 @@ impl Deployment {
         ReplicaName::new(region, (leader.index + 1) % REPLICA_COUNT)
     }
 
-    /// The previous release must refuse an activated directory without marking it as damaged.
+    /// The previous release must refuse an activated directory without marking it as corrupted.
     async fn attempt_late_downgrade(&self) {
         let replica = self.find_follower("fra").await;
         let client = self.ledger.pin_client("operator", &replica).with_retries(true);
@@ -295,8 +295,9 @@ impl Deployment {
         self.controller.wait_until_ready(&replica, TIMEOUT).await.unwrap();
     }
 
-    /// A replica becomes ready only once its own execution has reproduced a certified head.
-    async fn reexecute_history(&self, backlog: &[(TransferRequest, Outcome<Uuid>)]) {
+    /// A replica becomes ready only once its own execution has reproduced a certified head. Until
+    /// the region has a state root, that is the execution of the whole history.
+    async fn wipe_follower(&self, backlog: &[(TransferRequest, Outcome<Uuid>)]) -> ReplicaName {
         let replica = self.find_follower("sg").await;
         self.controller.wipe(&replica).await.unwrap();
         self.controller.wait_until_ready(&replica, TIMEOUT).await.unwrap();
@@ -304,6 +305,17 @@ impl Deployment {
         let client = self.ledger.pin_client("bank-1", &replica).with_retries(true);
         let resent = client.send_transfer(request).await.unwrap();
         assert_eq!((resent.status, &resent.position), (OutcomeStatus::Settled, &first.position));
+        replica
+    }
+
+    /// The first state root covers the blocks and ids that the previous release wrote.
+    async fn install_snapshot(&self, backlog: &[(TransferRequest, Outcome<Uuid>)]) {
+        let arguments = format!("audit export --from-state --output recent {ONLINE}");
+        self.run_command(BINARY.as_ref(), &arguments).await;
+        self.run_command(BINARY.as_ref(), "audit replay recent --trust-root trust-root.json").await;
+        let replica = self.wipe_follower(backlog).await;
+        let path = self.controller.get_directory().join(format!("replicas/{replica}/server.log"));
+        assert!(fs::read_to_string(path).unwrap().contains("installed a snapshot"));
     }
 
     async fn assert_replicas_are_intact(&self) {
@@ -328,7 +340,7 @@ fn build_payment(source: &str, destination: &str) -> TransferRequest {
 async fn previous_release_is_upgraded_under_load() {
     let old_binary = std::env::var_os("ZLEDGER_PREVIOUS_BINARY").expect("ZLEDGER_PREVIOUS_BINARY");
     let _permit = reserve_processes(REGIONS.len() * usize::from(REPLICA_COUNT)).await;
-    let deployment = Deployment::start(old_binary.into()).await;
+    let deployment = Deployment::start(old_binary.into(), REPLICA_COUNT).await;
     let ledger = &deployment.ledger;
     for region in REGIONS {
         ledger.open_account(&format!("{region}:1:1"), 1_000_000_000).await;
@@ -340,15 +352,21 @@ async fn previous_release_is_upgraded_under_load() {
     deployment.send_repeated_payments(&deployment.old_binary, &payment).await;
     let root = deployment.save_documents().await;
     let backlog = deployment.create_backlog().await;
-    let receipts: String = backlog.iter().map(|it| format!("{}\n", json!(it.1))).collect();
+    let receipts: String =
+        backlog.iter().map(|payment| format!("{}\n", json!(payment.1))).collect();
     fs::write(deployment.controller.get_directory().join("receipts.jsonl"), receipts).unwrap();
 
     let is_done = Cell::new(false);
-    let senders = (0..SENDERS_PER_REGION * 3).map(|it| deployment.send_transfers(it, &is_done));
+    let senders =
+        (0..SENDERS_PER_REGION * 3).map(|index| deployment.send_transfers(index, &is_done));
     let operator = async {
         deployment.upgrade_cluster(&backlog).await;
         deployment.attempt_late_downgrade().await;
-        deployment.reexecute_history(&backlog).await;
+        deployment.wipe_follower(&backlog).await;
+        // The replicas inherit this variable. Without it, they run as in a release.
+        if std::env::var_os("ZLEDGER_STATE_ROOTS").is_some() {
+            deployment.install_snapshot(&backlog).await;
+        }
         is_done.set(true);
     };
     let mut requests = tokio::join!(join_all(senders), operator).0.concat();
@@ -360,9 +378,46 @@ async fn previous_release_is_upgraded_under_load() {
     requests.push(build_payment("sg", "fra"));
     for region in REGIONS {
         let payee = format!("{region}:2:1");
-        let expected = requests.iter().filter(|it| *it.credit_account == *payee).count();
+        let expected = requests.iter().filter(|request| *request.credit_account == *payee).count();
         assert_eq!(ledger.get_balances(&payee).await, (expected as u64, 0), "{payee}");
     }
     deployment.verify_documents(&root).await;
+    deployment.assert_replicas_are_intact().await;
+}
+
+#[tokio::test]
+#[ignore = "needs the previous release's binary; checks/upgrade/run builds it"]
+async fn previous_release_settles_beside_detours_and_relays_none() {
+    let old_binary = std::env::var_os("ZLEDGER_PREVIOUS_BINARY").expect("ZLEDGER_PREVIOUS_BINARY");
+    let _permit = reserve_processes(REGIONS.len()).await;
+    let deployment = Deployment::start(old_binary.into(), 1).await;
+    let Deployment { ledger, controller, .. } = &deployment;
+    for region in REGIONS {
+        ledger.open_account(&format!("{region}:1:1"), 100).await;
+        ledger.open_account(&format!("{region}:2:1"), 0).await;
+    }
+    for region in ["sg", "fra"] {
+        deployment.upgrade_replicas(region, [0]).await;
+    }
+    // `autonomous_entries` does not count a cut before the regions' first contact.
+    ledger.settle_transfer("sg:1:1", "fra:2:1", 1).await;
+    controller.cut(Some(["sg", "fra"]), false).await.unwrap();
+    let held = build_payment("sg", "fra");
+    ledger.send_transfer(&held).await;
+    wait_for_value("the link is autonomous", async || {
+        (ledger.get_link("sg", "fra").await.autonomous_entries > 0).then_some(())
+    })
+    .await;
+    for (source, destination) in [("sg", "va"), ("va", "fra"), ("fra", "va"), ("va", "sg")] {
+        ledger.settle_transfer(&format!("{source}:1:1"), &format!("{destination}:2:1"), 1).await;
+    }
+    assert_eq!(ledger.get_link("sg", "fra").await.route, Some(LinkRoute::None));
+
+    deployment.upgrade_replicas("va", [0]).await;
+    let activation = format!("admin activate-version {} --timeout 60", ProtocolVersion::LATEST.0);
+    deployment.run_command(BINARY.as_ref(), &activation).await;
+    assert_eq!(ledger.wait_until_final(&held).await, (OutcomeStatus::Settled, None));
+    controller.heal(None, false).await.unwrap();
+    ledger.check_conservation().await;
     deployment.assert_replicas_are_intact().await;
 }

@@ -48,7 +48,7 @@ fn add_group_order(scalar: &mut [u8; 32]) {
 }
 
 pub fn list_receipts(history: &History) -> Vec<Value> {
-    let describe = |name, valid, it: &Receipt| json!({"name": name, "valid": valid, "receipt": encode_base64(it)});
+    let describe = |name, valid, receipt: &Receipt| json!({"name": name, "valid": valid, "receipt": encode_base64(receipt)});
     let valid = history.create_receipt(SG, 2, 1..4);
     let mut vectors = vec![
         describe("one event", true, &history.create_receipt(SG, 2, 2..3)),
@@ -56,23 +56,26 @@ pub fn list_receipts(history: &History) -> Vec<Value> {
         describe("whole block", true, &history.create_receipt(SG, 1, 0..9)),
         describe("credit at the destination", true, &history.create_receipt(FRA, 2, 1..2)),
     ];
-    let sign =
-        |signer: Signer, it: &mut Receipt| it.signature = signer.sign(it.header.compute_hash());
+    let sign = |signer: Signer, receipt: &mut Receipt| {
+        receipt.signature = signer.sign(receipt.header.compute_hash())
+    };
     let other_ledger = Signer { ledger: Hash::default(), ..history.create_signer(SG, 1) };
     let edits: [Edit<Receipt>; _] = [
-        ("changed amount", &|it| raise_amount(&mut it.events[1])),
-        ("reordered events", &|it| it.events.swap(0, 1)),
-        ("dropped event", &|it| drop(it.events.remove(1))),
-        ("no event", &|it| it.events.clear()),
-        ("another index", &|it| it.first_index = 0),
-        ("another height", &|it| it.header.height = 3),
-        ("shortened proof", &|it| _ = it.proof.pop()),
-        ("signature attributed to another replica", &|it| it.signature.replica = 0),
-        ("unknown replica", &|it| it.signature.replica = 3),
-        ("unknown region", &|it| it.header.region = RegionId(2)),
-        ("signature with an unreduced scalar", &|it| add_group_order(&mut it.signature.s)),
-        ("signature by another region", &|it| sign(history.create_signer(FRA, 1), it)),
-        ("signature for another ledger", &|it| sign(other_ledger.clone(), it)),
+        ("changed amount", &|receipt| raise_amount(&mut receipt.events[1])),
+        ("reordered events", &|receipt| receipt.events.swap(0, 1)),
+        ("dropped event", &|receipt| drop(receipt.events.remove(1))),
+        ("no event", &|receipt| receipt.events.clear()),
+        ("another index", &|receipt| receipt.first_index = 0),
+        ("another height", &|receipt| receipt.header.height = 3),
+        ("shortened proof", &|receipt| _ = receipt.proof.pop()),
+        ("signature attributed to another replica", &|receipt| receipt.signature.replica = 0),
+        ("unknown replica", &|receipt| receipt.signature.replica = 3),
+        ("unknown region", &|receipt| receipt.header.region = RegionId(2)),
+        ("signature with an unreduced scalar", &|receipt| {
+            add_group_order(&mut receipt.signature.s)
+        }),
+        ("signature by another region", &|receipt| sign(history.create_signer(FRA, 1), receipt)),
+        ("signature for another ledger", &|receipt| sign(other_ledger.clone(), receipt)),
     ];
     vectors.extend(edits.map(|(name, edit)| describe(name, false, &apply_edit(&valid, edit))));
     vectors
@@ -83,30 +86,39 @@ pub fn check_receipt(vector: &Value, genesis: &Genesis) -> bool {
 }
 
 pub fn list_checkpoints(history: &History) -> Vec<Value> {
-    let describe = |name, valid, it: &Checkpoint| json!({"name": name, "valid": valid, "checkpoint": encode_base64(it)});
+    let describe = |name, valid, checkpoint: &Checkpoint| json!({"name": name, "valid": valid, "checkpoint": encode_base64(checkpoint)});
     let names = ["holds, and a region without a head", "decisions", "release and refund"];
     let valid = names.into_iter().zip(&history.checkpoints);
-    let mut vectors: Vec<_> = valid.map(|(name, it)| describe(name, true, it)).collect();
+    let mut vectors: Vec<_> =
+        valid.map(|(name, checkpoint)| describe(name, true, checkpoint)).collect();
 
     fn get_source(checkpoint: &mut Checkpoint) -> &mut CertifiedHead {
         Arc::make_mut(checkpoint.cut.0[0].as_mut().unwrap())
     }
-    let resign_totals = |it: &mut Checkpoint, edit: fn(&mut Totals)| {
-        let mut head = get_source(it).head.clone();
+    let resign_totals = |checkpoint: &mut Checkpoint, edit: fn(&mut Totals)| {
+        let mut head = get_source(checkpoint).head.clone();
         edit(head.totals.get_mut(&"EUR".parse().unwrap()).unwrap());
-        it.cut.0[0] = Some(history.certify_head(head));
+        checkpoint.cut.0[0] = Some(history.certify_head(head));
     };
     let edits: [Edit<Checkpoint>; _] = [
-        ("another ledger", &|it| it.ledger = Hash::default()),
-        ("changed head", &|it| get_source(it).head.blocks.root = Hash::default()),
-        ("signatures of a minority", &|it| get_source(it).signatures.truncate(1)),
-        ("repeated signature", &|it| get_source(it).signatures[1] = get_source(it).signatures[0]),
-        ("signatures in decreasing order", &|it| get_source(it).signatures.reverse()),
-        ("heads at each other's indexes", &|it| it.cut.0.reverse()),
-        ("resolved but not decided", &|it| it.cut.0[1] = None),
-        ("decided but not sent", &|it| it.cut.0[0] = None),
-        ("signed head that creates money", &|it| resign_totals(it, |totals| totals.available += 1)),
-        ("signed head with wrong held money", &|it| resign_totals(it, |totals| totals.held += 1)),
+        ("another ledger", &|checkpoint| checkpoint.ledger = Hash::default()),
+        ("changed head", &|checkpoint| get_source(checkpoint).head.blocks.root = Hash::default()),
+        ("signatures of a minority", &|checkpoint| get_source(checkpoint).signatures.truncate(1)),
+        ("repeated signature", &|checkpoint| {
+            get_source(checkpoint).signatures[1] = get_source(checkpoint).signatures[0]
+        }),
+        ("signatures in decreasing order", &|checkpoint| {
+            get_source(checkpoint).signatures.reverse()
+        }),
+        ("heads at each other's indexes", &|checkpoint| checkpoint.cut.0.reverse()),
+        ("resolved but not decided", &|checkpoint| checkpoint.cut.0[1] = None),
+        ("decided but not sent", &|checkpoint| checkpoint.cut.0[0] = None),
+        ("signed head that creates money", &|checkpoint| {
+            resign_totals(checkpoint, |totals| totals.available += 1)
+        }),
+        ("signed head with wrong held money", &|checkpoint| {
+            resign_totals(checkpoint, |totals| totals.held += 1)
+        }),
     ];
     let valid = &history.checkpoints[2];
     vectors.extend(edits.map(|(name, edit)| describe(name, false, &apply_edit(valid, edit))));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde_json::{Value, json};
-use zledger_audit::{Challenge, Evidence, Witness};
+use zledger_audit::{Challenge, Evidence, SignedCommitment};
 use zledger_merkle::{MemoryTree, hash_leaf, prove_inclusion};
 use zledger_types::encoding::Format;
 use zledger_types::*;
@@ -12,7 +12,7 @@ use crate::evidence::{decode_field, encode_base64};
 use crate::ledger::*;
 
 /// A vector is valid if it has a `kind`. Every fault is one of `sg`.
-fn describe_evidence((name, kind, evidence): (&str, Option<&str>, Evidence)) -> Value {
+pub fn describe_evidence((name, kind, evidence): (&str, Option<&str>, Evidence)) -> Value {
     let (valid, region) = (kind.is_some(), kind.and(Some("sg")));
     json!({"name": name, "valid": valid, "region": region, "kind": kind, "evidence": encode_base64(&evidence)})
 }
@@ -32,8 +32,11 @@ pub fn list_evidence(history: &History) -> Vec<Value> {
 
 pub fn check_evidence(vector: &Value, genesis: &Genesis) -> bool {
     let verdict = decode_field::<Evidence>(vector, "evidence").verify(genesis);
-    let compare = |it: &zledger_audit::Verdict| {
-        assert_eq!(json!([it.region, it.kind]), json!([vector["region"], vector["kind"]]));
+    let compare = |verdict: &zledger_audit::Verdict| {
+        assert_eq!(
+            json!([verdict.region, verdict.kind]),
+            json!([vector["region"], vector["kind"]])
+        );
     };
     verdict.inspect(compare).is_ok()
 }
@@ -45,10 +48,10 @@ fn sign_statement(
     region: RegionId,
     nonce: Hash,
     blocks: TreeHead,
-) -> SignedStatement {
-    let statement = Statement { region, nonce, blocks, checkpoints: TreeHead::default() };
+) -> SignedTreeHead {
+    let statement = TreeHeadClaim { region, nonce, blocks, checkpoints: TreeHead::default() };
     let signature = history.create_signer(region, 0).sign(statement.compute_hash());
-    SignedStatement { statement, signature }
+    SignedTreeHead { statement, signature }
 }
 
 /// Returns the head of `sg` in checkpoint `number`: at height 2 in the first, and 4 in the third.
@@ -57,13 +60,17 @@ fn get_head(history: &History, number: usize) -> Arc<CertifiedHead> {
 }
 
 fn list_rollbacks(history: &History) -> Cases {
-    let witness = Witness::Receipt(history.create_receipt(SG, 2, 0..1));
-    let challenge = Challenge { salt: Hash([7; 32]), witnesses: vec![witness.compute_hash()] };
-    let unbound = Challenge { witnesses: vec![Hash::default()], ..challenge.clone() };
+    let commitment = SignedCommitment::Receipt(history.create_receipt(SG, 2, 0..1));
+    let challenge = Challenge { salt: Hash([7; 32]), commitments: vec![commitment.compute_hash()] };
+    let unbound = Challenge { commitments: vec![Hash::default()], ..challenge.clone() };
     let create = |region, height, challenge: &Challenge, nonce: &Challenge| {
         let blocks = build_tree(&history.regions[0].headers[..height]).head();
         let statement = sign_statement(history, region, nonce.compute_hash(), blocks);
-        Evidence::Rollback { witness: witness.clone(), challenge: challenge.clone(), statement }
+        Evidence::Rollback {
+            commitment: commitment.clone(),
+            challenge: challenge.clone(),
+            statement,
+        }
     };
     vec![
         ("rollback below a receipt", Some("rollback"), create(SG, 1, &challenge, &challenge)),
@@ -83,8 +90,8 @@ fn list_forks(
     let sign = |tree: &MemoryTree| sign_statement(history, SG, Hash::default(), tree.head());
     let create_fork = |statement, proven: &MemoryTree| {
         let Ok(prefix) = PrefixProof::create(proven, 2, 4);
-        let witness = Witness::Head(get_head(history, 1));
-        Evidence::Fork { tree: AuditTree::Blocks, witness, statement, prefix }
+        let commitment = SignedCommitment::Head(get_head(history, 1));
+        Evidence::Fork { tree: AuditTree::Blocks, commitment, statement, prefix }
     };
     let receipt = history.create_receipt(SG, 2, 0..1);
     let contradict = |tree: &MemoryTree, header| {
@@ -92,7 +99,7 @@ fn list_forks(
         let (receipt, header) = (receipt.clone(), HeaderProof { header, path });
         Evidence::ContradictedReceipt { receipt, statement: sign(tree), header }
     };
-    let unsigned = SignedStatement { signature: sign(honest).signature, ..sign(forked) };
+    let unsigned = SignedTreeHead { signature: sign(honest).signature, ..sign(forked) };
     vec![
         ("fork below a head", Some("fork"), create_fork(sign(forked), forked)),
         ("statement that extends the head", None, create_fork(sign(honest), honest)),
@@ -120,17 +127,23 @@ fn list_alarms(history: &History, honest: &MemoryTree, forked: &MemoryTree) -> C
         let Ok(proof) = PrefixProof::create(tree, 2, 4);
         Some(AlarmProof::Prefix(Tree::Blocks, proof))
     };
-    let prove_parcel = |parcel: &[u8]| {
-        let (parcels, hashes) = (vec![parcel.to_vec()], Vec::new());
-        let proof =
-            ParcelProof { peer: FRA, stream: Stream::Holds, first_index: 0, parcels, hashes };
-        Some(AlarmProof::Parcels(proof))
+    let prove_channel_batch = |channel_batch: &[u8]| {
+        let (channel_batches, hashes) = (vec![channel_batch.to_vec()], Vec::new());
+        let proof = ChannelBatchProof {
+            peer: FRA,
+            stream: Stream::Holds,
+            first_index: 0,
+            channel_batches,
+            hashes,
+        };
+        Some(AlarmProof::ChannelBatches(proof))
     };
     let forked_head = resign(&new, &|head| head.blocks = forked.head());
     let restored = resign(&old, &|head| head.time_ms = new.head.time_ms + 1);
     let unbalanced =
-        resign(&old, &|head| head.totals.values_mut().for_each(|it| it.available += 1));
-    let (parcel, empty) = (history.get_parcel(SG, Stream::Holds), HoldParcel::default());
+        resign(&old, &|head| head.totals.values_mut().for_each(|total| total.available += 1));
+    let (channel_batch, empty) =
+        (history.get_channel_batch(SG, Stream::Holds), HoldBatch::default());
     let with_empty = resign(&old, &|head| head.channels[1].holds.root = empty.compute_hash());
     vec![
         ("two heads at one height", Some("fork"), create(Fork, &[&new, &forked_head], None)),
@@ -157,8 +170,8 @@ fn list_alarms(history: &History, honest: &MemoryTree, forked: &MemoryTree) -> C
         (
             "empty parcel",
             Some("invalid_head"),
-            create(InvalidHead, &[&with_empty], prove_parcel(&empty.encode())),
+            create(InvalidHead, &[&with_empty], prove_channel_batch(&empty.encode())),
         ),
-        ("valid parcel", None, create(InvalidHead, &[&old], prove_parcel(parcel))),
+        ("valid parcel", None, create(InvalidHead, &[&old], prove_channel_batch(channel_batch))),
     ]
 }

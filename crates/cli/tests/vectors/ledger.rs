@@ -6,12 +6,13 @@ use std::sync::Arc;
 use zledger_merkle::{MemoryTree, prove_inclusion, prove_range};
 use zledger_state::{Ledger, MemoryOutbox};
 use zledger_types::encoding::Format;
+use zledger_types::view::RegionView;
 use zledger_types::*;
 
 pub const SG: RegionId = RegionId(0);
 pub const FRA: RegionId = RegionId(1);
 
-const START_TIME_MS: u64 = 1_800_000_000_000;
+pub const START_TIME_MS: u64 = 1_800_000_000_000;
 const REPLICA_COUNT: u8 = 3;
 
 /// An event's region, height and index.
@@ -53,7 +54,7 @@ fn create_key(region: RegionId, replica: u8) -> SigningKey {
     SigningKey::from_bytes(&[16 * region.0 + replica + 1; 32])
 }
 
-fn create_transfer(number: u8, credit_account: AccountId, amount: u64) -> Transfer {
+pub fn create_transfer(number: u8, credit_account: AccountId, amount: u64) -> Transfer {
     Transfer {
         id: TransferId([number; 16]),
         debit_account: create_account(SG, 1, 1001),
@@ -76,7 +77,7 @@ fn create_genesis() -> Genesis {
 }
 
 /// One request of every type other than a transfer, and a second currency.
-fn list_setup_requests() -> Vec<Request> {
+pub fn list_setup_requests() -> Vec<Request> {
     let [euro, yen] = ["EUR", "JPY"].map(|code| code.parse().unwrap());
     let [payer, payee] = [create_account(SG, 1, 1001), create_account(SG, 2, 7)];
     let largest = create_account(SG, 2, AccountId::MAX_NUMBER);
@@ -122,6 +123,12 @@ fn list_transfers() -> Vec<Request> {
 
 impl History {
     pub fn new() -> Self {
+        let mut history = Self::create_empty();
+        history.settle_transfers();
+        history
+    }
+
+    pub fn create_empty() -> Self {
         let genesis = Arc::new(create_genesis());
         let regions = [SG, FRA].map(|region| RegionHistory {
             ledger: Ledger::new(genesis.clone(), region),
@@ -129,9 +136,7 @@ impl History {
             headers: Vec::new(),
             events: Vec::new(),
         });
-        let mut history = Self { genesis, regions, checkpoints: Vec::new() };
-        history.settle_transfers();
-        history
+        Self { genesis, regions, checkpoints: Vec::new() }
     }
 
     fn settle_transfers(&mut self) {
@@ -142,12 +147,12 @@ impl History {
         let source = self.execute_block(SG, list_transfers(), vec![]);
         let first_entry = self.add_checkpoint(vec![Some(source.clone()), None]);
 
-        let holds = HoldParcel::decode(self.get_parcel(SG, Stream::Holds)).unwrap();
+        let holds = HoldBatch::decode(self.get_channel_batch(SG, Stream::Holds)).unwrap();
         let commands = vec![record(source), Command::DeliverHolds(SG, holds)];
         let destination = self.execute_block(FRA, vec![], commands);
         self.add_checkpoint(vec![None, Some(destination.clone())]);
 
-        let outcomes = OutcomeParcel::decode(self.get_parcel(FRA, Stream::Outcomes)).unwrap();
+        let outcomes = OutcomeBatch::decode(self.get_channel_batch(FRA, Stream::Outcomes)).unwrap();
         let commands = vec![record(destination.clone()), Command::DeliverOutcomes(FRA, outcomes)];
         self.execute_block(SG, vec![], commands);
         let commands = list_controls(first_entry, destination, &self.create_signer(SG, 0))
@@ -157,24 +162,25 @@ impl History {
         self.add_checkpoint(vec![Some(source), None]);
     }
 
-    /// Executes a sealed block, and certifies its head.
-    fn execute_block(
+    /// Executes a signing point, and certifies its head.
+    pub fn execute_block(
         &mut self,
         region: RegionId,
         requests: Vec<Request>,
         commands: Vec<Command>,
     ) -> Arc<CertifiedHead> {
-        let block = Block { time_ms: self.get_time_ms(), is_sealed: true, requests, commands };
+        let block =
+            Block { time_ms: self.get_time_ms(), is_signing_point: true, requests, commands };
         let history = &mut self.regions[region.index()];
         let execution = history.ledger.execute(&block, &mut history.outbox).unwrap();
         let mut events = Vec::new();
         execution.results.visit_events(&block, |event| events.push(event.into_owned()));
         history.headers.push(execution.header);
         history.events.push(events);
-        self.certify_head(execution.seal.unwrap().head)
+        self.certify_head(execution.signing_point.unwrap().head)
     }
 
-    fn add_checkpoint(&mut self, heads: Vec<Option<Arc<CertifiedHead>>>) -> GlobalEntry {
+    pub fn add_checkpoint(&mut self, heads: Vec<Option<Arc<CertifiedHead>>>) -> GlobalEntry {
         let proposal = CheckpointProposal { time_ms: self.get_time_ms(), cut: Cut(heads) };
         let entry = GlobalEntry { term: 1, proposal: Some(proposal) };
         self.checkpoints.push(Checkpoint::derive(&self.genesis, self.checkpoints.last(), &entry));
@@ -182,12 +188,17 @@ impl History {
     }
 
     fn get_time_ms(&self) -> u64 {
-        START_TIME_MS + self.regions.iter().map(|it| 250 * it.headers.len() as u64).sum::<u64>()
+        START_TIME_MS
+            + self.regions.iter().map(|region| 250 * region.headers.len() as u64).sum::<u64>()
     }
 
-    /// Returns the only parcel of the `stream` that `region` sends.
-    pub fn get_parcel(&self, region: RegionId, stream: Stream) -> &[u8] {
-        &self.regions[region.index()].outbox.get_parcels(RegionId(1 - region.0), stream)[0]
+    /// Returns the only channel batch of the `stream` that `region` sends.
+    pub fn get_channel_batch(&self, region: RegionId, stream: Stream) -> &[u8] {
+        &self.regions[region.index()].outbox.get_channel_batches(RegionId(1 - region.0), stream)[0]
+    }
+
+    pub fn get_view(&self, region: RegionId) -> RegionView {
+        self.regions[region.index()].ledger.get_view()
     }
 
     pub fn get_event(&self, (region, height, index): Location) -> &Event<'static> {
@@ -240,13 +251,14 @@ impl History {
         TransferProof { checkpoint, checkpoint_path, steps, outcome: None }
     }
 
-    /// Adds the only outcome parcel, under the head in checkpoint `head_number`, to a proof.
+    /// Adds the only outcome batch, under the head in checkpoint `head_number`, to a proof.
     pub fn create_outcome_proof(
         &self,
         (number, head_number): (u64, u64),
         locations: &[Location],
     ) -> TransferProof {
-        let parcel = OutcomeParcel::decode(self.get_parcel(FRA, Stream::Outcomes)).unwrap();
+        let channel_batch =
+            OutcomeBatch::decode(self.get_channel_batch(FRA, Stream::Outcomes)).unwrap();
         let earlier = (head_number < number).then(|| {
             let Ok(path) = prove_inclusion(&build_tree(&self.checkpoints), head_number - 1, number);
             EarlierCheckpoint {
@@ -254,7 +266,7 @@ impl History {
                 path,
             }
         });
-        let outcome = Some(OutcomeProof { parcel, index: 0, path: Vec::new(), earlier });
+        let outcome = Some(OutcomeProof { channel_batch, index: 0, path: Vec::new(), earlier });
         TransferProof { outcome, ..self.create_proof(number, locations) }
     }
 }

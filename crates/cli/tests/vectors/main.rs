@@ -4,11 +4,14 @@
 //! After a deliberate change of a format, update `docs/formats.md` and regenerate the files with
 //! `ZLEDGER_UPDATE_VECTORS=1 cargo test -p zledger --test vectors`.
 
+mod cancellations;
+mod concealment;
 mod evidence;
 mod faults;
 mod ledger;
 mod members;
 mod proofs;
+mod readmissions;
 mod values;
 
 use std::fs;
@@ -115,4 +118,27 @@ fn evidence_of_faults_is_pinned() {
 #[test]
 fn member_sets_are_pinned() {
     assert_vectors("member-sets.json", members::list_vectors, members::check_vector);
+}
+
+#[test]
+fn cancellations_are_pinned() {
+    assert_vectors(
+        "cancellations.json",
+        |_| cancellations::list_vectors(),
+        cancellations::check_vector,
+    );
+}
+
+#[test]
+fn readmissions_are_pinned() {
+    assert_vectors("readmissions.json", readmissions::list_vectors, cancellations::check_vector);
+}
+
+#[test]
+fn concealment_is_pinned() {
+    assert_vectors(
+        "concealment.json",
+        |_| concealment::list_vectors(),
+        cancellations::check_vector,
+    );
 }

@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use serde_json::{Value, json};
-use zledger_audit::{Challenge, Evidence, Witness, add_member_sets, decode_evidence};
+use zledger_audit::{Challenge, Evidence, SignedCommitment, add_member_sets, decode_evidence};
+use zledger_state::rules::{execute_member_action, record_member_set};
 use zledger_types::encoding::Format;
 use zledger_types::*;
 
@@ -40,10 +41,11 @@ impl<'a> Chain<'a> {
         ];
         let mut membership = Membership::new(&history.genesis, SG);
         for (height, change) in (1..).zip(changes) {
-            membership.execute_action(&AdminAction::ChangeMembers(change), height).unwrap();
+            execute_member_action(&mut membership, &AdminAction::ChangeMembers(change), height)
+                .unwrap();
             let keys: &[u8] = if height == 4 { &[0, ROTATED, 3] } else { &[0, 2] };
             let endorsed = chain.endorse_set(membership.pending.clone().unwrap(), keys);
-            membership.record_set(&Arc::new(endorsed.clone())).unwrap();
+            record_member_set(&mut membership, &Arc::new(endorsed.clone())).unwrap();
             chain.sets.push(endorsed);
         }
         chain
@@ -93,15 +95,16 @@ impl<'a> Chain<'a> {
 
     /// Returns evidence that the chain has only 1 block after `key` signed a receipt of block 2.
     fn prove_lost_receipt(&self, key: u8) -> String {
-        let witness = Witness::Receipt(decode_evidence(&self.create_receipt(2, key)).unwrap());
+        let commitment =
+            SignedCommitment::Receipt(decode_evidence(&self.create_receipt(2, key)).unwrap());
         let challenge =
-            Challenge { salt: Hash::default(), witnesses: vec![witness.compute_hash()] };
+            Challenge { salt: Hash::default(), commitments: vec![commitment.compute_hash()] };
         let Head { blocks, checkpoints, .. } = self.create_head(1, 0, &[]).head;
         let statement =
-            Statement { region: SG, nonce: challenge.compute_hash(), blocks, checkpoints };
+            TreeHeadClaim { region: SG, nonce: challenge.compute_hash(), blocks, checkpoints };
         let signature = self.sign_value(&statement, &[ROTATED])[0];
-        let statement = SignedStatement { statement, signature };
-        encode_base64(&Evidence::Rollback { witness, challenge, statement })
+        let statement = SignedTreeHead { statement, signature };
+        encode_base64(&Evidence::Rollback { commitment, challenge, statement })
     }
 
     /// Returns an alarm about a valid head at height 6, and a later one at `height`.
@@ -128,7 +131,7 @@ fn list_chains(chain: &Chain) -> Vec<Value> {
         ("same height", chain.edit_second_set(&[0, 2], |set| set.height = 1)),
         (
             "no voter",
-            chain.edit_second_set(&[0, 2], |set| set.members.retain(|_, it| !it.is_voter)),
+            chain.edit_second_set(&[0, 2], |set| set.members.retain(|_, member| !member.is_voter)),
         ),
         ("two successors", [&chain.sets[..2], &conflicting[1..]].concat()),
     ];
@@ -140,7 +143,7 @@ pub fn list_vectors(history: &History) -> Vec<Value> {
     let chain = Chain::new(history);
     let prove_fork = |second: &EndorsedMemberSet| {
         let proof =
-            Some(AlarmProof::MemberSets([&chain.sets[1], second].map(|it| it.clone().into())));
+            Some(AlarmProof::MemberSets([&chain.sets[1], second].map(|set| set.clone().into())));
         encode_base64(&Evidence::Alarm(Alarm {
             region: SG,
             kind: AlarmKind::Fork,
@@ -192,13 +195,13 @@ pub fn check_vector(vector: &Value, genesis: &Genesis) -> bool {
     let is_valid =
         |field: &str, verify: &dyn Fn(&str) -> bool| vector[field].as_str().is_none_or(verify);
     add_member_sets(genesis, &parse_field::<Vec<String>>(vector, "sets")).is_ok()
-        && is_valid("receipt", &|it| {
-            decode_evidence::<Receipt>(it).unwrap().verify(genesis).is_ok()
+        && is_valid("receipt", &|text| {
+            decode_evidence::<Receipt>(text).unwrap().verify(genesis).is_ok()
         })
-        && is_valid("head", &|it| {
-            decode_evidence::<CertifiedHead>(it).unwrap().verify(genesis).is_ok()
+        && is_valid("head", &|text| {
+            decode_evidence::<CertifiedHead>(text).unwrap().verify(genesis).is_ok()
         })
-        && is_valid("evidence", &|it| {
-            decode_evidence::<Evidence>(it).unwrap().verify(genesis).is_ok()
+        && is_valid("evidence", &|text| {
+            decode_evidence::<Evidence>(text).unwrap().verify(genesis).is_ok()
         })
 }

@@ -111,10 +111,12 @@ fn list_outcome_proofs(history: &History) -> Vec<Value> {
 
 fn list_edited_outcome_proofs(history: &History) -> Vec<Value> {
     let edits: [Edit<OutcomeProof>; _] = [
-        ("changed parcel", &|it| it.parcel.refusals.clear()),
-        ("changed parcel index", &|it| it.index = 1),
-        ("changed earlier checkpoint", &|it| it.earlier.as_mut().unwrap().checkpoint.time_ms += 1),
-        ("shortened earlier path", &|it| _ = it.earlier.as_mut().unwrap().path.pop()),
+        ("changed parcel", &|proof| proof.channel_batch.refusals.clear()),
+        ("changed parcel index", &|proof| proof.index = 1),
+        ("changed earlier checkpoint", &|proof| {
+            proof.earlier.as_mut().unwrap().checkpoint.time_ms += 1
+        }),
+        ("shortened earlier path", &|proof| _ = proof.earlier.as_mut().unwrap().path.pop()),
     ];
     Vec::from(edits.map(|(name, edit)| {
         let mut proof = history.create_outcome_proof((3, 2), &[CREDITED_HOLD, RELEASE]);
@@ -155,13 +157,13 @@ fn list_skipped_hold_proofs(history: &History) -> Vec<Value> {
 
 fn list_edited_proofs(history: &History) -> Vec<Value> {
     let edits: [Edit<TransferProof>; _] = [
-        ("changed amount in both forms", &|it| raise_amount(&mut it.steps[0].event)),
-        ("changed event index", &|it| it.steps[0].index = 1),
-        ("changed block time", &|it| it.steps[0].header.time_ms += 1),
-        ("changed checkpoint time", &|it| it.checkpoint.time_ms += 1),
-        ("shortened event path", &|it| _ = it.steps[0].event_path.pop()),
-        ("extended header path", &|it| it.steps[0].header_path.push(Hash::default())),
-        ("empty checkpoint path", &|it| it.checkpoint_path.clear()),
+        ("changed amount in both forms", &|proof| raise_amount(&mut proof.steps[0].event)),
+        ("changed event index", &|proof| proof.steps[0].index = 1),
+        ("changed block time", &|proof| proof.steps[0].header.time_ms += 1),
+        ("changed checkpoint time", &|proof| proof.checkpoint.time_ms += 1),
+        ("shortened event path", &|proof| _ = proof.steps[0].event_path.pop()),
+        ("extended header path", &|proof| proof.steps[0].header_path.push(Hash::default())),
+        ("empty checkpoint path", &|proof| proof.checkpoint_path.clear()),
     ];
     let valid = history.create_proof(3, &[SETTLEMENT]);
     Vec::from(edits.map(|(name, edit)| {
@@ -190,7 +192,7 @@ fn list_edited_documents(history: &History) -> Vec<Value> {
 }
 
 /// A vector is valid if it has a `status`.
-fn describe_proof(
+pub fn describe_proof(
     history: &History,
     name: &str,
     proof: &TransferProof,
@@ -214,10 +216,10 @@ fn render_proof(history: &History, proof: &TransferProof, kinds: &str) -> Value 
         "amount": transfer.currency.format_amount(transfer.amount),
         "currency": transfer.currency.code(),
     });
-    if let (Some(reference), Some(deadline_ms)) =
-        (transfer.get_reference_text(), transfer.deadline_ms)
-    {
+    if let Some(reference) = transfer.get_reference_text() {
         content["reference"] = json!(reference);
+    }
+    if let Some(deadline_ms) = transfer.deadline_ms {
         content["deadline"] = json!(jiff::Timestamp::from_millisecond(deadline_ms as i64).unwrap());
     }
     let mut events = proof.steps.iter();

@@ -11,7 +11,7 @@ use zledger_types::*;
 use crate::ledger::*;
 use crate::{create_variants, parse_field};
 
-fn describe_value<T: Format>(name: &str, value: &T) -> Value {
+pub fn describe_value<T: Format>(name: &str, value: &T) -> Value {
     let (type_name, bytes) = (format!("{:?}", T::TAG), hex::encode(value.encode()));
     json!({"name": name, "valid": true, "type": type_name, "bytes": bytes, "hash": value.compute_hash()})
 }
@@ -32,8 +32,8 @@ pub fn list_values(history: &History) -> Vec<Value> {
             vectors.extend(events.iter().enumerate().map(describe));
         }
     }
-    let holds = HoldParcel::decode(history.get_parcel(SG, Stream::Holds)).unwrap();
-    let outcomes = OutcomeParcel::decode(history.get_parcel(FRA, Stream::Outcomes)).unwrap();
+    let holds = HoldBatch::decode(history.get_channel_batch(SG, Stream::Holds)).unwrap();
+    let outcomes = OutcomeBatch::decode(history.get_channel_batch(FRA, Stream::Outcomes)).unwrap();
     let checkpoint = &history.checkpoints[2];
     vectors.extend([
         describe_value("sg holds for fra", &holds),
@@ -67,16 +67,38 @@ pub fn list_values(history: &History) -> Vec<Value> {
             ))),
         ),
     ]);
+    vectors.extend(list_state_root_events(checkpoint.cut.iter().next().unwrap()));
     vectors
 }
 
-fn describe_timed_holds(holds: &HoldParcel) -> Value {
-    let mut parcel = HoldParcel { first_sequence: 300, ..HoldParcel::default() };
+fn describe_timed_holds(holds: &HoldBatch) -> Value {
+    let mut channel_batch = HoldBatch { first_sequence: 300, ..HoldBatch::default() };
     for offset_ms in [0, 0, 30_000, -5] {
         let time_ms = holds.time_ms.strict_add_signed(offset_ms);
-        parcel.push_hold(&holds.transfers[0], time_ms, ProtocolVersion::V3);
+        channel_batch.push_hold(&holds.transfers[0], time_ms, ProtocolVersion::V3);
     }
-    describe_value("holds with time changes", &parcel)
+    describe_value("holds with time changes", &channel_batch)
+}
+
+/// The last commands of version 1 are included, because they determine the variants' numbers.
+fn list_state_root_events(CertifiedHead { head, signatures }: &CertifiedHead) -> [Value; 3] {
+    let create_tree = |size: u8| TreeHead { size: size.into(), root: hash_leaf(&[size]) };
+    let root = StateRoot {
+        region: head.region,
+        height: head.height(),
+        state: head.compute_hash(),
+        accounts: create_tree(1),
+        ids: hash_leaf(b"ids"),
+        summary: create_tree(2),
+        sections: create_tree(3),
+    };
+    let certified = CertifiedStateRoot { root, signatures: signatures.clone() };
+    let controls = [
+        ("set global base", Control::SetGlobalBase(GlobalBase { number: 300, term: 2 })),
+        ("capture state", Control::CaptureState { is_retained: true }),
+        ("record state root", Control::RecordStateRoot(certified.into())),
+    ];
+    controls.map(|(name, control)| describe_value(name, &Event::Control(Cow::Owned(control))))
 }
 
 fn list_time_reset_values(header: &BlockHeader) -> [Value; 2] {
@@ -117,12 +139,34 @@ fn list_reference_events(transfer: &Transfer) -> Vec<Value> {
         sibling_count: 300,
     };
     let with_origin = PaymentDetails { origin: Some(origin), ..payment.clone() };
+    let position = Position { height: 300, index: 200 };
+    let content = ReturnContent {
+        return_id: "R-1".to_owned(),
+        reason_code: Some("AC04".to_owned()),
+        text: None,
+        payment: Some(PaymentDetails { payment_type: PaymentType::Return, ..payment.clone() }),
+        is_flagged: true,
+    };
+    let details = ReturnDetails {
+        original_id: transfer.id,
+        original_position: position,
+        number: 3,
+        returnable_amount: 70_000,
+        content,
+    };
     let references = [
         ("payment", Reference::Payment(payment.into())),
         ("literal", literal),
         ("payment with origin", Reference::Payment(with_origin.into())),
+        ("return", Reference::Return(details.into())),
     ];
-    references.map(describe_reference).into()
+    let Transfer { id, debit_account: account, amount, currency, .. } = *transfer;
+    let issuance = Request::Issue(zledger_types::SupplyChange { id, account, amount, currency });
+    let issuance = issuance.with_reference(Some("RTGS 7".into()));
+    let request = Cow::Owned(issuance.with_credential(CredentialId([1; 32])));
+    let event = Event::Request { request, outcome: Outcome::Settled };
+    let values = references.map(describe_reference).into_iter();
+    values.chain([describe_value("attributed issuance", &event)]).collect()
 }
 
 fn list_admin_events() -> Vec<Value> {
@@ -143,6 +187,8 @@ fn list_admin_events() -> Vec<Value> {
             bank: Some(BankId(300)),
             values: vec![(Limit::WriteBurst, Some(1_000_000)), (Limit::MaxAccounts, None)],
         }),
+        AdminAction::SetDetour { peer: Some(FRA), is_allowed: true },
+        AdminAction::SetSuspension { bank: BankId(300), is_suspended: true },
     ];
     let describe_action = |action: AdminAction| {
         let name = action.get_name();
@@ -195,8 +241,8 @@ pub fn check_value(vector: &Value, genesis: &Genesis) -> bool {
         "BlockHeader" => compute_hash::<BlockHeader>(&bytes),
         "Head" => compute_hash::<Head>(&bytes),
         "Checkpoint" => compute_hash::<Checkpoint>(&bytes),
-        "HoldParcel" => compute_hash::<HoldParcel>(&bytes),
-        "OutcomeParcel" => compute_hash::<OutcomeParcel>(&bytes),
+        "HoldParcel" => compute_hash::<HoldBatch>(&bytes),
+        "OutcomeParcel" => compute_hash::<OutcomeBatch>(&bytes),
         other => panic!("unknown type {other}"),
     };
     hash.inspect(|hash| assert_eq!(json!(hash), vector["hash"], "{vector}")).is_some()

@@ -15,7 +15,7 @@ use super::restore_conflict::RestoreEvidence;
 use super::voter_wait::PreVoteQuorum;
 use super::{Consensus, Sender};
 use crate::message::{Position, VoteKind};
-use crate::{Config, LogSource, Trust};
+use crate::{Config, LogSource, RecoveryState};
 
 /// Ticks between the failover campaigns of consecutive members. Members tick out of phase, so 2
 /// is the least that leaves a whole tick between them.
@@ -24,6 +24,10 @@ const FAILOVER_SPACING_TICKS: u32 = 2;
 /// For this many ticks after a disconnect, messages from that leader are taken to predate it. They
 /// would otherwise renew the lease of a dead leader, and cancel the failover.
 const DRAIN_TICKS: u32 = 2;
+
+/// Members detect a silent leader up to this many ticks apart: they tick out of phase, and the
+/// leader batches its messages to some of them. The first campaign waits for all.
+const SILENCE_SKEW_TICKS: u32 = 2;
 
 /// An election that rests on an attestation skips a random number of terms. If it repeated a
 /// term that only a silent voter remembers, different entries would pass as equal on its return.
@@ -43,10 +47,18 @@ pub(super) struct Election {
     pub is_attested: bool,
 }
 
-/// Early campaigns after the leader's connection closed. Members campaign in turn, which avoids a
-/// split vote, and with a pre-vote, which members that still hear the leader ignore.
+#[derive(Clone, Copy)]
+pub(super) enum FailoverCause {
+    Disconnect,
+    Silence,
+}
+
+/// Early campaigns after the leader has failed. Members campaign in turn, which avoids a split
+/// vote, and with a pre-vote, which members that still hear the leader ignore.
 struct Failover {
     leader: u8,
+    /// Whether this member has neither campaigned nor granted a vote.
+    is_waiting_for_turn: bool,
     remaining_drain_ticks: u32,
     ticks_until_campaign: u32,
     /// The delay that lets a campaign in progress finish.
@@ -73,12 +85,15 @@ impl Election {
 
     /// Returns whether messages from `member` are ignored, because it has just disconnected.
     pub fn is_draining(&self, member: u8) -> bool {
-        self.failover.as_ref().is_some_and(|it| it.leader == member && it.remaining_drain_ticks > 0)
+        self.failover
+            .as_ref()
+            .is_some_and(|failover| failover.leader == member && failover.remaining_drain_ticks > 0)
     }
 
     pub fn postpone_failover(&mut self) {
         if let Some(failover) = &mut self.failover {
             failover.ticks_until_campaign = failover.retry_ticks;
+            failover.is_waiting_for_turn = false;
         }
     }
 
@@ -142,7 +157,7 @@ impl<L: LogSource> Consensus<L> {
                 self.skip_terms();
             }
             self.run_raft(|raft| raft.become_candidate());
-            if !self.rejoin.is_proven() || self.election.is_attested {
+            if !self.rejoin.is_recovered() || self.election.is_attested {
                 self.record_electorate(&[]);
             }
         } else {
@@ -170,8 +185,22 @@ impl<L: LogSource> Consensus<L> {
         }
     }
 
+    pub(super) fn detect_silent_leader(&mut self) {
+        let leader = self.get_leader().filter(|_| self.leadership.is_none());
+        let detector = self.silence_detector.as_mut();
+        if let Some(leader) =
+            detector.and_then(|detector| detector.poll_timeout(leader, self.tick_count))
+        {
+            self.start_failover(leader, FailoverCause::Silence);
+        }
+    }
+
     /// Gives up the lease of `leader`, and schedules this member's turn to campaign.
-    pub(super) fn start_failover(&mut self, leader: u8) {
+    pub(super) fn start_failover(&mut self, leader: u8, cause: FailoverCause) {
+        let (remaining_drain_ticks, skew_ticks) = match cause {
+            FailoverCause::Disconnect => (DRAIN_TICKS, 0),
+            FailoverCause::Silence => (0, SILENCE_SKEW_TICKS),
+        };
         let Config { member, heartbeat_ticks, election_ticks, .. } = self.config;
         let voters = self.active_configuration.get_voters().without(leader).iter();
         let rank = voters.filter(|voter| voter.wrapping_sub(leader) < member.wrapping_sub(leader));
@@ -179,8 +208,9 @@ impl<L: LogSource> Consensus<L> {
         self.raft.leader_id = raft::INVALID_ID;
         self.election.failover = Some(Failover {
             leader,
-            remaining_drain_ticks: DRAIN_TICKS,
-            ticks_until_campaign: 1 + offset_ticks,
+            is_waiting_for_turn: true,
+            remaining_drain_ticks,
+            ticks_until_campaign: 1 + skew_ticks + offset_ticks,
             retry_ticks: heartbeat_ticks.saturating_mul(2).saturating_add(offset_ticks),
             remaining_ticks: election_ticks,
         });
@@ -192,7 +222,7 @@ impl<L: LogSource> Consensus<L> {
         }
         // This member's own log may have lost that committed entry too.
         let recorded = self.config.rejoin.and_then(|it| it.recorded_voters);
-        if !self.rejoin.is_proven() && recorded.is_some_and(|it| last.index < it.min_index) {
+        if !self.rejoin.is_recovered() && recorded.is_some_and(|it| last.index < it.min_index) {
             return;
         }
         if self.find_missing_commit(last).is_some()
@@ -219,6 +249,27 @@ impl<L: LogSource> Consensus<L> {
             message.context = raft::CAMPAIGN_TRANSFER.into();
         }
         self.step_raft(message);
+        if kind == VoteKind::PreVote && sender.term > self.raft.term {
+            self.resolve_failover_order(sender.member, last);
+        }
+    }
+
+    /// Reacts to the pre-vote of `candidate`, whose log ends at `last`, during a failover.
+    ///
+    /// A candidate with a shorter log may lose, so this member campaigns ahead of its turn. Several
+    /// members can do so at once. Each withdraws for one with a longer log or an earlier turn.
+    fn resolve_failover_order(&mut self, candidate: u8, last: Position) {
+        let Some(failover) = &self.election.failover else { return };
+        let (log, member) = (&self.raft.raft_log, self.config.member);
+        let log_order = (last.term, last.index).cmp(&(log.last_term(), log.last_index()));
+        let turn_order =
+            member.wrapping_sub(failover.leader).cmp(&candidate.wrapping_sub(failover.leader));
+        if log_order.is_lt() && failover.is_waiting_for_turn && self.get_leader().is_none() {
+            self.election.postpone_failover();
+            self.start_campaign();
+        } else if log_order.then(turn_order).is_gt() && self.raft.state == StateRole::PreCandidate {
+            self.step_down();
+        }
     }
 
     pub(super) fn handle_vote_reply(
@@ -272,8 +323,8 @@ impl<L: LogSource> Consensus<L> {
         self.run_raft(|raft| raft.campaign(raft::CAMPAIGN_ELECTION));
         match quorum {
             // Only attestations prove restored voters. Those of release 0.2 do not report them.
-            PreVoteQuorum::Proven if self.ends_with_restore() => self.record_electorate(&[]),
-            PreVoteQuorum::Proven => {}
+            PreVoteQuorum::Recovered if self.ends_with_restore() => self.record_electorate(&[]),
+            PreVoteQuorum::Recovered => {}
             PreVoteQuorum::AllVoters => self.record_electorate(&grants),
             PreVoteQuorum::Attested => self.record_electorate(&[]),
         }
@@ -290,12 +341,14 @@ impl<L: LogSource> Consensus<L> {
 
     fn is_voter(&self) -> bool {
         self.active_configuration.get_voters().contains(self.config.member)
-            && self.is_counted(self.rejoin.get_trust())
+            && self.is_counted(self.rejoin.get_recovery_state())
             && !self.rejoin.is_awaiting_creation(self.raft.term)
     }
 
-    /// Returns whether the vote of a member with `trust` can complete a quorum.
-    pub(super) fn is_counted(&self, trust: Trust) -> bool {
-        self.active_configuration.list_groups().any(|voters| self.get_rule(voters).is_voter(trust))
+    /// Returns whether the vote of a member with `recovery_state` can complete a quorum.
+    pub(super) fn is_counted(&self, recovery_state: RecoveryState) -> bool {
+        self.active_configuration
+            .list_groups()
+            .any(|voters| self.get_rule(voters).is_voter(recovery_state))
     }
 }

@@ -14,13 +14,13 @@ use crate::{Entry, LogSource};
 
 /// What a follower knows about the leader of the current term.
 #[derive(Default)]
-pub(super) struct Following {
+pub(super) struct FollowerState {
     /// The log equals the leader's up to this index.
     matched_index: u64,
     pub leader_commit_index: u64,
 }
 
-impl Following {
+impl FollowerState {
     pub fn record_match(&mut self, index: u64) {
         self.matched_index = self.matched_index.max(index);
     }
@@ -50,7 +50,7 @@ impl<L: LogSource> Consensus<L> {
             let index = end_index.min(self.raft.raft_log.committed);
             self.step_raft(sender.create_message(MessageType::MsgHeartbeat));
             if self.is_current_leader(sender) {
-                self.following.record_match(index);
+                self.follower_state.record_match(index);
                 self.send(sender.member, Body::AppendAccepted { index });
             }
         } else if !self.is_write_backlogged() {
@@ -70,8 +70,8 @@ impl<L: LogSource> Consensus<L> {
         self.step_raft(sender.create_message(MessageType::MsgHeartbeat));
         if self.is_current_leader(sender) {
             self.send(sender.member, Body::HeartbeatReply { round });
-            let trust = self.rejoin.get_trust_for_leader(sender.term, sender.member);
-            if trust != self.rejoin.get_trust() {
+            let recovery_state = self.rejoin.get_trust_for_leader(sender.term, sender.member);
+            if recovery_state != self.rejoin.get_recovery_state() {
                 self.send(sender.member, Body::UncountedAttestation);
             }
         }
@@ -80,7 +80,7 @@ impl<L: LogSource> Consensus<L> {
 
     pub(super) fn handle_commit(&mut self, sender: Sender, commit_index: u64) {
         if self.is_current_leader(sender) {
-            let (state, log) = (&mut self.following, &mut self.raft.raft_log);
+            let (state, log) = (&mut self.follower_state, &mut self.raft.raft_log);
             state.leader_commit_index = state.leader_commit_index.max(commit_index);
             log.commit_to(state.leader_commit_index.min(state.matched_index).min(log.last_index()));
             self.update_active_configuration();
@@ -90,10 +90,15 @@ impl<L: LogSource> Consensus<L> {
     /// Returns the first index at which a leader's entries differ from committed ones.
     fn find_committed_conflict(&self, previous: Position, entries: &[Entry]) -> Option<u64> {
         let log = &self.raft.raft_log;
-        let positions = entries.iter().map(|it| Position { index: it.index, term: it.term });
-        let mut committed =
-            [previous].into_iter().chain(positions).take_while(|it| it.index <= log.committed);
-        committed.find(|it| !log.match_term(it.index, it.term)).map(|it| it.index)
+        let positions =
+            entries.iter().map(|entry| Position { index: entry.index, term: entry.term });
+        let mut committed = [previous]
+            .into_iter()
+            .chain(positions)
+            .take_while(|position| position.index <= log.committed);
+        committed
+            .find(|position| !log.match_term(position.index, position.term))
+            .map(|position| position.index)
     }
 
     fn is_current_leader(&self, sender: Sender) -> bool {

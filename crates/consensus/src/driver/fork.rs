@@ -96,7 +96,7 @@ impl<L: LogSource> Consensus<L> {
     /// two restored logs was given up, and after a power cut, attestations choose the side.
     pub(super) fn is_given_up(&self) -> bool {
         let last = self.get_position(self.raft.raft_log.last_index());
-        let is_attested = self.rejoin.is_proven() && !self.rejoin.has_lasting_proof();
+        let is_attested = self.rejoin.is_recovered() && !self.rejoin.has_lasting_proof();
         let mut reports = self.election.reported_commits.0.values();
         !is_attested
             && last.term < TERMS_PER_RESTORE
@@ -112,7 +112,8 @@ impl<L: LogSource> Consensus<L> {
         if self.get_leader().is_some() {
             return None;
         }
-        let is_relevant = |member| self.is_given_up() || self.get_reachable_trust(member).is_some();
+        let is_relevant =
+            |member| self.is_given_up() || self.get_reachable_recovery_state(member).is_some();
         let members: MemberMask = (self.election.reported_commits.0.keys().copied())
             .filter(|&it| self.is_forked(it) && is_relevant(it))
             .collect();
@@ -122,6 +123,6 @@ impl<L: LogSource> Consensus<L> {
     /// A new incarnation may have another disk.
     fn find_reported_commit(&self, member: u8) -> Option<ReportedCommit> {
         let reported = self.election.reported_commits.0.get(&member).copied();
-        reported.filter(|it| it.incarnation == self.presence.get_incarnation(member))
+        reported.filter(|it| it.incarnation == self.peer_liveness.get_incarnation(member))
     }
 }

@@ -1,4 +1,4 @@
-//! Replicates entries, admits unproven members, and advances the commit index.
+//! Replicates entries, admits recovering members, and advances the commit index.
 
 use std::cmp::Reverse;
 
@@ -8,13 +8,22 @@ use raft::{Progress, ProgressState};
 
 use super::read::ReadRounds;
 use super::translation::convert_to_id;
-use super::{Consensus, Sender};
+use super::{Consensus, MAX_CATCH_UP_BYTES_PER_TICK, Sender};
 use crate::message::{Body, Position};
 use crate::rejoin::encode_rejoin_context;
-use crate::{LogSource, MAX_MEMBER_COUNT, MemberMask, Trust};
+use crate::{LogSource, MAX_MEMBER_COUNT, MemberMask, RecoveryState};
 
 /// A member that lacks more committed entries than this is not [current](Consensus::list_current).
 const MAX_CURRENT_LAG: u64 = 1000;
+
+/// What lagging followers may receive per tick.
+#[derive(Clone, Copy)]
+pub(super) enum CatchUpLimit {
+    /// See [`Consensus::set_catch_up_bytes_per_tick`].
+    ReadBytes(u64),
+    /// See [`Consensus::set_catch_up_gain_per_tick`].
+    GainedBytes(u64),
+}
 
 /// The state of a leader. It lasts for one term.
 pub(super) struct Leadership {
@@ -35,9 +44,9 @@ impl Leadership {
 /// What the leader knows about one incarnation of a member, besides raft-rs's `Progress`.
 #[derive(Clone, Copy, Default)]
 pub(super) struct MemberState {
-    /// The incarnation and its trust, from its replies in this term. Trust that it reports in
-    /// another term says nothing about its acknowledgements in this one.
-    identity: Option<(u64, Trust)>,
+    /// The incarnation and its recovery state, from its replies in this term. The state that it
+    /// reports in another term says nothing about its acknowledgements in this one.
+    identity: Option<(u64, RecoveryState)>,
     has_rejoin_entry: bool,
     /// Whether the incarnation has reported an attestation that counts only in a new election.
     is_attested: bool,
@@ -48,7 +57,7 @@ pub(super) struct MemberState {
 }
 
 impl<L: LogSource> Consensus<L> {
-    /// Steps down in favor of the proven voter with the longest log, which campaigns at once.
+    /// Steps down in favor of the recovered voter with the longest log, which campaigns at once.
     /// Does nothing unless this member is the leader and has sent all entries to such a voter.
     pub fn transfer_leadership(&mut self) {
         self.transfer_leadership_to(self.active_configuration.latest.voters);
@@ -71,7 +80,7 @@ impl<L: LogSource> Consensus<L> {
         }
     }
 
-    /// On the leader, returns itself and the members that are proven, reply, and hold nearly all
+    /// On the leader, returns itself and the members that are recovered, reply, and hold nearly all
     /// committed entries.
     pub fn list_current(&self) -> MemberMask {
         let min_index = self.raft.raft_log.committed.saturating_sub(MAX_CURRENT_LAG);
@@ -86,18 +95,18 @@ impl<L: LogSource> Consensus<L> {
         self.list_peers().map(|peer| (peer, self.get_progress(peer).matched))
     }
 
-    /// Returns the followers without which the leader still has a majority of proven voters with
-    /// the longest durable logs. An unproven follower is never listed, and during a change of the
+    /// Returns the followers without which the leader still has a majority of recovered voters with
+    /// the longest durable logs. A recovering follower is never listed, and during a change of the
     /// configuration, none is.
-    pub fn list_spare_followers(&self) -> Vec<u8> {
+    pub fn list_non_quorum_followers(&self) -> Vec<u8> {
         if self.active_configuration.outgoing_voters.is_some() {
             return Vec::new();
         }
         let voters = self.active_configuration.latest.voters;
         let (mut followers, learners): (Vec<_>, Vec<_>) = self
             .list_peers()
-            .filter(|&peer| self.is_proven(peer))
-            .partition(|&it| voters.contains(it));
+            .filter(|&peer| self.is_recovered(peer))
+            .partition(|&peer| voters.contains(peer));
         followers.sort_by_key(|&peer| Reverse(self.get_progress(peer).matched));
         let log = &self.raft.raft_log;
         let is_own_disk_behind = log.persisted < log.committed;
@@ -105,15 +114,27 @@ impl<L: LogSource> Consensus<L> {
         followers.into_iter().skip(needed_count.into()).chain(learners).collect()
     }
 
-    /// Returns whether this member is the leader, and `peer` has replied as proven.
-    fn is_proven(&self, peer: u8) -> bool {
-        let identity =
-            self.leadership.as_ref().and_then(|it| it.members[usize::from(peer)].identity);
-        matches!(identity, Some((_, Trust::Proven)))
+    /// Returns whether this member is the leader, and no further entry can commit without another
+    /// acknowledgement, even once its own log is durable.
+    pub fn is_waiting_for_followers(&self) -> bool {
+        let log = &self.raft.raft_log;
+        self.leadership.is_some()
+            && log.committed < log.last_index()
+            && self.find_quorum_value(log.last_index(), |_, progress| progress.matched)
+                <= log.committed
+    }
+
+    /// Returns whether this member is the leader, and `peer` has replied as recovered.
+    fn is_recovered(&self, peer: u8) -> bool {
+        let identity = self
+            .leadership
+            .as_ref()
+            .and_then(|leadership| leadership.members[usize::from(peer)].identity);
+        matches!(identity, Some((_, RecoveryState::Recovered)))
     }
 
     fn is_replicating(&self, peer: u8) -> bool {
-        self.is_proven(peer)
+        self.is_recovered(peer)
             && self.get_progress(peer).state == ProgressState::Replicate
             && self.is_heard_within(peer, 2 * u64::from(self.config.heartbeat_ticks))
     }
@@ -128,7 +149,7 @@ impl<L: LogSource> Consensus<L> {
             blocked_commit_index: None,
         });
         self.election.cancel_failover();
-        self.mark_unproven_election();
+        self.mark_recovering_election();
     }
 
     pub(super) fn step_down(&mut self) {
@@ -189,6 +210,10 @@ impl<L: LogSource> Consensus<L> {
         let mut message = sender.create_message(MessageType::MsgAppendResponse);
         message.index = index;
         if let Some(hint) = rejection_hint {
+            // The follower rejects the next probe too, by when the term is loaded.
+            if !self.raft.store().prepare_term(hint.index) {
+                return;
+            }
             (message.reject, message.reject_hint, message.log_term) = (true, hint.index, hint.term);
         }
         self.step_raft(message);
@@ -198,7 +223,9 @@ impl<L: LogSource> Consensus<L> {
     pub(super) fn handle_heartbeat_reply(&mut self, sender: Sender, round: u64) {
         let Some(state) = self.register_reply(sender) else { return };
         state.confirmed_round = state.confirmed_round.max(round);
-        if std::mem::take(&mut state.may_retransmit) {
+        if std::mem::take(&mut state.may_retransmit)
+            && self.raft.store().prepare_term(self.get_progress(sender.member).next_idx - 1)
+        {
             self.step_raft(sender.create_message(MessageType::MsgHeartbeatResponse));
         }
         self.get_progress_mut(sender.member).recent_active = true;
@@ -220,23 +247,24 @@ impl<L: LogSource> Consensus<L> {
         }
     }
 
-    /// Appends one rejoin entry for the unproven incarnations that have none in this term.
-    pub(super) fn admit_unproven_members(&mut self) {
+    /// Appends one rejoin entry for the recovering incarnations that have none in this term.
+    pub(super) fn admit_recovering_members(&mut self) {
         let members = self.active_configuration.get_members();
         let Some(leadership) = &mut self.leadership else { return };
         leadership.members[usize::from(self.config.member)].identity =
             Some(self.rejoin.get_identity());
-        let mut unproven = Vec::new();
+        let mut recovering = Vec::new();
         for member in members.iter() {
             let state = &mut leadership.members[usize::from(member)];
-            if let Some((incarnation, Trust::Behind | Trust::Unverified)) = state.identity
+            if let Some((incarnation, RecoveryState::DataLost | RecoveryState::Unverified)) =
+                state.identity
                 && !std::mem::replace(&mut state.has_rejoin_entry, true)
             {
-                unproven.push((member, incarnation));
+                recovering.push((member, incarnation));
             }
         }
-        if !unproven.is_empty() {
-            self.append_entry(encode_rejoin_context(&unproven), Bytes::new());
+        if !recovering.is_empty() {
+            self.append_entry(encode_rejoin_context(&recovering), Bytes::new());
         }
     }
 
@@ -253,6 +281,35 @@ impl<L: LogSource> Consensus<L> {
             self.raft.raft_log.commit_to(index);
             self.update_active_configuration();
         }
+    }
+
+    fn has_current_majority(&self) -> bool {
+        let current = self.list_current();
+        self.active_configuration.list_groups().all(|voters| {
+            let current_count = voters.iter().filter(|&voter| current.contains(voter)).count();
+            2 * current_count > voters.count_members().into()
+        })
+    }
+
+    pub(super) fn refill_catch_up_budget(&mut self) {
+        let gained_bytes = match self.catch_up_limit {
+            CatchUpLimit::ReadBytes(byte_count) => {
+                return self.raft.mut_store().refill_read_budget(byte_count);
+            }
+            CatchUpLimit::GainedBytes(byte_count) => byte_count,
+        };
+        let commit_index = self.raft.raft_log.committed;
+        let lagging = self.list_peers().filter(|&peer| {
+            let progress = self.get_progress(peer);
+            progress.state == ProgressState::Replicate && progress.next_idx <= commit_index
+        });
+        let lagging_count = lagging.count() as u64;
+        let byte_count = if lagging_count > 0 && !self.has_current_majority() {
+            MAX_CATCH_UP_BYTES_PER_TICK
+        } else {
+            gained_bytes
+        };
+        self.raft.mut_store().refill_catch_up_budget(byte_count, commit_index, lagging_count);
     }
 
     /// Sends each follower what its window and the catch-up budget allow. The first follower to
@@ -279,7 +336,7 @@ impl<L: LogSource> Consensus<L> {
             let sent_index = self.get_progress(peer).next_idx - 1;
             let Some(leadership) = &mut self.leadership else { return };
             let announced = &mut leadership.members[usize::from(peer)].announced_commit_index;
-            if self.outbox.update_commit_index(peer, term, commit_index) {
+            if self.send_queue.update_commit_index(peer, term, commit_index) {
                 *announced = commit_index;
             } else if commit_index.min(sent_index) > *announced {
                 *announced = commit_index;
@@ -307,18 +364,21 @@ impl<L: LogSource> Consensus<L> {
     ) -> u64 {
         let Some(leadership) = &self.leadership else { return 0 };
         let find_in_group = |voters: MemberMask| {
-            let mut values = [(0, Trust::Behind); MAX_MEMBER_COUNT as usize];
+            let mut values = [(0, RecoveryState::DataLost); MAX_MEMBER_COUNT as usize];
             for (value, voter) in values.iter_mut().zip(voters.iter()) {
                 let state = &leadership.members[usize::from(voter)];
                 if voter == self.config.member {
-                    *value = (own_value, self.get_counted_trust(voter, self.rejoin.get_identity()));
+                    *value = (
+                        own_value,
+                        self.get_counted_recovery_state(voter, self.rejoin.get_identity()),
+                    );
                 } else if let Some(identity) = state.identity {
-                    let trust = if counts_attested && state.is_attested {
-                        Trust::Proven
+                    let recovery_state = if counts_attested && state.is_attested {
+                        RecoveryState::Recovered
                     } else {
-                        self.get_counted_trust(voter, identity)
+                        self.get_counted_recovery_state(voter, identity)
                     };
-                    *value = (get_peer_value(state, self.get_progress(voter)), trust);
+                    *value = (get_peer_value(state, self.get_progress(voter)), recovery_state);
                 }
             }
             self.get_rule(voters).find_quorum_value(&values[..voters.count_members().into()])
@@ -334,11 +394,12 @@ impl<L: LogSource> Consensus<L> {
         let is_expected = sender.term == self.raft.term && self.is_peer(sender.member);
         let leadership = self.leadership.as_mut().filter(|_| is_expected)?;
         let state = &mut leadership.members[usize::from(sender.member)];
-        let (incarnation, trust) = state.identity.unwrap_or((sender.incarnation, sender.trust));
+        let (incarnation, recovery_state) =
+            state.identity.unwrap_or((sender.incarnation, sender.recovery_state));
         if incarnation == sender.incarnation {
-            state.identity = Some((incarnation, trust.max(sender.trust)));
+            state.identity = Some((incarnation, recovery_state.max(sender.recovery_state)));
         } else {
-            let identity = Some((sender.incarnation, sender.trust));
+            let identity = Some((sender.incarnation, sender.recovery_state));
             *state = MemberState { identity, ..Default::default() };
             let next_index = self.raft.raft_log.last_index() + 1;
             *self.get_progress_mut(sender.member) =

@@ -8,7 +8,7 @@ use super::Consensus;
 use super::translation::convert_to_id;
 use crate::configuration::ActiveConfiguration;
 use crate::message::{Body, Position};
-use crate::{Configuration, LogSource, MemberMask, QuorumRule, Tally, Trust};
+use crate::{Configuration, LogSource, MemberMask, QuorumRule, RecoveryState, Tally};
 
 impl<L: LogSource> Consensus<L> {
     /// Returns the last configuration in the log, which may not be committed.
@@ -123,15 +123,20 @@ impl<L: LogSource> Consensus<L> {
 
     pub(super) fn get_rule(&self, voters: MemberMask) -> QuorumRule {
         let tolerated_rollbacks = self.config.rejoin.map_or(0, |rejoin| rejoin.tolerated_rollbacks);
-        let superseded_count = voters.iter().filter(|&it| self.presence.is_superseded(it)).count();
+        let superseded_count =
+            voters.iter().filter(|&it| self.peer_liveness.is_superseded(it)).count();
         let undetected_count = tolerated_rollbacks.saturating_sub(superseded_count as u8);
         QuorumRule::new(voters.count_members(), undetected_count)
     }
 
-    /// Returns how many more proven members would make a quorum of those that have a trust.
-    pub(super) fn count_missing(&self, get_trust: impl Fn(u8) -> Option<Trust>) -> u8 {
+    /// Returns how many more recovered members would make a quorum of those that have a recovery
+    /// state.
+    pub(super) fn count_missing(
+        &self,
+        get_recovery_state: impl Fn(u8) -> Option<RecoveryState>,
+    ) -> u8 {
         let count_in_group = |voters: MemberMask| {
-            let tally: Tally = voters.iter().filter_map(&get_trust).collect();
+            let tally: Tally = voters.iter().filter_map(&get_recovery_state).collect();
             self.get_rule(voters).count_missing(tally)
         };
         self.active_configuration.list_groups().map(count_in_group).max().unwrap_or(0)

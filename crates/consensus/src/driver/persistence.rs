@@ -4,7 +4,7 @@ use super::Consensus;
 use super::translation::convert_from_id;
 use crate::message::Position;
 use crate::store::convert_from_raft;
-use crate::{Entry, HardState, LogSource, Marker, Trust, WriteBatch};
+use crate::{Entry, HardState, LogSource, RecoveryState, Watermark, WriteBatch};
 
 impl<L: LogSource> Consensus<L> {
     /// Reports that all write batches up to `number` are durable, and readable from the
@@ -16,7 +16,7 @@ impl<L: LogSource> Consensus<L> {
         log.persisted = durable_index.min(log.unstable.offset - 1);
         log.store.evict_entries(log.persisted, self.config.cache_bytes);
         if self.rejoin.is_admitted_by(self.writes.get_durable_state().commit_index) {
-            self.rejoin.mark_proven();
+            self.rejoin.mark_recovered();
         }
         self.finish_unopposed_election();
         self.finish_election();
@@ -31,7 +31,7 @@ impl<L: LogSource> Consensus<L> {
         // Counting only durable entries keeps the commit index valid if this batch is torn.
         let commit_index = self.raft.raft_log.committed.min(self.raft.raft_log.persisted);
         let is_admitted = self.rejoin.is_admitted_by(commit_index);
-        let is_frozen = self.rejoin.get_lasting_trust() == Trust::Behind && !is_admitted;
+        let is_frozen = self.rejoin.get_lasting_trust() == RecoveryState::DataLost && !is_admitted;
         let commit_index = if is_frozen { previous.commit_index } else { commit_index };
         let hard_state = HardState {
             term: self.raft.term,
@@ -47,10 +47,10 @@ impl<L: LogSource> Consensus<L> {
             .then(|| self.writes.issue_batch(hard_state, entries, self.raft.raft_log.last_index()))
     }
 
-    pub(super) fn update_marker(&mut self) -> Option<Marker> {
+    pub(super) fn update_watermark(&mut self) -> Option<Watermark> {
         let index = self.marked_index;
         let last = Position { index, term: self.raft.store().get_term(index) };
-        self.rejoin.update_marker(self.writes.get_durable_state(), last)
+        self.rejoin.update_watermark(self.writes.get_durable_state(), last)
     }
 
     /// Returns whether the disk is so far behind that no more entries may accumulate in memory.

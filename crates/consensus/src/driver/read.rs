@@ -66,8 +66,8 @@ impl ReadRounds {
 
 impl<L: LogSource> Consensus<L> {
     /// Requests a [`ReadGrant`] that covers `read_id`, which must exceed all earlier ids. The
-    /// request is retried until it is granted, across leader changes. An unproven member waits
-    /// until it is proven.
+    /// request is retried until it is granted, across leader changes. A recovering member waits
+    /// until it is recovered.
     pub fn request_read(&mut self, read_id: u64) {
         self.reader.requested_id = self.reader.requested_id.max(Some(read_id));
     }
@@ -101,9 +101,12 @@ impl<L: LogSource> Consensus<L> {
     fn send_read_request(&mut self) {
         let Reader { requested_id, granted_id, inflight, .. } = &self.reader;
         let Some(read_id) = requested_id.filter(|_| requested_id > granted_id) else { return };
-        let Some(leader) = self.get_leader().filter(|_| self.rejoin.is_proven()) else { return };
+        let Some(leader) = self.get_leader().filter(|_| self.rejoin.is_recovered()) else { return };
         let term = self.raft.term;
-        if inflight.as_ref().is_some_and(|it| it.term == term && self.tick_count < it.retry_tick) {
+        if inflight
+            .as_ref()
+            .is_some_and(|inflight| inflight.term == term && self.tick_count < inflight.retry_tick)
+        {
             return;
         }
         let retry_tick = self.tick_count + 2 * u64::from(self.config.heartbeat_ticks);

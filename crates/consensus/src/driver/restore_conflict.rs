@@ -137,7 +137,7 @@ impl<L: LogSource> Consensus<L> {
             return Some(RejoinWait::Restore(self.raft.raft_log.last_index()));
         }
         if let Some((candidate, index)) = self.election.restore.refused_candidate
-            && self.get_reachable_trust(candidate).is_some()
+            && self.get_reachable_recovery_state(candidate).is_some()
         {
             return Some(RejoinWait::Restore(index));
         }
@@ -170,8 +170,8 @@ impl<L: LogSource> Consensus<L> {
         }
         let is_uncompared = |&member: &u8| {
             let incarnation = self.election.restore.contained_peers.get(&member);
-            !self.presence.is_superseded(member)
-                && incarnation != Some(&self.presence.get_incarnation(member))
+            !self.peer_liveness.is_superseded(member)
+                && incarnation != Some(&self.peer_liveness.get_incarnation(member))
         };
         members.without(self.config.member).iter().filter(is_uncompared).collect()
     }

@@ -4,9 +4,9 @@ use raft::eraftpb::{self, MessageType};
 
 use super::{Consensus, Sender};
 use crate::message::{Body, Position, VoteKind};
-use crate::outbox::Outgoing;
+use crate::send_queue::Outgoing;
 use crate::store::convert_from_raft;
-use crate::{LogSource, Trust};
+use crate::{LogSource, RecoveryState};
 
 /// raft-rs reserves the id 0 for "no member".
 pub(super) fn convert_to_id(member: u8) -> u64 {
@@ -37,7 +37,7 @@ impl<L: LogSource> Consensus<L> {
             let term = message.term;
             if let Some(body) = self.translate_message(recipient, message) {
                 self.observe_outgoing(recipient, &body);
-                self.outbox.push(Outgoing { recipient, term, body });
+                self.send_queue.push(Outgoing { recipient, term, body });
             }
         }
         self.raft.msgs = messages;
@@ -50,12 +50,12 @@ impl<L: LogSource> Consensus<L> {
             is_pre_vote,
             is_granted: !message.reject,
             // The request is the latest message from its sender.
-            candidate_incarnation: self.presence.get_incarnation(recipient),
+            candidate_incarnation: self.peer_liveness.get_incarnation(recipient),
         };
         let create_vote_request = |kind| Body::VoteRequest {
             kind,
             last: position,
-            counts_behind: self.is_counted(Trust::Behind),
+            counts_data_lost: self.is_counted(RecoveryState::DataLost),
         };
         Some(match message.msg_type {
             MessageType::MsgAppend => {
@@ -85,7 +85,7 @@ impl<L: LogSource> Consensus<L> {
     /// Learns raft-rs's decisions from the messages that report them.
     fn observe_outgoing(&mut self, recipient: u8, body: &Body) {
         match body {
-            Body::AppendAccepted { index } => self.following.record_match(*index),
+            Body::AppendAccepted { index } => self.follower_state.record_match(*index),
             Body::Heartbeat { .. } => self.allow_retransmission(recipient),
             Body::VoteRequest { kind: VoteKind::Vote | VoteKind::Transfer, .. } => {
                 self.open_ballot(true);

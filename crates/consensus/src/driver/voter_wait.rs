@@ -1,4 +1,4 @@
-//! The wait for all voters that precedes an election without a proven quorum.
+//! The wait for all voters that precedes an election without a recovered quorum.
 //!
 //! [`QuorumRule`](crate::QuorumRule) survives `tolerated_rollbacks` undetected rollbacks. More can
 //! lose entries that a voter outside the quorum still holds. So an unverified incarnation counts
@@ -13,7 +13,7 @@ use raft::StateRole;
 
 use super::{Consensus, Sender};
 use crate::message::Position;
-use crate::{LogSource, MemberMask, RecordedCommit, RecordedVoters, Resumption, Trust};
+use crate::{LogSource, MemberMask, RecordedCommit, RecordedVoters, RecoveryState, Resumption};
 
 /// The unverified incarnations that count in one term.
 #[derive(Default)]
@@ -25,7 +25,7 @@ pub(super) struct Electorate {
 /// Why the grants of a pre-vote suffice.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum PreVoteQuorum {
-    Proven,
+    Recovered,
     AllVoters,
     /// A proven quorum with an attested member. If the statement was false, a voter may hold
     /// entries and terms that no granting one remembers.
@@ -38,16 +38,22 @@ impl<L: LogSource> Consensus<L> {
         if self.must_postpone_restore() || self.find_own_missing_commit().is_some() {
             return None;
         }
-        let get_trust = |member| Some(self.find_grant(grants, member)?.1);
-        if self.count_missing_proven(get_trust) == 0 {
+        let get_recovery_state = |member| Some(self.find_grant(grants, member)?.1);
+        if self.count_missing_proven(get_recovery_state) == 0 {
             let is_attested = self.election.is_attested;
-            return Some(if is_attested { PreVoteQuorum::Attested } else { PreVoteQuorum::Proven });
+            return Some(if is_attested {
+                PreVoteQuorum::Attested
+            } else {
+                PreVoteQuorum::Recovered
+            });
         }
         let is_unanimous = self.list_required_voters().iter().all(|voter| {
-            get_trust(voter).is_some() || self.get_reachable_trust(voter) == Some(Trust::Behind)
+            get_recovery_state(voter).is_some()
+                || self.get_reachable_recovery_state(voter) == Some(RecoveryState::DataLost)
         });
         let is_complete = is_unanimous && self.list_uncompared_learners().count_members() == 0;
-        (is_complete && self.count_missing(get_trust) == 0).then_some(PreVoteQuorum::AllVoters)
+        (is_complete && self.count_missing(get_recovery_state) == 0)
+            .then_some(PreVoteQuorum::AllVoters)
     }
 
     /// Returns the index of the recorded commit, if it keeps this member from voting for a log that
@@ -55,7 +61,8 @@ impl<L: LogSource> Consensus<L> {
     pub(super) fn find_missing_commit(&self, last: Position) -> Option<u64> {
         let recorded = self.config.rejoin?.recorded_commit?;
         let is_missing = recorded > RecordedCommit { term: last.term, index: last.index };
-        (is_missing && self.rejoin.get_trust() == Trust::Unverified).then_some(recorded.index)
+        (is_missing && self.rejoin.get_recovery_state() == RecoveryState::Unverified)
+            .then_some(recorded.index)
     }
 
     /// Applies [`Self::find_missing_commit`] to this member's own log.
@@ -64,9 +71,13 @@ impl<L: LogSource> Consensus<L> {
     }
 
     /// Like [`Self::count_missing`], but counts unverified members as behind.
-    pub(super) fn count_missing_proven(&self, get_trust: impl Fn(u8) -> Option<Trust>) -> u8 {
+    pub(super) fn count_missing_proven(
+        &self,
+        get_recovery_state: impl Fn(u8) -> Option<RecoveryState>,
+    ) -> u8 {
         self.count_missing(|member| {
-            get_trust(member).map(|it| if it == Trust::Proven { it } else { Trust::Behind })
+            get_recovery_state(member)
+                .map(|it| if it == RecoveryState::Recovered { it } else { RecoveryState::DataLost })
         })
     }
 
@@ -86,38 +97,39 @@ impl<L: LogSource> Consensus<L> {
     /// Makes the unverified incarnations of `grants`, and this one, count in the current term.
     pub(super) fn record_electorate(&mut self, grants: &[Sender]) {
         let own = (self.config.member, self.rejoin.get_incarnation());
-        let incarnations = grants.iter().map(|it| (it.member, it.incarnation)).chain([own]);
+        let incarnations =
+            grants.iter().map(|grant| (grant.member, grant.incarnation)).chain([own]);
         self.electorate = Electorate { term: self.raft.term, incarnations: incarnations.collect() };
     }
 
-    /// Returns the trust with which an incarnation of `member` counts in the current term.
-    pub(super) fn get_counted_trust(
+    /// Returns the recovery state with which an incarnation of `member` counts in the current term.
+    pub(super) fn get_counted_recovery_state(
         &self,
         member: u8,
-        (incarnation, trust): (u64, Trust),
-    ) -> Trust {
+        (incarnation, recovery_state): (u64, RecoveryState),
+    ) -> RecoveryState {
         let Electorate { term, incarnations } = &self.electorate;
-        let is_counted = trust != Trust::Unverified
+        let is_counted = recovery_state != RecoveryState::Unverified
             || (*term == self.raft.term && incarnations.contains(&(member, incarnation)));
-        if is_counted { trust } else { Trust::Behind }
+        if is_counted { recovery_state } else { RecoveryState::DataLost }
     }
 
     /// Returns the incarnation and trust of `member` if it is this member, or among `grants`.
-    pub(super) fn find_grant(&self, grants: &[Sender], member: u8) -> Option<(u64, Trust)> {
+    pub(super) fn find_grant(&self, grants: &[Sender], member: u8) -> Option<(u64, RecoveryState)> {
         let grant = grants.iter().find(|grant| grant.member == member);
         let own = (member == self.config.member).then(|| self.rejoin.get_identity());
-        own.or(grant.map(|grant| (grant.incarnation, grant.trust)))
+        own.or(grant.map(|grant| (grant.incarnation, grant.recovery_state)))
     }
 
     /// Returns the required voters that this member has not heard from recently.
     pub(super) fn list_unreachable_voters(&self) -> MemberMask {
         let voters = self.list_required_voters().iter();
-        voters.filter(|&voter| self.get_reachable_trust(voter).is_none()).collect()
+        voters.filter(|&voter| self.get_reachable_recovery_state(voter).is_none()).collect()
     }
 
-    /// On a new leader, appends [`Resumption::Unconfirmed`] if it had no proven quorum. The entry
-    /// precedes the term's rejoin entries, so every member that they prove holds it.
-    pub(super) fn mark_unproven_election(&mut self) {
+    /// On a new leader, appends [`Resumption::Unconfirmed`] if it had no recovered quorum. The
+    /// entry precedes the term's rejoin entries, so every member that they prove holds it.
+    pub(super) fn mark_recovering_election(&mut self) {
         if self.electorate.term == self.raft.term {
             self.append_entry(Resumption::Unconfirmed.encode_context(), Bytes::new());
         }
@@ -131,11 +143,12 @@ impl<L: LogSource> Consensus<L> {
         if self.election.is_attested
             && let Some(leader) = self.get_leader()
             && self.get_position(previous_index).term == self.raft.term
-            && self.rejoin.get_trust_for_leader(self.raft.term, leader) == self.rejoin.get_trust()
+            && self.rejoin.get_trust_for_leader(self.raft.term, leader)
+                == self.rejoin.get_recovery_state()
         {
             self.election.is_attested = false;
-            if self.rejoin.is_proven() {
-                self.rejoin.mark_proven();
+            if self.rejoin.is_recovered() {
+                self.rejoin.mark_recovered();
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Attestations that do not precede the whole election of the leader that counts them.
 
-use zledger_consensus::{DiskOrigin, Promise, Resumption, Trust};
+use zledger_consensus::{DiskOrigin, Promise, RecoveryState, Resumption};
 
 use crate::checker::Checker;
 use crate::cluster::{Cluster, Options};
@@ -141,5 +141,8 @@ fn replacement_disk_is_behind_after_a_reboot_that_withdraws_its_attestation() {
     assert!(!cluster.get_process(followers[0]).consensus.has_lasting_proof());
     cluster.cut_power(&followers[..1]);
     cluster.start_members(&followers[..1]);
-    assert_eq!(cluster.get_process(followers[0]).consensus.get_trust(), Trust::Behind);
+    assert_eq!(
+        cluster.get_process(followers[0]).consensus.get_recovery_state(),
+        RecoveryState::DataLost
+    );
 }

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use zledger_consensus::{
-    Config, Consensus, DiskOrigin, Marker, Message, Recovered, RejoinConfig, Status, WriteBatch,
+    Config, Consensus, DiskOrigin, Message, Recovered, RejoinConfig, Status, Watermark, WriteBatch,
 };
 
 use crate::checker::Checker;
@@ -29,6 +29,7 @@ pub struct Options {
     pub max_message_bytes: u64,
     pub max_inflight_messages: usize,
     pub cache_bytes: u64,
+    pub detects_silence: bool,
 }
 
 impl Options {
@@ -42,6 +43,7 @@ impl Options {
             max_message_bytes: 4096,
             max_inflight_messages: 16,
             cache_bytes: 16_384,
+            detects_silence: crate::DETECTS_SILENCE,
         }
     }
 }
@@ -53,6 +55,8 @@ pub struct Faults {
     pub duplication: f64,
     /// A delayed message takes up to several election timeouts.
     pub delay: f64,
+    /// Added to the delay of every message.
+    pub latency_steps: u64,
     pub slow_sync: f64,
     /// That an unsynced batch reaches the disk, whole or in part, when its process crashes.
     pub unsynced_survival: f64,
@@ -60,7 +64,7 @@ pub struct Faults {
 
 pub struct Member {
     pub disk: SharedDisk,
-    pub marker: Option<Marker>,
+    pub watermark: Option<Watermark>,
     pub recorded_voters: Option<zledger_consensus::RecordedVoters>,
     pub recorded_commit: Option<zledger_consensus::RecordedCommit>,
     pub process: Option<Process>,
@@ -76,7 +80,7 @@ impl Member {
         let disk = SharedDisk(Rc::new(RefCell::new(Disk::format(origin))));
         Self {
             disk,
-            marker: None,
+            watermark: None,
             recorded_voters: None,
             recorded_commit: None,
             process: None,
@@ -141,7 +145,7 @@ impl Cluster {
         }
     }
 
-    /// Creates a group in which all members are proven and have applied one proposal.
+    /// Creates a group in which all members are recovered and have applied one proposal.
     pub fn start(options: Options) -> Self {
         let mut cluster = Self::format(options);
         cluster.start_members(&cluster.list_members());
@@ -192,7 +196,8 @@ impl Cluster {
 
     /// Returns the leader with the highest term.
     pub fn find_leader(&self) -> Option<u8> {
-        let leaders = self.list_running().into_iter().filter(|&it| self.get_status(it).is_leader);
+        let leaders =
+            self.list_running().into_iter().filter(|&member| self.get_status(member).is_leader);
         leaders.max_by_key(|&leader| self.get_status(leader).term)
     }
 
@@ -212,7 +217,8 @@ impl Cluster {
         }
     }
 
-    /// Ends processes. Markers survive. Unsynced writes are lost, apart from a possibly torn prefix.
+    /// Ends processes. Watermarks survive. Unsynced writes are lost, apart from a possibly torn
+    /// prefix.
     pub fn crash_members(&mut self, members: &[u8]) {
         for &member in members {
             let process = self.get_member(member).process.take();
@@ -233,7 +239,7 @@ impl Cluster {
 
     pub fn cut_power(&mut self, members: &[u8]) {
         self.crash_members(members);
-        members.iter().for_each(|&member| self.get_member(member).marker = None);
+        members.iter().for_each(|&member| self.get_member(member).watermark = None);
     }
 
     /// Crashes `member` and replaces its disk.
@@ -301,7 +307,8 @@ impl Cluster {
             }
             self.run_step();
         }
-        let statuses: Vec<_> = self.list_running().iter().map(|&it| self.get_status(it)).collect();
+        let statuses: Vec<_> =
+            self.list_running().iter().map(|&member| self.get_status(member)).collect();
         panic!("timeout with {:?}: {statuses:#?}", self.options);
     }
 
@@ -320,17 +327,17 @@ impl Cluster {
         attempt.expect("a proposal committed").0
     }
 
-    /// Asserts safety so far, and that every running member becomes proven, applies a new proposal
-    /// and gets its reads granted.
+    /// Asserts safety so far, and that every running member becomes recovered, applies a new
+    /// proposal and gets its reads granted.
     #[track_caller]
     pub fn assert_convergence(&mut self) {
         let index = self.commit_proposal();
         for member in self.list_running() {
             self.request_read(member);
             self.wait_until(|cluster| {
-                let is_proven = cluster.get_status(member).is_proven;
+                let is_recovered = cluster.get_status(member).is_recovered;
                 let process = cluster.get_process(member);
-                is_proven && process.applied_index >= index && process.pending_reads.is_empty()
+                is_recovered && process.applied_index >= index && process.pending_reads.is_empty()
             });
         }
         // The leader learns the followers' trust from their next heartbeat replies.
@@ -347,7 +354,7 @@ impl Cluster {
     }
 
     fn create_process(&mut self, member: u8) -> Process {
-        let Member { disk, marker, .. } = &self.members[usize::from(member)];
+        let Member { disk, watermark, .. } = &self.members[usize::from(member)];
         let Disk { origin, hard_state, .. } = *disk.0.borrow();
         let last_index = disk.0.borrow().entries.len() as u64;
         let incarnation = self.random.random();
@@ -362,7 +369,7 @@ impl Cluster {
             seed: self.random.random(),
             rejoin: self.options.tolerated_rollbacks.map(|tolerated_rollbacks| RejoinConfig {
                 incarnation,
-                marker: *marker,
+                watermark: *watermark,
                 tolerated_rollbacks,
                 recorded_voters: self.members[usize::from(member)].recorded_voters,
                 recorded_commit: self.members[usize::from(member)].recorded_commit,
@@ -372,8 +379,12 @@ impl Cluster {
         let checked_index = hard_state.commit_index.min(self.checker.committed.len() as u64);
         let applied_index = self.random.random_range(0..=checked_index);
         let recovered = Recovered { hard_state, last_index, applied_index };
+        let mut consensus = Consensus::new(config, recovered, disk.clone()).unwrap();
+        if self.options.detects_silence {
+            consensus.enable_silence_detection();
+        }
         Process {
-            consensus: Consensus::new(config, recovered, disk.clone()).unwrap(),
+            consensus,
             applied_index,
             pending_reads: VecDeque::new(),
             incarnation,
@@ -411,7 +422,7 @@ impl Cluster {
         let member = &mut self.members[usize::from(from)];
         let process = member.process.as_mut().expect("member is running");
         let output = process.consensus.poll_output().unwrap();
-        member.marker = output.marker.or(member.marker);
+        member.watermark = output.watermark.or(member.watermark);
         process.unsynced.extend(output.write);
         let status = process.consensus.get_status();
         if let Some(index) = process.consensus.get_conflict_index().filter(|_| !member.is_unchecked)
@@ -422,9 +433,10 @@ impl Cluster {
             self.checker.check_leader(status.term, process.incarnation);
         }
         while let Some(grant) = output.read
-            && let Some((_, index)) = process.pending_reads.pop_front_if(|it| it.0 <= grant.read_id)
+            && let Some((_, index)) =
+                process.pending_reads.pop_front_if(|read| read.0 <= grant.read_id)
         {
-            assert!(status.is_proven, "an unproven member got a read grant");
+            assert!(status.is_recovered, "an unproven member got a read grant");
             self.checker.check_read(grant.index, index);
         }
         let batches = std::iter::from_fn(|| {
@@ -451,7 +463,7 @@ impl Cluster {
         let copy_count = usize::from(!self.random.random_bool(self.faults.loss))
             + usize::from(self.random.random_bool(self.faults.duplication));
         for packet in std::iter::repeat_n(packet, copy_count) {
-            let mut delay = 1;
+            let mut delay = 1 + self.faults.latency_steps;
             if self.random.random_bool(self.faults.delay) {
                 let limit = 8 * u64::from(self.options.election_ticks) * STEPS_PER_TICK;
                 delay += self.random.random_range(0..limit) >> self.random.random_range(0..6);

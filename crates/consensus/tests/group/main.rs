@@ -15,3 +15,6 @@ mod replication;
 mod restore;
 mod slow_disks;
 mod voter_wait;
+
+/// The mode of a region's group. The target `group_without_silence_detection` has the other mode.
+const DETECTS_SILENCE: bool = true;

@@ -36,9 +36,12 @@ fn invalid_parameters_are_named_in_the_error() {
 /// Replaces some numbers with near or extreme values, and inverts some booleans.
 fn mutate_value(value: &mut Value, random: &mut impl RngExt) {
     match value {
-        Value::Object(fields) => fields.values_mut().for_each(|it| mutate_value(it, random)),
+        Value::Object(fields) => fields.values_mut().for_each(|field| mutate_value(field, random)),
         Value::Array(items) => {
-            items.iter_mut().filter(|it| it.is_object()).for_each(|it| mutate_value(it, random));
+            items
+                .iter_mut()
+                .filter(|item| item.is_object())
+                .for_each(|item| mutate_value(item, random));
         }
         Value::Bool(flag) => *flag ^= random.random_bool(0.2),
         Value::Number(number) if random.random_bool(0.2) => {

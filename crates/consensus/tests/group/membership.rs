@@ -84,7 +84,7 @@ fn replaced_configuration_entry_is_undone() {
     let (leader, followers) = cluster.get_roles();
     cluster.partition(&[leader]);
     cluster.propose_members(leader, &[leader, followers[0]], &[]).unwrap();
-    cluster.wait_until(|cluster| cluster.find_leader().is_some_and(|it| it != leader));
+    cluster.wait_until(|cluster| cluster.find_leader().is_some_and(|other| other != leader));
     cluster.crash_members(&[leader]);
     cluster.start_members(&[leader]);
     assert_eq!(cluster.get_configuration(leader).number, 1);

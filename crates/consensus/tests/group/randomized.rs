@@ -12,27 +12,27 @@ use crate::disk::Disk;
 
 const STEP_COUNT: u64 = 3_000;
 
-/// What a disk has lost since its member was last proven.
+/// What a disk has lost since its member was last recovered.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Damage {
+enum Corruption {
     Intact,
     Wiped,
     RolledBack,
-    /// Rolled back, and the marker that would reveal it is lost.
+    /// Rolled back, and the watermark that would reveal it is lost.
     Undetectable,
 }
 
-/// Injects faults within the fault model: at most half of the disks are damaged at a time, and at
+/// Injects faults within the fault model: at most half of the disks are corrupted at a time, and at
 /// most `tolerated_rollbacks` of them undetectably.
 struct Simulation {
     cluster: Cluster,
-    damage: Vec<Damage>,
-    /// Whether each member was proven, and has since lost neither its marker nor its disk.
+    corruption: Vec<Corruption>,
+    /// Whether each member was recovered, and has since lost neither its watermark nor its disk.
     has_proof: Vec<bool>,
     backups: Vec<Disk>,
     has_disk_faults: bool,
-    /// Whether leaders turn voters into learners and back. Only one disk is then damaged at a time,
-    /// because there may be as few as two voters.
+    /// Whether leaders turn voters into learners and back. Only one disk is then corrupted at a
+    /// time, because there may be as few as two voters.
     changes_voters: bool,
     repair_count: u64,
 }
@@ -50,19 +50,21 @@ impl Simulation {
             max_message_bytes: *[0, 400, 4096].choose(&mut random).unwrap(),
             max_inflight_messages: *[1, 4, 64].choose(&mut random).unwrap(),
             cache_bytes: *[0, 1000, 1 << 20].choose(&mut random).unwrap(),
+            detects_silence: crate::DETECTS_SILENCE,
         });
         let mut draw = |limit: f64| random.random_range(-limit / 2.0..limit).max(0.0);
         cluster.faults = Faults {
             loss: draw(0.2),
             duplication: draw(0.2),
             delay: draw(0.3),
+            latency_steps: 0,
             slow_sync: draw(0.9),
             unsynced_survival: draw(0.9),
         };
         cluster.start_members(&cluster.list_members());
         Self {
             cluster,
-            damage: vec![Damage::Intact; member_count.into()],
+            corruption: vec![Corruption::Intact; member_count.into()],
             has_proof: vec![false; member_count.into()],
             backups: vec![Disk::format(DiskOrigin::Existing); member_count.into()],
             has_disk_faults,
@@ -109,7 +111,7 @@ impl Simulation {
         let (member, leader) = (self.draw_member(), self.draw_member());
         if self.cluster.is_running(leader) {
             let current = self.cluster.get_configuration(leader).voters;
-            let is_voter = |it: &u8| current.contains(*it) != (*it == member);
+            let is_voter = |candidate: &u8| current.contains(*candidate) != (*candidate == member);
             let (voters, learners): (Vec<_>, Vec<_>) =
                 self.cluster.list_members().into_iter().partition(is_voter);
             if voters.len() >= 2 {
@@ -141,8 +143,8 @@ impl Simulation {
                 }
             }
             21..24 => self.backups[usize::from(member)] = cluster.get_disk(member).clone(),
-            24..28 => self.damage_disk(member, Damage::RolledBack),
-            28 => self.damage_disk(member, Damage::Wiped),
+            24..28 => self.corrupt_disk(member, Corruption::RolledBack),
+            28 => self.corrupt_disk(member, Corruption::Wiped),
             29 => self.cut_power(&all_members),
             _ => self.cut_power(&[member]),
         }
@@ -157,17 +159,20 @@ impl Simulation {
         }
     }
 
-    fn damage_disk(&mut self, member: u8, kind: Damage) {
+    fn corrupt_disk(&mut self, member: u8, kind: Corruption) {
         let index = usize::from(member);
         let is_unmarked = self.cluster.random.random_bool(0.3)
-            || self.cluster.members[index].marker.is_none()
-            || self.damage[index] == Damage::Undetectable;
-        let mut damage = self.damage.clone();
-        damage[index] =
-            if kind == Damage::RolledBack && is_unmarked { Damage::Undetectable } else { kind };
-        if self.has_disk_faults && self.try_set_damage(damage) {
+            || self.cluster.members[index].watermark.is_none()
+            || self.corruption[index] == Corruption::Undetectable;
+        let mut corruption = self.corruption.clone();
+        corruption[index] = if kind == Corruption::RolledBack && is_unmarked {
+            Corruption::Undetectable
+        } else {
+            kind
+        };
+        if self.has_disk_faults && self.try_set_corruption(corruption) {
             let disk = match kind {
-                Damage::Wiped => Disk::format(DiskOrigin::Replaced),
+                Corruption::Wiped => Disk::format(DiskOrigin::Replaced),
                 _ => self.backups[index].clone(),
             };
             // Every second host has recorded its last commit, which must not prevent the recovery.
@@ -188,39 +193,45 @@ impl Simulation {
     }
 
     fn cut_power(&mut self, members: &[u8]) {
-        let mut damage = self.damage.clone();
+        let mut corruption = self.corruption.clone();
         for &member in members {
-            if damage[usize::from(member)] == Damage::RolledBack {
-                damage[usize::from(member)] = Damage::Undetectable;
+            if corruption[usize::from(member)] == Corruption::RolledBack {
+                corruption[usize::from(member)] = Corruption::Undetectable;
             }
         }
-        if self.try_set_damage(damage) {
+        if self.try_set_corruption(corruption) {
             self.cluster.cut_power(members);
             members.iter().for_each(|&member| self.has_proof[usize::from(member)] = false);
         }
     }
 
-    /// Adopts `damage` if it is within the fault model, and returns whether it is.
-    fn try_set_damage(&mut self, damage: Vec<Damage>) -> bool {
-        let count = |kind| damage.iter().filter(|&&it| it == kind).count();
+    /// Adopts `corruption` if it is within the fault model, and returns whether it is.
+    fn try_set_corruption(&mut self, corruption: Vec<Corruption>) -> bool {
+        let count = |kind| corruption.iter().filter(|&&corruption| corruption == kind).count();
         let tolerated_rollbacks = self.cluster.options.tolerated_rollbacks.unwrap_or(1);
-        let max_count = (damage.len() / 2).min(if self.changes_voters { 1 } else { usize::MAX });
-        let is_allowed = damage.len() - count(Damage::Intact) <= max_count
-            && count(Damage::Undetectable) <= tolerated_rollbacks.into();
+        let max_count =
+            (corruption.len() / 2).min(if self.changes_voters { 1 } else { usize::MAX });
+        let is_allowed = corruption.len() - count(Corruption::Intact) <= max_count
+            && count(Corruption::Undetectable) <= tolerated_rollbacks.into();
         if is_allowed {
-            self.damage = damage;
+            self.corruption = corruption;
         }
         is_allowed
     }
 
     fn record_repairs(&mut self) {
         for member in self.cluster.list_running() {
-            let is_proven = self.cluster.get_status(member).is_proven;
-            let had_proof = std::mem::replace(&mut self.has_proof[usize::from(member)], is_proven);
-            assert!(is_proven || !had_proof, "a crash lost the proof: {:?}", self.cluster.options);
-            let damage = &mut self.damage[usize::from(member)];
-            if *damage != Damage::Intact && is_proven {
-                *damage = Damage::Intact;
+            let is_recovered = self.cluster.get_status(member).is_recovered;
+            let had_proof =
+                std::mem::replace(&mut self.has_proof[usize::from(member)], is_recovered);
+            assert!(
+                is_recovered || !had_proof,
+                "a crash lost the proof: {:?}",
+                self.cluster.options
+            );
+            let corruption = &mut self.corruption[usize::from(member)];
+            if *corruption != Corruption::Intact && is_recovered {
+                *corruption = Corruption::Intact;
                 self.repair_count += 1;
             }
         }
@@ -236,7 +247,11 @@ impl Simulation {
         cluster.start_members(&cluster.list_members());
         let recovery_ticks = 15 * u64::from(cluster.options.election_ticks);
         let get_commit_index = |cluster: &Cluster| {
-            cluster.list_members().into_iter().map(|it| cluster.get_status(it).commit_index).max()
+            cluster
+                .list_members()
+                .into_iter()
+                .map(|member| cluster.get_status(member).commit_index)
+                .max()
         };
         let commit_index = get_commit_index(cluster);
         let mut last_leader = cluster.find_leader();
@@ -247,24 +262,30 @@ impl Simulation {
         // A leader that commits its own removal steps down, which starts one more election.
         if cluster.find_leader().is_none()
             && get_commit_index(cluster) > commit_index
-            && last_leader.is_some_and(|it| !cluster.get_configuration(it).voters.contains(it))
+            && last_leader.is_some_and(|last_leader| {
+                !cluster.get_configuration(last_leader).voters.contains(last_leader)
+            })
         {
             cluster.run_ticks(recovery_ticks);
         }
         for member in cluster.list_members() {
             if let Some(RejoinWait::Members { reachable, .. }) =
                 cluster.get_status(member).rejoin_wait
-                && self.damage[usize::from(member)] == Damage::Intact
+                && self.corruption[usize::from(member)] == Corruption::Intact
             {
-                assert!(reachable.behind_count > 0, "{:?}", cluster.options);
-                assert!(self.damage.iter().any(|damage| *damage != Damage::Intact));
+                assert!(reachable.data_lost_count > 0, "{:?}", cluster.options);
+                assert!(self.corruption.iter().any(|corruption| *corruption != Corruption::Intact));
                 cluster.get_process(member).consensus.attest_disk();
             }
         }
         // A member with an outdated configuration cannot tell whether the latest one has a quorum.
-        let has_damage = self.damage.iter().any(|damage| *damage != Damage::Intact);
-        if self.changes_voters && has_damage && cluster.find_leader().is_none() {
-            for (member, _) in (0..).zip(&self.damage).filter(|(_, it)| **it == Damage::Intact) {
+        let has_corruption =
+            self.corruption.iter().any(|corruption| *corruption != Corruption::Intact);
+        if self.changes_voters && has_corruption && cluster.find_leader().is_none() {
+            for (member, _) in (0..)
+                .zip(&self.corruption)
+                .filter(|(_, corruption)| **corruption == Corruption::Intact)
+            {
                 cluster.get_process(member).consensus.attest_disk();
             }
         }

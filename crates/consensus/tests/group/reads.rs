@@ -10,8 +10,9 @@ fn simultaneous_reads_share_one_round() {
     for &follower in &followers {
         (0..1000).for_each(|_| cluster.request_read(follower));
     }
-    cluster
-        .wait_until(|it| followers.iter().all(|&id| it.get_process(id).pending_reads.is_empty()));
+    cluster.wait_until(|cluster| {
+        followers.iter().all(|&id| cluster.get_process(id).pending_reads.is_empty())
+    });
     // Per follower: a request, a heartbeat, its reply and a grant.
     assert_eq!(cluster.capture.unwrap().len(), 4 * followers.len());
 }
@@ -47,6 +48,8 @@ fn replayed_messages_do_not_grant_a_read_on_a_deposed_leader_or_its_follower() {
     assert_eq!(readers.map(|reader| cluster.get_process(reader).pending_reads.len()), [2, 2]);
 
     cluster.partition(&[]);
-    cluster.wait_until(|it| readers.iter().all(|&id| it.get_process(id).pending_reads.is_empty()));
+    cluster.wait_until(|cluster| {
+        readers.iter().all(|&id| cluster.get_process(id).pending_reads.is_empty())
+    });
     assert_eq!(cluster.checker.violation, None);
 }

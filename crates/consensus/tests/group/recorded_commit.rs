@@ -1,6 +1,6 @@
 //! Rollbacks that only the commit recorded outside the data directory shows.
 
-use zledger_consensus::{RecordedCommit, RejoinWait, Trust};
+use zledger_consensus::{RecordedCommit, RecoveryState, RejoinWait};
 
 use crate::cluster::{Cluster, Options};
 
@@ -68,5 +68,5 @@ fn marker_does_not_prove_a_disk_that_lacks_the_recorded_commit() {
     let term = cluster.get_disk(0).hard_state.term;
     cluster.get_member(0).recorded_commit = Some(RecordedCommit { term, index });
     cluster.start_members(&[0]);
-    assert_eq!(cluster.get_process(0).consensus.get_trust(), Trust::Unverified);
+    assert_eq!(cluster.get_process(0).consensus.get_recovery_state(), RecoveryState::Unverified);
 }

@@ -8,7 +8,10 @@ use crate::disk::Disk;
 
 /// Commits on four of seven, then lets one of the four return to the other three with an older
 /// disk. Returns the cluster and that member.
-fn reconnect_restored_member(tolerated_rollbacks: Option<u8>, has_marker: bool) -> (Cluster, u8) {
+fn reconnect_restored_member(
+    tolerated_rollbacks: Option<u8>,
+    has_watermark: bool,
+) -> (Cluster, u8) {
     let mut cluster = Cluster::start(Options { tolerated_rollbacks, ..Options::new(7) });
     let (leader, followers) = cluster.get_roles();
     let restored = followers[3];
@@ -17,7 +20,7 @@ fn reconnect_restored_member(tolerated_rollbacks: Option<u8>, has_marker: bool) 
     cluster.commit_proposal();
     cluster.crash_members(&[leader, restored, followers[4], followers[5]]);
     cluster.replace_disk(restored, backup);
-    if !has_marker {
+    if !has_watermark {
         cluster.cut_power(&[restored]);
     }
     cluster.partition(&[]);
@@ -27,14 +30,14 @@ fn reconnect_restored_member(tolerated_rollbacks: Option<u8>, has_marker: bool) 
 
 #[test]
 fn restored_disk_cannot_elect_a_leader_that_lacks_committed_entries() {
-    for has_marker in [true, false] {
-        let (mut cluster, restored) = reconnect_restored_member(Some(1), has_marker);
+    for has_watermark in [true, false] {
+        let (mut cluster, restored) = reconnect_restored_member(Some(1), has_watermark);
         cluster.assert_leaderless();
         let mut stopped = cluster.list_members();
         stopped.retain(|&it| !cluster.is_running(it));
         let unreachable = stopped.iter().copied().collect();
-        let (behind_count, unverified_count) = (has_marker.into(), (!has_marker).into());
-        let reachable = Tally { proven_count: 3, unverified_count, behind_count };
+        let (data_lost_count, unverified_count) = (has_watermark.into(), (!has_watermark).into());
+        let reachable = Tally { recovered_count: 3, unverified_count, data_lost_count };
         let expected = RejoinWait::Voters { reachable, unreachable, attestation_count: 1 };
         assert_eq!(cluster.get_status(restored).rejoin_wait, Some(expected));
         cluster.start_members(&stopped[..1]);
@@ -56,7 +59,7 @@ fn any_majority_resumes_after_process_crashes() {
         let members = cluster.list_members();
         cluster.crash_members(&members);
         cluster.start_members(&members[..=members.len() / 2]);
-        assert!(cluster.get_status(0).is_proven);
+        assert!(cluster.get_status(0).is_recovered);
         cluster.assert_convergence();
     }
 }
@@ -95,7 +98,7 @@ fn wiped_member_catches_up_whatever_its_role() {
         for member in cluster.list_members() {
             cluster.replace_disk(member, Disk::format(DiskOrigin::Replaced));
             cluster.start_members(&[member]);
-            assert!(!cluster.get_status(member).is_proven);
+            assert!(!cluster.get_status(member).is_recovered);
             cluster.assert_convergence();
             assert_eq!(cluster.get_disk(member).entries, cluster.checker.committed);
         }
@@ -131,7 +134,7 @@ fn replacement_disk_counts_after_a_power_cut_only_if_it_had_rejoined() {
         let copied_index = cluster.checker.committed.len() as u64;
         cluster.wait_until(|cluster| {
             let status = cluster.get_status(replaced);
-            status.durable_index >= copied_index && status.is_proven == has_rejoined
+            status.durable_index >= copied_index && status.is_recovered == has_rejoined
         });
         cluster.cut_power(&[0, 1, 2]);
         cluster.start_members(&[0, 1, 2]);
@@ -140,7 +143,7 @@ fn replacement_disk_counts_after_a_power_cut_only_if_it_had_rejoined() {
 }
 
 #[test]
-fn leader_admits_rebooted_followers_in_its_term_only_with_a_proven_quorum() {
+fn leader_admits_rebooted_followers_in_its_term_only_with_a_recovered_quorum() {
     for (rebooted_count, running_count, keeps_term) in [(3, 3, true), (6, 6, false)] {
         let mut cluster = Cluster::start(Options::new(7));
         let (leader, followers) = cluster.get_roles();
@@ -183,7 +186,7 @@ fn votes_for_an_earlier_incarnation_do_not_elect_a_restored_member() {
     cluster.partition(&[leader]);
     cluster.start_members(&[leader]);
     cluster.run_ticks(60);
-    for packet in cluster.capture.take().unwrap().into_iter().filter(|it| it.to == leader) {
+    for packet in cluster.capture.take().unwrap().into_iter().filter(|packet| packet.to == leader) {
         cluster.deliver_packet(packet);
         cluster.run_step();
         assert!(!cluster.get_status(leader).is_leader);

@@ -43,6 +43,22 @@ fn single_member_commits_only_what_is_durable() {
 }
 
 #[test]
+fn leader_waits_for_followers_only_until_its_own_sync_would_commit() {
+    for (member_count, stalled_count, expected) in [(1, 0, false), (5, 2, false), (5, 3, true)] {
+        let mut cluster = Cluster::start(Options::new(member_count));
+        let (leader, followers) = cluster.get_roles();
+        assert!(!cluster.get_process(leader).consensus.is_waiting_for_followers());
+        stall_syncs(&mut cluster, &[&[leader], &followers[..stalled_count]].concat(), true);
+        let index = cluster.propose(leader, 8).unwrap();
+        cluster.run_ticks(5);
+        assert_eq!(cluster.get_process(leader).consensus.is_waiting_for_followers(), expected);
+        stall_syncs(&mut cluster, &[leader], false);
+        cluster.run_ticks(5);
+        assert_eq!(cluster.get_status(leader).commit_index < index, expected);
+    }
+}
+
+#[test]
 fn stalled_disk_bounds_the_entries_in_memory() {
     for is_leader_stalled in [true, false] {
         let mut cluster = Cluster::start(Options::new(3));
@@ -114,6 +130,55 @@ fn catch_up_reads_a_bounded_amount_per_tick() {
         assert!(byte_count <= (tick_count + 1) * (10_000 + 4096), "{byte_count} in {tick_count}");
     }
     assert_eq!(cluster.get_status(follower).last_index, cluster.get_status(leader).last_index);
+}
+
+#[test]
+fn catch_up_ignores_its_limit_while_the_quorum_needs_the_follower() {
+    for is_needed in [false, true] {
+        let (mut cluster, leader, follower) = create_lagging_follower();
+        (0..2000).for_each(|_| _ = cluster.propose(leader, 1000));
+        cluster.run_ticks(200);
+        cluster.get_process(leader).consensus.set_catch_up_gain_per_tick(1000);
+        cluster.start_members(&[follower]);
+        if is_needed {
+            cluster.crash_members(&[3 - leader - follower]);
+        }
+        let start_index = cluster.get_status(follower).last_index;
+        cluster.run_ticks(20);
+        let gained_count = cluster.get_status(follower).last_index - start_index;
+        assert_eq!(gained_count > 50, is_needed, "{gained_count} entries");
+        assert!(is_needed || cluster.get_process(leader).consensus.is_catch_up_limited());
+    }
+}
+
+#[test]
+fn three_followers_catch_up_evenly_under_a_load_above_the_budget() {
+    for cache_bytes in [16_384, 1 << 24] {
+        let mut cluster = Cluster::start(Options { cache_bytes, ..Options::new(7) });
+        let (leader, followers) = cluster.get_roles();
+        let lagging = &followers[..3];
+        cluster.get_process(leader).consensus.set_catch_up_gain_per_tick(8000);
+        // Returns the number of entries that the lagging followers receive in one tick under load.
+        let run_tick = |cluster: &mut Cluster| {
+            let count_entries = |cluster: &Cluster| -> u64 {
+                let running = lagging.iter().filter(|&&member| cluster.is_running(member));
+                running.map(|&running| cluster.get_status(running).last_index).sum()
+            };
+            let previous_count = count_entries(cluster);
+            (0..10).for_each(|_| _ = cluster.propose(leader, 1000));
+            cluster.run_ticks(1);
+            count_entries(cluster) - previous_count
+        };
+        cluster.crash_members(lagging);
+        (0..50).for_each(|_| _ = run_tick(&mut cluster));
+        cluster.start_members(lagging);
+        let counts: Vec<_> = (0..400).map(|_| run_tick(&mut cluster)).collect();
+        assert!(counts.iter().all(|&count| count <= 80), "{counts:?}");
+        let last_index = cluster.get_status(leader).last_index;
+        assert!(
+            lagging.iter().all(|&member| cluster.get_status(member).last_index + 20 >= last_index)
+        );
+    }
 }
 
 #[test]

@@ -560,8 +560,9 @@ fn proven_majority_of_a_lost_configuration_elects_no_rebooted_member() {
     for seed in 0..20 {
         let (mut cluster, given_up_members) = restore_before_replacement(3, seed);
         cluster.cut_power(&[0]);
-        let (rebooted, proven) = given_up_members.split_at(1);
-        let (first, second) = if seed % 2 == 0 { (rebooted, proven) } else { (proven, rebooted) };
+        let (rebooted, recovered) = given_up_members.split_at(1);
+        let (first, second) =
+            if seed % 2 == 0 { (rebooted, recovered) } else { (recovered, rebooted) };
         disconnect_restored_leader(&mut cluster, &given_up_members);
         cluster.cut_links.extend(second.iter().flat_map(|&it| [(it, 2), (2, it)]));
         cluster.start_members(first);

@@ -110,3 +110,20 @@ fn stalled_vote_does_not_block_an_election_that_needs_every_voter() {
     cluster.commit_proposal();
     assert_eq!(cluster.checker.violation, None);
 }
+
+/// An isolated replica refuses its clients at once.
+#[test]
+fn election_on_slow_disks_isolates_no_member() {
+    for seed in 0..20 {
+        let mut cluster = Cluster::start(Options { seed, ..Options::new(7) });
+        slow_down_all_disks(&mut cluster, SYNC_STEPS);
+        let (_, followers) = cluster.get_roles();
+        crash_leader(&mut cluster, seed.is_multiple_of(2));
+        for step in 0..MAX_SYNC_COUNT * SYNC_STEPS {
+            cluster.run_step();
+            let isolated = followers.iter().find(|&&member| cluster.get_status(member).is_isolated);
+            assert_eq!(isolated, None, "seed {seed}, step {step}");
+        }
+        assert!(cluster.find_leader().is_some());
+    }
+}

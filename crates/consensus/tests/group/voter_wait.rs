@@ -1,6 +1,8 @@
 //! More undetected rollbacks than the quorum rule tolerates.
 
-use zledger_consensus::{DiskOrigin, RecordedVoters, RejoinWait, Resumption, Trust, Urgency};
+use zledger_consensus::{
+    DiskOrigin, RecordedVoters, RecoveryState, RejoinWait, Resumption, Urgency,
+};
 
 use crate::cluster::{Cluster, Options, STEPS_PER_TICK};
 use crate::disk::Disk;
@@ -48,7 +50,7 @@ fn power_cut_needs_every_voter_that_is_not_known_to_be_behind() {
         cluster.start_members(intact);
         cluster.run_ticks(LONG_WAIT_TICKS);
         let unreachable = lost.iter().copied().collect();
-        let reachable = intact.iter().map(|_| Trust::Unverified).collect();
+        let reachable = intact.iter().map(|_| RecoveryState::Unverified).collect();
         let expected = RejoinWait::Voters { reachable, unreachable, attestation_count: 4 };
         assert_eq!(cluster.get_status(0).rejoin_wait, (!lost.is_empty()).then_some(expected));
         lost.iter().for_each(|&it| cluster.replace_disk(it, Disk::format(DiskOrigin::Replaced)));
@@ -66,12 +68,12 @@ fn power_cut_needs_every_voter_that_is_not_known_to_be_behind() {
 fn member_resumed_from_a_memory_snapshot_loses_no_entry() {
     let mut cluster = Cluster::start(Options::new(7));
     cluster.crash_members(&[4, 5, 6]);
-    let (marker, disk) = (cluster.get_member(3).marker, cluster.get_disk(3).clone());
+    let (watermark, disk) = (cluster.get_member(3).watermark, cluster.get_disk(3).clone());
     cluster.commit_proposal();
     let committed = cluster.checker.committed.clone();
     cluster.crash_members(&[0, 1, 2]);
     cluster.replace_disk(3, disk);
-    cluster.get_member(3).marker = marker;
+    cluster.get_member(3).watermark = watermark;
     cluster.run_ticks(1);
     cluster.start_members(&[3, 4, 5, 6]);
     cluster.run_ticks(LONG_WAIT_TICKS);
@@ -80,13 +82,13 @@ fn member_resumed_from_a_memory_snapshot_loses_no_entry() {
 }
 
 #[test]
-fn proven_quorum_neither_waits_nor_marks_its_election() {
+fn recovered_quorum_neither_waits_nor_marks_its_election() {
     let mut cluster = Cluster::start(Options::new(7));
     cluster.crash_members(&[0, 1, 2, 3]);
     cluster.cut_power(&[4, 5, 6]);
     cluster.start_members(&[0, 1, 2, 3, 4]);
     cluster.run_ticks(3 * u64::from(cluster.options.election_ticks));
-    assert!(cluster.get_status(4).is_proven);
+    assert!(cluster.get_status(4).is_recovered);
     assert_eq!(list_resumptions(&cluster), [Resumption::Unconfirmed], "only that of the creation");
 }
 
@@ -113,7 +115,8 @@ fn paused_leader_does_not_commit_with_two_disks_that_forgot_its_successor() {
     let mut cluster = Cluster::start(Options::new(7));
     let (leader, followers) = cluster.get_roles();
     let (stale, restored, current) = (&followers[..2], &followers[2..4], &followers[4..]);
-    let backups = Vec::from_iter(restored.iter().map(|&it| (it, cluster.get_disk(it).clone())));
+    let backups =
+        Vec::from_iter(restored.iter().map(|&member| (member, cluster.get_disk(member).clone())));
     let paused_process = cluster.get_member(leader).process.take();
     cluster.partition(stale);
     cluster.commit_proposal();
@@ -142,12 +145,13 @@ fn member_that_starts_after_false_attestations_keeps_its_committed_entries_and_r
         let commit_index = cluster.get_disk(0).hard_state.commit_index;
         let entries = cluster.get_disk(0).entries.clone();
         cluster.start_members(&[0]);
-        cluster.wait_until(|it| it.get_process(0).consensus.get_conflict_index().is_some());
+        cluster
+            .wait_until(|cluster| cluster.get_process(0).consensus.get_conflict_index().is_some());
         let index = cluster.get_process(0).consensus.get_conflict_index().unwrap();
         assert!(index <= commit_index, "seed {seed}: {index} > {commit_index}");
         cluster.run_ticks(100);
         assert_eq!(cluster.get_disk(0).entries, entries, "seed {seed}");
-        assert!(!cluster.get_status(0).is_proven, "seed {seed}");
+        assert!(!cluster.get_status(0).is_recovered, "seed {seed}");
     }
 }
 
@@ -286,7 +290,10 @@ fn first_election_waits_for_a_formatted_voter_that_has_not_heard_from_every_othe
         cluster.partition(&[]);
         cluster.wait_until(|cluster| cluster.find_leader().is_some());
         for member in members {
-            assert_ne!(cluster.get_process(member).consensus.get_trust(), Trust::Behind);
+            assert_ne!(
+                cluster.get_process(member).consensus.get_recovery_state(),
+                RecoveryState::DataLost
+            );
         }
         cluster.assert_convergence();
     }

@@ -102,7 +102,7 @@ pub(super) const CONDITIONS: &[Condition] = &[
                 let leads =
                     [("ledger", clock.ledger_lead_ms), ("checkpoint", clock.checkpoint_lead_ms)];
                 let (kind, lead_ms) =
-                    leads.into_iter().find(|it| convert_ms(it.1) > max_seconds)?;
+                    leads.into_iter().find(|lead| convert_ms(lead.1) > max_seconds)?;
                 Some(format!(
                     "The {kind} time in {region} is {:.0} s ahead of its clocks. Once they are \
                      correct, run `zledger admin time reset --region {region}`.",
@@ -118,8 +118,9 @@ fn check_leaders(
     overview: &Overview,
     check: impl Fn(&str, &Clock) -> Option<String>,
 ) -> Vec<String> {
-    let leaders = overview.iter_member_statuses().filter(|it| it.role == ReplicaRole::Leader);
-    leaders.filter_map(|it| check(it.region.as_str(), it.clock.as_ref()?)).collect()
+    let leaders =
+        overview.iter_member_statuses().filter(|status| status.role == ReplicaRole::Leader);
+    leaders.filter_map(|leader| check(leader.region.as_str(), leader.clock.as_ref()?)).collect()
 }
 
 fn describe_skew(skew_ms: i64, max_seconds: f64) -> Option<String> {

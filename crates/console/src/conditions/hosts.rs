@@ -47,7 +47,8 @@ pub(super) const CONDITIONS: &[Condition] = &[
             limit in {{ $value | humanizeDuration }}",
         check: Check::Ledger(|overview, min_seconds| {
             let texts = overview.regions.values().flatten().filter_map(|replica| {
-                let seconds = replica.disk_remaining_seconds.filter(|&it| it < min_seconds)?;
+                let seconds =
+                    replica.disk_remaining_seconds.filter(|&remaining| remaining < min_seconds)?;
                 let name = name_replica(replica.status.as_ref()?);
                 Some(format!("{name} reaches its disk limit in {:.0} min.", seconds / 60.0))
             });
@@ -81,6 +82,18 @@ pub(super) const CONDITIONS: &[Condition] = &[
         }),
     },
     Condition {
+        name: "ZledgerArchiveProblem",
+        urgency: Urgency::Ticket,
+        threshold: 0.0,
+        expression: "zledger_archive_problems > 0",
+        delay: "5m",
+        summary: "Replica {{ $labels.replica }} of {{ $labels.region }} cannot use its archive",
+        check: Check::Replica(|Status { storage, .. }, _| {
+            let problems = storage.archive_problems.join("; ");
+            (!problems.is_empty()).then(|| format!("cannot use its archive: {problems}."))
+        }),
+    },
+    Condition {
         name: "ZledgerCertificateExpiring",
         urgency: Urgency::Ticket,
         threshold: MIN_VALIDITY_SECONDS,
@@ -90,7 +103,7 @@ pub(super) const CONDITIONS: &[Condition] = &[
         summary: "The {{ $labels.certificate }} certificate of replica {{ $labels.replica }} of \
             {{ $labels.region }} expires in {{ $value | humanizeDuration }}",
         check: Check::Ledger(|overview, min_seconds| {
-            (iter_expiries(overview, min_seconds).filter(|it| !is_credential(it.1)))
+            (iter_expiries(overview, min_seconds).filter(|expiry| !is_credential(expiry.1)))
                 .map(|(status, name, time)| {
                     format!("{}: its {name} certificate expires at {time}.", name_replica(status))
                 })
@@ -107,7 +120,7 @@ pub(super) const CONDITIONS: &[Condition] = &[
         summary: "A credential of the role {{ $labels.certificate }} expires in \
             {{ $value | humanizeDuration }}",
         check: Check::Ledger(|overview, min_seconds| {
-            (iter_expiries(overview, min_seconds).filter(|it| is_credential(it.1)))
+            (iter_expiries(overview, min_seconds).filter(|expiry| is_credential(expiry.1)))
                 .map(|(_, role, time)| {
                     format!("A credential of the role {role} expires at {time}.")
                 })
@@ -126,8 +139,10 @@ pub(super) const CONDITIONS: &[Condition] = &[
         check: Check::Ledger(|overview, _| {
             let texts = overview.regions.iter().filter_map(|(name, replicas)| {
                 let statuses = replicas.iter().filter_map(|replica| replica.status.as_ref());
-                let is_enforced =
-                    statuses.filter(|it| it.ready).map(|it| it.is_listing_enforced).max()?;
+                let is_enforced = statuses
+                    .filter(|status| status.ready)
+                    .map(|status| status.is_listing_enforced)
+                    .max()?;
                 (!is_enforced).then(|| {
                     format!(
                         "{name} accepts credentials and replicas that its chain does not list; run \
@@ -148,7 +163,8 @@ fn iter_expiries(
     let expiries = overview.iter_member_statuses().flat_map(|status| {
         status.certificate_expiries.iter().map(move |(name, &time)| (status, name.as_str(), time))
     });
-    expiries.filter(move |it| it.2.duration_since(overview.time).as_secs_f64() < min_seconds)
+    expiries
+        .filter(move |expiry| expiry.2.duration_since(overview.time).as_secs_f64() < min_seconds)
 }
 
 fn is_credential(certificate: &str) -> bool {

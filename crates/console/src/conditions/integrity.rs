@@ -1,10 +1,10 @@
 //! Conditions of the signed and stored history.
 
-use zledger_client::api::{Alarm, Status};
+use zledger_client::api::{Alarm, ReplicaRole, Status};
 
 use super::{Check, Condition, Urgency, name_replica};
 
-pub(super) const CONDITIONS: &[Condition] = &[TAMPER_ALARM];
+pub(super) const CONDITIONS: &[Condition] = &[TAMPER_ALARM, SHORTFALL];
 
 pub(crate) const TAMPER_ALARM: Condition = Condition {
     name: "ZledgerTamperAlarm",
@@ -18,6 +18,27 @@ pub(crate) const TAMPER_ALARM: Condition = Condition {
     check: Check::Ledger(|overview, _| {
         (overview.iter_statuses())
             .flat_map(|status| status.alarms.iter().map(|alarm| describe_alarm(status, alarm)))
+            .collect()
+    }),
+};
+
+const SHORTFALL: Condition = Condition {
+    name: "ZledgerShortfall",
+    urgency: Urgency::Ticket,
+    threshold: 0.0,
+    expression: "max by (region) (zledger_shortfalls \
+        and on (region, replica) zledger_leader == 1) > 0",
+    delay: "0s",
+    summary: "{{ $labels.region }} has {{ $value }} shortfall(s) from a readmission",
+    check: Check::Ledger(|overview, _| {
+        (overview.iter_statuses())
+            .filter(|status| status.role == ReplicaRole::Leader && status.shortfall_count > 0)
+            .map(|Status { region, shortfall_count, .. }| {
+                format!(
+                    "{region} has {shortfall_count} shortfall(s) from a readmission; \
+                     `zledger admin readmissions` lists them."
+                )
+            })
             .collect()
     }),
 };

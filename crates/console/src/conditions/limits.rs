@@ -37,7 +37,7 @@ fn describe_near_limits(status: &Status) -> impl Iterator<Item = String> {
     let counts = status.limits.near_limit_counts.iter().filter(|&(_, &count)| count > 0);
     counts.map(|(limit, &count)| {
         let banks: Vec<_> = (status.limits.banks.iter())
-            .filter(|(_, usage)| usage.get(limit).is_some_and(|it| it.is_near_limit()))
+            .filter(|(_, usage)| usage.get(limit).is_some_and(|usage| usage.is_near_limit()))
             .map(|(bank, _)| format!("bank {bank}"))
             .collect();
         let subject =

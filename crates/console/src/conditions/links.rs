@@ -39,7 +39,7 @@ pub(super) const CONDITIONS: &[Condition] = &[
         summary: "{{ $labels.region }} holds {{ $value | humanize }} transfers for \
             {{ $labels.peer }}, over a quarter of its limit",
         check: Check::Link(|LinkSummary { source, destination, link, .. }, max_fraction| {
-            let (count, limit) = (link.buffered_count, link.max_buffered_count);
+            let (count, limit) = (link.count_outbox_transfers(), link.max_buffered_count);
             (count as f64 > limit as f64 * max_fraction).then(|| {
                 format!("{source} holds {count} transfers for {destination}, of at most {limit}.")
             })
@@ -90,11 +90,12 @@ pub(super) const CONDITIONS: &[Condition] = &[
         summary: "The backlog from {{ $labels.region }} to {{ $labels.peer }} needs over 30 \
             minutes to drain",
         check: Check::Link(|LinkSummary { source, destination, link, drain, .. }, max_seconds| {
-            let forecast = match drain.filter(|_| link.buffered_count > 0)?.remaining_seconds {
-                Some(seconds) if seconds <= max_seconds => return None,
-                Some(seconds) => format!("needs {:.0} more minutes to drain", seconds / 60.0),
-                None => "does not shrink".into(),
-            };
+            let forecast =
+                match drain.filter(|_| link.count_outbox_transfers() > 0)?.remaining_seconds {
+                    Some(seconds) if seconds <= max_seconds => return None,
+                    Some(seconds) => format!("needs {:.0} more minutes to drain", seconds / 60.0),
+                    None => "does not shrink".into(),
+                };
             Some(format!("The backlog from {source} to {destination} {forecast}."))
         }),
     },
@@ -125,7 +126,9 @@ pub(super) const CONDITIONS: &[Condition] = &[
             {{ $value | humanizeDuration }} old{{ else }}{{ $labels.region }} has no checkpoint\
             {{ end }}",
         check: Check::Region(|name, summary, max_seconds| {
-            let is_old = summary.checkpoint_age_ms.is_none_or(|it| convert_ms(it) > max_seconds);
+            let is_old = summary
+                .checkpoint_age_ms
+                .is_none_or(|checkpoint_age_ms| convert_ms(checkpoint_age_ms) > max_seconds);
             (is_old && summary.checkpoint.is_some() && !summary.is_stale)
                 .then(|| format!("No recent checkpoint in {name}: proofs and remote reads lag."))
         }),
@@ -170,11 +173,18 @@ fn check_mode(overview: &Overview, summary: &LinkSummary) -> Option<String> {
 /// Gives both ends of a link the same text.
 fn describe_outage(overview: &Overview, source: &str, destination: &str) -> String {
     let (a, b) = (source.min(destination), source.max(destination));
-    let get_path = |source: &str, destination: &str| {
-        let mut links = overview.links.iter();
-        let link = links.find(|it| it.source == source && it.destination == destination);
-        link.map_or(PathState::Unknown, |it| it.path)
+    let find_link = |source: &str, destination: &str| {
+        overview.links.iter().find(|link| link.source == source && link.destination == destination)
     };
+    let get_path = |source, destination| {
+        find_link(source, destination).map_or(PathState::Unknown, |link| link.path)
+    };
+    let ends = [find_link(a, b), find_link(b, a)].into_iter().flatten();
+    let consequence =
+        match ends.filter(|summary| !summary.is_stale).find_map(|end| end.link.via.as_ref()) {
+            Some(via) => format!("transfers take a detour through {via}"),
+            None => "held transfers drain when it recovers".to_owned(),
+        };
     let cause = match (get_path(a, b), get_path(b, a)) {
         (PathState::Down, PathState::Down) => "is down in both directions".to_owned(),
         (PathState::Down, _) => format!("is down from {a} to {b}"),
@@ -183,7 +193,7 @@ fn describe_outage(overview: &Overview, source: &str, destination: &str) -> Stri
         _ => "is autonomous, and the leader of one end did not answer".into(),
     };
     format!(
-        "The link between {a} and {b} {cause}. Local settlement does not depend on it; held \
-         transfers drain when it recovers."
+        "The link between {a} and {b} {cause}. Local settlement does not depend on it; \
+         {consequence}."
     )
 }

@@ -3,7 +3,8 @@
 use super::{Check, Condition, Urgency, convert_ms};
 use crate::{Quorum, RegionSummary};
 
-/// A leader seals at least once a second, so a younger seal shows that the region commits.
+/// A leader adds a signing point at least once a second, so a younger signing point shows that the
+/// region commits.
 pub(crate) const MAX_HEAD_AGE_SECONDS: f64 = 10.0;
 
 pub(super) const CONDITIONS: &[Condition] = &[

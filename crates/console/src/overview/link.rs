@@ -28,7 +28,7 @@ pub struct LinkSummary {
     /// The source's counters.
     #[serde(flatten)]
     pub link: Link,
-    /// Present while the link reconciles, once it was polled twice.
+    /// Present while the link drains a backlog, once it was polled twice.
     pub drain: Option<Drain>,
 }
 
@@ -111,8 +111,11 @@ fn get_path_state(views: &Views, source: &str, destination: &str) -> Option<Path
 fn find_blocked_reason(views: &Views, source: &str, destination: &str) -> Option<String> {
     let ends = [source, destination];
     // An alarm is permanent, so a stale status counts.
-    let mut alarms = ends.iter().filter_map(|it| views.get(it)?.newest).flat_map(|it| &it.alarms);
-    if let Some(alarm) = alarms.find(|it| it.stops_region() && ends.contains(&it.region.as_str())) {
+    let mut alarms =
+        ends.iter().filter_map(|end| views.get(end)?.newest).flat_map(|status| &status.alarms);
+    if let Some(alarm) =
+        alarms.find(|alarm| alarm.stops_region() && ends.contains(&alarm.region.as_str()))
+    {
         return Some(format!("{} is stopped by a {} alarm", alarm.region, alarm.kind));
     }
     let failure = find_region_failure(views, source, destination)
@@ -136,6 +139,7 @@ fn find_region_failure(views: &Views, region: &str, peer: &str) -> Option<String
         _ => return None,
     };
     let link = views.get(peer)?.get_current_status()?.links.get(region)?;
-    let is_silent = link.is_receiving.map_or(link.mode == LinkMode::Autonomous, |it| !it);
+    let is_silent =
+        link.is_receiving.map_or(link.mode == LinkMode::Autonomous, |is_receiving| !is_receiving);
     is_silent.then_some(cause)
 }

@@ -85,7 +85,7 @@ pub struct RegionSummary {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Quorum {
-    /// A majority is ready, or a ready replica has just applied a seal.
+    /// A majority is ready, or a ready replica has just applied a signing point.
     Present,
     /// Too many members are down for a majority.
     Lost,
@@ -113,14 +113,17 @@ impl ReplicaReport {
 /// unless another URL shows that the cluster file is not in index order.
 pub(super) fn identify_replicas(now: Timestamp, replicas: &mut [ReplicaReport]) {
     let members = select_newest_sample(now, replicas).map(|(_, status)| status.members.clone());
-    let get_index = |replica: &ReplicaReport| replica.get_sample(now).map(|it| it.1.replica);
+    let get_index =
+        |replica: &ReplicaReport| replica.get_sample(now).map(|sample| sample.1.replica);
     let is_in_index_order = (replicas.iter().zip(0..=u8::MAX))
         .all(|(replica, position)| get_index(replica).is_none_or(|index| index == position));
     for (replica, position) in replicas.iter_mut().zip(0..=u8::MAX) {
         replica.index = get_index(replica).or(is_in_index_order.then_some(position));
         // A removed replica keeps its position in the cluster file, and must not count as down.
-        replica.is_member =
-            members.as_ref().zip(replica.index).is_none_or(|(members, it)| members.contains(&it));
+        replica.is_member = members
+            .as_ref()
+            .zip(replica.index)
+            .is_none_or(|(members, index)| members.contains(&index));
     }
 }
 
@@ -144,10 +147,12 @@ impl<'a> RegionView<'a> {
         let is_stale = observed_at.is_some_and(|time| time != now);
         let listed = || replicas.iter().filter(|replica| replica.is_member);
         let statuses = || listed().filter_map(|replica| replica.status.as_ref());
-        let ready: BTreeSet<_> = statuses().filter(|it| it.ready).map(|it| it.replica).collect();
+        let ready: BTreeSet<_> =
+            statuses().filter(|status| status.ready).map(|status| status.replica).collect();
         let polled: BTreeSet<_> = listed().filter_map(|replica| replica.index).collect();
         let members = newest.iter().flat_map(|status| status.members.iter().copied());
-        let mut unlisted_members: Vec<_> = members.filter(|it| !polled.contains(it)).collect();
+        let mut unlisted_members: Vec<_> =
+            members.filter(|member| !polled.contains(member)).collect();
         let replica_count = polled.len() + unlisted_members.len();
         // Each failed URL of unknown index stands for one of the remaining members.
         let unidentified_count = listed().filter(|replica| replica.index.is_none()).count();

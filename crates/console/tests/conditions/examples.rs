@@ -116,6 +116,11 @@ pub fn list_examples() -> Vec<Example> {
         &[("/sg/*/links/va/buffered_count", json!(250_001))],
     );
     add(
+        &["ZledgerBacklogCount"],
+        "500002 transfers for va",
+        &[("/sg/*/links/va/cancelled_count", json!(500_002))],
+    );
+    add(
         &["ZledgerBacklogValue"],
         "sg holds 1000000000.01 EUR for va",
         &[("/sg/*/links/va/buffered_amounts", json!({"EUR": "1000000000.01", "JPY": "5"}))],
@@ -137,17 +142,19 @@ pub fn list_examples() -> Vec<Example> {
     add(&[headroom, filling], "has 9.0 GiB", &[(available, json!(9 * GIB))]);
     add(&[filling], "limit in 108 min", &[(available, change(1024 * GIB, -8 * GIB))]);
     add(&[], "a disk that lasts over 4 hours", &[(available, change(1024 * GIB, -3 * GIB))]);
-    let damage = [
+    let corruption = [
         ("/va/1/storage/damage_count", json!(1)),
         ("/va/1/storage/last_damage", json!("log-3 is corrupt")),
         ("/va/1/storage/damage_age_ms", json!(3_599_000)),
     ];
-    add(&["ZledgerStorageDamage"], "1 of va found damaged files: log-3", &damage);
+    add(&["ZledgerStorageDamage"], "1 of va found damaged files: log-3", &corruption);
     add(
         &["ZledgerCommitRecordFailing"],
         "detects a rollback: read-only",
         &[("/va/1/storage/commit_record_error", json!("read-only"))],
     );
+    let problems = [("/va/1/storage/archive_problems", json!(["/mnt/a: blocks-7 is missing"]))];
+    add(&["ZledgerArchiveProblem"], "cannot use its archive: /mnt/a: blocks-7", &problems);
     add(
         &["ZledgerCertificateExpiring"],
         "replica certificate expires at 1970-01-20",
@@ -163,6 +170,7 @@ pub fn list_examples() -> Vec<Example> {
         "va accepts credentials and replicas",
         &[("/va/*/is_listing_enforced", json!(false))],
     );
+    add(&["ZledgerShortfall"], "va has 2 shortfall(s)", &[("/va/*/shortfall_count", json!(2))]);
 
     let with_clock = |field, value| {
         let clock = json!({

@@ -22,7 +22,7 @@ fn build_status(region: &str, replica: u8, peer: &str) -> Value {
         "role": if replica == 0 { "leader" } else { "follower" },
         "quorum_size": 2, "head_age_ms": 20, "ready": true, "has_background_work": false,
         "members": [0, 1, 2], "protocol_version": 2, "max_protocol_version": 2, "is_listing_enforced": true,
-        "checkpoint": 3, "checkpoint_age_ms": 900, "readable_checkpoint": 3, "alarms": [],
+        "checkpoint": 3, "checkpoint_age_ms": 900, "readable_checkpoint": 3, "alarms": [], "shortfall_count": 0,
         "certificate_expiries": {"replica": "1971-01-01T00:00:00Z"},
         "log_syncs": {"time_us": 900, "count": 0, "total_us": 0},
         "writes": {"total": no_writes, "recent": no_writes},
@@ -32,7 +32,8 @@ fn build_status(region: &str, replica: u8, peer: &str) -> Value {
         },
         "links": {peer: {
             "mode": "connected", "is_receiving": (replica == 0).then_some(true),
-            "buffered_count": 0, "max_buffered_count": 1_000_000, "sent_count": 0,
+            "buffered_count": 0, "cancelled_count": 0,
+            "max_buffered_count": 1_000_000, "sent_count": 0,
             "resolved_count": 0, "refunded_count": 0, "received_count": 0, "autonomous_entries": 0,
         }},
     })

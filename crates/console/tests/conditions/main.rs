@@ -1,4 +1,4 @@
-//! Checks that the notices, `deploy/alerts.yml` and `docs/runbook.md` have the same conditions.
+//! Checks that the notices, `deploy/alerts.yml` and the runbook have the same conditions.
 //!
 //! `ZLEDGER_REWRITE=1 cargo test -p zledger-console` regenerates `deploy/alerts.yml`.
 //! `checks/monitoring/run` runs the test that needs `promtool`.
@@ -29,12 +29,17 @@ fn each_example_gives_its_notices() {
 fn each_condition_has_an_example_and_a_runbook_entry() {
     let names: BTreeSet<_> = iter_conditions().map(|condition| condition.name).collect();
     assert_eq!(
-        list_examples().into_iter().flat_map(|it| it.alerts).collect::<BTreeSet<_>>(),
+        list_examples().into_iter().flat_map(|example| example.alerts).collect::<BTreeSet<_>>(),
         names
     );
-    let runbook = include_str!("../../../../docs/runbook.md");
+    let runbook = include_str!("../../../../docs/operators/runbook.md");
     let headings = runbook.lines().filter_map(|line| line.strip_prefix("### "));
-    assert_eq!(headings.filter(|it| it.starts_with("Zledger")).collect::<BTreeSet<_>>(), names);
+    let rules = include_str!("../../../../deploy/alerts.yml");
+    let alerts = rules.lines().filter_map(|line| line.trim_start().strip_prefix("- alert: "));
+    assert_eq!(
+        headings.filter(|heading| heading.starts_with("Zledger")).collect::<BTreeSet<_>>(),
+        BTreeSet::from_iter(alerts)
+    );
     for condition in iter_conditions() {
         let (name, severity) = (condition.name, prometheus::get_severity(condition));
         let start = format!("### {name}\n\n**{severity}.**").to_lowercase();

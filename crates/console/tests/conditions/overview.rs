@@ -76,7 +76,10 @@ fn a_link_shows_why_no_transfer_passes() {
     let pause = json!({"transfers_per_second": 0, "expires_at": "1970-01-02T00:00:00Z"});
     let overview = observe_ledger(&[("/sg/*/links/va/drain_limit", pause)]);
     let reasons = list_blocked_reasons(&overview);
-    assert!(matches!(reasons[..], [None, Some(it)] if it.contains("paused")), "{reasons:?}");
+    assert!(
+        matches!(reasons[..], [None, Some(reason)] if reason.contains("paused")),
+        "{reasons:?}"
+    );
 }
 
 #[test]

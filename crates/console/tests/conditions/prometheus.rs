@@ -11,8 +11,8 @@ use crate::examples::{Example, list_examples};
 use crate::ledger::{LAST_MINUTE, iter_polls};
 
 const RULES_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml");
-/// The recording rules precede this line, and are not generated.
-const MARKER: &str = "      # The alerts are generated from crates/console/src/conditions.\n";
+/// The recording rules and the backup's alert precede this line, and are not generated.
+const MARKER: &str = "      # The other alerts are generated from crates/console/src/conditions.\n";
 
 pub fn get_severity(condition: &Condition) -> &'static str {
     match condition.urgency {
@@ -36,7 +36,7 @@ fn format_rule(condition: &Condition) -> String {
         annotations:
           summary: >-
             {summary}
-          runbook: docs/runbook.md#{anchor}
+          runbook: docs/operators/runbook.md#{anchor}
 "
     )
 }
@@ -51,7 +51,8 @@ fn scrape_series(example: &Example) -> BTreeMap<String, Vec<String>> {
             if let Ok(status) = reply {
                 text += &Metrics::new(&status.region, status.replica).encode_text(&status);
             }
-            let lines = text.lines().filter(|it| !it.starts_with('#') && !it.contains("_bucket{"));
+            let lines =
+                text.lines().filter(|line| !line.starts_with('#') && !line.contains("_bucket{"));
             for (name, value) in lines.map(|line| line.rsplit_once(' ').unwrap()) {
                 let create_values = || vec!["stale".to_owned(); LAST_MINUTE as usize + 1];
                 series.entry(name.to_owned()).or_insert_with(create_values)[minute] = value.into();
@@ -90,13 +91,17 @@ fn shipped_rules_are_those_of_the_conditions() {
 #[test]
 fn rules_and_runbook_name_only_metrics_that_a_replica_serves() {
     let series = list_examples().iter().flat_map(scrape_series).collect::<BTreeMap<_, _>>();
-    let served: BTreeSet<_> = series.keys().map(|it| it.split('{').next().unwrap()).collect();
-    let text =
-        std::fs::read_to_string(RULES_PATH).unwrap() + include_str!("../../../../docs/runbook.md");
-    let words = text.split(|it: char| !it.is_ascii_alphanumeric() && !"_:".contains(it));
+    let served: BTreeSet<_> = series.keys().map(|key| key.split('{').next().unwrap()).collect();
+    let text = std::fs::read_to_string(RULES_PATH).unwrap()
+        + include_str!("../../../../docs/operators/runbook.md");
+    let words = text.split(|text: char| !text.is_ascii_alphanumeric() && !"_:".contains(text));
     let names: BTreeSet<_> = words.filter(|word| word.starts_with("zledger_")).collect();
     assert!(names.len() > 15, "{names:?}");
-    assert_eq!(Vec::from_iter(names.difference(&served)), [&""; 0]);
+    // `zledger backup follow` writes that one.
+    assert_eq!(
+        Vec::from_iter(names.difference(&served)),
+        [&"zledger_backup_complete_until_seconds"]
+    );
 }
 
 #[test]

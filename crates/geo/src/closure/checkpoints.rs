@@ -3,7 +3,8 @@
 
 use std::io;
 
-use zledger_types::{Cut, RegionId, RegionView};
+use zledger_types::view::RegionView;
+use zledger_types::{Cut, RegionId};
 
 use super::{has_alarm, have_others_stopped};
 use crate::GatewayStore;

@@ -1,7 +1,8 @@
 //! The rules by which the destination's answer ends a hold, or leaves it open for good.
 
+use zledger_types::view::RegionView;
 use zledger_types::{
-    Event, Head, MAX_PARCEL_SIZE, OutcomeParcel, Reason, Refusal, RegionView, RequestKey, Transfer,
+    Event, Head, MAX_CHANNEL_BATCH_SIZE, OutcomeBatch, Reason, Refusal, RequestKey, Transfer,
 };
 
 use super::has_alarm;
@@ -44,10 +45,15 @@ impl Evidence<'_> {
         };
         let identify = |it: &Transfer| (it.debit_account.region(), it.get_key());
         (identify(transfer) == identify(hold)).then(|| {
+            let masks = &self.view.channels[self.head.region.index()].cancellations.masks;
             if **transfer != *hold {
                 Verdict::Skip("the destination decided another transfer with this id")
             } else if *decided_sequence != sequence && !self.is_source_stopped() {
                 Verdict::Skip("both regions have lost history")
+            } else if refusal.is_none() && masks.find_reason(sequence).is_some() {
+                Verdict::Skip(
+                    "the destination credited this cancelled hold, which a lost block sent",
+                )
             } else {
                 Verdict::End(*refusal)
             }
@@ -80,8 +86,8 @@ impl Evidence<'_> {
     /// Returns the most holds that a recorded head has decided. The heads can be of several forks.
     fn count_recorded_decisions(&self) -> u64 {
         let (view, peer) = (self.view, self.head.region);
-        let anchor = view.peers[peer.index()].anchor.as_ref().map(|it| &it.head);
-        let heads = view.foreign_heads.get_head(peer).into_iter().chain(anchor);
+        let recorded_head = view.peers[peer.index()].recorded_head.as_ref().map(|it| &it.head);
+        let heads = view.foreign_heads.get_head(peer).into_iter().chain(recorded_head);
         let sides = heads.filter_map(|head| head.channels.get(view.membership.region.index()));
         sides.map(|side| side.decided_count).max().unwrap_or(0)
     }
@@ -92,23 +98,24 @@ pub(super) fn pack_endings(
     first_sequence: u64,
     verdicts: &[Verdict],
     final_count: u64,
-) -> Vec<OutcomeParcel> {
-    let mut parcels: Vec<OutcomeParcel> = Vec::new();
+) -> Vec<OutcomeBatch> {
+    let mut channel_batches: Vec<OutcomeBatch> = Vec::new();
     for (sequence, &verdict) in (first_sequence..).zip(verdicts) {
         let Verdict::End(reason) = verdict else { continue };
-        let can_extend = |parcel: &&mut OutcomeParcel| {
-            parcel.get_end() == sequence
+        let can_extend = |channel_batch: &&mut OutcomeBatch| {
+            channel_batch.get_end() == sequence
                 && sequence != final_count
-                && (parcel.count as usize) < MAX_PARCEL_SIZE
+                && (channel_batch.count as usize) < MAX_CHANNEL_BATCH_SIZE
         };
-        let parcel = match parcels.last_mut().filter(can_extend) {
-            Some(parcel) => parcel,
-            None => {
-                parcels.push_mut(OutcomeParcel { first_sequence: sequence, ..Default::default() })
-            }
+        let channel_batch = match channel_batches.last_mut().filter(can_extend) {
+            Some(channel_batch) => channel_batch,
+            None => channel_batches
+                .push_mut(OutcomeBatch { first_sequence: sequence, ..Default::default() }),
         };
-        parcel.refusals.extend(reason.map(|reason| Refusal { offset: parcel.count, reason }));
-        parcel.count += 1;
+        channel_batch
+            .refusals
+            .extend(reason.map(|reason| Refusal { offset: channel_batch.count, reason }));
+        channel_batch.count += 1;
     }
-    parcels
+    channel_batches
 }

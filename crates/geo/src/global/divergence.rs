@@ -14,7 +14,8 @@ use std::io;
 
 use zledger_consensus::Status;
 use zledger_types::encoding::Format;
-use zledger_types::{Checkpoint, GlobalBase, GlobalState, Hash};
+use zledger_types::view::GlobalState;
+use zledger_types::{Checkpoint, GlobalBase, Hash};
 
 use crate::GatewayStore;
 use crate::message::LogSummary;

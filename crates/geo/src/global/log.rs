@@ -8,7 +8,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use zledger_consensus::{Entry, LogSource};
 use zledger_types::encoding::Format;
-use zledger_types::{Checkpoint, CheckpointProposal, Cut, GlobalEntry, RegionView};
+use zledger_types::view::RegionView;
+use zledger_types::{Checkpoint, CheckpointProposal, Cut, GlobalEntry};
 
 use crate::GatewayStore;
 
@@ -57,6 +58,14 @@ impl<S: GatewayStore> GlobalLog<S> {
         merged
     }
 
+    /// Returns the `time_ms` of the checkpoint that the last stored entry gives.
+    pub fn get_last_time_ms(&self) -> u64 {
+        let view = self.lock_view();
+        let committed = view.global.latest_checkpoint.iter().map(|checkpoint| checkpoint.time_ms);
+        let proposals = view.global.uncommitted.iter().filter_map(|entry| entry.proposal.as_ref());
+        committed.chain(proposals.map(|proposal| proposal.time_ms)).max().unwrap_or(0)
+    }
+
     fn lock_view(&self) -> MutexGuard<'_, Arc<RegionView>> {
         self.view.lock().expect("only the gateway's thread locks the view")
     }
@@ -82,7 +91,8 @@ impl<S: GatewayStore> LogSource for GlobalLog<S> {
         max_bytes: u64,
     ) -> io::Result<Vec<Entry>> {
         let (mut entries, mut byte_count) = (Vec::new(), 0);
-        for index in first_index..end_index {
+        let is_loaded = |&index: &u64| index == first_index || self.prepare_term(index);
+        for index in (first_index..end_index).take_while(is_loaded) {
             let GlobalEntry { term, proposal } = self.read_entry(index)?;
             let payload = proposal.map(|proposal| proposal.encode()).unwrap_or_default();
             byte_count += (size_of::<Entry>() + payload.len()) as u64;
@@ -96,6 +106,15 @@ impl<S: GatewayStore> LogSource for GlobalLog<S> {
 
     fn get_term(&self, index: u64) -> io::Result<u64> {
         Ok(self.read_entry(index)?.term)
+    }
+
+    fn prepare_entries(&self, first_index: u64, _end_index: u64) -> bool {
+        self.prepare_term(first_index - 1) && self.prepare_term(first_index)
+    }
+
+    fn prepare_term(&self, index: u64) -> bool {
+        let checkpoint_number = self.lock_view().global.get_checkpoint_number();
+        !(1..=checkpoint_number).contains(&index) || self.store.prepare_checkpoint(index)
     }
 }
 

@@ -25,7 +25,7 @@ impl UnanimityGate {
 
     /// Returns as much of each withheld message as all of `regions` have promised.
     pub fn release_messages(&mut self, regions: &[RegionId]) -> Vec<(RegionId, Message)> {
-        let mut promises = regions.iter().map(|region| self.latest.get(region).map(|it| it.0));
+        let mut promises = regions.iter().map(|region| self.latest.get(region).map(|vote| vote.0));
         let first = promises.next().flatten();
         let Some(common) = promises.fold(first, |common, promise| common?.intersect(promise?))
         else {

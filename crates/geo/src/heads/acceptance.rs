@@ -1,6 +1,6 @@
 //! Learns from the peers' statuses whether they accept this gateway's heads.
 //!
-//! A peer's proven height alone shows nothing, because it may be of a head that this region has
+//! A peer's verified height alone shows nothing, because it may be of a head that this region has
 //! lost. But it advances only by a head that extends all that the peer has proven.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +13,7 @@ use crate::message::HeadCursor;
 pub(crate) struct HeadAcceptance {
     /// The height of this gateway's first head.
     first_height: Option<u64>,
-    /// The proven height in each peer's first status.
+    /// The verified height in each peer's first status.
     initial_heights: BTreeMap<RegionId, u64>,
     accepting_peers: BTreeSet<RegionId>,
 }
@@ -24,11 +24,11 @@ impl HeadAcceptance {
     }
 
     pub fn handle_cursor(&mut self, peer: RegionId, cursor: &HeadCursor) {
-        let proven_height = cursor.proven_sizes[0];
-        let initial_height = *self.initial_heights.entry(peer).or_insert(proven_height);
+        let verified_height = cursor.verified_sizes[0];
+        let initial_height = *self.initial_heights.entry(peer).or_insert(verified_height);
         // An earlier head that came through another region still needs its own proof.
-        let mut heights = cursor.unproven_heights.iter().chain([&proven_height]);
-        if proven_height > initial_height
+        let mut heights = cursor.unverified_heights.iter().chain([&verified_height]);
+        if verified_height > initial_height
             && self.first_height.is_some_and(|first| heights.all(|&height| height >= first))
         {
             self.accepting_peers.insert(peer);
@@ -48,13 +48,13 @@ mod tests {
     fn peer_accepts_only_by_proving_a_new_head_and_every_earlier_one() {
         let (mut acceptance, peer) = (HeadAcceptance::default(), RegionId(1));
         acceptance.handle_own_head(20);
-        for (proven_height, unproven_heights, expected) in
+        for (verified_height, unverified_heights, expected) in
             [(25, vec![], false), (25, vec![], false), (30, vec![15], false), (30, vec![28], true)]
         {
-            let proven_sizes = [proven_height, 0, 0];
+            let verified_sizes = [verified_height, 0, 0];
             acceptance
-                .handle_cursor(peer, &HeadCursor { epoch: 0, proven_sizes, unproven_heights });
-            assert_eq!(acceptance.is_accepted_by(peer), expected, "{proven_height}");
+                .handle_cursor(peer, &HeadCursor { epoch: 0, verified_sizes, unverified_heights });
+            assert_eq!(acceptance.is_accepted_by(peer), expected, "{verified_height}");
         }
     }
 }

@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
+use zledger_types::view::RegionView;
 use zledger_types::{
-    Alarm, AlarmKind, CertifiedHead, Control, Genesis, Lane, Now, RegionId, RegionView, Signer,
+    Alarm, AlarmKind, CertifiedHead, Control, Genesis, Now, PriorityClass, RegionId, Signer,
 };
 
 use crate::message::Message;
@@ -21,6 +22,8 @@ pub(crate) struct Alarms {
     region: RegionId,
     /// Whether an alarm names the region, indexed by region.
     is_named: Vec<bool>,
+    /// Each region's approved epoch, or `None` from an approval until the epoch's first head.
+    epochs: Vec<Option<u32>>,
     /// The alarms and admissions that other regions can verify.
     portable: Vec<Message>,
     /// An alarm about this region that proves nothing by itself.
@@ -35,6 +38,7 @@ impl Alarms {
             genesis,
             region,
             is_named: vec![false; view.peers.len()],
+            epochs: vec![None; view.peers.len()],
             portable: Vec::new(),
             own_alarm: None,
             unproposed: Vec::new(),
@@ -46,10 +50,14 @@ impl Alarms {
 
     /// Takes the alarms that the regional log has committed.
     pub fn adopt_recorded(&mut self, view: &RegionView) {
+        for (region, epoch) in (0..).map(RegionId).zip(&mut self.epochs) {
+            *epoch = (!view.is_channel_closed(region))
+                .then(|| view.administration.readmissions.get_epoch(region));
+        }
         view.peers
             .iter()
-            .filter_map(|it| it.alarm.as_ref())
-            .for_each(|it| _ = self.insert_alarm(it));
+            .filter_map(|peer| peer.alarm.as_ref())
+            .for_each(|alarm| _ = self.insert_alarm(alarm));
     }
 
     /// Returns whether an alarm names `region` or this region.
@@ -65,9 +73,22 @@ impl Alarms {
     /// Stops the channels with `alarm.region`, or all channels if that is this region.
     pub fn raise_alarm(&mut self, alarm: impl Into<Arc<Alarm>>) {
         let alarm = alarm.into();
-        if self.insert_alarm(&alarm) {
+        // A region that has yet to approve a readmission still repeats the alarm that it resolves.
+        let epoch = self.epochs[alarm.region.index()];
+        if epoch.is_some_and(|epoch| !alarm.precedes_epoch(epoch)) && self.insert_alarm(&alarm) {
             self.unproposed.push(alarm);
         }
+    }
+
+    /// Forgets the alarm about `region`, whose readmission was approved.
+    pub fn resolve_alarm(&mut self, region: RegionId) {
+        self.is_named[region.index()] = false;
+        self.unproposed.retain(|alarm| alarm.region != region);
+        self.portable.retain(|message| match message {
+            Message::Alarm(alarm) => alarm.region != region,
+            Message::RollbackAdmission(admission) => admission.region != region,
+            _ => true,
+        });
     }
 
     /// Returns whether `alarm` is the first about its region.
@@ -112,7 +133,8 @@ impl Alarms {
     /// Adopts a valid admission, and passes it on.
     pub fn handle_admission(&mut self, admission: RollbackAdmission) {
         if self.is_named.get(admission.region.index()) == Some(&false)
-            && let Some(alarm) = admission.verify(&self.genesis)
+            && let Some(epoch) = self.epochs[admission.region.index()]
+            && let Some(alarm) = admission.verify(&self.genesis, epoch)
         {
             self.portable.push(Message::RollbackAdmission(admission));
             self.raise_alarm(alarm);
@@ -136,11 +158,14 @@ impl Alarms {
             return;
         }
         self.next_broadcast_ms = now.monotonic_ms() + BROADCAST_INTERVAL_MS;
-        let admission =
-            self.own_alarm.as_ref().and_then(|it| RollbackAdmission::create(it, signer));
+        let epoch = self.epochs[self.region.index()].unwrap_or(0);
+        let admission = self
+            .own_alarm
+            .as_ref()
+            .and_then(|own_alarm| RollbackAdmission::create(own_alarm, epoch, signer));
         for message in self.portable.iter().chain(&admission.map(Message::RollbackAdmission)) {
             for peer in self.genesis.region_ids().filter(|peer| *peer != self.region) {
-                outputs.send(peer, Lane::Control, message);
+                outputs.send(peer, PriorityClass::Control, message);
             }
         }
     }

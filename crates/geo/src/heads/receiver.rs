@@ -3,8 +3,10 @@
 use std::io;
 use std::sync::Arc;
 
+use zledger_types::view::RegionView;
 use zledger_types::{
-    CertifiedHead, ChannelSummary, Control, Cut, Genesis, Head, Now, RegionId, RegionView, Stream,
+    Adoption, CertifiedHead, ChannelSummary, Control, Cut, Genesis, Head, Now, ProtocolVersion,
+    RegionId, Stream, is_approval_majority,
 };
 
 use super::alarms::Alarms;
@@ -20,7 +22,7 @@ use crate::output::Outputs;
 const ACTIVE_RECORD_INTERVAL_MS: u64 = 250;
 /// The same while they do not.
 const IDLE_RECORD_INTERVAL_MS: u64 = 1000;
-/// The interval between comparisons of unproven heads with this region's checkpoints.
+/// The interval between comparisons of unverified heads with this region's checkpoints.
 const FORK_CHECK_INTERVAL_MS: u64 = 1000;
 /// A region that was rolled back finds an honest peer's totals wrong too. One that has no sign of
 /// that, as after a memory snapshot, waits this long for the peer's alarm before it raises its own.
@@ -36,6 +38,8 @@ pub(crate) struct HeadReceiver {
     origins: Vec<Origin>,
     /// The highest recorded head of each other region.
     recorded: Cut,
+    /// The part of `recorded` that the latest view has.
+    committed: Cut,
     next_fork_check_ms: u64,
     pub alarms: Alarms,
 }
@@ -45,11 +49,13 @@ struct Origin {
     chain: Chain,
     /// With `recorded`, covers the dependencies of the chain's latest head.
     dependencies: Cut,
-    /// The highest recorded head that was proven.
-    anchor: Option<Arc<CertifiedHead>>,
+    /// The highest recorded head that was verified.
+    recorded_head: Option<Arc<CertifiedHead>>,
     next_record_ms: u64,
     session: SessionState,
     next_known_head_ms: u64,
+    /// The highest epoch of the region whose adoption was proposed, or 0.
+    adopted_epoch: u32,
     overstated: Option<Overstatement>,
     /// A third region's head that consumed more money than this origin supplied, until it is sent.
     disputed: Option<Arc<CertifiedHead>>,
@@ -67,7 +73,7 @@ struct Overstatement {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum SessionState {
     Opened,
-    /// The peer has shown the chain's latest head, which may still pass an unproven one.
+    /// The peer has shown the chain's latest head, which may still pass an unverified one.
     HeadReceived,
     Verified,
     /// The peer is a removed replica. Its session is never verified.
@@ -76,34 +82,34 @@ enum SessionState {
 
 impl HeadReceiver {
     pub fn new(genesis: &Arc<Genesis>, region: RegionId, view: &RegionView, epoch: Epoch) -> Self {
-        let known = view.collect_known_heads();
-        let heads = view.foreign_heads.0.iter().zip(&known.0);
-        let origins = view.peers.iter().zip(heads).map(|(peer, (recorded, highest))| {
-            let mut chain = Chain::default();
-            if let Some(anchor) = &peer.anchor {
-                chain.push_proven(anchor);
-            }
-            recorded.iter().chain(highest).for_each(|it| chain.insert_relayed(it));
-            Origin {
-                epoch,
-                chain,
-                dependencies: Cut::new(view.peers.len()),
-                anchor: peer.anchor.clone(),
-                next_record_ms: 0,
-                session: SessionState::Opened,
-                next_known_head_ms: 0,
-                overstated: None,
-                disputed: None,
-            }
-        });
+        let origins = genesis.region_ids().map(|origin| Origin::new(view, origin, epoch));
         Self {
             region,
             certificates: CertificateCache::new(genesis.clone()),
             origins: origins.collect(),
             recorded: view.foreign_heads.clone(),
+            committed: view.foreign_heads.clone(),
             next_fork_check_ms: 0,
             alarms: Alarms::new(genesis.clone(), region, view),
         }
+    }
+
+    pub fn handle_view(&mut self, view: &RegionView) {
+        self.committed.0.clone_from(&view.foreign_heads.0);
+    }
+
+    /// Forgets the heads and the alarm of `region` if `view` has approved a new epoch of it, and
+    /// returns whether it did.
+    pub fn start_approved_epoch(&mut self, view: &RegionView, region: RegionId) -> bool {
+        let origin = &mut self.origins[region.index()];
+        let is_new = origin.chain.epoch != view.administration.readmissions.get_epoch(region);
+        if is_new {
+            *origin = Origin::new(view, region, origin.epoch.wrapping_add(1));
+            // The state machine ignores the region's records that are still being proposed.
+            self.recorded = view.foreign_heads.clone();
+            self.alarms.resolve_alarm(region);
+        }
+        is_new
     }
 
     pub fn open_session(&mut self, region: RegionId, is_retired: bool) {
@@ -113,7 +119,7 @@ impl HeadReceiver {
         self.alarms.schedule_broadcast();
     }
 
-    /// Returns whether the session with `region` may carry parcels and routed messages.
+    /// Returns whether the session with `region` may carry channel batches and routed messages.
     pub fn is_session_verified(&self, region: RegionId) -> bool {
         self.origins[region.index()].session == SessionState::Verified
             && !self.alarms.is_stopped(region)
@@ -129,8 +135,10 @@ impl HeadReceiver {
         let latest = chain.get_latest();
         HeadCursor {
             epoch: *epoch,
-            proven_sizes: latest.map_or([0; 3], |it| get_tree_sizes(&it.head, self.region)),
-            unproven_heights: chain.list_unproven_heights(),
+            verified_sizes: latest.map_or([chain.get_verified_height(), 0, 0], |certified| {
+                get_tree_sizes(&certified.head, self.region)
+            }),
+            unverified_heights: chain.list_unverified_heights(),
         }
     }
 
@@ -174,7 +182,7 @@ impl HeadReceiver {
         self.certificates.insert_verified(certified);
     }
 
-    /// Returns the head if it extends the proven chain of `from`.
+    /// Returns the head if it extends the verified chain of `from`.
     pub fn handle_update(
         &mut self,
         view: &RegionView,
@@ -188,32 +196,35 @@ impl HeadReceiver {
         if origin.session == SessionState::Opened && epoch != origin.epoch {
             return None;
         }
+        if certified.head.region != from || certified.head.get_epoch() != origin.chain.epoch {
+            return None;
+        }
         // Removed hosts that start from old disks sign a chain of their own, although their region
         // has lost nothing. Only the signature of a remaining member implicates the region.
-        if certified.head.region != from || self.certificates.has_only_removed_signers(&certified) {
+        if self.certificates.has_only_removed_signers(&certified) {
             return None;
         }
         if !self.admit_head(&certified) {
             self.check_retired_extension(update);
             return None;
         }
-        let proven_height = self.origins[from.index()].chain.get_proven_height();
-        if self.alarms.is_stopped(from) || certified.head.height() < proven_height {
+        let verified_height = self.origins[from.index()].chain.get_verified_height();
+        if self.alarms.is_stopped(from) || certified.head.height() < verified_height {
             return None;
         }
-        let is_new = certified.head.height() > proven_height;
-        let is_proven = !is_new || self.extend_chain(view, update);
+        let is_new = certified.head.height() > verified_height;
+        let is_recovered = !is_new || self.extend_chain(view, update);
         let origin = &mut self.origins[from.index()];
-        if is_proven {
+        if is_recovered {
             origin.advance_session(SessionState::HeadReceived);
         } else {
             origin.restart_sender(epoch);
         }
-        (is_new && is_proven).then_some(certified)
+        (is_new && is_recovered).then_some(certified)
     }
 
     /// Raises an alarm if the update's head has retired keys, and its proofs show a fork from the
-    /// proven chain. Such a head never joins that chain.
+    /// verified chain. Such a head never joins that chain.
     fn check_retired_extension(&mut self, update: HeadUpdate) {
         let HeadUpdate { epoch, head: certified, base_height, proofs, .. } = update;
         if !self.certificates.has_retired_certificate(&certified) {
@@ -221,24 +232,24 @@ impl HeadReceiver {
         }
         let origin = &mut self.origins[certified.head.region.index()];
         let proofs = list_trees(self.region).into_iter().zip(proofs);
-        if base_height != origin.chain.get_proven_height() {
+        if base_height != origin.chain.get_verified_height() {
             origin.restart_sender(epoch);
         } else if let Err(alarm) = origin.chain.check_extension(&certified, proofs) {
             self.alarms.raise_alarm(alarm);
         }
     }
 
-    /// Returns whether the update's head, which is above the proven chain, was appended to it.
+    /// Returns whether the update's head, which is above the verified chain, was appended to it.
     fn extend_chain(&mut self, view: &RegionView, update: HeadUpdate) -> bool {
         let HeadUpdate { head: certified, base_height, proofs, dependencies, .. } = update;
         let index = certified.head.region.index();
         let chain = &mut self.origins[index].chain;
-        if base_height != chain.get_proven_height() {
+        if base_height != chain.get_verified_height() {
             return false;
         }
         match chain.check_extension(&certified, list_trees(self.region).into_iter().zip(proofs)) {
             Ok(true) if self.admit_dependencies(view, &certified, &dependencies) => {
-                self.origins[index].chain.push_proven(&certified);
+                self.origins[index].chain.push_verified(&certified);
                 return true;
             }
             Ok(true) => {}
@@ -269,22 +280,26 @@ impl HeadReceiver {
         is_admitted
     }
 
-    /// Returns the anchor if it covers `transfer_count` transfers of the region's `stream`, after
-    /// recording a new one if necessary.
-    pub fn acquire_anchor(
+    /// Returns the recorded head if it covers `transfer_count` transfers of the region's `stream`,
+    /// after recording a new one if necessary.
+    pub fn acquire_recorded_head(
         &mut self,
         now: Now,
         (region, stream): (RegionId, Stream),
-        transfer_count: u64,
+        (channel_batch_count, transfer_count): (u64, u64),
         outputs: &mut Outputs,
     ) -> Option<Arc<CertifiedHead>> {
         let own_index = self.region.index();
         let is_covering = |certified: &&Arc<CertifiedHead>| {
-            certified.head.channels[own_index].get_count(stream) >= transfer_count
+            // A source that is restored to a head whose tree lacks a channel batch could cancel its
+            // holds.
+            let side = &certified.head.channels[own_index];
+            side.get_count(stream) >= transfer_count
+                && side.get_tree(stream).size >= channel_batch_count
         };
         let origin = &self.origins[region.index()];
-        if let Some(anchor) = origin.anchor.as_ref().filter(is_covering) {
-            return Some(anchor.clone());
+        if let Some(recorded_head) = origin.recorded_head.as_ref().filter(is_covering) {
+            return Some(recorded_head.clone());
         }
         let latest = origin.chain.get_recordable().filter(is_covering).cloned();
         latest.inspect(|latest| self.record_head(now, latest.clone(), outputs))
@@ -309,6 +324,36 @@ impl HeadReceiver {
             }
         }
         Ok(())
+    }
+
+    /// Proposes, once, each later epoch that the recorded heads of a majority have approved.
+    pub fn poll_adoptions(&mut self, view: &RegionView, outputs: &mut Outputs) {
+        if view.administration.protocol_version < ProtocolVersion::V4 {
+            return;
+        }
+        let region_count = self.origins.len();
+        for (region, origin) in (0..).map(RegionId).zip(&mut self.origins) {
+            let approvals = || {
+                let heads =
+                    self.recorded.iter().filter(move |certified| certified.head.region != region);
+                heads.filter_map(move |head| Some((*head.head.find_epoch_start(region)?, head)))
+            };
+            let known_epoch = origin.chain.epoch.max(origin.adopted_epoch);
+            for (start, _) in approvals().filter(|approval| approval.0.epoch > known_epoch) {
+                let heads = Vec::from_iter(
+                    approvals()
+                        .filter(|approval| approval.0 == start)
+                        .map(|approval| approval.1.clone()),
+                );
+                if region != self.region && is_approval_majority(heads.len(), region_count) {
+                    origin.adopted_epoch = start.epoch;
+                    outputs.propose_control(Control::AdoptReadmission(
+                        Adoption { start, heads }.into(),
+                    ));
+                    break;
+                }
+            }
+        }
     }
 
     /// Raises the alarms about overstated totals that are due. This region's own totals are the
@@ -340,22 +385,22 @@ impl HeadReceiver {
     fn record_head(&mut self, now: Now, head: Arc<CertifiedHead>, outputs: &mut Outputs) {
         let index = head.head.region.index();
         let dependencies = self.origins[index].dependencies.iter();
-        let dependencies: Vec<_> =
-            dependencies.filter(|it| self.is_above_recorded(it)).cloned().collect();
+        // A proposed record has no effect if the approval of a readmission overtakes it.
+        let is_needed = |certified: &&Arc<CertifiedHead>| {
+            certified.head.region != head.head.region
+                && certified.head.height() > self.committed.get_height(certified.head.region)
+        };
+        let dependencies: Vec<_> = dependencies.filter(is_needed).cloned().collect();
         dependencies
             .iter()
             .chain([&head])
             .for_each(|certified| self.recorded.raise_head(certified));
         let origin = &mut self.origins[index];
-        origin.anchor = Some(head.clone());
+        origin.recorded_head = Some(head.clone());
         origin.next_record_ms = now.monotonic_ms() + ACTIVE_RECORD_INTERVAL_MS;
         // `adopt_total_alarm` at the peers relies on this order.
         self.alarms.propose_alarms(outputs);
         outputs.propose_control(Control::RecordHeads { head, dependencies });
-    }
-
-    fn is_above_recorded(&self, certified: &CertifiedHead) -> bool {
-        certified.head.height() > self.recorded.get_height(certified.head.region)
     }
 
     /// Returns whether the head is certified and valid. One that contradicts a known head raises
@@ -368,6 +413,10 @@ impl HeadReceiver {
             return false;
         }
         let region = certified.head.region;
+        if certified.head.get_epoch() > self.origins[region.index()].chain.epoch {
+            tracing::warn!(%region, "dropped a head of an epoch that is not approved");
+            return false;
+        }
         if !certified.head.is_valid(self.origins.len()) {
             self.alarms.raise_invalid_head(certified.clone());
             return false;
@@ -428,7 +477,7 @@ impl HeadReceiver {
         }
         let side = &certified.head.channels[supplier.index()];
         if !side.is_stopped
-            && !are_flows_supplied(&side.flows, &dependency.channels[consumer.index()].flows)
+            && !are_flows_supplied(side, &dependency.channels[consumer.index()].flows)
             && cut.get_channel(supplier, consumer).is_some_and(|it| it.is_stopped)
         {
             self.alarms.raise_invalid_head(certified.clone());
@@ -451,12 +500,12 @@ impl HeadReceiver {
                 let peer = &view.peers[index];
                 (peer.sent_count, peer.decided_count, &view.channels[index].flows)
             } else {
-                let other = cut.get_head(region).map_or(&empty, |it| &it.channels[index]);
+                let other = cut.get_head(region).map_or(&empty, |head| &head.channels[index]);
                 (other.sent_count, other.decided_count, &other.flows)
             };
             let has_counts =
                 side.decided_count <= sent_count && side.resolved_count <= decided_count;
-            let has_amounts = are_flows_supplied(&side.flows, flows);
+            let has_amounts = are_flows_supplied(side, flows);
             // Of two other regions, either may be the one with the wrong totals.
             if has_counts && !has_amounts && region == self.region {
                 self.origins[index].overstated.get_or_insert_with(|| Overstatement {
@@ -474,7 +523,29 @@ impl HeadReceiver {
 }
 
 impl Origin {
-    /// Makes the sender start again from the proven chain, unless `failed_epoch` has already ended.
+    fn new(view: &RegionView, region: RegionId, epoch: Epoch) -> Self {
+        let (mut chain, recorded_head) =
+            (Chain::new(view, region), view.peers[region.index()].recorded_head.clone());
+        recorded_head.iter().for_each(|recorded_head| chain.push_verified(recorded_head));
+        for cut in [&view.foreign_heads, &view.collect_known_heads()] {
+            cut.0[region.index()].iter().for_each(|certified| chain.insert_relayed(certified));
+        }
+        Self {
+            epoch,
+            chain,
+            dependencies: Cut::new(view.peers.len()),
+            recorded_head,
+            next_record_ms: 0,
+            session: SessionState::Opened,
+            next_known_head_ms: 0,
+            adopted_epoch: 0,
+            overstated: None,
+            disputed: None,
+        }
+    }
+
+    /// Makes the sender start again from the verified chain, unless `failed_epoch` has already
+    /// ended.
     fn restart_sender(&mut self, failed_epoch: Epoch) {
         if failed_epoch == self.epoch {
             self.epoch = failed_epoch.wrapping_add(1);
@@ -491,9 +562,9 @@ impl Origin {
 
     fn get_due_head(&self, now: Now) -> Option<Arc<CertifiedHead>> {
         let latest = self.chain.get_recordable()?;
-        let due_ms = match self.anchor.as_ref().map(|anchor| &anchor.head) {
-            Some(anchor) if anchor.height() == latest.head.height() => return None,
-            Some(anchor) if anchor.accounts_height == latest.head.accounts_height => {
+        let due_ms = match self.recorded_head.as_ref().map(|recorded_head| &recorded_head.head) {
+            Some(recorded_head) if recorded_head.height() == latest.head.height() => return None,
+            Some(recorded_head) if recorded_head.accounts_height == latest.head.accounts_height => {
                 self.next_record_ms + (IDLE_RECORD_INTERVAL_MS - ACTIVE_RECORD_INTERVAL_MS)
             }
             _ => self.next_record_ms,

@@ -4,21 +4,25 @@ use std::io;
 use std::sync::Arc;
 
 use zledger_types::encoding::Format;
-use zledger_types::{CertifiedHead, Cut, Head, Lane, Now, PrefixProof, RegionId, Tree};
+use zledger_types::{CertifiedHead, Cut, Head, Now, PrefixProof, PriorityClass, RegionId, Tree};
 
-use super::chain::MAX_UNPROVEN_COUNT;
+use super::chain::MAX_UNVERIFIED_COUNT;
 use super::window::HeadWindow;
 use crate::message::{
     ConsistencyProof, Epoch, HeadCursor, HeadUpdate, Message, TreeSizes, get_tree_sizes, list_trees,
 };
 use crate::output::Outputs;
+use crate::store::get_if_loaded;
 use crate::{GatewayOutput, GatewayStore};
 
-/// A head that no parcel waits for is sent at most this often. One per seal, with its proofs and
-/// signatures, would take about 1 Mbit/s from a replay.
+/// A head that no channel batch waits for is sent at most this often. One per signing point, with
+/// its proofs and signatures, would take about 1 Mbit/s from a drain.
 const IDLE_HEAD_INTERVAL_MS: u64 = 250;
-/// While the link lags, a head that parcels wait for is sent at most this often. They are late
+/// While the link lags, one head that channel batches wait for is sent per interval. They are late
 /// anyway, and on a narrow link the heads would displace them.
+///
+/// The intervals of all links start together, so that those send the same heads. A relayed head
+/// that the direct link has skipped blocks the peer's deliveries for the round trip of its proof.
 const LAGGING_HEAD_INTERVAL_MS: u64 = 125;
 
 /// What decides how often heads are sent.
@@ -37,30 +41,30 @@ pub(crate) struct HeadSender {
     region: RegionId,
     peer: RegionId,
     epoch: Epoch,
-    /// The peer's proven sizes once it has received all that was sent.
+    /// The peer's verified sizes once it has received all that was sent.
     base_sizes: TreeSizes,
     /// The heads that were sent in this epoch: this region's last, and its dependencies.
     sent: Cut,
     last_send_ms: Option<u64>,
     pub window: HeadWindow,
-    /// The height that the peer last reported as proven.
+    /// The height that the peer last reported as verified.
     acknowledged_height: u64,
-    /// The heights that the peer wants proven.
+    /// The heights that the peer wants verified.
     requested_heights: Vec<u64>,
 }
 
 impl HeadSender {
     pub fn new(region: RegionId, peer: RegionId, cursor: &HeadCursor) -> Self {
-        let requested_heights = cursor.unproven_heights.iter().take(MAX_UNPROVEN_COUNT);
+        let requested_heights = cursor.unverified_heights.iter().take(MAX_UNVERIFIED_COUNT);
         Self {
             region,
             peer,
             epoch: cursor.epoch,
-            base_sizes: cursor.proven_sizes,
+            base_sizes: cursor.verified_sizes,
             sent: Cut::new(0),
             last_send_ms: None,
             window: HeadWindow::new(),
-            acknowledged_height: cursor.proven_sizes[0],
+            acknowledged_height: cursor.verified_sizes[0],
             requested_heights: requested_heights.copied().collect(),
         }
     }
@@ -96,35 +100,42 @@ impl HeadSender {
     ) -> io::Result<()> {
         self.window.acknowledge_height(now.monotonic_ms(), self.acknowledged_height, rtt_ms);
         let age_ms = self.last_send_ms.map_or(u64::MAX, |time| now.monotonic_ms() - time);
+        let is_new_interval = age_ms > now.monotonic_ms() % LAGGING_HEAD_INTERVAL_MS;
         if let Some(head) = &cut.0[self.region.index()]
             && head.head.height() > self.sent.get_height(self.region)
             && self.window.can_send(now.monotonic_ms())
-            && (!is_lagging || age_ms >= LAGGING_HEAD_INTERVAL_MS)
+            && (!is_lagging || is_new_interval)
             && (age_ms >= IDLE_HEAD_INTERVAL_MS
-                || self.covers_new_parcels(&head.head, can_send_holds))
+                || self.covers_new_channel_batches(&head.head, can_send_holds))
+            && let Some(update) = get_if_loaded(self.create_update(head, cut, store))?
         {
             self.last_send_ms = Some(now.monotonic_ms());
-            let payload = Message::Head(self.create_update(head, cut, store)?).encode();
+            let payload = Message::Head(update).encode();
             self.window.record_head(now.monotonic_ms(), head.head.height(), payload.len());
-            outputs.push(GatewayOutput::Send(self.peer, Lane::Control, payload.into()));
+            outputs.push(GatewayOutput::Send(self.peer, PriorityClass::Control, payload.into()));
             if head.head.height() > self.base_sizes[0] {
                 self.base_sizes = get_tree_sizes(&head.head, self.peer);
             }
             self.sent = cut.clone();
         }
         let Some(new_height) = self.get_shared_head().map(Head::height) else { return Ok(()) };
-        for old_height in self.requested_heights.extract_if(.., |height| *height <= new_height) {
-            if let Some(proof) = prove_prefix(store, Tree::Blocks, old_height, new_height)? {
+        while let Some(&old_height) =
+            self.requested_heights.iter().find(|requested_height| **requested_height <= new_height)
+            && let Some(proof) =
+                get_if_loaded(prove_prefix(store, Tree::Blocks, old_height, new_height))?
+        {
+            self.requested_heights.retain(|&height| height != old_height);
+            if let Some(proof) = proof {
                 let message = ConsistencyProof { old_height, new_height, proof };
-                outputs.send(self.peer, Lane::Control, &Message::Consistency(message));
+                outputs.send(self.peer, PriorityClass::Control, &Message::Consistency(message));
             }
         }
         Ok(())
     }
 
-    /// Parcels for other regions count too. Those regions relay the head, and the peer could not
-    /// record their heads until it had this one with a proof.
-    fn covers_new_parcels(&self, head: &Head, can_send_holds: bool) -> bool {
+    /// Channel batches for other regions count too. Those regions relay the head, and the peer
+    /// could not record their heads until it had this one with a proof.
+    fn covers_new_channel_batches(&self, head: &Head, can_send_holds: bool) -> bool {
         self.get_shared_head().is_none_or(|shared| {
             shared.channels.iter().zip(&head.channels).enumerate().any(|(index, (old, new))| {
                 let are_holds_due = can_send_holds || index != self.peer.index();

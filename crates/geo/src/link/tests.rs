@@ -1,4 +1,7 @@
+use std::collections::VecDeque;
+
 use super::*;
+use crate::rtt_window::PROBE_INTERVAL_MS;
 
 const STEP_MS: u64 = 10;
 /// The time from sending a hold until it is final.
@@ -41,7 +44,7 @@ impl Trace {
         trace
     }
 
-    /// Makes the link autonomous by latency, since these traces record no anchor.
+    /// Makes the link autonomous by latency, since these traces record no recorded head.
     fn degrade_link(&mut self) {
         self.run_until_mode(LinkMode::Autonomous, |_| Some(700));
     }

@@ -7,7 +7,7 @@
 use zledger_types::Now;
 
 /// The window of an idle stream.
-pub(super) const MIN_WINDOW_BYTES: u64 = 2 << 20;
+pub(super) const MIN_WINDOW_BYTES: u64 = 4 << 20;
 /// The window holds this much time at the rate of consumption.
 const WINDOW_SECONDS: f64 = 4.0;
 /// The window changes in these steps, so that its decay causes few statuses.
@@ -21,8 +21,9 @@ pub(super) struct Credit {
 }
 
 impl Credit {
-    /// `is_starved` says that the receiver waits for parcels that exist. The window then does not
-    /// decay, so it grows until it covers any delay of a narrow or lossy link and of the statuses.
+    /// `is_starved` says that the receiver waits for channel batches that exist. The window then
+    /// does not decay, so it grows until it covers any delay of a narrow or lossy link and of the
+    /// statuses.
     pub fn advance(&mut self, now: Now, is_starved: bool) {
         let elapsed_seconds = now.monotonic_us.saturating_sub(self.updated_at_us) as f64 / 1e6;
         if !is_starved {

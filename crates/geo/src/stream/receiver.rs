@@ -1,29 +1,31 @@
-//! Receives one stream from one peer, and proposes its parcels in order.
+//! Receives one stream from one peer, and proposes its channel batches in order.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use zledger_merkle::{hash_leaf, narrow_range_proof, verify_range};
+use zledger_merkle::{narrow_range_proof, verify_range};
+use zledger_types::view::{PeerView, RegionView};
 use zledger_types::{
-    Alarm, AlarmKind, AlarmProof, CertifiedHead, Command, Hash, MAX_PARCEL_SIZE, Now, Parcel,
-    ParcelProof, PeerView, RegionId, RegionView, Stream, TreeHead,
+    Alarm, AlarmKind, AlarmProof, CertifiedHead, ChannelBatch, ChannelBatchProof, Command, Hash,
+    MAX_CHANNEL_BATCH_SIZE, Now, RegionId, Stream, TreeHead, hash_stream_item,
 };
 
 use super::credit::Credit;
 use super::get_profile;
 use crate::amounts::StreamTotals;
 use crate::heads::HeadReceiver;
-use crate::message::{Epoch, ParcelRange, StreamCursor};
+use crate::message::{ChannelBatchRange, Epoch, StreamCursor};
 use crate::output::Outputs;
 use crate::{GatewayOutput, GatewayStore};
 
 /// Bounds the transfers that are proposed and not yet applied.
-const MAX_PROPOSED_TRANSFERS: u64 = 128 * MAX_PARCEL_SIZE as u64;
-/// Bounds the same in parcels, which hold few transfers if they were sealed in real time.
-const MAX_PROPOSED_PARCELS: u64 = 4096;
-/// The largest range that is accepted. The last parcel of a range may exceed the profile's size.
+const MAX_PROPOSED_TRANSFERS: u64 = 128 * MAX_CHANNEL_BATCH_SIZE as u64;
+/// Bounds the same in channel batches, which hold few transfers if they were closed in real time.
+const MAX_PROPOSED_CHANNEL_BATCHES: u64 = 4096;
+/// The largest range that is accepted. The last channel batch of a range may exceed the profile's
+/// size.
 const MAX_RANGE_BYTES: u64 = 1 << 20;
 /// About 2 minutes of heads under load, for ranges that a slow link delays behind their heads.
 const MAX_HEAD_COUNT: usize = 8192;
@@ -34,28 +36,28 @@ pub(crate) struct StreamReceiver {
     peer: RegionId,
     stream: Stream,
     epoch: Epoch,
-    /// Proven heads, by the size of the stream's tree.
+    /// Verified heads, by the size of the stream's tree.
     heads: BTreeMap<u64, Arc<CertifiedHead>>,
     /// Unverified ranges without gaps, up to `received_count`. Each has its head if that was known
     /// on arrival.
-    queue: VecDeque<(ParcelRange, Option<Arc<CertifiedHead>>)>,
+    queue: VecDeque<(ChannelBatchRange, Option<Arc<CertifiedHead>>)>,
     queued_bytes: u64,
     credit: Credit,
     received_count: u64,
-    /// The range that contains parcel `proposed_count`.
+    /// The range that contains channel batch `proposed_count`.
     verified: Option<VerifiedRange>,
     proposed_count: u64,
-    /// The sequence number with which parcel `proposed_count` must start.
+    /// The sequence number with which channel batch `proposed_count` must start.
     next_sequence: u64,
-    /// Of the proposed parcels.
+    /// Of the proposed channel batches.
     totals: StreamTotals,
 }
 
-/// Parcels that a proven head commits to.
+/// Channel batches that a verified head commits to.
 struct VerifiedRange {
     head: Arc<CertifiedHead>,
     first_index: u64,
-    parcels: Vec<Bytes>,
+    channel_batches: Vec<Bytes>,
     proof: Vec<Hash>,
 }
 
@@ -68,7 +70,7 @@ impl StreamReceiver {
     ) -> Self {
         let totals = StreamTotals::new(peer, stream, &view.channels[peer.index()]);
         let view = &view.peers[peer.index()];
-        let (parcel_count, next_sequence) = get_applied_counts(view, stream);
+        let (channel_batch_count, next_sequence) = get_applied_counts(view, stream);
         let mut receiver = Self {
             region,
             peer,
@@ -78,14 +80,14 @@ impl StreamReceiver {
             queue: VecDeque::new(),
             queued_bytes: 0,
             credit: Credit::default(),
-            received_count: parcel_count,
+            received_count: channel_batch_count,
             verified: None,
-            proposed_count: parcel_count,
+            proposed_count: channel_batch_count,
             next_sequence,
             totals,
         };
-        if let Some(anchor) = &view.anchor {
-            receiver.handle_proven_head(anchor);
+        if let Some(recorded_head) = &view.recorded_head {
+            receiver.handle_verified_head(recorded_head);
         }
         receiver
     }
@@ -94,7 +96,7 @@ impl StreamReceiver {
     /// can never be verified, and a restart after the first status would repeat a whole window.
     pub fn open_session(&mut self) {
         self.credit = Credit::default();
-        let is_orphan = |(range, head): &(ParcelRange, Option<_>)| {
+        let is_orphan = |(range, head): &(ChannelBatchRange, Option<_>)| {
             head.is_none() && !self.heads.contains_key(&range.tree_size)
         };
         let Some(index) = self.queue.iter().position(is_orphan) else { return };
@@ -111,12 +113,13 @@ impl StreamReceiver {
         }
     }
 
-    /// Returns the number of parcels in the newest proven head, and of those that were proposed.
+    /// Returns the number of channel batches in the newest verified head, and of those that were
+    /// proposed.
     pub fn get_progress(&self) -> (u64, u64) {
         (self.heads.last_key_value().map_or(0, |(size, _)| *size), self.proposed_count)
     }
 
-    pub fn handle_proven_head(&mut self, certified: &Arc<CertifiedHead>) {
+    pub fn handle_verified_head(&mut self, certified: &Arc<CertifiedHead>) {
         self.heads.insert(self.get_tree(certified).size, certified.clone());
         while self.heads.first_key_value().is_some_and(|(size, _)| *size <= self.proposed_count)
             || self.heads.len() > MAX_HEAD_COUNT
@@ -125,7 +128,7 @@ impl StreamReceiver {
         }
     }
 
-    pub fn handle_range(&mut self, range: ParcelRange) {
+    pub fn handle_range(&mut self, range: ChannelBatchRange) {
         let cost = range.get_window_cost();
         let capacity = get_profile(self.stream).window_bytes + MAX_RANGE_BYTES;
         if range.first_index > self.received_count {
@@ -143,68 +146,81 @@ impl StreamReceiver {
         }
     }
 
-    /// Proposes parcels up to sequence number `max_sequence`, while few enough are waiting to be
-    /// applied. It checks every condition of the state machine, which therefore ignores none.
+    /// Proposes channel batches up to sequence number `max_sequence`, while few enough are waiting
+    /// to be applied. It checks every condition of the state machine, which therefore ignores none.
     pub fn poll_deliveries(
         &mut self,
         now: Now,
-        view: &PeerView,
+        view: &RegionView,
         max_sequence: u64,
         store: &impl GatewayStore,
         heads: &mut HeadReceiver,
         outputs: &mut Outputs,
     ) -> io::Result<()> {
+        let masks = &view.channels[self.peer.index()].cancellations.masks;
+        let view = &view.peers[self.peer.index()];
         let is_starved = self.queue.is_empty() && self.get_progress().0 > self.received_count;
         self.credit.advance(now, is_starved);
-        let (applied_parcels, applied_transfers) = get_applied_counts(view, self.stream);
-        while self.proposed_count < applied_parcels + MAX_PROPOSED_PARCELS
+        let (applied_channel_batches, applied_transfers) = get_applied_counts(view, self.stream);
+        while self.proposed_count < applied_channel_batches + MAX_PROPOSED_CHANNEL_BATCHES
             && self.next_sequence < applied_transfers + MAX_PROPOSED_TRANSFERS
             && !heads.alarms.is_stopped(self.peer)
-            && let Some(result) = self.decode_next_parcel()
+            && let Some(result) = self.decode_next_channel_batch()
         {
-            let parcel = match result {
-                Ok(parcel) => parcel,
+            let channel_batch = match result {
+                Ok(channel_batch) => channel_batch,
                 Err(alarm) => {
                     heads.alarms.raise_alarm(alarm);
                     break;
                 }
             };
-            let (end_sequence, key) = (parcel.get_sequences().end, (self.peer, self.stream));
+            let (end_sequence, key) = (channel_batch.get_sequences().end, (self.peer, self.stream));
             if end_sequence > max_sequence {
                 break;
             }
-            let Some(anchor) = heads.acquire_anchor(now, key, end_sequence, outputs) else { break };
-            match self.totals.add_parcel(&parcel, store) {
+            let counts = (self.proposed_count + 1, end_sequence);
+            let Some(recorded_head) = heads.acquire_recorded_head(now, key, counts, outputs) else {
+                break;
+            };
+            match self.totals.add_channel_batch(&channel_batch, store) {
                 // Only a deposed leader finds a hold that it has not resolved discarded.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => break,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                 result => result?,
             }
-            let summary = &anchor.head.channels[self.region.index()];
-            if !self.totals.matches_summary(summary, end_sequence) {
-                heads.alarms.raise_invalid_head(anchor);
+            let summary = &recorded_head.head.channels[self.region.index()];
+            let ignores_mask = matches!(&channel_batch, ChannelBatch::Outcomes(outcomes) if masks.list_refused_offsets(outcomes).is_none());
+            if ignores_mask || !self.totals.matches_summary(summary, end_sequence) {
+                heads.alarms.raise_invalid_head(recorded_head);
                 break;
             }
             (self.proposed_count, self.next_sequence) = (self.proposed_count + 1, end_sequence);
-            outputs.push(GatewayOutput::Propose(match parcel {
-                Parcel::Holds(parcel) => Command::DeliverHolds(self.peer, parcel),
-                Parcel::Outcomes(parcel) => Command::DeliverOutcomes(self.peer, parcel),
+            outputs.push(GatewayOutput::Propose(match channel_batch {
+                ChannelBatch::Holds(channel_batch) => {
+                    Command::DeliverHolds(self.peer, channel_batch)
+                }
+                ChannelBatch::Outcomes(channel_batch) => {
+                    Command::DeliverOutcomes(self.peer, channel_batch)
+                }
             }));
         }
         Ok(())
     }
 
-    /// Returns parcel `proposed_count`, after verifying the next range if necessary.
-    fn decode_next_parcel(&mut self) -> Option<Result<Parcel, Alarm>> {
+    /// Returns channel batch `proposed_count`, after verifying the next range if necessary.
+    fn decode_next_channel_batch(&mut self) -> Option<Result<ChannelBatch, Alarm>> {
         let index = self.proposed_count;
-        self.verified.take_if(|range| range.first_index + range.parcels.len() as u64 <= index);
+        self.verified
+            .take_if(|range| range.first_index + range.channel_batches.len() as u64 <= index);
         if self.verified.is_none() {
             self.verified = self.verify_next_range();
         }
         let range = self.verified.as_ref()?;
-        let bytes = &range.parcels[(index - range.first_index) as usize];
-        let parcel = Parcel::decode_certified(bytes, &range.head.head, self.region, self.stream)
-            .filter(|parcel| parcel.get_sequences().start == self.next_sequence);
-        Some(parcel.ok_or_else(|| self.create_alarm(range)))
+        let bytes = &range.channel_batches[(index - range.first_index) as usize];
+        let channel_batch =
+            ChannelBatch::decode_certified(bytes, &range.head.head, self.region, self.stream)
+                .filter(|channel_batch| channel_batch.get_sequences().start == self.next_sequence);
+        Some(channel_batch.ok_or_else(|| self.create_alarm(range)))
     }
 
     fn verify_next_range(&mut self) -> Option<VerifiedRange> {
@@ -216,41 +232,41 @@ impl StreamReceiver {
         self.queued_bytes -= range.get_window_cost();
         self.credit
             .record_consumption(range.get_window_cost(), get_profile(self.stream).window_bytes);
-        let parcels = range.split_parcels().filter(|parcels| {
-            let leaves = hash_parcels(parcels);
+        let channel_batches = range.split_channel_batches().filter(|channel_batches| {
+            let leaves = hash_channel_batches(channel_batches);
             verify_range(&leaves, range.first_index, &range.proof, &self.get_tree(&head)).is_ok()
         });
-        let ParcelRange { first_index, proof, .. } = range;
-        if parcels.is_none() {
+        let ChannelBatchRange { first_index, proof, .. } = range;
+        if channel_batches.is_none() {
             let (peer, stream) = (self.peer, self.stream);
             tracing::debug!(%peer, ?stream, first_index, "discarded an unverifiable range");
             self.queue.clear();
             (self.queued_bytes, self.received_count) = (0, self.proposed_count);
             self.epoch = self.epoch.wrapping_add(1);
         }
-        Some(VerifiedRange { head, first_index, parcels: parcels?, proof })
+        Some(VerifiedRange { head, first_index, channel_batches: channel_batches?, proof })
     }
 
-    /// Returns the evidence against parcel `proposed_count`. It includes the previous parcel if
-    /// `range` does, which proves a gap or an overlap between the two.
+    /// Returns the evidence against channel batch `proposed_count`. It includes the previous
+    /// channel batch if `range` does, which proves a gap or an overlap between the two.
     fn create_alarm(&self, range: &VerifiedRange) -> Alarm {
-        let VerifiedRange { head, first_index, parcels, proof } = range;
+        let VerifiedRange { head, first_index, channel_batches, proof } = range;
         let indexes =
             self.proposed_count.saturating_sub(1).max(*first_index)..self.proposed_count + 1;
-        let get_parcel = |index| parcels[(index - first_index) as usize].to_vec();
-        let (leaves, size) = (hash_parcels(parcels), self.get_tree(head).size);
-        let proof = ParcelProof {
+        let get_channel_batch = |index| channel_batches[(index - first_index) as usize].to_vec();
+        let (leaves, size) = (hash_channel_batches(channel_batches), self.get_tree(head).size);
+        let proof = ChannelBatchProof {
             peer: self.region,
             stream: self.stream,
             first_index: indexes.start,
-            parcels: indexes.clone().map(get_parcel).collect(),
+            channel_batches: indexes.clone().map(get_channel_batch).collect(),
             hashes: narrow_range_proof(&leaves, *first_index, proof, size, indexes),
         };
         Alarm {
             region: self.peer,
             kind: AlarmKind::InvalidHead,
             evidence: vec![head.clone()],
-            proof: Some(AlarmProof::Parcels(proof)),
+            proof: Some(AlarmProof::ChannelBatches(proof)),
         }
     }
 
@@ -259,14 +275,15 @@ impl StreamReceiver {
     }
 }
 
-fn hash_parcels(parcels: &[Bytes]) -> Vec<Hash> {
-    parcels.iter().map(|parcel| hash_leaf(parcel)).collect()
+fn hash_channel_batches(channel_batches: &[Bytes]) -> Vec<Hash> {
+    channel_batches.iter().map(|channel_batch| hash_stream_item(channel_batch)).collect()
 }
 
-/// Returns the number of the stream's parcels that were applied, and of the transfers in them.
+/// Returns the number of the stream's channel batches that were applied, and of the transfers in
+/// them.
 fn get_applied_counts(view: &PeerView, stream: Stream) -> (u64, u64) {
     match stream {
-        Stream::Holds => (view.delivered_hold_parcels, view.decided_count),
-        Stream::Outcomes => (view.delivered_outcome_parcels, view.resolved_count),
+        Stream::Holds => (view.delivered_hold_batches, view.decided_count),
+        Stream::Outcomes => (view.delivered_outcome_batches, view.resolved_count),
     }
 }

@@ -6,7 +6,7 @@ use zledger_types::{
     Alarm, AlarmError, AlarmKind, AlarmProof, Amount, Head, PrefixProof, RegionId, Stream, Tree,
 };
 
-use crate::harness::{Cluster, ParcelEdit};
+use crate::harness::{ChannelBatchEdit, Cluster};
 
 const FAULTY: usize = 2;
 
@@ -48,8 +48,9 @@ fn send_altered_head(cluster: &mut Cluster, alter_head: impl FnOnce(&mut Head)) 
     region.gateway.handle_head(cut);
 }
 
-/// Runs until the faulty region has a block after its last seal, which `send_altered_head` claims.
-fn start_with_unsealed_block() -> (Cluster, u64) {
+/// Runs until the faulty region has a block after its last signing point, which `send_altered_head`
+/// claims.
+fn start_with_block_after_signing_point() -> (Cluster, u64) {
     let mut cluster = Cluster::start();
     cluster.run_until(2000, |cluster| {
         let region = &cluster.regions[FAULTY];
@@ -76,24 +77,24 @@ fn deliver_two_forks(cluster: &mut Cluster, first_ms: u64, second_ms: u64) {
     rewrite_history(cluster, |cluster| {
         cluster.network.isolate_region(1);
         submit_transfers(cluster, 0, 3);
-        cluster.run_until(1000, |it| it.regions[0].view.peers[FAULTY].decided_count == 3);
+        cluster.run_until(1000, |cluster| cluster.regions[0].view.peers[FAULTY].decided_count == 3);
         cluster.run_for(first_ms);
         cluster.network.isolate_region(0);
     });
     submit_transfers(cluster, 1, 2);
-    cluster.run_until(8000, |it| it.regions[1].view.peers[FAULTY].decided_count == 2);
+    cluster.run_until(8000, |cluster| cluster.regions[1].view.peers[FAULTY].decided_count == 2);
     cluster.run_for(second_ms);
     assert!((0..3).all(|region| get_alarm_kind(cluster, region).is_none()));
 }
 
-/// Edits the faulty region's two hold parcels for region 0, when only the first was delivered.
-fn edit_parcels(edit: ParcelEdit) -> Cluster {
+/// Edits the faulty region's two hold batches for region 0, when only the first was delivered.
+fn edit_channel_batches(edit: ChannelBatchEdit) -> Cluster {
     let mut cluster = Cluster::start();
     submit_transfers(&mut cluster, 0, 2);
     cluster.drain_and_check(1000);
     cluster.exclude_region(FAULTY);
     submit_transfers(&mut cluster, 0, 2);
-    cluster.regions[FAULTY].parcel_edit = Some(edit);
+    cluster.regions[FAULTY].channel_batch_edit = Some(edit);
     cluster
 }
 
@@ -135,14 +136,14 @@ fn fork_from_a_relayed_head_is_detected_at_the_next_contact() {
 
 #[test]
 fn head_with_another_root_raises_a_fork_alarm() {
-    let (mut cluster, height) = start_with_unsealed_block();
+    let (mut cluster, height) = start_with_block_after_signing_point();
     send_altered_head(&mut cluster, |head| head.blocks.size = height);
     check_alarm(&mut cluster, 0, AlarmKind::Fork);
 }
 
 #[test]
 fn head_that_creates_money_raises_an_alarm() {
-    let (mut cluster, height) = start_with_unsealed_block();
+    let (mut cluster, height) = start_with_block_after_signing_point();
     send_altered_head(&mut cluster, |head| {
         head.blocks.size = height;
         head.totals.values_mut().for_each(|totals| totals.available += 1);
@@ -191,11 +192,12 @@ fn checkpoints_exclude_a_region_whose_forks_were_both_consumed() {
     let kind = get_alarm_kind(&cluster, 0).unwrap();
     check_alarm(&mut cluster, 0, kind);
     let checkpoint = cluster.regions[1].view.global.latest_checkpoint.clone().unwrap();
-    let books = checkpoint.cut.reconcile().unwrap();
-    assert_eq!(books.excluded_regions, [RegionId(FAULTY as u8)]);
+    let reconciliation = checkpoint.cut.reconcile().unwrap();
+    assert_eq!(reconciliation.excluded_regions, [RegionId(FAULTY as u8)]);
     let heads = checkpoint.cut.iter().take(2);
-    let available: u64 = heads.flat_map(|it| it.head.totals.values()).map(|it| it.available).sum();
-    let totals = books.totals.values().next().unwrap();
+    let available: u64 =
+        heads.flat_map(|head| head.head.totals.values()).map(|totals| totals.available).sum();
+    let totals = reconciliation.totals.values().next().unwrap();
     assert_eq!((totals.issued, totals.available), (available.into(), available.into()));
 }
 
@@ -224,10 +226,13 @@ fn checkpoints_resume_after_each_fork_committed_some() {
         cluster.run_for(5000);
         cluster.allow_divergent_checkpoints();
         let durations_ms = [0, 1500, 4000, 8000, 30_000];
-        let [first_ms, second_ms] = [seed, seed / 5].map(|it| durations_ms[it as usize % 5]);
+        let [first_ms, second_ms] =
+            [seed, seed / 5].map(|choice| durations_ms[choice as usize % 5]);
         deliver_two_forks(&mut cluster, first_ms, second_ms);
         cluster.network.heal_links();
-        cluster.run_until(5000, |it| (0..3).all(|region| get_alarm_kind(it, region).is_some()));
+        cluster.run_until(5000, |cluster| {
+            (0..3).all(|region| get_alarm_kind(cluster, region).is_some())
+        });
         for _ in 0..seed % 4 {
             cluster.run_for(700);
             cluster.change_leader(seed as usize / 4 % 2);
@@ -268,23 +273,27 @@ fn region_that_committed_two_checkpoint_chains_is_named_in_its_absence() {
 
 #[test]
 fn rewritten_stream_raises_a_fork_alarm() {
-    let mut cluster =
-        edit_parcels(|parcels| parcels[0].transfers[0].amount = Amount::new(1000).unwrap());
+    let mut cluster = edit_channel_batches(|channel_batches| {
+        channel_batches[0].transfers[0].amount = Amount::new(1000).unwrap()
+    });
     let alarm = check_alarm(&mut cluster, 0, AlarmKind::Fork);
     let tree = Tree::Stream(RegionId(0), Stream::Holds);
     assert!(matches!(alarm.proof, Some(AlarmProof::Prefix(actual, _)) if actual == tree));
 }
 
 #[test]
-fn parcel_that_the_state_machine_would_ignore_raises_an_alarm() {
-    let edits: [ParcelEdit; 3] = [
-        |parcels| parcels[1].transfers[1].credit_account = parcels[1].transfers[1].debit_account,
-        |parcels| parcels[1].transfers.clear(),
-        |parcels| parcels[1].first_sequence = u64::MAX,
+fn channel_batch_that_the_state_machine_would_ignore_raises_an_alarm() {
+    let edits: [ChannelBatchEdit; 3] = [
+        |channel_batches| {
+            channel_batches[1].transfers[1].credit_account =
+                channel_batches[1].transfers[1].debit_account
+        },
+        |channel_batches| channel_batches[1].transfers.clear(),
+        |channel_batches| channel_batches[1].first_sequence = u64::MAX,
     ];
     for edit in edits {
-        let alarm = check_alarm(&mut edit_parcels(edit), 0, AlarmKind::InvalidHead);
-        assert!(matches!(alarm.proof, Some(AlarmProof::Parcels(_))));
+        let alarm = check_alarm(&mut edit_channel_batches(edit), 0, AlarmKind::InvalidHead);
+        assert!(matches!(alarm.proof, Some(AlarmProof::ChannelBatches(_))));
     }
 }
 
@@ -306,14 +315,17 @@ fn check_totals_alarm(cluster: &mut Cluster) {
 
 #[test]
 fn holds_whose_amounts_differ_from_the_head_are_refused() {
-    let edits: [ParcelEdit; 3] = [
-        |parcels| parcels[1].transfers[0].amount = Amount::new(1000).unwrap(),
-        |parcels| {
-            parcels[1].transfers.iter_mut().for_each(|it| it.amount = Amount::new(1).unwrap())
+    let edits: [ChannelBatchEdit; 3] = [
+        |channel_batches| channel_batches[1].transfers[0].amount = Amount::new(1000).unwrap(),
+        |channel_batches| {
+            channel_batches[1]
+                .transfers
+                .iter_mut()
+                .for_each(|transfer| transfer.amount = Amount::new(1).unwrap())
         },
-        |parcels| parcels[1].transfers[1].currency = "EUR".parse().unwrap(),
+        |channel_batches| channel_batches[1].transfers[1].currency = "EUR".parse().unwrap(),
     ];
-    edits.into_iter().for_each(|edit| check_totals_alarm(&mut edit_parcels(edit)));
+    edits.into_iter().for_each(|edit| check_totals_alarm(&mut edit_channel_batches(edit)));
 }
 
 #[test]
@@ -338,11 +350,12 @@ fn outcomes_whose_amounts_differ_from_the_head_are_refused() {
 }
 
 #[test]
-fn parcels_that_overlap_raise_an_alarm() {
+fn channel_batches_that_overlap_raise_an_alarm() {
     let mut cluster = Cluster::start();
     cluster.exclude_region(FAULTY);
     submit_transfers(&mut cluster, 0, 600);
-    cluster.regions[FAULTY].parcel_edit = Some(|parcels| parcels[1].first_sequence -= 1);
+    cluster.regions[FAULTY].channel_batch_edit =
+        Some(|channel_batches| channel_batches[1].first_sequence -= 1);
     cluster.run_until(1000, |cluster| cluster.regions[0].view.peers[FAULTY].decided_count > 0);
     check_alarm(&mut cluster, 0, AlarmKind::InvalidHead);
 }
@@ -356,8 +369,8 @@ fn evidence_from_an_honest_chain_proves_nothing() {
     let new = get_head(&cluster);
     let (region, genesis) = (RegionId(FAULTY as u8), &cluster.regions[0].config.genesis);
     let valid = cluster.regions[FAULTY].prove_prefix(old.head.height(), new.head.height());
-    let damaged = PrefixProof { root: new.head.blocks.root, ..valid.clone() };
-    let proofs = [valid, damaged].map(|proof| Some(AlarmProof::Prefix(Tree::Blocks, proof)));
+    let corrupted = PrefixProof { root: new.head.blocks.root, ..valid.clone() };
+    let proofs = [valid, corrupted].map(|proof| Some(AlarmProof::Prefix(Tree::Blocks, proof)));
     for kind in [AlarmKind::Fork, AlarmKind::Rollback, AlarmKind::InvalidHead] {
         for heads in [&[&old, &new][..], &[&new, &old], &[&new, &new], &[&new], &[]] {
             for proof in proofs.iter().cloned().chain([None]) {

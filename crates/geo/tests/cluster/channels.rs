@@ -154,17 +154,35 @@ fn submit_large_holds(cluster: &mut Cluster) {
 #[test]
 fn paused_receiver_bounds_its_proposals_and_the_sender() {
     let mut cluster = Cluster::new(2, 200, 1);
-    cluster.regions[1].is_replay_paused = true;
+    cluster.regions[1].is_drain_paused = true;
     submit_large_holds(&mut cluster);
     cluster.run_for(3000);
     let proposed_count: usize =
         cluster.regions[1].pending.commands.iter().map(Command::get_weight).sum();
     assert!((32_768..33_024).contains(&proposed_count), "{proposed_count}");
     let sent_mebibytes = cluster.network.sent_byte_count >> 20;
-    // The proposed holds have 5 MiB, and earn at most as much credit.
-    assert!((7..14).contains(&sent_mebibytes), "{sent_mebibytes}");
-    cluster.regions[1].is_replay_paused = false;
+    // The first window has 4 MiB. The proposed holds have 5 MiB, and earn at most as much credit.
+    assert!((9..16).contains(&sent_mebibytes), "{sent_mebibytes}");
+    cluster.regions[1].is_drain_paused = false;
     cluster.drain_and_check(2000);
+}
+
+#[test]
+fn drain_rate_limits_the_holds_that_all_links_send_together() {
+    let mut cluster = Cluster::start();
+    cluster.regions[0].gateway.set_drain_rate(20_000);
+    for destination in [1, 2] {
+        (0..50_000).for_each(|_| cluster.submit_transfer(0, destination));
+    }
+    cluster.run_for(3000);
+    assert!(cluster.regions[0].gateway.get_drain_demand().is_send_limited);
+    let decided_counts = [1, 2].map(|region| cluster.regions[region].view.peers[0].decided_count);
+    assert!(
+        decided_counts.iter().all(|decided_count| (25_000..45_000).contains(decided_count)),
+        "{decided_counts:?}"
+    );
+    cluster.drain_and_check(4000);
+    assert!(!cluster.regions[0].gateway.get_drain_demand().is_send_limited);
 }
 
 #[test]
@@ -190,7 +208,7 @@ fn backlog_starts_without_a_burst_and_accelerates_to_the_receivers_rate() {
 }
 
 #[test]
-fn damaged_messages_cause_no_panic_and_move_no_money() {
+fn corrupted_messages_cause_no_panic_and_move_no_money() {
     let mut cluster = Cluster::start();
     cluster.network.cut_links(|low, high| (low, high) == (0, 2));
     cluster.run_for(4000);
@@ -234,7 +252,7 @@ fn alternating_statuses_cause_paced_retransmissions() {
             region.gateway.handle_message(now, RegionId(1), payload.clone());
             let outputs = region.poll_output(now).into_iter();
             // Heads are the only large messages of an idle region.
-            outputs.filter(|it| matches!(it, GatewayOutput::Send(.., it) if it.len() > 200)).count()
+            outputs.filter(|output| matches!(output, GatewayOutput::Send(.., output) if output.len() > 200)).count()
         };
         messages.iter().cycle().take(100 * messages.len()).map(count_replies).sum::<usize>()
     };
@@ -278,18 +296,33 @@ fn range_that_lost_its_head_to_an_outage_does_not_repeat_the_backlog() {
 
 #[test]
 fn heads_are_rare_while_holds_lag() {
-    let count_bytes = |is_replay_paused| {
+    let count_bytes = |is_drain_paused| {
         let mut cluster = Cluster::start();
-        cluster.regions[1].is_replay_paused = is_replay_paused;
+        cluster.regions[1].is_drain_paused = is_drain_paused;
         cluster.run_with_load(2000);
         cluster.network.capture = Some(Vec::new());
         cluster.run_with_load(2000);
         let messages = cluster.network.capture.take().unwrap();
-        cluster.regions[1].is_replay_paused = false;
+        cluster.regions[1].is_drain_paused = false;
         cluster.drain_and_check(2000);
         let sent = messages.iter().filter(|(from, to, _)| (*from, *to) == (0, 1));
         sent.map(|(.., payload)| payload.len()).sum::<usize>()
     };
     let [normal, lagging] = [false, true].map(count_bytes);
     assert!(lagging < normal / 3, "{lagging} bytes while lagging, {normal} otherwise");
+}
+
+#[test]
+fn drain_rate_limits_the_holds_sent_whatever_their_size() {
+    for reference in [None, Some("x".repeat(140))] {
+        let mut cluster = Cluster::start();
+        cluster.regions[0].gateway.set_drain_rate(5000);
+        (0..20_000).for_each(|_| cluster.submit_transfer(0, 1));
+        for request in &mut cluster.regions[0].pending.requests {
+            let zledger_types::Request::Transfer(transfer) = request else { unreachable!() };
+            transfer.reference = reference.as_deref().map(Into::into);
+        }
+        let elapsed_ms = cluster.drain_and_check(5000);
+        assert!(elapsed_ms > 2000, "20,000 holds at 5,000 per second took {elapsed_ms} ms");
+    }
 }

@@ -1,7 +1,7 @@
 //! The global chain advances whenever a majority of regions can communicate. The harness checks
 //! that all regions derive the same checkpoints, and that each is a consistent cut.
 
-use zledger_types::RegionId;
+use zledger_types::{Command, Control, Cut, RegionId};
 
 use crate::harness::Cluster;
 
@@ -16,7 +16,7 @@ fn first_checkpoint_needs_no_election_timeout() {
 }
 
 #[test]
-fn damaged_checkpoint_fails_a_new_gateway_as_invalid_data() {
+fn corrupted_checkpoint_fails_a_new_gateway_as_invalid_data() {
     let mut cluster = Cluster::start();
     cluster.run_until(3000, |cluster| cluster.get_checkpoint_number(0) > 0);
     let error = cluster.regions[0].start_gateway_without_history().err().unwrap();
@@ -109,7 +109,7 @@ fn measure_catch_up(missed_count: u64) -> u64 {
     println!("drained in {drain_ms} ms");
     assert!(cluster.get_checkpoint_number(2) < number, "the drain does not wait for checkpoints");
     let elapsed_ms =
-        drain_ms + cluster.run_until(60_000, |it| it.get_checkpoint_number(2) >= number);
+        drain_ms + cluster.run_until(60_000, |cluster| cluster.get_checkpoint_number(2) >= number);
     assert!(cluster.network.largest_message_bytes < 70_000);
     cluster.wait_for_covering_checkpoint(3000);
     elapsed_ms
@@ -130,7 +130,9 @@ fn region_catches_up_after_four_hours() {
 
 #[test]
 fn wrong_time_of_one_region_does_not_reach_the_checkpoints() {
-    for (region, offset_ms) in (0..3).flat_map(|it| [(it, 86_400_000), (it, -86_400_000)]) {
+    for (region, offset_ms) in
+        (0..3).flat_map(|region| [(region, 86_400_000), (region, -86_400_000)])
+    {
         let mut cluster = Cluster::start();
         cluster.clock_offsets_ms[region] = offset_ms;
         cluster.run_with_load(6000);
@@ -163,5 +165,36 @@ fn regions_with_slow_disks_elect_a_global_leader_and_keep_it() {
             checkpoint.is_some_and(|checkpoint| checkpoint.term > term)
         });
         println!("a checkpoint after {:.1} syncs", elapsed_ms as f64 / sync_ms as f64);
+    }
+}
+
+/// An approval of a readmission can overtake a proposed record, which then has no effect.
+#[test]
+fn recorded_head_depends_on_no_uncommitted_record() {
+    let mut cluster = Cluster::start();
+    // After a heal, long steps bring the heads of both other regions into one block.
+    for step_ms in [5, 50, 100, 200] {
+        cluster.step_ms = step_ms;
+        cluster.network.isolate_region(2);
+        cluster.run_with_load(2000);
+        cluster.network.heal_links();
+        cluster.run_with_load(5000);
+    }
+    let mut committed = Cut::new(3);
+    for block in &cluster.regions[2].log {
+        let previous = committed.clone();
+        for command in &block.commands {
+            let Command::Control(Control::RecordHeads { head, dependencies }) = command else {
+                continue;
+            };
+            let mut cut = previous.clone();
+            for certified in dependencies.iter().chain([head]) {
+                cut.raise_head(certified);
+                committed.raise_head(certified);
+            }
+            let (region, other) = (head.head.region, RegionId(1 - head.head.region.0));
+            let sent_count = cut.get_channel(other, region).map_or(0, |channel| channel.sent_count);
+            assert!(head.head.channels[other.index()].decided_count <= sent_count, "{block:?}");
+        }
     }
 }

@@ -1,8 +1,8 @@
 //! The holds of the channels that an alarm has stopped.
 
 use zledger_types::{
-    AdminAction, AdminRequest, Alarm, AlarmKind, Amount, Command, Control, CredentialId, RegionId,
-    Request, TransferId,
+    AdminAction, AdminRequest, Alarm, AlarmKind, Amount, Command, Control, CredentialId, LinkMode,
+    NumberedHold, RegionId, Request, TransferId,
 };
 
 use crate::harness::{Cluster, OPENING_BALANCE, get_account_id};
@@ -31,10 +31,10 @@ fn get_balances(cluster: &Cluster, region: usize) -> (u64, u64) {
 
 /// Lets region 0 and the faulty one decide each other's holds only after their link is cut.
 fn decide_after_cut(cluster: &mut Cluster) {
-    cluster.regions.iter_mut().for_each(|region| region.is_replay_paused = true);
+    cluster.regions.iter_mut().for_each(|region| region.is_drain_paused = true);
     cluster.run_for(1000);
     cluster.network.isolate_region(0);
-    cluster.regions.iter_mut().for_each(|region| region.is_replay_paused = false);
+    cluster.regions.iter_mut().for_each(|region| region.is_drain_paused = false);
     cluster.run_for(100);
 }
 
@@ -127,18 +127,18 @@ fn hold_whose_certified_credit_is_lost_ends() {
 #[test]
 fn hold_that_an_earlier_checkpoint_shows_as_credited_is_not_refunded() {
     let mut cluster = Cluster::start();
-    cluster.regions[FAULTY].is_replay_paused = true;
+    cluster.regions[FAULTY].is_drain_paused = true;
     cluster.submit_transfer(0, FAULTY);
     cluster.run_for(1000);
     cluster.network.isolate_region(0);
     let height = cluster.regions[FAULTY].view.height;
-    cluster.regions[FAULTY].is_replay_paused = false;
+    cluster.regions[FAULTY].is_drain_paused = false;
     cluster.run_for(10_000);
     let lost_height = cluster.regions[FAULTY].view.height;
     cluster.network.cut_links(|_, _| true);
     cluster.regions[FAULTY].config.restore_height = height + 1;
     cluster.restore_region(FAULTY, height);
-    cluster.regions[FAULTY].is_replay_paused = true;
+    cluster.regions[FAULTY].is_drain_paused = true;
     cluster.run_until(600_000, |it| it.regions[FAULTY].view.height > lost_height + 5);
     cluster.network.heal_links();
     cluster.network.isolate_region(1);
@@ -279,12 +279,12 @@ fn decision_that_is_not_under_the_final_head_ends_no_hold() {
 /// Region 0 loses its credit of a stopped source's hold, and reaches only that source.
 fn lose_credit_of_stopped_source(is_restore_known: bool) -> Cluster {
     let mut cluster = Cluster::start();
-    cluster.regions[0].is_replay_paused = true;
+    cluster.regions[0].is_drain_paused = true;
     cluster.submit_transfer(FAULTY, 0);
     cluster.run_for(1000);
     cluster.network.isolate_region(0);
     let heights = [0, FAULTY].map(|region| cluster.regions[region].view.height);
-    cluster.regions[0].is_replay_paused = false;
+    cluster.regions[0].is_drain_paused = false;
     cluster.run_for(5000);
     assert_eq!(cluster.regions[0].view.peers[FAULTY].decided_count, 1);
     cluster.restore_region(FAULTY, heights[1]);
@@ -318,7 +318,7 @@ fn stopped_source_refunds_no_hold_that_its_own_checkpoint_shows_as_credited() {
     let height = cluster.regions[0].view.height;
     cluster.submit_transfer(FAULTY, 0);
     cluster.run_until(1000, |it| it.regions[0].view.peers[FAULTY].decided_count == 1);
-    cluster.regions[FAULTY].is_replay_paused = true;
+    cluster.regions[FAULTY].is_drain_paused = true;
     cluster.run_for(5000);
     cluster.network.cut_links(|_, _| true);
     cluster.allow_several_exclusions();
@@ -357,4 +357,80 @@ fn destination_records_that_a_stopped_source_has_ended_a_hold() {
     cluster.run_for(5000);
     resume_local_writes(&mut cluster);
     cluster.run_until(20_000, |it| list_refunds(it) == [true; 2]);
+}
+
+#[test]
+fn closure_reads_an_outbox_that_is_not_in_memory() {
+    let mut cluster = Cluster::start();
+    let height = cluster.regions[FAULTY].view.height;
+    cluster.run_for(5000);
+    cluster.network.isolate_region(0);
+    submit_transfers(&mut cluster, 0, FAULTY, 600);
+    cluster.regions[0].history.evict_outbox();
+    roll_back(&mut cluster, height);
+    resume_local_writes(&mut cluster);
+    cluster.run_until(20_000, Cluster::is_drained);
+    assert_eq!(get_balances(&cluster, 0), (OPENING_BALANCE, 0));
+}
+
+/// Cuts `source` off, and gives it `count` holds outside its tree.
+fn create_unsent_holds(
+    source: usize,
+    destination: usize,
+    count: u64,
+) -> (Cluster, Vec<NumberedHold>) {
+    let mut cluster = Cluster::start();
+    cluster.network.isolate_region(source);
+    cluster.run_until(10_000, |it| {
+        it.regions[source].view.peers[destination].link.mode == LinkMode::Autonomous
+    });
+    submit_transfers(&mut cluster, source, destination, count as usize);
+    let holds = (0..).zip(&cluster.regions[source].pending.requests).map(|(sequence, request)| {
+        let Request::Transfer(transfer) = request else { unreachable!() };
+        NumberedHold { sequence, transfer: transfer.clone() }
+    });
+    let holds = holds.collect();
+    cluster.run_for(100);
+    (cluster, holds)
+}
+
+fn cancel_hold(cluster: &mut Cluster, source: usize, hold: &NumberedHold) {
+    let (available, _) = get_balances(cluster, source);
+    cluster.regions[source].pending.requests.push(Request::Cancel(hold.clone().into()));
+    cluster.run_for(100);
+    assert_eq!(get_balances(cluster, source).0, available + hold.transfer.amount.get());
+}
+
+#[test]
+fn cancelled_hold_of_a_stopped_channel_is_refunded_once() {
+    let (mut cluster, holds) = create_unsent_holds(0, FAULTY, 3);
+    cancel_hold(&mut cluster, 0, &holds[1]);
+    let height = cluster.regions[FAULTY].view.height;
+    cluster.run_for(5000);
+    cluster.restore_region(FAULTY, height);
+    wait_for_own_alarm(&mut cluster);
+    cluster.regions[FAULTY].is_drain_paused = true;
+    cluster.network.heal_links();
+    resume_local_writes(&mut cluster);
+    cluster.run_until(20_000, Cluster::is_drained);
+    assert_eq!(get_balances(&cluster, 0), (OPENING_BALANCE, 0));
+    assert_eq!(cluster.regions[0].view.peers[FAULTY].refunded_count, 3);
+    crate::alarms::check_checkpoints_resume(&mut cluster);
+}
+
+/// The source knows of no restore, so it cancels a hold that a lost block has sent.
+#[test]
+fn credit_of_a_cancelled_hold_does_not_block_the_later_holds() {
+    let (mut cluster, holds) = create_unsent_holds(FAULTY, 0, 2);
+    let height = cluster.regions[FAULTY].view.height;
+    cluster.network.heal_links();
+    cluster.drain_and_check(60_000);
+    cluster.network.isolate_region(FAULTY);
+    cluster.restore_region(FAULTY, height);
+    cancel_hold(&mut cluster, FAULTY, &holds[0]);
+    cluster.network.heal_links();
+    wait_for_own_alarm(&mut cluster);
+    cluster.run_for(15_000);
+    let expected_balance = OPENING_BALANCE - holds[1].transfer.amount.get();
+    assert_eq!(get_balances(&cluster, FAULTY), (expected_balance, 0));
 }

@@ -5,16 +5,18 @@ mod history;
 mod network;
 mod region;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use zledger_geo::GatewayOutput;
-use zledger_types::{BankId, Genesis, Now, RegionId, Signer, SigningKey};
+use zledger_types::service::DetourPolicy;
+use zledger_types::{BankId, Genesis, Now, ProtocolVersion, RegionId, Signer, SigningKey};
 
 use self::checker::Checker;
-pub use self::history::ParcelEdit;
+pub use self::history::ChannelBatchEdit;
 use self::network::Network;
 pub use self::network::{Faults, NetworkEvent};
 pub use self::region::{OPENING_BALANCE, Region, get_account_id};
@@ -31,6 +33,8 @@ pub struct Cluster {
     pub step_ms: u64,
     /// The routed payloads that arrived, with their origin and destination.
     pub routed: Vec<(usize, usize, Bytes)>,
+    /// The last policy of each region for each peer. This network has no detours.
+    pub detour_policies: BTreeMap<(usize, usize), DetourPolicy>,
     /// How far each region's wall clock is ahead.
     pub clock_offsets_ms: Vec<i64>,
     checker: Checker,
@@ -39,13 +43,23 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(region_count: usize, rtt_ms: u64, seed: u64) -> Self {
+        Self::with_protocol_version(region_count, rtt_ms, seed, ProtocolVersion::LATEST)
+    }
+
+    pub fn with_protocol_version(
+        region_count: usize,
+        rtt_ms: u64,
+        seed: u64,
+        version: ProtocolVersion,
+    ) -> Self {
         let keys = (0..region_count as u8).map(|index| SigningKey::from_bytes(&[index; 32]));
         let descriptions = keys.clone().zip(1..).map(|(key, number)| zledger_types::Region {
             name: format!("region{number}"),
             banks: vec![BankId(number)],
             replica_keys: vec![(&key).into()],
         });
-        let genesis = Arc::new(Genesis::new(descriptions.collect()).unwrap());
+        let genesis =
+            Arc::new(Genesis::with_protocol_version(descriptions.collect(), version).unwrap());
         let now = Now { monotonic_us: 0, unix_ms: START_UNIX_MS };
         let regions = genesis.region_ids().zip(keys).map(|(region, key)| {
             let signer = Signer { ledger: genesis.id(), region, replica: 0, key };
@@ -57,6 +71,7 @@ impl Cluster {
             random: Random::seed_from_u64(seed),
             step_ms: 5,
             routed: Vec::new(),
+            detour_policies: BTreeMap::new(),
             clock_offsets_ms: vec![0; region_count],
             checker: Checker::new(genesis.clone()),
             time_ms: 0,
@@ -149,6 +164,10 @@ impl Cluster {
                     GatewayOutput::Routed { from, payload } => {
                         self.routed.push((from.index(), index, payload));
                     }
+                    GatewayOutput::SetDetour(peer, policy) => {
+                        self.detour_policies.insert((index, peer.index()), policy);
+                    }
+                    GatewayOutput::DiscardDeliveries(_) => {}
                     GatewayOutput::Propose(_) => unreachable!("the region takes its proposals"),
                 }
             }

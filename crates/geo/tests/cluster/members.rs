@@ -111,12 +111,13 @@ fn assert_fork_raises_an_alarm_in_every_region(extend_chain: fn(&mut Cluster, u8
     let mut cluster = Cluster::start();
     let backup = Backup::create(&cluster);
     extend_chain(&mut cluster, 0);
-    cluster.run_until(2000, |it| get_set_number(it, 0) == get_set_number(it, ORIGIN));
+    cluster
+        .run_until(2000, |cluster| get_set_number(cluster, 0) == get_set_number(cluster, ORIGIN));
     cluster.network.isolate_region(ORIGIN);
     backup.restore(&mut cluster);
     extend_chain(&mut cluster, 1);
     cluster.network.heal_links();
-    cluster.run_until(8000, |cluster| (0..3).all(|it| get_alarm(cluster, it).is_some()));
+    cluster.run_until(8000, |cluster| (0..3).all(|region| get_alarm(cluster, region).is_some()));
     let alarm = get_alarm(&cluster, 0).unwrap();
     assert!(matches!(alarm.proof, Some(AlarmProof::MemberSets(_))), "{alarm:?}");
     assert_eq!(alarm.verify(&cluster.regions[0].config.genesis), Ok(()));
@@ -145,7 +146,9 @@ fn deliver_with_new_key(cluster: &mut Cluster, destination: usize, key_byte: u8)
     cluster.run_for(500);
     cluster.network.isolate_region(1 - destination);
     cluster.submit_transfer(ORIGIN, destination);
-    cluster.run_until(20_000, |it| it.regions[destination].view.peers[ORIGIN].decided_count == 1);
+    cluster.run_until(20_000, |cluster| {
+        cluster.regions[destination].view.peers[ORIGIN].decided_count == 1
+    });
 }
 
 /// Makes regions 0 and 1 accept different keys of `ORIGIN`, and commit checkpoints with it for
@@ -168,12 +171,16 @@ fn honest_regions_keep_settling_and_checkpointing_after_they_accepted_different_
         let mut cluster = Cluster::new(3, 200, seed);
         cluster.step_ms = 20;
         cluster.run_for(5000);
-        fork_keys(&mut cluster, [seed, seed / 3].map(|it| [0, 4000, 12_000][it as usize % 3]));
+        fork_keys(
+            &mut cluster,
+            [seed, seed / 3].map(|choice| [0, 4000, 12_000][choice as usize % 3]),
+        );
         cluster.network.heal_links();
         cluster.submit_transfer(0, 1);
         cluster.submit_transfer(1, 0);
         cluster.run_until(60_000, |cluster| {
-            let is_settled = |it: usize| cluster.regions[it].view.peers[1 - it].resolved_count == 1;
+            let is_settled =
+                |region: usize| cluster.regions[region].view.peers[1 - region].resolved_count == 1;
             (0..2).all(|region| get_alarm(cluster, region).is_some() && is_settled(region))
         });
         check_checkpoints_resume(&mut cluster);
@@ -203,7 +210,8 @@ fn rollback_to_before_a_rotation_raises_an_alarm_in_every_region() {
         backup.restore(&mut cluster);
         cluster.run_for(restored_ms);
         cluster.network.heal_links();
-        cluster.run_until(5000, |cluster| (0..3).all(|it| get_alarm(cluster, it).is_some()));
+        cluster
+            .run_until(5000, |cluster| (0..3).all(|region| get_alarm(cluster, region).is_some()));
         let (alarm, genesis) = (get_alarm(&cluster, 0).unwrap(), get_genesis(&cluster, 0));
         assert_eq!((alarm.kind, alarm.verify(&genesis)), (expected_kind, Ok(())));
         assert!(alarm.evidence[1].verify(&genesis).is_err(), "expected a retired key");
@@ -329,7 +337,7 @@ fn restore_without_heads(select_signer: fn([Arc<Signer>; 2]) -> Arc<Signer>) -> 
 #[test]
 fn region_without_its_old_keys_admits_its_rollback_to_every_region() {
     let mut cluster = restore_without_heads(|[_, new]| new);
-    cluster.run_until(1000, |cluster| (0..3).all(|it| get_alarm(cluster, it).is_some()));
+    cluster.run_until(1000, |cluster| (0..3).all(|region| get_alarm(cluster, region).is_some()));
     check_checkpoints_resume(&mut cluster);
 }
 
@@ -337,27 +345,28 @@ fn region_without_its_old_keys_admits_its_rollback_to_every_region() {
 fn admission_with_a_retired_key_stops_no_channel() {
     let mut cluster = restore_without_heads(|[old, _]| old);
     cluster.run_for(5000);
-    assert_eq!([0, 1].map(|it| get_alarm(&cluster, it)), [None, None]);
+    assert_eq!([0, 1].map(|region| get_alarm(&cluster, region)), [None, None]);
 }
 
 /// Makes the next sessions of `ORIGIN` those of a removed replica.
 fn retire_leader(cluster: &mut Cluster) {
-    (0..ORIGIN).for_each(|it| cluster.regions[it].retired_peer = Some(RegionId(ORIGIN as u8)));
+    (0..ORIGIN)
+        .for_each(|region| cluster.regions[region].retired_peer = Some(RegionId(ORIGIN as u8)));
 }
 
 #[test]
-fn rollback_is_proven_over_the_session_of_a_removed_replica() {
+fn rollback_is_verified_over_the_session_of_a_removed_replica() {
     let mut cluster = Cluster::start();
     let backup = Backup::create(&cluster);
     cluster.run_with_load(3000);
     retire_leader(&mut cluster);
     backup.restore(&mut cluster);
-    cluster.run_until(2000, |cluster| (0..3).all(|it| get_alarm(cluster, it).is_some()));
+    cluster.run_until(2000, |cluster| (0..3).all(|region| get_alarm(cluster, region).is_some()));
     assert_eq!(get_alarm(&cluster, 0).unwrap().verify(&get_genesis(&cluster, 0)), Ok(()));
 }
 
 #[test]
-fn removed_replica_exchanges_no_parcel_head_or_vote() {
+fn removed_replica_exchanges_no_channel_batch_head_or_vote() {
     let mut cluster = Cluster::start();
     retire_leader(&mut cluster);
     cluster.change_leader(ORIGIN);
@@ -377,7 +386,7 @@ fn removed_replica_exchanges_no_parcel_head_or_vote() {
     }
     assert_eq!(cluster.regions[0].view.peers[ORIGIN].link.mode, LinkMode::Autonomous);
 
-    (0..ORIGIN).for_each(|it| cluster.regions[it].retired_peer = None);
+    (0..ORIGIN).for_each(|region| cluster.regions[region].retired_peer = None);
     cluster.change_leader(ORIGIN);
     cluster.drain_and_check(20_000);
 }
@@ -511,7 +520,11 @@ fn envelope_under_a_retired_key_is_dropped_without_a_warning() {
     cluster.network.cut_links(|low, high| (low, high) == (0, ORIGIN));
     cluster.run_for(5000);
     let send_payload = |cluster: &mut Cluster| {
-        cluster.regions[ORIGIN].gateway.send_routed(RegionId(0), Lane::Control, "payload".into());
+        cluster.regions[ORIGIN].gateway.send_routed(
+            RegionId(0),
+            PriorityClass::Control,
+            "payload".into(),
+        );
         cluster.run_for(1000);
     };
     send_payload(&mut cluster);

@@ -40,7 +40,13 @@ fn restore_between_partitions(seed: u64, delay_ms: u64, is_marked: bool) -> Clus
     cluster.allow_divergent_checkpoints();
     cluster.network.isolate_region(1);
     cluster.run_for(15_000);
-    assert!(cluster.regions.iter().flat_map(|it| &it.view.peers).all(|it| it.alarm.is_none()));
+    assert!(
+        cluster
+            .regions
+            .iter()
+            .flat_map(|region| &region.view.peers)
+            .all(|peer| peer.alarm.is_none())
+    );
     cluster
 }
 
@@ -108,7 +114,8 @@ fn checkpoints_resume_only_with_all_regions_after_several_restores() {
             region.restore_backup(region.view.height, now);
             cluster.network.close_sessions(index, now.monotonic_ms());
         }
-        let list_numbers = |it: &Cluster| [0, 1, 2].map(|region| it.get_checkpoint_number(region));
+        let list_numbers =
+            |cluster: &Cluster| [0, 1, 2].map(|region| cluster.get_checkpoint_number(region));
         let numbers = list_numbers(&cluster);
         for absent in 0..3 {
             cluster.network.isolate_region(absent);
@@ -154,7 +161,7 @@ fn loss_of_a_head_that_only_the_global_log_has_raises_an_alarm() {
     cluster.restore_region(RESTORED, get_recorded_height(&cluster));
     cluster.run_for(10_000);
     cluster.network.heal_links();
-    cluster.run_until(5000, |it| it.regions[1].view.peers[RESTORED].alarm.is_some());
+    cluster.run_until(5000, |cluster| cluster.regions[1].view.peers[RESTORED].alarm.is_some());
 }
 
 /// Its heads are then lower and older than the known ones, like those of a deposed leader.
@@ -215,13 +222,13 @@ fn rolled_back_region_accuses_no_peer_of_a_wrong_total() {
 fn closure_completes_over_the_session_of_a_removed_replica() {
     let (mut cluster, stopped) = (Cluster::start(), 2);
     let corridors = [(0, stopped), (stopped, 0)];
-    cluster.regions.iter_mut().for_each(|region| region.is_replay_paused = true);
+    cluster.regions.iter_mut().for_each(|region| region.is_drain_paused = true);
     for (from, to) in corridors {
         (0..600).for_each(|_| cluster.submit_transfer(from, to));
     }
     cluster.run_for(1000);
     cluster.network.isolate_region(0);
-    cluster.regions.iter_mut().for_each(|region| region.is_replay_paused = false);
+    cluster.regions.iter_mut().for_each(|region| region.is_drain_paused = false);
     cluster.run_for(100);
     let height = cluster.regions[stopped].view.height;
     cluster.run_for(5000);

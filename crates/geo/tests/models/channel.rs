@@ -1,7 +1,8 @@
 //! One direction of a channel: holds to the destination, and outcomes back to the source.
 //!
-//! A parcel has one transfer. The destination may credit or refuse each delivery, so a second
-//! decision could differ from the first. Link modes only delay sending, which every schedule covers.
+//! A channel batch has one transfer. The destination may credit or refuse each delivery, so a
+//! second decision could differ from the first. Link modes only delay sending, which every schedule
+//! covers.
 
 use std::collections::VecDeque;
 
@@ -33,7 +34,7 @@ enum Variant {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Parcel {
+struct ChannelBatch {
     sequence: u8,
     /// The destination's decision. In a hold, it is fixed when the delivery is proposed.
     is_credited: bool,
@@ -52,13 +53,13 @@ struct Cursor {
 struct Range {
     position: Cursor,
     /// Absent if the range only shows the sender's position.
-    parcel: Option<Parcel>,
+    channel_batch: Option<ChannelBatch>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Stream {
     /// Replicated at the sending region.
-    outbox: Vec<Parcel>,
+    outbox: Vec<ChannelBatch>,
     /// The sending gateway's position, and the index that the last status reported.
     sender: Option<(Cursor, u8)>,
     ranges: VecDeque<Range>,
@@ -66,9 +67,9 @@ struct Stream {
     status: Option<Cursor>,
     receiver: Cursor,
     /// Proposed to the receiving region's log, and not yet committed.
-    proposed: VecDeque<Parcel>,
+    proposed: VecDeque<ChannelBatch>,
     /// Replicated at the receiving region. Its length is the cursor.
-    applied: Vec<Parcel>,
+    applied: Vec<ChannelBatch>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -129,39 +130,43 @@ impl Channel {
         match action {
             Action::Hold => {
                 let outbox = &mut streams[HOLDS].outbox;
-                let parcel = Parcel { sequence: outbox.len() as u8, is_credited: true };
-                (outbox.len() < self.hold_count).then(|| outbox.push(parcel))?;
+                let channel_batch =
+                    ChannelBatch { sequence: outbox.len() as u8, is_credited: true };
+                (outbox.len() < self.hold_count).then(|| outbox.push(channel_batch))?;
             }
             Action::SendRange(stream) => self.send_range(&mut streams[stream])?,
             Action::ReceiveRange { stream, is_credited } => {
                 let decision = (stream == HOLDS).then_some(is_credited);
-                let parcel = self.receive_range(&mut streams[stream], decision)?;
+                let channel_batch = self.receive_range(&mut streams[stream], decision)?;
                 if stream == HOLDS && self.variant == Variant::UncommittedOutcome {
                     let outbox = &mut streams[OUTCOMES].outbox;
-                    outbox.extend(parcel.filter(|it| usize::from(it.sequence) == outbox.len()));
+                    outbox.extend(
+                        channel_batch.filter(|batch| usize::from(batch.sequence) == outbox.len()),
+                    );
                 }
             }
             Action::ReceiveStatus(stream) => {
                 let Stream { status, sender, receiver, .. } = &mut streams[stream];
                 let cursor = status.take().unwrap_or(*receiver);
-                let position = sender.filter(|(it, _)| it.epoch == cursor.epoch);
-                let next_index = position.map_or(0, |(it, _)| it.next_index).max(cursor.next_index);
+                let position = sender.filter(|(cursor_sent, _)| cursor_sent.epoch == cursor.epoch);
+                let next_index =
+                    position.map_or(0, |(sent, _)| sent.next_index).max(cursor.next_index);
                 *sender = Some((Cursor { next_index, ..cursor }, cursor.next_index));
             }
             Action::Commit(stream) => {
                 let Stream { proposed, applied, .. } = &mut streams[stream];
-                let parcel = proposed.pop_front()?;
-                let is_next = usize::from(parcel.sequence) == applied.len();
+                let channel_batch = proposed.pop_front()?;
+                let is_next = usize::from(channel_batch.sequence) == applied.len();
                 if is_next || self.variant == Variant::NoCursorCheck {
-                    applied.push(parcel);
+                    applied.push(channel_batch);
                     if stream == HOLDS && self.variant != Variant::UncommittedOutcome {
-                        streams[OUTCOMES].outbox.push(parcel);
+                        streams[OUTCOMES].outbox.push(channel_batch);
                     }
                 }
             }
             Action::Timeout => {
                 let hold = *streams[HOLDS].outbox.get(streams[OUTCOMES].applied.len())?;
-                streams[OUTCOMES].applied.push(Parcel { is_credited: false, ..hold });
+                streams[OUTCOMES].applied.push(ChannelBatch { is_credited: false, ..hold });
             }
             Action::Fault(fault) => {
                 self.inject_fault(streams, fault)?;
@@ -173,30 +178,36 @@ impl Channel {
 
     fn send_range(&self, stream: &mut Stream) -> Option<()> {
         let (position, reported_index) = stream.sender.as_mut()?;
-        let parcel = stream.outbox.get(usize::from(position.next_index)).copied();
+        let channel_batch = stream.outbox.get(usize::from(position.next_index)).copied();
         let is_announced = position.next_index > *reported_index
             && stream.ranges.is_empty()
             && self.variant != Variant::NoPositionMessage;
-        (parcel.is_some() || is_announced).then_some(())?;
-        stream.ranges.push_back(Range { position: *position, parcel });
-        position.next_index += u8::from(parcel.is_some());
+        (channel_batch.is_some() || is_announced).then_some(())?;
+        stream.ranges.push_back(Range { position: *position, channel_batch });
+        position.next_index += u8::from(channel_batch.is_some());
         Some(())
     }
 
-    /// Returns the parcel that was proposed, if any.
-    fn receive_range(&self, stream: &mut Stream, decision: Option<bool>) -> Option<Option<Parcel>> {
-        let (Range { position, parcel }, receiver) =
+    /// Returns the channel batch that was proposed, if any.
+    fn receive_range(
+        &self,
+        stream: &mut Stream,
+        decision: Option<bool>,
+    ) -> Option<Option<ChannelBatch>> {
+        let (Range { position, channel_batch }, receiver) =
             (stream.ranges.pop_front()?, &mut stream.receiver);
         let is_gap = position.next_index > receiver.next_index && position.epoch == receiver.epoch;
         if is_gap && self.variant != Variant::NoEpochChange {
             receiver.epoch.1 += 1;
         }
-        let parcel = parcel.filter(|_| position.next_index == receiver.next_index);
-        let parcel =
-            parcel.map(|it| Parcel { is_credited: decision.unwrap_or(it.is_credited), ..it });
-        receiver.next_index += u8::from(parcel.is_some());
-        stream.proposed.extend(parcel);
-        Some(parcel)
+        let channel_batch = channel_batch.filter(|_| position.next_index == receiver.next_index);
+        let channel_batch = channel_batch.map(|batch| ChannelBatch {
+            is_credited: decision.unwrap_or(batch.is_credited),
+            ..batch
+        });
+        receiver.next_index += u8::from(channel_batch.is_some());
+        stream.proposed.extend(channel_batch);
+        Some(channel_batch)
     }
 
     fn inject_fault(&self, streams: &mut [Stream; 2], fault: Fault) -> Option<()> {
@@ -271,8 +282,9 @@ impl Model for Channel {
         vec![
             Property::always(EXACTLY_ONCE, |_, state: &State| {
                 let [decisions, endings] = state.streams.each_ref().map(|stream| &stream.applied);
-                let is_ordered =
-                    |parcels: &[Parcel]| parcels.iter().zip(0..).all(|(it, n)| it.sequence == n);
+                let is_ordered = |channel_batches: &[ChannelBatch]| {
+                    channel_batches.iter().zip(0..).all(|(batch, n)| batch.sequence == n)
+                };
                 is_ordered(decisions)
                     && is_ordered(endings)
                     && decisions.iter().zip(endings).all(|(decision, ending)| decision == ending)
@@ -285,7 +297,9 @@ impl Model for Channel {
             Property::sometimes("a release and a refund after a restart", |_, state: &State| {
                 let Stream { applied, receiver, .. } = &state.streams[OUTCOMES];
                 receiver.epoch.1 > 0
-                    && applied.windows(2).any(|it| it[0].is_credited != it[1].is_credited)
+                    && applied
+                        .windows(2)
+                        .any(|window| window[0].is_credited != window[1].is_credited)
             }),
         ]
     }

@@ -5,8 +5,11 @@
 //! sequence numbers to the transfers in any order. Alarms arrive at each chain separately, and an
 //! answer may be delayed for any time. A third region, the *witness*, never forks.
 
+mod cancellation;
+
 use stateright::{Model, Property};
 
+use self::cancellation::{Branch, CancellationStep, Cancellations};
 use crate::{assert_counterexample, assert_properties};
 
 const NEVER_BOTH: &str = "the closure refunds no transfer that the surviving chain credited";
@@ -46,6 +49,16 @@ enum Variant {
     NoDoubleLossCheck,
     /// It does so if this evidence of the witness, which has stopped the destination, clears the hold.
     WitnessClearance(Clearance),
+    /// A final outcome ends a cancelled hold like any other.
+    FinalOutcomeIgnoresMask,
+    /// It does so only behind a skipped hold.
+    LaterOutcomeIgnoresMask,
+    /// The destination's credit releases a cancelled hold.
+    VerdictIgnoresMask,
+    /// The closure ends a hold that is not in the tree, and so can still be cancelled.
+    NoTreeCheck,
+    /// A restored source cancels at once.
+    NoRestoreFence,
 }
 
 /// Candidate rules for a hold between two stopped regions. The gateway implements none of them.
@@ -63,17 +76,22 @@ enum Clearance {
 
 impl Clearance {
     /// `decisions` are those under the final head.
-    fn clears_next_hold(self, source: &Source, decisions: &[Decision], witness: &Witness) -> bool {
-        let count = witness.decisions.len();
+    fn clears_next_hold(
+        self,
+        source: &Source,
+        decisions: &[Decision],
+        commitment: &SignedCommitment,
+    ) -> bool {
+        let count = commitment.decisions.len();
         let is_above_count = source.endings.len() >= count;
         match self {
             Self::SequenceAboveCount => is_above_count,
             Self::CountNotAboveFinal => count <= decisions.len(),
             Self::SourcePrefix => {
                 is_above_count
-                    && witness.decisions.iter().map(|it| &it.0).eq(&source.holds[..count])
+                    && commitment.decisions.iter().map(|it| &it.0).eq(&source.holds[..count])
             }
-            Self::DestinationPrefix => decisions.starts_with(&witness.decisions),
+            Self::DestinationPrefix => decisions.starts_with(&commitment.decisions),
         }
     }
 }
@@ -126,14 +144,17 @@ struct Source {
     has_witness_alarm: bool,
     /// The subject of its alarm.
     alarm: Option<Side>,
+    cancellations: Cancellations,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Destination {
     /// By sequence number.
     decisions: Vec<Decision>,
-    /// A hold that is proposed and not yet executed.
-    queued: Option<u8>,
+    /// A hold that is proposed and not yet executed, and whether it is masked.
+    queued: Option<(u8, bool)>,
+    /// The branch of the source's recorded head.
+    source_branch: Branch,
     alarm: Option<Side>,
     /// Whether the chain survives: by the operator's choice if the alarm is about itself, and
     /// otherwise because a checkpoint has its final head.
@@ -143,7 +164,7 @@ struct Destination {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct Witness {
+struct SignedCommitment {
     /// Those of the destination's head in its latest checkpoint.
     decisions: Vec<Decision>,
     is_head_final: bool,
@@ -154,7 +175,7 @@ struct Witness {
 struct State {
     sources: Vec<Source>,
     destinations: Vec<Destination>,
-    witness: Witness,
+    commitment: SignedCommitment,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -181,6 +202,7 @@ enum Step {
     /// A chain answers although it is not selected.
     SendEarlyAnswer,
     Close,
+    Cancellation(CancellationStep),
 }
 
 #[derive(Clone, Copy)]
@@ -192,6 +214,8 @@ struct Closure {
     max_chain_counts: [usize; 2],
     /// Without it, the model has no refusal, no queued delivery and no recorded head.
     is_detailed: bool,
+    /// Without it, each hold is in the tree at once, and none is cancelled.
+    has_cancellations: bool,
 }
 
 impl Closure {
@@ -202,9 +226,10 @@ impl Closure {
     /// Returns `None` if `step` is not enabled between these chains.
     fn apply_step(
         &self,
-        (source, destination, witness): (&mut Source, &mut Destination, &mut Witness),
+        (source, destination, commitment): (&mut Source, &mut Destination, &mut SignedCommitment),
         step: Step,
     ) -> Option<()> {
+        let has_same_branch = destination.accepts_branch(source.cancellations.branch);
         let decisions = &mut destination.decisions;
         // A session needs the consistency proofs of the stream trees, and of the dependencies.
         let has_decided_holds = |decisions: &[Decision]| {
@@ -213,6 +238,7 @@ impl Closure {
         };
         let outcomes = decisions.iter().map(|it| Ending::Streamed { is_credited: it.1 });
         let is_connected = source.alarm.is_none()
+            && has_same_branch
             && has_decided_holds(decisions)
             && outcomes.take(source.endings.len()).eq(source.endings.iter().copied());
         match step {
@@ -220,17 +246,20 @@ impl Closure {
             Step::Hold(id) => (!source.holds.contains(&id)).then(|| source.holds.push(id)),
             Step::SendHold => {
                 let id = *source.holds.get(decisions.len()).filter(|_| is_connected)?;
+                self.is_in_tree(source, decisions.len()).then_some(())?;
+                destination.source_branch = source.cancellations.branch;
+                let is_masked = source.is_cancelled(id);
                 match self.is_detailed {
-                    true => destination.queued = Some(id),
-                    false if destination.alarm.is_none() => decisions.push((id, true)),
+                    true => destination.queued = Some((id, is_masked)),
+                    false if destination.alarm.is_none() => decisions.push((id, !is_masked)),
                     false => return None,
                 }
                 Some(())
             }
             Step::Decide { is_credited } => {
-                let id = destination.queued.take()?;
+                let (id, is_masked) = destination.queued.take()?;
                 (destination.alarm.is_none() || self.variant == Variant::DeliveryAfterAlarm)
-                    .then(|| decisions.push((id, is_credited)))
+                    .then(|| decisions.push((id, is_credited && !is_masked)))
             }
             // Another region relays the head, so it can be of any fork.
             Step::RecordHead => {
@@ -239,35 +268,35 @@ impl Closure {
             }
             Step::SendOutcome => {
                 let &(_, is_credited) = decisions.get(source.endings.len())?;
-                is_connected.then(|| source.endings.push(Ending::Streamed { is_credited }))
+                is_connected.then(|| self.end_hold(source, Ending::Streamed { is_credited }))?
             }
             Step::CheckpointWithWitness => {
                 let is_final = destination.alarm == Some(Side::Source);
-                let is_extension = match witness.is_head_final {
-                    true => is_final && *decisions == witness.decisions,
-                    false => decisions.starts_with(&witness.decisions),
+                let is_extension = match commitment.is_head_final {
+                    true => is_final && *decisions == commitment.decisions,
+                    false => decisions.starts_with(&commitment.decisions),
                 };
-                let is_stopped =
-                    witness.has_stopped_destination || destination.alarm == Some(Side::Destination);
+                let is_stopped = commitment.has_stopped_destination
+                    || destination.alarm == Some(Side::Destination);
                 (is_extension && !is_stopped).then(|| {
-                    witness.decisions.clone_from(decisions);
-                    (witness.is_head_final, destination.is_selected) = (is_final, is_final);
+                    commitment.decisions.clone_from(decisions);
+                    (commitment.is_head_final, destination.is_selected) = (is_final, is_final);
                 })
             }
             Step::CheckpointWithSource => (is_connected && destination.alarm.is_none())
                 .then(|| source.checkpointed.add_head(decisions)),
             Step::CatchUp => (source.alarm != Some(Side::Source)
-                && has_decided_holds(&witness.decisions))
+                && has_decided_holds(&commitment.decisions))
             .then(|| {
-                source.checkpointed.add_head(&witness.decisions);
-                source.has_witness_alarm = witness.has_stopped_destination;
+                source.checkpointed.add_head(&commitment.decisions);
+                source.has_witness_alarm = commitment.has_stopped_destination;
             }),
             // It changes nothing that a search of all checkpoints finds.
             Step::ReplaceHead => (self.variant == Variant::NoCheckpointSearch).then(|| {
                 source.checkpointed.max_count = source.checkpointed.max_count.min(decisions.len());
             }),
             Step::StopWitness => {
-                self.is_faulty(Side::Destination).then(|| witness.has_stopped_destination = true)
+                self.is_faulty(Side::Destination).then(|| commitment.has_stopped_destination = true)
             }
             Step::StopSource(subject) => {
                 (source.alarm.is_none() && self.is_faulty(subject)).then_some(())?;
@@ -290,9 +319,10 @@ impl Closure {
                 (self.variant == unchecked_variant)
                     .then(|| destination.final_count = Some(decisions.len()))
             }
-            Step::Close => {
-                self.derive_ending(source, destination, witness).map(|it| source.endings.push(it))
-            }
+            Step::Close => self
+                .derive_ending(source, destination, commitment)
+                .and_then(|ending| self.end_hold(source, ending)),
+            Step::Cancellation(step) => self.apply_cancellation_step(source, destination, step),
         }
     }
 
@@ -300,7 +330,7 @@ impl Closure {
         &self,
         source: &Source,
         destination: &Destination,
-        witness: &Witness,
+        commitment: &SignedCommitment,
     ) -> Option<Ending> {
         let (sequence, is_source_stopped) = (source.endings.len(), source.alarm? == Side::Source);
         let (held_id, final_count) = (*source.holds.get(sequence)?, destination.final_count?);
@@ -321,8 +351,8 @@ impl Closure {
             && match self.variant {
                 Variant::NoDoubleLossCheck => false,
                 Variant::WitnessClearance(rule) => {
-                    witness.has_stopped_destination.then_some(())?;
-                    !rule.clears_next_hold(source, decisions, witness)
+                    commitment.has_stopped_destination.then_some(())?;
+                    !rule.clears_next_hold(source, decisions, commitment)
                 }
                 _ => true,
             };
@@ -369,7 +399,7 @@ impl Model for Closure {
         vec![State {
             sources,
             destinations: vec![Destination::default()],
-            witness: Witness::default(),
+            commitment: SignedCommitment::default(),
         }]
     }
 
@@ -388,6 +418,8 @@ impl Model for Closure {
             let steps =
                 [SendHold, RecordHead, SendOutcome, CheckpointWithSource, ReplaceHead, Close];
             for source in 0..state.sources.len() {
+                let steps =
+                    steps.into_iter().chain(self.list_cancellation_steps().map(Cancellation));
                 actions.extend(steps.map(|step| (source, destination, step)));
             }
         }
@@ -400,13 +432,14 @@ impl Model for Closure {
         (source, destination, step): Self::Action,
     ) -> Option<State> {
         let mut next = state.clone();
-        let State { sources, destinations, witness } = &mut next;
+        let State { sources, destinations, commitment } = &mut next;
         let [max_source_count, max_destination_count] = self.max_chain_counts;
         match step {
             // The ids are symmetric.
             Step::Hold(1..) if sources.iter().all(|it| it.holds.is_empty()) => return None,
             Step::Fork(Side::Source) if sources.len() < max_source_count => {
-                sources.push(sources[source].clone());
+                let copy = self.fork_source(&mut sources[source]);
+                sources.push(copy);
             }
             // A restore ends the selection.
             Step::Fork(Side::Destination) if destinations.len() < max_destination_count => {
@@ -418,7 +451,7 @@ impl Model for Closure {
                 });
             }
             _ => self.apply_step(
-                (&mut sources[source], &mut destinations[destination], witness),
+                (&mut sources[source], &mut destinations[destination], commitment),
                 step,
             )?,
         }
@@ -433,7 +466,7 @@ impl Model for Closure {
 
     fn properties(&self) -> Vec<Property<Self>> {
         use Ending::*;
-        vec![
+        let mut properties = vec![
             Property::always(NEVER_BOTH, |_, state: &State| {
                 !state
                     .list_endings()
@@ -445,7 +478,7 @@ impl Model for Closure {
             Property::always(CREDIT_STANDS, |_, state: &State| {
                 !state.list_endings().filter(|it| it.2 == Undecided).any(|(source, id, _)| {
                     source.checkpointed.is_credited[usize::from(id)]
-                        || state.witness.decisions.contains(&(id, true))
+                        || state.commitment.decisions.contains(&(id, true))
                 })
             }),
             Property::always(RECORD_STANDS, |model: &Self, state: &State| {
@@ -456,10 +489,11 @@ impl Model for Closure {
             }),
             Property::always(SKIP_IS_NEEDED, |model: &Self, state: &State| {
                 model.is_faulty(Side::Source) && model.is_faulty(Side::Destination)
-                    || state.list_endings().filter(|it| it.2 == Skipped).all(|(_, id, _)| {
+                    || state.list_endings().filter(|it| it.2 == Skipped).all(|(source, id, _)| {
                         let destinations = state.destinations.iter();
                         let mut lost = destinations.filter(|it| !it.is_selected);
-                        lost.any(|it| it.decisions.iter().any(|it| it.0 == id))
+                        source.is_cancelled(id)
+                            || lost.any(|it| it.decisions.iter().any(|it| it.0 == id))
                     })
             }),
             Property::sometimes(
@@ -474,7 +508,9 @@ impl Model for Closure {
                     state.sources.iter().any(|it| it.endings == expected)
                 },
             ),
-        ]
+        ];
+        properties.extend(self.list_cancellation_properties());
+        properties
     }
 }
 
@@ -483,6 +519,7 @@ const FAULTY_SOURCE: Closure = Closure {
     is_faulty: [true, false],
     max_chain_counts: [2, 1],
     is_detailed: true,
+    has_cancellations: false,
 };
 const FAULTY_DESTINATION: Closure =
     Closure { is_faulty: [false, true], max_chain_counts: [1, 2], ..FAULTY_SOURCE };

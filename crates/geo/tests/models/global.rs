@@ -196,7 +196,9 @@ impl Group {
                 let [candidate, voter] = state.gateways.get_disjoint_mut([from, to]).ok()?;
                 (candidate.role == Role::Candidate && candidate.is_synced()).then_some(())?;
                 voter.observe_term(candidate.current.term);
-                let get_rank = |it: &Storage| (it.log.last().map(|entry| entry.0), it.log.len());
+                let get_rank = |storage: &Storage| {
+                    (storage.log.last().map(|entry| entry.0), storage.log.len())
+                };
                 if (voter.current.term, voter.current.vote) == (candidate.current.term, None)
                     && get_rank(&voter.current) <= get_rank(&candidate.current)
                 {
@@ -223,7 +225,7 @@ impl Group {
                 state.regions[usize::from(gateway.region)] = gateway.current.clone();
             }
             Action::RecordCheckpoints(index) => {
-                let gateway = Some(&state.gateways[index]).filter(|it| !it.is_deposed)?;
+                let gateway = Some(&state.gateways[index]).filter(|gateway| !gateway.is_deposed)?;
                 let stored = &state.regions[usize::from(gateway.region)].log;
                 let is_unbounded = self.variant == Variant::UnboundedCommitIndex;
                 let pairs =
@@ -232,7 +234,7 @@ impl Group {
                 let entries: Vec<_> = kept.map(|(stored, _)| *stored).collect();
                 let is_any = self.variant == Variant::AbstentionUntilAnyCheckpoint;
                 if usize::from(gateway.region) == RESTORED
-                    && entries.iter().any(|it| it.2 || is_any)
+                    && entries.iter().any(|entry| entry.2 || is_any)
                 {
                     state.is_abstaining = false;
                 }
@@ -240,7 +242,8 @@ impl Group {
             }
             Action::Depose(index) => {
                 (state.gateways.len() < REGION_COUNT + self.max_change_count).then_some(())?;
-                let gateway = Some(&mut state.gateways[index]).filter(|it| !it.is_deposed)?;
+                let gateway =
+                    Some(&mut state.gateways[index]).filter(|gateway| !gateway.is_deposed)?;
                 let (region, stored) =
                     (gateway.region, &mut state.regions[usize::from(gateway.region)]);
                 let (current, durable) = (stored.clone(), stored.clone());
@@ -277,7 +280,7 @@ impl Group {
     fn count_replies(&self, state: &mut State, index: usize) -> Option<()> {
         let is_abstaining = self.is_abstaining(state, index, state.gateways[index].role);
         let gateway = &mut state.gateways[index];
-        let reply_count = gateway.replies.iter().filter(|it| **it).count();
+        let reply_count = gateway.replies.iter().filter(|reply| **reply).count();
         let is_withheld = is_abstaining || gateway.is_reply_provisional;
         (!is_withheld || reply_count == REGION_COUNT - 1).then_some(())?;
         let has_own = gateway.is_synced() || self.variant == Variant::EarlySelfCount;
@@ -319,8 +322,11 @@ impl Model for Group {
                 AppendEntry,
             ];
             actions.extend(local.map(|create_action| create_action(from)));
-            let peers =
-                state.gateways.iter().enumerate().filter(|(_, it)| it.region != gateway.region);
+            let peers = state
+                .gateways
+                .iter()
+                .enumerate()
+                .filter(|(_, other)| other.region != gateway.region);
             actions.extend(peers.filter_map(|(to, _)| match gateway.role {
                 Role::Follower => None,
                 Role::Candidate => Some(RequestVote { from, to }),
@@ -338,7 +344,8 @@ impl Model for Group {
         vec![
             Property::always(AGREEMENT, |_, state: &State| !state.has_conflict),
             Property::always("a majority stores every checkpoint", |_, state: &State| {
-                let holders = state.regions.iter().filter(|it| it.log.starts_with(&state.chain));
+                let holders =
+                    state.regions.iter().filter(|region| region.log.starts_with(&state.chain));
                 2 * (holders.count() + usize::from(state.is_abstaining)) > REGION_COUNT
             }),
             Property::sometimes("a restored region leads again", |group: &Self, state: &State| {
@@ -346,10 +353,14 @@ impl Model for Group {
                     || (state.is_restored && state.gateways[RESTORED].role == Role::Leader)
             }),
             Property::sometimes("a deposed gateway commits", |group: &Self, state: &State| {
-                let is_stale =
-                    |it: &Gateway| it.is_deposed && it.role == Role::Leader && !it.is_synced();
+                let is_stale = |gateway: &Gateway| {
+                    gateway.is_deposed && gateway.role == Role::Leader && !gateway.is_synced()
+                };
                 group.max_change_count == 0
-                    || state.gateways.iter().any(|it| is_stale(it) && it.commit_index > 0)
+                    || state
+                        .gateways
+                        .iter()
+                        .any(|gateway| is_stale(gateway) && gateway.commit_index > 0)
             }),
             Property::sometimes("two leaders commit", |_, state: &State| state.chain.len() == 2),
         ]

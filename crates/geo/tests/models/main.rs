@@ -1,9 +1,12 @@
 //! Exhaustive models of the cross-region protocols. Each has variants that omit one rule, and the
 //! checker must find a counterexample for every one.
 
+mod cancellation;
 mod channel;
 mod closure;
 mod global;
+mod majority_approval;
+mod readmission;
 
 use std::fmt::Debug;
 use std::hash::Hash;

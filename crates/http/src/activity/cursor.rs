@@ -7,9 +7,8 @@
 use std::{collections::BTreeMap, fmt::Write};
 
 use base64::{Engine, prelude::BASE64_URL_SAFE_NO_PAD};
-use zledger_types::{
-    AccountEntry, BankId, FeedPage, Genesis, Hash, RegionId, StatementCursor, encoding::Format,
-};
+use zledger_types::service::{AccountEntry, FeedPage, ListQuery, StatementCursor};
+use zledger_types::{BankId, Genesis, Hash, Position, RegionId, encoding::Format};
 
 use crate::error::{Error, Result};
 
@@ -135,4 +134,50 @@ pub(crate) fn decode_statement_cursor(genesis: &Genesis, text: &str) -> Result<S
         let detail = "expected the next_cursor of a statement of this ledger";
         Error::for_invalid_field("cursor", text, detail)
     })
+}
+
+/// Where the next page of a listing starts.
+///
+/// A region that is restored from a backup gives the positions of its lost events to new ones.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct ListPosition {
+    pub position: Position,
+    /// The start of the root of the blocks up to the position's.
+    chain_tag: u64,
+}
+
+impl ListPosition {
+    pub fn new(position: Position, root: &Hash) -> Self {
+        Self { position, chain_tag: compute_block_tag(root) }
+    }
+}
+
+/// The cursors of one listing: a [`ListPosition`], and a checksum of it and of the listing's filters.
+pub(crate) struct ListCursors<'a> {
+    pub genesis: &'a Genesis,
+    pub region: RegionId,
+    pub query: &'a ListQuery,
+}
+
+impl ListCursors<'_> {
+    pub fn encode(&self, ListPosition { position, chain_tag }: ListPosition) -> String {
+        let Position { height, index } = position;
+        let data = serde_json::to_vec(&(self.region, self.query, height, index, chain_tag));
+        let checksum = compute_checksum(self.genesis, &data.expect("a query is serializable"));
+        format!("{height:x}-{index:x}-{chain_tag:x}-{:08x}", u32::from_be_bytes(checksum))
+    }
+
+    pub fn decode(&self, text: &str) -> Result<ListPosition> {
+        let mut numbers = text.split('-').map_while(|part| u64::from_str_radix(part, 16).ok());
+        let mut parse_position = || {
+            let height = numbers.next().filter(|&height| height > 0)?;
+            let position = Position { height, index: numbers.next()? as u32 };
+            Some(ListPosition { position, chain_tag: numbers.next()? })
+        };
+        parse_position().filter(|&position| self.encode(position) == text).ok_or_else(|| {
+            let detail =
+                "expected the next_cursor of a listing of this region with the same filters";
+            Error::for_invalid_field("cursor", text, detail)
+        })
+    }
 }

@@ -13,7 +13,8 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 use zledger_api::DEFAULT_PAGE_ITEMS;
-use zledger_types::{BankId, StatementCursor};
+use zledger_types::BankId;
+use zledger_types::service::StatementCursor;
 
 use super::pipeline::{EncodePage, PageSource, Pipeline, run_encoder};
 use crate::{Backend, error::Result, render::build_json_reply, service::Service};
@@ -68,7 +69,8 @@ impl ReadAhead {
 
     /// Returns the body of the page `key`, if it was prepared and cannot be stale.
     async fn take_page(&self, key: &PageKey) -> Option<Vec<u8>> {
-        let mut prefetch = self.idle.lock().extract_if(.., |it| it.key == *key).next()?.prefetch;
+        let mut prefetch =
+            self.idle.lock().extract_if(.., |idle| idle.key == *key).next()?.prefetch;
         let JsonPage { body, next_key } = prefetch.pipeline.receive_page().await.ok()??;
         self.store_prefetch(next_key?, prefetch);
         Some(body)
@@ -79,7 +81,7 @@ impl ReadAhead {
         idle.lock().push(IdlePrefetch { key, expiry_time, prefetch });
         tokio::spawn(async move {
             sleep_until(expiry_time).await;
-            idle.lock().retain(|it| it.expiry_time > expiry_time);
+            idle.lock().retain(|prefetch| prefetch.expiry_time > expiry_time);
         });
     }
 }

@@ -1,8 +1,9 @@
 //! Converts entries to the documents of feeds and statements.
 
 use zledger_api as api;
-use zledger_iso20022::convert_payment;
-use zledger_types::{
+use zledger_iso20022::{convert_payment, convert_return};
+use zledger_types::Reference;
+use zledger_types::service::{
     AccountEntry, Direction, EntryKind, StatementCursor, StatementEntry, StatementPage,
     StatementSection,
 };
@@ -31,7 +32,8 @@ impl Renderer {
             amount: render_amount(&entry),
             currency: entry.money.map(|(_, currency)| currency.code().into()),
             iso20022: render_payment(&entry, true),
-            reference: entry.reference.map(|reference| reference.get_text().into()),
+            return_of: convert_return(entry.reference.as_deref()),
+            reference: entry.reference.and_then(|reference| reference.get_text().map(Into::into)),
             reason: entry.reason.map(convert_reason),
         })
     }
@@ -91,7 +93,8 @@ impl Renderer {
             amount: currency.format_amount(amount).into(),
             balance: currency.format_amount(balance).into(),
             iso20022: render_payment(&entry, parses_summaries),
-            reference: entry.reference.map(|reference| reference.get_text().into()),
+            return_of: convert_return(entry.reference.as_deref()),
+            reference: entry.reference.and_then(|reference| reference.get_text().map(Into::into)),
             reason: entry.reason.map(convert_reason),
         }
     }
@@ -106,7 +109,8 @@ impl Renderer {
             counterparty: self.render_account_id(payee),
             amount,
             iso20022: render_payment(&entry, parses_summaries),
-            reference: entry.reference.map(|reference| reference.get_text().into()),
+            return_of: convert_return(entry.reference.as_deref()),
+            reference: entry.reference.and_then(|reference| reference.get_text().map(Into::into)),
         }
     }
 }
@@ -115,8 +119,9 @@ fn render_payment(
     entry: &AccountEntry,
     parses_summaries: bool,
 ) -> Option<Box<api::Iso20022Payment>> {
-    let payment = entry.reference.as_ref()?.get_payment(entry.id)?;
-    (parses_summaries || payment.summary.is_none()).then(|| convert_payment(payment))
+    let is_shown =
+        |reference: &&Reference| parses_summaries || !matches!(reference, Reference::Text(_));
+    convert_payment(entry.id, entry.reference.as_deref().filter(is_shown))
 }
 
 fn render_amount(entry: &AccountEntry) -> Option<api::Amount> {
@@ -124,7 +129,7 @@ fn render_amount(entry: &AccountEntry) -> Option<api::Amount> {
 }
 
 /// Returns `None` before the end of the statement.
-fn render_totals(cursor: &StatementCursor) -> Option<api::StatementTotals> {
+pub(crate) fn render_totals(cursor: &StatementCursor) -> Option<api::StatementTotals> {
     (cursor.section == StatementSection::End).then(|| api::StatementTotals {
         credits: render_tally(cursor.currency, cursor.credits),
         debits: render_tally(cursor.currency, cursor.debits),

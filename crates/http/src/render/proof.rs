@@ -1,7 +1,8 @@
 //! A transfer's proof, with the steps that it shows.
 
 use zledger_api::{self as api, ProblemCode, StepKind};
-use zledger_types::{Event, EventProof, Outcome, PublishedProof, Transfer, TransferProof};
+use zledger_types::service::PublishedProof;
+use zledger_types::{Event, EventProof, Outcome, Transfer, TransferProof};
 
 use super::{Renderer, encode_base64};
 use crate::error::{Error, Result};
@@ -43,7 +44,7 @@ impl Renderer {
         };
         match (first, &proof.outcome) {
             (&Event::Request { outcome: Outcome::Held { sequence }, .. }, Some(outcome)) => {
-                let refusal = outcome.parcel.find_refusal(sequence);
+                let refusal = outcome.channel_batch.find_refusal(sequence);
                 let kind = refusal.map_or(StepKind::Credit, |_| StepKind::Refusal);
                 steps.insert(1, create_step(kind, destination));
             }
@@ -69,7 +70,8 @@ impl Renderer {
             Event::Decision { refusal: Some(_), .. } => StepKind::Refusal,
             Event::Release { .. } => StepKind::Release,
             Event::Refund { .. } => StepKind::Refund,
-            Event::Control(_) => return None,
+            Event::Cancellation { .. } => StepKind::Cancellation,
+            Event::Skip { .. } | Event::Control(_) => return None,
         };
         let region = self.get_region_name(step.header.region);
         Some(api::ProofStep {

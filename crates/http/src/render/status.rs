@@ -1,9 +1,11 @@
 //! A replica's status and a region's settings.
 
 use zledger_api as api;
+use zledger_types::service::{
+    ClockStatus, HostStatus, LinkStatus, RegionSettings, ReplicaStatus, StorageStatus, TimeSource,
+};
 use zledger_types::{
-    Alarm, ClockStatus, DrainLimit, HostStatus, LinkMode, LinkStatus, ProtocolVersion,
-    RegionSettings, ReplicaStatus, StorageStatus, SyncStatus, TimeSource, WriteCounts,
+    Administration, Alarm, DrainLimit, LinkMode, ProtocolVersion, SyncStatus, WriteCounts,
 };
 
 use super::{Renderer, convert_time, encode_base64};
@@ -17,6 +19,7 @@ impl Renderer {
         &self,
         status: ReplicaStatus,
         host: HostStatus,
+        administration: &Administration,
         leader_url: Option<String>,
         shows_transfers: bool,
     ) -> api::Status {
@@ -25,7 +28,9 @@ impl Renderer {
         let is_leader = status.leader == Some(status.replica);
         let links = status.links.iter().map(|link| {
             let is_receiving = is_leader.then(|| host.receiving_regions.contains(&link.region));
-            (self.get_region_name(link.region), render_link(link, is_receiving))
+            let via = link.detour.map(|detour| self.get_region_name(detour.via));
+            let relayed_bytes = host.relayed_bytes.get(&link.region).copied().unwrap_or(0);
+            (self.get_region_name(link.region), render_link(link, via, is_receiving, relayed_bytes))
         });
         let expiries = host.certificate_expiries.iter();
         let expiries = expiries.map(|&(name, time_ms)| (name.into(), convert_time(time_ms)));
@@ -61,12 +66,16 @@ impl Renderer {
             storage: render_storage(status.storage),
             links: links.collect(),
             is_listing_enforced: host.is_listing_enforced,
+            shortfall_count: administration.readmissions.shortfalls.len() as u64,
             certificate_expiries: expiries.collect(),
         }
     }
 
     pub fn render_settings(&self, settings: &RegionSettings) -> api::Settings {
-        let RegionSettings { administration, link, time_ms } = settings;
+        let RegionSettings { administration, link, disabled_detours, time_ms } = settings;
+        let detours = self.genesis.region_ids().filter(|&peer| peer != self.region).map(|peer| {
+            (self.get_region_name(peer), administration.is_detour_allowed(peer, disabled_detours))
+        });
         let drain_limits = self.genesis.region_ids().filter_map(|source| {
             let limit = administration.get_drain_limit(source, *time_ms)?;
             Some((self.get_region_name(source), render_drain_limit(limit)))
@@ -75,6 +84,7 @@ impl Renderer {
             region: self.get_region_name(self.region),
             changed_height: administration.changed_height,
             link: render_link_settings(link),
+            detours: detours.collect(),
             drain_limits: drain_limits.collect(),
             limits: render_limit_settings(&administration.bank_limits),
             protocol_version: administration.protocol_version.0,
@@ -126,6 +136,11 @@ fn render_storage(storage: StorageStatus) -> api::Storage {
         min_available_bytes: storage.min_available_bytes,
         is_low_on_space: storage.is_low_on_space,
         scrub_pass_count: storage.scrub_pass_count,
+        index_read_count: storage.index_read_count,
+        state_root_height: storage.state_root_height,
+        first_local_height: storage.first_local_height,
+        archived_height: storage.archived_height,
+        archive_problems: storage.archive_problems,
         damage_count: storage.damage_count,
         last_damage: storage.last_damage,
         damage_age_ms: storage.damage_age_ms,
@@ -144,8 +159,14 @@ fn render_write_counts(counts: WriteCounts) -> api::WriteCounts {
     api::WriteCounts { count, failed_count, unready_count, slow_count }
 }
 
-fn render_link(link: &LinkStatus, is_receiving: Option<bool>) -> api::Link {
+fn render_link(
+    link: &LinkStatus,
+    via: Option<api::RegionName>,
+    is_receiving: Option<bool>,
+    relayed_bytes: u64,
+) -> api::Link {
     let amounts = link.buffered_amounts.iter();
+    let buffered_count = link.sent_count.saturating_sub(link.resolved_count + link.cancelled_count);
     api::Link {
         mode: match link.state.mode {
             LinkMode::Connected => api::LinkMode::Connected,
@@ -153,20 +174,29 @@ fn render_link(link: &LinkStatus, is_receiving: Option<bool>) -> api::Link {
             LinkMode::Reconciling => api::LinkMode::Reconciling,
         },
         blocked_by: None,
+        route: Some(match (link.detour, link.rtt_ms) {
+            (Some(_), _) => api::LinkRoute::Detour,
+            (None, Some(_)) => api::LinkRoute::Direct,
+            (None, None) => api::LinkRoute::None,
+        }),
+        via,
         rtt_ms: link.rtt_ms,
-        buffered_count: link.sent_count.saturating_sub(link.resolved_count),
+        detour_rtt_ms: link.detour.and_then(|detour| detour.rtt_ms),
+        relayed_bytes,
+        buffered_count,
         buffered_parcel_count: Some(link.buffered_parcel_count),
         is_receiving,
         buffered_amounts: amounts
-            .map(|(it, &sum)| (it.code().into(), it.format_amount(sum).into()))
+            .map(|(currency, &sum)| (currency.code().into(), currency.format_amount(sum).into()))
             .collect(),
         are_amounts_withheld: false,
         max_buffered_count: link.max_buffered_count,
         sent_count: link.sent_count,
         resolved_count: link.resolved_count,
+        cancelled_count: link.cancelled_count,
         refunded_count: link.refunded_count,
         received_count: link.received_count,
-        oldest_held_age_ms: link.oldest_held_age_ms,
+        oldest_held_age_ms: link.oldest_held_age_ms.filter(|_| buffered_count > 0),
         autonomous_entries: link.state.autonomous_entries,
         drain_limit: link.drain_limit.map(render_drain_limit),
     }

@@ -102,7 +102,9 @@ pub(crate) async fn get_account<B: Backend>(
     PathParameter(text): PathParameter,
     Query(query): Query<AccountQuery>,
 ) -> Result<Response> {
-    let id = service.validate(principal, |it| it.parse_accessible_account("id", &text)).await?;
+    let id = service
+        .validate(principal, |service| service.parse_accessible_account("id", &text))
+        .await?;
     let (account, checkpoint, as_of) = if id.region() == service.region {
         (service.backend.read_accounts(vec![id]).await?.pop().flatten(), None, None)
     } else {
@@ -173,7 +175,8 @@ async fn change_account<B: Backend>(
     action: AccountAction,
 ) -> Result<Response> {
     check_role(principal, Operation::ChangeAccount)?;
-    let account = service.validate(principal, |it| it.parse_local_account("id", &id)).await?;
+    let account =
+        service.validate(principal, |service| service.parse_local_account("id", &id)).await?;
     let is_absent = matches!(body.trim_ascii(), b"" | b"null");
     let request: api::StatusChangeRequest =
         if is_absent { Default::default() } else { decode_json(body)? };

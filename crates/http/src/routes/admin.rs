@@ -14,6 +14,7 @@ use crate::{
     error::{Error, Result},
     link_settings::render_link_settings,
     render::encode_json,
+    settlement_accounts::list_required_checks,
 };
 
 /// Records a command in this region's chain, with the sender's credential id.
@@ -35,6 +36,7 @@ pub(crate) async fn send_command<B: Backend>(
     check_role(principal, Operation::AddBank)?;
     let api::AdminRequest { id, action } = decode_json(&body)?;
     check_role(principal, Operation::classify_action(&action))?;
+    let required_checks = list_required_checks(&action);
     let action = service.create_validator(principal).validate_action(action)?;
     let operator = identity.credential;
     let check = CredentialCheck { backend: service.backend.clone(), identity };
@@ -44,6 +46,7 @@ pub(crate) async fn send_command<B: Backend>(
         true => check.require_admission().await?,
         false => check.require_active().await?,
     }
+    service.check_settlement_accounts(&request, required_checks).await?;
     let action = request.action.get_name();
     tracing::info!(%id, %operator, action, "received an administration command");
     service.submit_request(operator, id, Request::Administer(Box::new(request))).await

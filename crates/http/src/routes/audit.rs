@@ -10,6 +10,7 @@ use axum::{
 use serde::Deserialize;
 use utoipa::IntoParams;
 use zledger_api as api;
+use zledger_types::service::StateQuery;
 use zledger_types::{AuditTree, Hash, TreeHead};
 
 use super::{Caller, PageQuery, Shared};
@@ -56,6 +57,16 @@ pub(crate) struct ConsistencyQuery {
     /// The size of the tree that the proofs lead to.
     #[param(minimum = 1)]
     new_size: u64,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct StatePageQuery {
+    /// The height of the state root.
+    height: u64,
+    /// From 0.
+    page: u64,
 }
 
 /// Reads the region's latest certified head, also while the region is cut off from the others.
@@ -178,6 +189,54 @@ pub(crate) async fn export_blocks<B: Backend>(
     read_page(&service, &service.export_throttle, AuditTree::Blocks, query).await
 }
 
+/// Has the region capture its state, certify the root, and retain the state while it is being read.
+/// The answer is 429 with `Retry-After` until then. Only the auditor may.
+#[utoipa::path(
+    post, path = "/v1/audit/state",
+    responses((
+        status = OK, description = "An encoded `CertifiedStateRoot`",
+        content_type = "application/octet-stream"
+    ))
+)]
+pub(crate) async fn capture_state<B: Backend>(
+    State(service): Shared<B>,
+    Extension(principal): Caller,
+    _: Query,
+    body: axum::body::Bytes,
+) -> Result<Response> {
+    check_role(principal, Operation::ExportBlocks)?;
+    if !body.is_empty() {
+        return Err(Error::for_invalid_field(
+            "body",
+            format!("{} bytes", body.len()),
+            "expected none",
+        ));
+    }
+    Ok(render_bytes(service.backend.read_retained_state(StateQuery::Root).await?))
+}
+
+/// Exports one page of a state, or answers 404 unless this replica retains it. Only the auditor may.
+#[utoipa::path(
+    get, path = "/v1/audit/state", params(StatePageQuery),
+    responses((
+        status = OK, description = "An encoded `AuditState`, `AccountPage` or `ParcelPage`",
+        content_type = "application/octet-stream"
+    ))
+)]
+pub(crate) async fn export_state<B: Backend>(
+    State(service): Shared<B>,
+    Extension(principal): Caller,
+    Query(StatePageQuery { height, page }): Query<StatePageQuery>,
+) -> Result<Response> {
+    check_role(principal, Operation::ExportBlocks)?;
+    let query = StateQuery::Page { height, index: page };
+    Ok(render_bytes(service.backend.read_retained_state(query).await?))
+}
+
+fn render_bytes(bytes: Vec<u8>) -> Response {
+    ([(header::CONTENT_TYPE, "application/octet-stream")], bytes).into_response()
+}
+
 async fn read_page<B: Backend>(
     service: &Service<B>,
     throttle: &Throttle,
@@ -185,7 +244,7 @@ async fn read_page<B: Backend>(
     query: PageQuery,
 ) -> Result<Response> {
     let page = throttle.run_job(service.backend.read_page(tree, query.to_range()?)).await?;
-    Ok(([(header::CONTENT_TYPE, "application/octet-stream")], page).into_response())
+    Ok(render_bytes(page))
 }
 
 /// Parses comma-separated numbers, each from 1 to `maximum`.

@@ -7,7 +7,13 @@ use zledger_api as api;
 use zledger_types::{Administration, DebitScope, Principal, RegionId};
 
 use super::{Caller, Shared};
-use crate::{Backend, access::can_access_account, decode::Query, error::Result, render::Renderer};
+use crate::{
+    Backend,
+    access::can_access_account,
+    decode::Query,
+    error::Result,
+    render::{Renderer, listing::convert_debit_scope},
+};
 
 /// Reads this region's copy of the bank directory, linearizably.
 #[utoipa::path(
@@ -46,16 +52,13 @@ fn render_directory(
                 checked_regions.entry(bank.0).or_default().push(renderer.get_region_name(other));
             }
         }
-        let debit_scope = administration.debit_scopes.get(&bank).map(|scope| match scope {
-            DebitScope::Home => api::DebitScope::Home,
-            DebitScope::HomeChecked => api::DebitScope::HomeChecked,
-            DebitScope::Any => api::DebitScope::Any,
-        });
+        let debit_scope = administration.debit_scopes.get(&bank).copied().map(convert_debit_scope);
         let entry = api::Bank {
             bank: bank.0,
             home_region: renderer.get_region_name(region),
             identifiers: Vec::new(),
             settlement_accounts: BTreeMap::new(),
+            is_suspended: administration.suspended_banks.contains(&bank),
             debit_scope,
         };
         banks.insert(bank, entry);
@@ -64,7 +67,9 @@ fn render_directory(
         banks.entry(bank).and_modify(|entry| entry.identifiers.push(identifier.to_string()));
     }
     let accounts = directory.list_settlement_accounts();
-    for (account, currency) in accounts.filter(|&(it, _)| can_access_account(principal, it)) {
+    for (account, currency) in
+        accounts.filter(|&(account_id, _)| can_access_account(principal, account_id))
+    {
         let id = renderer.genesis.format_account_id(account).into();
         banks.entry(account.bank()).and_modify(|entry| {
             entry.settlement_accounts.insert(currency.code().into(), id);

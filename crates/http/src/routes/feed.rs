@@ -15,9 +15,8 @@ use tokio::{
 };
 use utoipa::IntoParams;
 use zledger_api::{self as api, FeedFormat, ProblemCode};
-use zledger_types::{
-    AccountEntry, BankId, FeedPage, Hash, Principal, ProtocolVersion, ServiceError,
-};
+use zledger_types::service::{AccountEntry, FeedPage, ServiceError};
+use zledger_types::{BankId, Hash, Principal, ProtocolVersion};
 
 use super::{Caller, Shared};
 use crate::{
@@ -61,6 +60,22 @@ pub(crate) struct FeedQuery {
     /// Whether the stream also waits for new events, for one minute. Only for `format=ndjson`.
     #[serde(default)]
     follow: bool,
+    /// The seconds without an event after which the stream sends an empty line. By default it sends
+    /// none. Only for `follow=true`.
+    #[param(minimum = 1, maximum = 59)]
+    heartbeat: Option<u8>,
+}
+
+impl FeedQuery {
+    fn get_heartbeat_interval(&self) -> Result<Option<Duration>> {
+        let Some(seconds) = self.heartbeat else { return Ok(None) };
+        let detail = match seconds {
+            1..=59 if self.follow => return Ok(Some(Duration::from_secs(seconds.into()))),
+            1..=59 => "only follow=true has a heartbeat",
+            _ => "expected 1 to 59 seconds",
+        };
+        Err(Error::for_invalid_field("heartbeat", seconds, detail))
+    }
 }
 
 /// Reads, in order and without gaps, what happened to a bank's accounts in this region.
@@ -76,7 +91,7 @@ pub(crate) async fn get_events<B: Backend>(
     Query(query): Query<FeedQuery>,
 ) -> Result<Response> {
     check_role(principal, Operation::ReadActivity)?;
-    let bank = service.validate(principal, |it| it.resolve_sender(query.bank)).await?;
+    let bank = service.validate(principal, |service| service.resolve_sender(query.bank)).await?;
     if matches!(principal, Principal::Bank(own) if own != bank) {
         let detail = format!("a bank may read only its own feed; the credential is {principal}");
         return Err(Error::for_field(ProblemCode::Forbidden, "bank", bank, detail));
@@ -85,6 +100,7 @@ pub(crate) async fn get_events<B: Backend>(
     if is_paged && query.follow {
         return Err(Error::for_invalid_field("follow", true, "only format=ndjson can follow"));
     }
+    let heartbeat_interval = query.get_heartbeat_interval()?;
     let cursors = FeedCursors::new(&service.renderer.genesis, service.region, bank);
     let start = cursors.decode(query.cursor.as_deref().unwrap_or_default())?;
     let request_count = service.pools.count_activity_requests(principal);
@@ -100,6 +116,7 @@ pub(crate) async fn get_events<B: Backend>(
         has_more: true,
         is_behind: false,
         end_time: Instant::now() + if query.follow { FOLLOW_DURATION } else { Duration::ZERO },
+        heartbeat_interval,
         started_reads: VecDeque::new(),
     };
     let encoder = FeedEncoder { renderer: service.renderer.clone(), cursors };
@@ -153,6 +170,8 @@ struct EventPage {
     after_sequence: u64,
     end: FeedPosition,
     has_more: bool,
+    /// Whether a stream sends an empty line for this page, which then has no entries.
+    is_heartbeat: bool,
 }
 
 struct FeedEncoder {
@@ -162,6 +181,9 @@ struct FeedEncoder {
 
 impl FeedEncoder {
     fn encode_lines(&self, page: EventPage) -> Vec<u8> {
+        if page.is_heartbeat {
+            return b"\n".into();
+        }
         let mut output = create_page_buffer(page.entries.len());
         let cursors = self.cursors.with_block_hashes(page.block_hashes);
         let events = self.renderer.render_events(page.entries, page.after_sequence, &cursors);
@@ -170,7 +192,7 @@ impl FeedEncoder {
     }
 
     fn encode_document(&self, page: EventPage) -> Vec<u8> {
-        let EventPage { entries, block_hashes, after_sequence, end, has_more } = page;
+        let EventPage { entries, block_hashes, after_sequence, end, has_more, .. } = page;
         let cursors = self.cursors.with_block_hashes(block_hashes);
         let mut output = create_page_buffer(entries.len());
         let events = self.renderer.render_events(entries, after_sequence, &cursors).collect();
@@ -193,6 +215,7 @@ struct FeedReader<B> {
     is_behind: bool,
     /// Until then, a stream that has every event waits for more.
     end_time: Instant,
+    heartbeat_interval: Option<Duration>,
     /// The reads of the pages after `position`, on the assumption that each of them is full.
     started_reads: VecDeque<JoinHandle<Result<FeedPage>>>,
 }
@@ -222,7 +245,14 @@ impl<B: Backend> FeedReader<B> {
         if self.service.backend.get_administration().protocol_version < ProtocolVersion::V3 {
             block_hashes.clear();
         }
-        Ok(EventPage { entries, block_hashes, after_sequence, end: self.position, has_more })
+        Ok(EventPage {
+            entries,
+            block_hashes,
+            after_sequence,
+            end: self.position,
+            has_more,
+            is_heartbeat: false,
+        })
     }
 
     fn read_page(&self, page_offset: usize) -> impl Future<Output = Result<FeedPage>> + use<B> {
@@ -243,11 +273,15 @@ impl<B: Backend> PageSource for FeedReader<B> {
         if self.has_more {
             return self.read_events().await.map(Some);
         }
+        let idle_start = Instant::now();
         while Instant::now() < self.end_time {
             sleep(POLL_INTERVAL).await;
             let page = self.read_events().await?;
             if !page.entries.is_empty() {
                 return Ok(Some(page));
+            }
+            if self.heartbeat_interval.is_some_and(|interval| idle_start.elapsed() >= interval) {
+                return Ok(Some(EventPage { is_heartbeat: true, ..page }));
             }
         }
         Ok(None)

@@ -34,7 +34,7 @@ pub(crate) async fn get_member_sets<B: Backend>(
         region: service.renderer.get_region_name(current.region),
         number: current.number,
         members: members.collect(),
-        sets: membership.history.list_endorsed().map(|it| encode_base64(&**it)).collect(),
+        sets: membership.history.list_endorsed().map(|set| encode_base64(&**set)).collect(),
     }))
 }
 

@@ -9,7 +9,6 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde_json::json;
-use utoipa::OpenApi;
 use zledger_api::{self as api, ProblemCode};
 use zledger_types::{BankId, ClientIdentity, CredentialStatus, Principal};
 
@@ -19,7 +18,7 @@ use crate::{
     decode::Query,
     error::{Error, Result},
     metrics,
-    openapi::Description,
+    openapi::build_description,
     render::encode_json,
     service::Service,
     usage::Usage,
@@ -106,6 +105,6 @@ pub(crate) async fn check_readiness<B: Backend>(
     responses((status = OK, description = "The OpenAPI document", content_type = "application/json"))
 )]
 pub(crate) async fn get_openapi(_: Query) -> Response {
-    static DOCUMENT: LazyLock<utoipa::openapi::OpenApi> = LazyLock::new(Description::openapi);
+    static DOCUMENT: LazyLock<serde_json::Value> = LazyLock::new(build_description);
     encode_json(&*DOCUMENT)
 }

@@ -1,5 +1,6 @@
 //! The reconciliation report.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use axum::{Extension, extract::State, response::Response};
@@ -7,9 +8,8 @@ use serde::Deserialize;
 use tokio::time::{Instant, sleep};
 use utoipa::IntoParams;
 use zledger_api::{self as api, ProblemCode};
-use zledger_types::{
-    BankFlows, BankId, BankReport, Corridor, LinkMode, Principal, PublishedCheckpoint,
-};
+use zledger_types::service::{BankFlows, PublishedCheckpoint};
+use zledger_types::{BankId, Corridor, Currency, Cut, LinkMode, Principal, Reason, Tally};
 
 use super::{Caller, Shared};
 use crate::{
@@ -52,30 +52,42 @@ pub(crate) async fn get_reconciliation<B: Backend>(
 ) -> Result<Response> {
     let bank = select_bank(&service, principal, query.bank).await?;
     let report = service.backend.read_bank_report(bank).await?;
-    let timeout = if query.wait_for_checkpoint { COVERAGE_TIMEOUT } else { Duration::ZERO };
-    let (published, is_covered) = wait_for_coverage(&service, &report, timeout).await?;
-    let books = match bank {
+    let is_covered = |cut: &Cut| report.is_covered_by(cut.get_head(service.renderer.region));
+    let (published, is_covered) =
+        wait_for_coverage(&service, is_covered, query.wait_for_checkpoint).await?;
+    let reconciliation = match bank {
         Some(_) => Default::default(),
         None => reconcile_checkpoint(&published)?,
     };
     let renderer = &service.renderer;
     let source =
         api::ReportSource { height: report.height, time: convert_time(report.time_ms), is_covered };
-    let alarms = service.backend.get_status().alarms.into_iter().map(|alarm| alarm.region);
-    let stopped_regions = alarms.chain(published.checkpoint.cut.list_stopped_regions());
     Ok(encode_json(&api::Reconciliation {
-        stopped_regions: stopped_regions.map(|id| renderer.get_region_name(id)).collect(),
+        stopped_regions: list_stopped_regions(&service, &published),
         checkpoint: published.checkpoint.number,
         root: published.root.to_string(),
-        channels: books.corridors.iter().map(|row| render_corridor(renderer, row)).collect(),
-        totals: render_totals(&books),
+        channels: reconciliation
+            .corridors
+            .iter()
+            .map(|row| render_corridor(renderer, row))
+            .collect(),
+        totals: render_totals(&reconciliation),
         sources: [(renderer.get_region_name(renderer.region), source)].into(),
         banks: report.rows.iter().map(|row| render_bank_flows(renderer, row)).collect(),
     }))
 }
 
+pub(super) fn list_stopped_regions<B: Backend>(
+    service: &Service<B>,
+    published: &PublishedCheckpoint,
+) -> BTreeSet<api::RegionName> {
+    let alarms = service.backend.get_status().alarms.into_iter().map(|alarm| alarm.region);
+    let regions = alarms.chain(published.checkpoint.cut.list_stopped_regions());
+    regions.map(|id| service.renderer.get_region_name(id)).collect()
+}
+
 /// Returns the only bank to report, or `None` for all.
-async fn select_bank<B: Backend>(
+pub(super) async fn select_bank<B: Backend>(
     service: &Service<B>,
     principal: Principal,
     requested: Option<u16>,
@@ -87,26 +99,34 @@ async fn select_bank<B: Backend>(
         }
         (Principal::Bank(own), _) => Ok(Some(own)),
         (_, Some(_)) => {
-            service.validate(principal, |it| it.resolve_sender(requested)).await.map(Some)
+            service.validate(principal, |service| service.resolve_sender(requested)).await.map(Some)
         }
         (_, None) => Ok(None),
     }
 }
 
-/// Returns the latest checkpoint, and whether it covers `report`.
-async fn wait_for_coverage<B: Backend>(
+/// Returns the latest checkpoint, and whether its cut `covers` the report.
+pub(super) async fn wait_for_coverage<B: Backend>(
     service: &Service<B>,
-    report: &BankReport,
-    timeout: Duration,
+    covers: impl Fn(&Cut) -> bool,
+    may_wait: bool,
 ) -> Result<(PublishedCheckpoint, bool)> {
-    let deadline = Instant::now() + timeout;
+    let deadline = Instant::now() + if may_wait { COVERAGE_TIMEOUT } else { Duration::ZERO };
     let is_cut_off = || {
-        service.backend.get_status().links.iter().all(|it| it.state.mode == LinkMode::Autonomous)
+        service
+            .backend
+            .get_status()
+            .links
+            .iter()
+            .all(|link| link.state.mode == LinkMode::Autonomous)
     };
     loop {
         let published = service.backend.read_checkpoint(None).await?;
-        let head = published.checkpoint.cut.get_head(service.renderer.region);
-        let is_covered = report.is_covered_by(head);
+        let cut = &published.checkpoint.cut;
+        // A lost head can have the same cursors as its rebuild, and other totals.
+        let height = cut.get_height(service.renderer.region);
+        let is_lost = service.backend.get_administration().readmissions.is_lost_height(height);
+        let is_covered = !is_lost && covers(cut);
         if is_covered || Instant::now() >= deadline || is_cut_off() {
             return Ok((published, is_covered));
         }
@@ -115,19 +135,22 @@ async fn wait_for_coverage<B: Backend>(
 }
 
 fn render_corridor(renderer: &Renderer, row: &Corridor) -> api::ChannelReport {
-    let [sent, credited, refunded, open] =
-        [row.sent, row.credited, row.refunded, row.open].map(|it| render_tally(row.currency, it));
+    let [sent, credited, refunded, open] = [row.sent, row.credited, row.refunded, row.open]
+        .map(|tally| render_tally(row.currency, tally));
     let [source, destination] =
         [row.source, row.destination].map(|id| renderer.get_region_name(id));
     let currency = row.currency.code().into();
     api::ChannelReport { source, destination, currency, sent, credited, refunded, open }
 }
 
+pub(super) fn render_refund(currency: Currency, reason: Reason, tally: Tally) -> api::RefundTally {
+    let api::Tally { count, amount } = render_tally(currency, tally);
+    api::RefundTally { reason: convert_reason(reason), count, amount }
+}
+
 fn render_bank_flows(renderer: &Renderer, row: &BankFlows) -> api::BankReport {
-    let refunds = row.refunds.iter().map(|&(reason, tally)| {
-        let api::Tally { count, amount } = render_tally(row.currency, tally);
-        api::RefundTally { reason: convert_reason(reason), count, amount }
-    });
+    let refunds =
+        row.refunds.iter().map(|&(reason, tally)| render_refund(row.currency, reason, tally));
     api::BankReport {
         source: renderer.get_region_name(renderer.region),
         destination: renderer.get_region_name(row.destination),

@@ -3,14 +3,17 @@
 use std::{sync::Arc, time::Duration};
 
 use axum::{Extension, extract::State, response::Response};
-use jiff::Timestamp;
+use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use zledger_api::{self as api, CsvEncoder, StatementEncoder, StatementFormat, StatementLine};
-use zledger_iso20022::Camt053Encoder;
-use zledger_types::{
-    AccountId, Direction, ServiceError, StatementCursor, StatementPage, StatementQuery,
-    StatementSection,
+use zledger_iso20022::{
+    BusinessCalendar, Camt053Encoder, MAX_SUMMARIZED_ITEM_COUNT, get_day_bounds, parse_time_zone,
+    select_bics,
+};
+use zledger_types::AccountId;
+use zledger_types::service::{
+    Direction, ServiceError, StatementCursor, StatementPage, StatementQuery, StatementSection,
 };
 
 use super::{Caller, Shared};
@@ -19,7 +22,7 @@ use crate::{
     access::{Operation, check_role},
     activity::{
         JsonPage, NdjsonEncoder, PageKey, PageSource, PageStart, create_page_buffer,
-        decode_statement_cursor, serve_page, stream_pages, validate_limit,
+        decode_statement_cursor, render_totals, serve_page, stream_pages, validate_limit,
     },
     decode::{PathParameter, Query},
     error::{Error, Result},
@@ -32,8 +35,7 @@ use crate::{
 const INTERIM_TIMEOUT: Duration = Duration::from_secs(3);
 const INTERIM_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Takes the end of an interim statement.
-type CreateEncoder = fn(Timestamp) -> Box<dyn StatementEncoder>;
+type CreateEncoder = Arc<dyn Fn() -> Box<dyn StatementEncoder> + Send + Sync>;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -43,6 +45,13 @@ pub(crate) struct StatementParameters {
     from: Option<Timestamp>,
     /// The exclusive end of the period. Defaults to now.
     to: Option<Timestamp>,
+    /// One business day in `time_zone`, in place of `from` and `to`.
+    #[param(value_type = Option<String>, format = Date)]
+    date: Option<Date>,
+    /// The IANA time zone of `date`, by default UTC. With either, a camt.053 has business dates in
+    /// place of times, its totals before its entries, and the counterparties' BICs.
+    #[param(example = "Asia/Singapore")]
+    time_zone: Option<String>,
     /// Lists only the entries in this direction. Open holds count as debits.
     direction: Option<api::Direction>,
     /// One page, or a stream of the whole statement.
@@ -74,23 +83,20 @@ pub(crate) async fn get_account_statement<B: Backend>(
     Query(parameters): Query<StatementParameters>,
 ) -> Result<Response> {
     check_role(principal, Operation::ReadActivity)?;
-    let account = service.validate(principal, |it| it.parse_local_account("id", &id)).await?;
-    let query = parameters.to_query(account)?;
-    let is_camt053 = matches!(parameters.format, StatementFormat::Camt053);
-    let create_encoder: Option<CreateEncoder> = match parameters.format {
-        StatementFormat::Json => None,
-        StatementFormat::Ndjson => Some(|_| Box::new(NdjsonEncoder)),
-        StatementFormat::Camt053 => Some(|time| Box::new(Camt053Encoder::new(time))),
-        StatementFormat::Csv => Some(|_| Box::new(CsvEncoder::default())),
-    };
+    let account =
+        service.validate(principal, |service| service.parse_local_account("id", &id)).await?;
+    let time_zone = parameters.parse_time_zone()?;
+    let query = parameters.to_query(account, &time_zone)?;
+    let is_camt053 = parameters.format == StatementFormat::Camt053;
+    let is_paged = parameters.format == StatementFormat::Json;
     let request_count = service.pools.count_activity_requests(principal);
-    let limit = validate_limit(parameters.limit, create_encoder.is_none(), request_count)?;
-    let permit = service.pools.reserve_pages(principal, limit, create_encoder.is_none())?;
+    let limit = validate_limit(parameters.limit, is_paged, request_count)?;
+    let permit = service.pools.reserve_pages(principal, limit, is_paged)?;
     let cursor_text = parameters.cursor.as_deref().filter(|text| !text.is_empty());
     let cursor = match cursor_text {
         None if is_camt053 => open_dated_statement(&service, query).await?,
         None => service.read_queue.run_in_turn(service.backend.open_statement(query)).await?,
-        Some(text) if create_encoder.is_none() => resume_statement(&service, text, query)?,
+        Some(text) if is_paged => resume_statement(&service, text, query)?,
         Some(text) => {
             return Err(Error::for_invalid_field("cursor", text, "only format=json has pages"));
         }
@@ -103,15 +109,27 @@ pub(crate) async fn get_account_statement<B: Backend>(
     let key = PageKey { start: PageStart::Statement(cursor.clone()), limit };
     let reader = StatementReader { service: service.clone(), cursor, limit, is_first: true };
     let renderer = service.renderer.clone();
-    let Some(create_encoder) = create_encoder else {
-        let encode_page = move |(page, _)| encode_document(&renderer, page, limit);
-        let response = serve_page(service, key, cursor_text.is_some(), reader, encode_page).await?;
-        return Ok(attach_permit(response, permit).await);
+    let create_encoder: CreateEncoder = match parameters.format {
+        StatementFormat::Ndjson => Arc::new(|| Box::new(NdjsonEncoder)),
+        StatementFormat::Csv => Arc::new(|| Box::new(CsvEncoder::default())),
+        StatementFormat::Camt053 => {
+            let calendar = match parameters.date.is_some() || parameters.time_zone.is_some() {
+                true => Some(Arc::new(reader.read_calendar(time_zone).await?)),
+                false => None,
+            };
+            Arc::new(move || Box::new(Camt053Encoder::new(end).with_calendar(calendar.clone())))
+        }
+        StatementFormat::Json => {
+            let encode_page = move |(page, _)| encode_document(&renderer, page, limit);
+            let response =
+                serve_page(service, key, cursor_text.is_some(), reader, encode_page).await?;
+            return Ok(attach_permit(response, permit).await);
+        }
     };
+    let content_type = create_encoder().get_content_type();
     let encode_page = move |(page, is_first)| {
-        encode_lines(&renderer, &mut *create_encoder(end), page, is_first, is_camt053)
+        encode_lines(&renderer, &mut *create_encoder(), page, is_first, is_camt053)
     };
-    let content_type = create_encoder(end).get_content_type();
     let response = stream_pages(service, content_type, reader, encode_page).await?;
     Ok(attach_permit(response, permit).await)
 }
@@ -156,21 +174,44 @@ async fn open_dated_statement<B: Backend>(
 }
 
 impl StatementParameters {
-    fn to_query(&self, account: AccountId) -> Result<StatementQuery> {
-        if let Some((from, to)) = self.from.zip(self.to).filter(|(from, to)| from > to) {
-            return Err(Error::for_invalid_field("from", from, format!("expected at most {to}")));
-        }
+    fn parse_time_zone(&self) -> Result<TimeZone> {
+        self.time_zone.as_ref().map_or(Ok(TimeZone::UTC), |name| {
+            parse_time_zone(name)
+                .map_err(|error| Error::for_invalid_field("time_zone", name, error))
+        })
+    }
+
+    fn to_query(&self, account: AccountId, time_zone: &TimeZone) -> Result<StatementQuery> {
+        check_period(self.from, self.to)?;
+        let period = match (self.date, self.from.or(self.to)) {
+            (None, _) => [self.from, self.to],
+            (Some(date), None) => get_day_bounds(date, time_zone)
+                .map_err(|error| Error::for_invalid_field("date", date, error))?
+                .map(Some),
+            (Some(date), Some(_)) => {
+                return Err(Error::for_invalid_field("date", date, "it excludes from and to"));
+            }
+        };
         let direction = self.direction.map(|direction| match direction {
             api::Direction::Credit => Direction::Credit,
             api::Direction::Debit => Direction::Debit,
         });
-        let [from_ms, to_ms] = [self.from, self.to].map(|time| time.map(round_up_to_ms));
+        let [from_ms, to_ms] = period.map(|time| time.map(round_up_to_ms));
         Ok(StatementQuery { account, from_ms, to_ms, direction })
     }
 }
 
+pub(super) fn check_period(from: Option<Timestamp>, to: Option<Timestamp>) -> Result<()> {
+    match from.zip(to).filter(|(from, to)| from > to) {
+        Some((from, to)) => {
+            Err(Error::for_invalid_field("from", from, format!("expected at most {to}")))
+        }
+        None => Ok(()),
+    }
+}
+
 /// Block times are whole milliseconds from 1970 on, so the result selects the same blocks.
-fn round_up_to_ms(time: Timestamp) -> u64 {
+pub(super) fn round_up_to_ms(time: Timestamp) -> u64 {
     u128::try_from(time.as_nanosecond()).map_or(0, |time_ns| time_ns.div_ceil(1_000_000) as u64)
 }
 
@@ -230,6 +271,31 @@ struct StatementReader<B> {
     cursor: StatementCursor,
     limit: usize,
     is_first: bool,
+}
+
+impl<B: Backend> StatementReader<B> {
+    async fn read_calendar(&self, time_zone: TimeZone) -> Result<BusinessCalendar> {
+        let Service { backend, renderer, .. } = &*self.service;
+        // Opening the statement was a linearizable read, so these settings are current.
+        let directory = backend.get_administration().get_directory(&renderer.genesis);
+        let bics =
+            select_bics(directory.list_identifiers().map(|(id, bank)| (bank.0, id.to_string())));
+        Ok(BusinessCalendar { time_zone, bics, totals: self.read_totals().await? })
+    }
+
+    /// Reads ahead to the end of the statement, unless it is too long to summarize.
+    async fn read_totals(&self) -> Result<Option<api::StatementTotals>> {
+        let mut reader =
+            Self { service: self.service.clone(), cursor: self.cursor.clone(), ..*self };
+        let mut item_count = 0;
+        while let Some((page, _)) = reader.read_next_page().await? {
+            item_count += count_items(&page);
+            if item_count > MAX_SUMMARIZED_ITEM_COUNT {
+                return Ok(None);
+            }
+        }
+        Ok(render_totals(&reader.cursor))
+    }
 }
 
 impl<B: Backend> PageSource for StatementReader<B> {

@@ -11,9 +11,8 @@ use utoipa::IntoParams;
 use zledger_api::{
     self as api, Batch, BatchReply, LookupReply, Outcome, ProblemCode, RegionName, Uuid,
 };
-use zledger_types::{
-    AccountIdError, BankId, Genesis, Principal, RegionId, ServiceError, TransferId, TransferRecord,
-};
+use zledger_types::service::{ServiceError, TransferRecord};
+use zledger_types::{AccountIdError, BankId, Genesis, Principal, RegionId, TransferId};
 
 use super::{BatchQuery, Caller, Shared, Writer};
 use crate::{
@@ -35,6 +34,22 @@ pub(crate) struct TransferQuery {
     bank: Option<u16>,
     /// The debit account's region. Required if the sender has used the id in several regions.
     source_region: Option<RegionName>,
+}
+
+impl TransferQuery {
+    /// Reads the transfer whose id is the text `id`, if `principal` may read it.
+    pub(super) async fn read_transfer<B: Backend>(
+        &self,
+        service: &Service<B>,
+        principal: Principal,
+        id: &str,
+    ) -> Result<TransferRecord> {
+        let (id, source) = (parse_transfer_id(id)?, self.source_region.as_deref());
+        let selector = service
+            .validate(principal, |service| Selector::new(service, self.bank, source))
+            .await?;
+        selector.read_transfer(service, id).await
+    }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -122,11 +137,9 @@ pub(crate) async fn get_transfer<B: Backend>(
     Query(query): Query<TransferQuery>,
 ) -> Result<Response> {
     check_role(principal, Operation::ReadTransfer)?;
-    let id = parse_transfer_id(&id)?;
-    let source = query.source_region.as_deref();
-    let selector = service.validate(principal, |it| Selector::new(it, query.bank, source)).await?;
-    let record = selector.read_transfer(&service, id).await?;
-    let receipt = service.backend.create_receipt(selector.sender, record.position).await?;
+    let record = query.read_transfer(&service, principal, &id).await?;
+    let sender = record.transfer.debit_account.bank();
+    let receipt = service.backend.create_receipt(sender, record.position).await?;
     Ok(encode_json(&service.renderer.render_transfer(&record, Some(&receipt))))
 }
 
@@ -144,7 +157,8 @@ pub(crate) async fn get_proof<B: Backend>(
     check_role(principal, Operation::ReadTransfer)?;
     let id = parse_transfer_id(&id)?;
     let source = query.source_region.as_deref();
-    let selector = service.validate(principal, |it| Selector::new(it, query.bank, source)).await?;
+    let selector =
+        service.validate(principal, |service| Selector::new(service, query.bank, source)).await?;
     let sender = selector.sender;
     // This check comes first, because even an error of the prover can reveal that the id exists.
     let is_receiver = matches!(principal, Principal::Bank(bank) if bank != sender);
@@ -152,12 +166,16 @@ pub(crate) async fn get_proof<B: Backend>(
         true => Some(selector.read_transfer(&service, id).await?.transfer),
         false => None,
     };
-    let source = readable.as_ref().map(|it| it.debit_account.region()).or(selector.source);
-    let proof = service.backend.prove_transfer(sender, id, source, query.checkpoint).await?;
+    let source =
+        readable.as_ref().map(|readable| readable.debit_account.region()).or(selector.source);
+    let mut proof = service.backend.prove_transfer(sender, id, source, query.checkpoint).await?;
     // The receiver gets only the transfer that it was authorized to read.
     let proven = proof.proof.steps.first().and_then(|step| step.event.get_transfer());
     if readable.is_some_and(|readable| proven != Some(&readable)) {
-        return Err(report_unknown_transfer(sender, id));
+        return Err(create_unknown_transfer_error(sender, id));
+    }
+    if matches!(principal, Principal::Bank(_)) {
+        proof.proof.conceal_sums();
     }
     Ok(encode_json(&service.renderer.render_proof(&proof)?))
 }
@@ -198,7 +216,7 @@ impl Selector {
             return Ok(record);
         }
         service.validate(self.principal, |it| it.resolve_sender(Some(self.sender.0))).await?;
-        Err(report_unknown_transfer(self.sender, id))
+        Err(create_unknown_transfer_error(self.sender, id))
     }
 
     /// Returns the one match among `records`, which have the id in `field`. A record that the caller
@@ -216,13 +234,14 @@ impl Selector {
         if records.len() <= 1 {
             return Ok(records.pop());
         }
-        let names = records.iter().map(|it| self.genesis.get_region_name(get_source(it)).into());
+        let names =
+            records.iter().map(|record| self.genesis.get_region_name(get_source(record)).into());
         let Error(problem) = ServiceError::AmbiguousId(names.collect()).into();
         Err(problem.with_field(field).with_value(records[0].transfer.id).into())
     }
 }
 
-fn report_unknown_transfer(sender: BankId, id: TransferId) -> Error {
+fn create_unknown_transfer_error(sender: BankId, id: TransferId) -> Error {
     let detail = format!("this region has no such transfer from bank {sender}");
     Error::for_field(ProblemCode::NotFound, "id", id, detail)
 }

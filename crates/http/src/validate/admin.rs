@@ -5,8 +5,9 @@ use jiff::Timestamp;
 use zledger_api as api;
 use zledger_types::{
     AdminAction, BankId, BankIdentifier, CredentialId, DebitScope, DirectoryChange, DrainLimit,
-    Enrollment, Genesis, Hash, InitialCredential, IssuedCredential, MAX_HOLDER_BYTES, MemberChange,
-    Principal, ProtocolVersion, RegionId, encoding::Format,
+    Enrollment, Genesis, Hash, InitialCredential, IssuedCredential, MAX_HOLDER_BYTES,
+    MAX_JUSTIFICATION_BYTES, MemberChange, Principal, ProtocolVersion, ReadmissionRequest,
+    RegionId, RequestKey, TreeHead, encoding::Format, is_valid_justification,
 };
 
 use super::{Validator, convert_timestamp, parse_currency, validate_list};
@@ -24,11 +25,14 @@ impl Validator {
             }
             api::AdminAction::LimitDrain { source, transfers_per_second, duration_seconds } => {
                 let duration_ms = validate_drain_duration(duration_seconds)?;
-                let source = self.parse_source(source)?;
+                let source = self.parse_peer("source", source)?;
                 AdminAction::LimitDrain { source, transfers_per_second, duration_ms }
             }
             api::AdminAction::ResumeDrain { source } => {
-                AdminAction::ResumeDrain(self.parse_source(source)?)
+                AdminAction::ResumeDrain(self.parse_peer("source", source)?)
+            }
+            api::AdminAction::SetDetour { peer, is_allowed } => {
+                AdminAction::SetDetour { peer: self.parse_peer("peer", peer)?, is_allowed }
             }
             api::AdminAction::SetLimits { bank, limits } => {
                 AdminAction::SetLimits(validate_limit_change(bank, limits)?)
@@ -36,6 +40,12 @@ impl Validator {
             api::AdminAction::ChangeDirectory { changes } => {
                 let validate = |change| validate_directory_change(&self.genesis, change);
                 AdminAction::ChangeDirectory(validate_list("changes", changes, validate)?)
+            }
+            api::AdminAction::SuspendBank { bank } => {
+                AdminAction::SetSuspension { bank: validate_bank(bank)?, is_suspended: true }
+            }
+            api::AdminAction::ResumeBank { bank } => {
+                AdminAction::SetSuspension { bank: validate_bank(bank)?, is_suspended: false }
             }
             api::AdminAction::AddLearner { enrollment } => {
                 AdminAction::ChangeMembers(MemberChange::AddLearner(parse_enrollment(&enrollment)?))
@@ -53,6 +63,18 @@ impl Validator {
                 AdminAction::TransferLeadership(replica)
             }
             api::AdminAction::ResumeLocalWrites {} => AdminAction::ResumeLocalWrites,
+            api::AdminAction::ApproveReadmission(request) => {
+                AdminAction::ApproveReadmission(self.validate_readmission(request)?)
+            }
+            api::AdminAction::ClearShortfalls { transfers, justification } => {
+                let validate = |api::TransferKey { bank, id }| {
+                    Ok(RequestKey { bank: validate_bank(bank)?, id: id.into() })
+                };
+                AdminAction::ClearShortfalls {
+                    transfers: validate_list("transfers", transfers, validate)?,
+                    justification: validate_justification("justification", justification)?,
+                }
+            }
             api::AdminAction::ResetTime {} => AdminAction::ResetTime,
             api::AdminAction::ActivateProtocolVersion { version } => {
                 AdminAction::ActivateProtocolVersion(validate_new_version(version)?)
@@ -78,15 +100,44 @@ impl Validator {
         })
     }
 
-    fn parse_source(&self, name: Option<api::RegionName>) -> Result<Option<RegionId>> {
-        let Some(name) = name else { return Ok(None) };
-        match self.genesis.find_region(&name) {
-            Some(source) if source != self.region => Ok(Some(source)),
-            _ => {
-                Err(Error::for_invalid_field("source", name, "expected the name of another region"))
+    fn validate_readmission(&self, request: api::ReadmissionRequest) -> Result<ReadmissionRequest> {
+        let api::ReadmissionRequest { region, epoch, base_height, base_root, attestation } =
+            request;
+        for (field, value) in [("epoch", epoch.into()), ("base_height", base_height)] {
+            if value == 0 {
+                return Err(Error::for_invalid_field(field, value, "expected at least 1"));
             }
         }
+        let root = base_root
+            .parse()
+            .map_err(|error| Error::for_invalid_field("base_root", base_root, error))?;
+        Ok(ReadmissionRequest {
+            region: self.require_peer("region", region)?,
+            epoch,
+            base: TreeHead { size: base_height, root },
+            attestation: validate_justification("attestation", attestation)?,
+        })
     }
+
+    fn parse_peer(&self, field: &str, name: Option<api::RegionName>) -> Result<Option<RegionId>> {
+        name.map(|name| self.require_peer(field, name)).transpose()
+    }
+
+    pub fn require_peer(&self, field: &str, name: api::RegionName) -> Result<RegionId> {
+        match self.genesis.find_region(&name) {
+            Some(peer) if peer != self.region => Ok(peer),
+            _ => Err(Error::for_invalid_field(field, name, "expected the name of another region")),
+        }
+    }
+}
+
+fn validate_justification(field: &str, text: String) -> Result<String> {
+    if !is_valid_justification(&text) {
+        let detail =
+            format!("expected text that is not blank, in up to {MAX_JUSTIFICATION_BYTES} bytes");
+        return Err(Error::for_invalid_field(field, text, detail));
+    }
+    Ok(text)
 }
 
 /// Returns the duration in milliseconds.
@@ -163,7 +214,7 @@ fn validate_directory_change(
         api::DirectoryChange::RemoveIdentifier { bank, identifier } => {
             DirectoryChange::RemoveIdentifier(validate_bank(bank)?, parse_identifier(&identifier)?)
         }
-        api::DirectoryChange::SetSettlementAccount { account, currency } => {
+        api::DirectoryChange::SetSettlementAccount { account, currency, .. } => {
             let id = genesis.parse_account_id_with(&account, BankId::is_valid_member);
             let id = id.map_err(|error| Error::for_invalid_field("account", account, error))?;
             DirectoryChange::SetSettlementAccount(id, parse_currency(&currency)?)

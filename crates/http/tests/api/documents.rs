@@ -8,9 +8,10 @@ use zledger_client::{
     Method,
     api::{self, OutcomeStatus, ProblemCode, ReceiptMode, Uuid},
 };
+use zledger_types::service::Status;
 use zledger_types::{
-    ChannelSummary, Flows, Head, Reason, Receipt, RegionId, Request, Status, Tally, Totals,
-    TransferProof, TreeHead, encoding::Format,
+    ChannelSummary, Flows, Head, Reason, Receipt, RegionId, Request, Tally, Totals, TransferProof,
+    TreeHead, encoding::Format,
 };
 
 use crate::support::{Cluster, build_transfer};
@@ -103,6 +104,7 @@ async fn each_write_becomes_its_ledger_request() {
         bank.change_account_status(&account, action).await.unwrap();
     }
     let build_supply = |amount: &str| api::SupplyRequest {
+        reference: None,
         id: Uuid::new_v4(),
         account: account.clone(),
         amount: amount.into(),
@@ -112,7 +114,7 @@ async fn each_write_becomes_its_ledger_request() {
     treasury.issue_batch(&[build_supply("2")], ReceiptMode::Individual).await.unwrap();
     treasury.redeem_money(&build_supply("3")).await.unwrap();
     let items = vec![api::BulkIssuanceItem { account, amount: "4".into() }; 100];
-    let bulk = api::BulkIssuanceRequest { id: Uuid::new_v4(), currency, items };
+    let bulk = api::BulkIssuanceRequest { reference: None, id: Uuid::new_v4(), currency, items };
     treasury.issue_bulk(&bulk).await.unwrap();
 
     let log: Vec<_> = cluster.lock_state("fra").log.drain(..).map(|entry| entry.0).collect();
@@ -174,6 +176,8 @@ async fn checkpoint_and_reconciliation_report_money_in_flight() {
         blocks: TreeHead { size: 4, ..TreeHead::default() },
         time_ms: 0,
         accounts_height: 4,
+        readmissions: None,
+        concealment: None,
         totals: BTreeMap::from([(euro, totals)]),
         channels: vec![ChannelSummary::default(), channel],
         checkpoints: TreeHead::default(),
@@ -191,6 +195,27 @@ async fn checkpoint_and_reconciliation_report_money_in_flight() {
     });
     assert_eq!(json!(report.totals["EUR"]), expected);
     assert_eq!(report.channels[0].open, api::Tally { count: 2, amount: "3.00".into() });
+
+    assert!(report.sources["sg"].is_covered);
+    let base = TreeHead { size: 3, ..TreeHead::default() };
+    let readmission = zledger_types::ReadmissionRecord {
+        request: zledger_types::ReadmissionRequest {
+            region: RegionId(0),
+            epoch: 1,
+            base,
+            attestation: "lost".into(),
+        },
+        operator: Default::default(),
+        height: 4,
+        start_height: 9,
+        decisions: Vec::new(),
+    };
+    std::sync::Arc::make_mut(&mut cluster.lock_state("sg").administration)
+        .readmissions
+        .records
+        .push(readmission);
+    let report = client.get_reconciliation("sg").await.unwrap();
+    assert!(!report.sources["sg"].is_covered, "the head at height 4 is lost");
 
     cluster.lock_state("sg").heads[0].totals.insert(euro, Totals { available: 601, ..totals });
     let error = client.get_reconciliation("sg").await.unwrap_err();

@@ -161,6 +161,24 @@ async fn unread_replies_to_batches_and_reads_count_by_their_size() {
     };
     assert!(read(&bank).await.unwrap_err().has_code(ProblemCode::Overloaded));
     read(&pin_client(&cluster, "bank-2")).await.unwrap();
+
+    let cancellation = "<FIToFIPmtCxlReq><Assgnmt><Id>C</Id></Assgnmt>\
+        <Undrlyg><TxInf><OrgnlTxId>T</OrgnlTxId></TxInf></Undrlyg></FIToFIPmtCxlReq>";
+    let payment_return = "<PmtRtr><GrpHdr><MsgId>M</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr>\
+        <TxInf><RtrdIntrBkSttlmAmt Ccy='EUR'>1</RtrdIntrBkSttlmAmt></TxInf></PmtRtr>";
+    for (path, body) in [
+        ("/v1/cancellations/batch", json!({"items": [{"id": items[0].id}]}).to_string()),
+        ("/v1/iso20022", cancellation.to_owned()),
+        ("/v1/iso20022", payment_return.to_owned()),
+    ] {
+        let error =
+            bank.send_raw_request("sg", Method::POST, path, body.clone()).await.unwrap_err();
+        assert!(error.has_code(ProblemCode::Overloaded), "{body}: {error}");
+        pin_client(&cluster, "bank-2")
+            .send_raw_request("sg", Method::POST, path, body)
+            .await
+            .unwrap();
+    }
 }
 
 #[tokio::test]

@@ -3,9 +3,11 @@
 mod documents;
 mod isolation;
 mod limits;
+mod listings;
 mod replies;
 mod retries;
 mod roles;
 mod slow_link;
 mod support;
 mod validation;
+mod versions;

@@ -6,19 +6,22 @@ use zledger_client::{
     Client, ClientConfig, Error,
     api::{AccountAction, OpenAccountRequest, ReceiptMode, SupplyRequest, TransferRequest, Uuid},
 };
-use zledger_types::{Reason, Status};
+use zledger_types::Reason;
+use zledger_types::service::Status;
 
 use crate::support::{Cluster, build_transfer};
 
 #[track_caller]
 fn assert_unknown(result: Result<impl Debug, Error>, expected: &str) {
-    let is_expected = matches!(&result, Err(Error::OutcomeUnknown(it)) if it.contains(expected));
+    let is_expected =
+        matches!(&result, Err(Error::OutcomeUnknown(cause)) if cause.contains(expected));
     assert!(is_expected, "{result:?}");
 }
 
 #[track_caller]
 fn assert_invalid(result: Result<impl Debug, Error>, expected: &str) {
-    let is_expected = matches!(&result, Err(Error::InvalidReply(it)) if it.contains(expected));
+    let is_expected =
+        matches!(&result, Err(Error::InvalidReply(cause)) if cause.contains(expected));
     assert!(is_expected, "{result:?}");
 }
 
@@ -34,7 +37,13 @@ async fn assert_writes_are_unknown(cluster: &Cluster, expected: &str) {
     assert_unknown(bank.open_account(&opening).await, expected);
     assert_unknown(bank.change_account_status(&opening.id, AccountAction::Close).await, expected);
     let (account, currency) = (opening.id, opening.currency);
-    let supply = SupplyRequest { id: Uuid::new_v4(), account, amount: "1".into(), currency };
+    let supply = SupplyRequest {
+        reference: None,
+        id: Uuid::new_v4(),
+        account,
+        amount: "1".into(),
+        currency,
+    };
     assert_unknown(treasury.issue_money(&supply).await, expected);
     let supply = SupplyRequest { id: Uuid::new_v4(), ..supply };
     assert_unknown(treasury.redeem_money(&supply).await, expected);

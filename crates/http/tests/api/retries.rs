@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use zledger_client::{Client, ClientConfig, Error, api::ProblemCode};
-use zledger_types::{BankId, ServiceError};
+use zledger_types::BankId;
+use zledger_types::service::ServiceError;
 
 use crate::support::{Cluster, build_transfer};
 
@@ -189,4 +190,46 @@ async fn write_that_a_majority_refused_starts_no_attempt_that_its_timeout_would_
     cluster.lock_state("sg").submission_delay = Duration::from_millis(2500);
     let error = client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap_err();
     assert!(matches!(error, Error::Unavailable(_)), "{error}");
+}
+
+#[tokio::test]
+async fn client_leaves_a_silent_leader_only_once_another_replica_leads() {
+    let cluster = Cluster::start();
+    let mut config = cluster.create_client_config("bank-1");
+    // No ping times out in this test.
+    (config.liveness_timeout, config.timeout) = (Duration::from_secs(600), Duration::from_secs(30));
+    let client = zledger_client::Client::new(&config).unwrap();
+    let send = async || client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await.unwrap();
+    send().await;
+    let _pause = cluster.pause_replica("sg", 0);
+    let elect_leader = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        let mut state = cluster.lock_state("sg");
+        assert_eq!(state.submissions, [0]);
+        state.leader = Some(2);
+    };
+    tokio::join!(send(), elect_leader);
+    assert_eq!(cluster.lock_state("sg").submissions, [0, 2]);
+}
+
+#[tokio::test]
+async fn refusal_by_the_new_leader_waits_for_the_attempt_at_the_silent_one() {
+    let cluster = Cluster::start();
+    let mut config = cluster.create_client_config("bank-1");
+    (config.liveness_timeout, config.timeout) =
+        (Duration::from_secs(600), Duration::from_secs(600));
+    let client = Client::new(&config).unwrap();
+    let send = async || client.send_transfer(&build_transfer("sg:1:1", "sg:2:1")).await;
+    send().await.unwrap();
+    let pause = cluster.pause_replica("sg", 0);
+    cluster.lock_state("sg").leader = Some(2);
+    cluster.lock_state("sg").failures.push_back(ServiceError::Unsupported("cause".into()));
+    let resume_replica = async {
+        while cluster.lock_state("sg").submissions != [0, 2] {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        drop(pause);
+    };
+    tokio::join!(send(), resume_replica).0.unwrap();
+    assert_eq!(cluster.lock_state("sg").submissions, [0, 2, 0]);
 }

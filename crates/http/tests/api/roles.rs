@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use serde_json::{Value, json};
 use zledger_client::{Client, ClientConfig, Error, Method, api::Uuid};
-use zledger_types::{Alarm, AlarmKind, AlarmProof, ParcelProof, Reason, RegionId, Status, Stream};
+use zledger_types::service::Status;
+use zledger_types::{Alarm, AlarmKind, AlarmProof, ChannelBatchProof, Reason, RegionId, Stream};
 
 use crate::support::{Cluster, build_transfer};
 
@@ -34,7 +35,10 @@ async fn each_route_is_forbidden_to_all_but_its_roles() {
     let readers = &["bank-1", "treasury", "operator", "auditor"];
     let statement_path = format!("/v1/audit/statement?nonce={}", "0".repeat(64));
     let transfer_path = format!("/v1/transfers/{}?bank=1", Uuid::nil());
+    let returns_path = transfer_path.replace('?', "/returns?");
+    let return_request = json!({"return_id": "R", "amount": "1", "currency": "EUR"});
     let proof_path = transfer_path.replace('?', "/proof?");
+    let cancellation_path = format!("/v1/transfers/{}/cancel", Uuid::nil());
     // Another bank gets the reply for a transfer that does not exist.
     let transfer_readers = &["bank-1", "bank-2", "bank-3", "operator", "auditor"];
     let command = json!({"id": Uuid::new_v4(), "action": {"resume_drain": {}}});
@@ -50,6 +54,14 @@ async fn each_route_is_forbidden_to_all_but_its_roles() {
         ("/v1/accounts/sg:1:1/close", Some(json!({})), &["bank-1", "operator"]),
         ("/v1/transfers", Some(transfer.clone()), &["bank-1"]),
         ("/v1/transfers/batch", Some(json!({"items": [transfer]})), &["bank-1"]),
+        (&returns_path, Some(return_request), &CREDENTIALS[..3]),
+        (&returns_path, None, transfer_readers),
+        (&cancellation_path, Some(json!("")), &CREDENTIALS[..3]),
+        (
+            "/v1/cancellations/batch",
+            Some(json!({"items": [{"id": Uuid::nil()}]})),
+            &CREDENTIALS[..3],
+        ),
         ("/v1/issuances", Some(build_supply()), &["treasury"]),
         ("/v1/issuances/batch", Some(json!({"items": [build_supply()]})), &["treasury"]),
         ("/v1/issuances/bulk", Some(bulk), &["treasury"]),
@@ -59,11 +71,14 @@ async fn each_route_is_forbidden_to_all_but_its_roles() {
         ("/v1/accounts/fra:1:1", None, readers),
         ("/v1/checkpoints/latest", None, &CREDENTIALS[..6]),
         ("/v1/reconciliation", None, &CREDENTIALS[..6]),
+        ("/v1/reconciliation/flows", None, &CREDENTIALS[..6]),
         (&statement_path, None, &CREDENTIALS[..6]),
         ("/v1/audit/headers?heights=1&size=1", None, &CREDENTIALS[..6]),
         ("/v1/audit/consistency?tree=blocks&old_sizes=1&new_size=1", None, &CREDENTIALS[..6]),
         ("/v1/audit/checkpoints?first=1&last=1", None, &CREDENTIALS[3..6]),
         ("/v1/audit/blocks?first=1&last=1", None, &["auditor"]),
+        ("/v1/audit/state", Some(json!("")), &["auditor"]),
+        ("/v1/audit/state?height=1&page=0", None, &["auditor"]),
         ("/v1/status", None, &CREDENTIALS[..6]),
         ("/metrics", None, &CREDENTIALS[..6]),
         ("/healthz", None, &CREDENTIALS[..6]),
@@ -74,6 +89,13 @@ async fn each_route_is_forbidden_to_all_but_its_roles() {
         (&transfer_path, None, transfer_readers),
         (&proof_path, None, transfer_readers),
         ("/v1/transfers/lookup", Some(json!({"ids": [Uuid::nil()], "bank": 1})), transfer_readers),
+        ("/v1/transfers?bank=1", None, &["bank-1", "operator", "auditor"]),
+        ("/v1/accounts?bank=1", None, readers),
+        ("/v1/audit-trail?bank=1", None, readers),
+        ("/v1/issuances/00000000-0000-0000-0000-000000000000", None, &CREDENTIALS[3..6]),
+        ("/v1/issuances/00000000-0000-0000-0000-000000000000/proof", None, &CREDENTIALS[3..6]),
+        ("/v1/redemptions/00000000-0000-0000-0000-000000000000", None, &CREDENTIALS[3..6]),
+        ("/v1/redemptions/00000000-0000-0000-0000-000000000000/proof", None, &CREDENTIALS[3..6]),
         ("/v1/events?bank=1", None, &["bank-1", "operator", "auditor"]),
         ("/v1/accounts/sg:1:1/statement", None, &["bank-1", "operator", "auditor"]),
         ("/v1/directory", None, &CREDENTIALS[..6]),
@@ -90,6 +112,8 @@ async fn each_route_is_forbidden_to_all_but_its_roles() {
         ("/v1/admin/credentials", None, &["operator", "auditor"]),
         ("/v1/admin/log?first=1&last=1", None, &["operator"]),
         ("/v1/admin/recorded-heads", None, &["operator"]),
+        ("/v1/admin/channel-evidence?region=fra", None, &["operator"]),
+        ("/v1/admin/readmissions", None, &["operator", "auditor"]),
     ];
     assert_rules_cover_description(
         &cluster,
@@ -103,7 +127,8 @@ async fn each_route_is_forbidden_to_all_but_its_roles() {
             let body = body.as_ref().map(format_body).unwrap_or_default();
             let submission_count = cluster.lock_state("sg").submissions.len();
             let result = client.send_raw_request("sg", method, path, body).await;
-            let status = result.as_ref().err().and_then(Error::get_problem).map(|it| it.status);
+            let status =
+                result.as_ref().err().and_then(Error::get_problem).map(|problem| problem.status);
             if permitted.contains(&credential) {
                 // The test's backend has no data for some routes.
                 let has_reached_backend = result.is_ok() || matches!(status, None | Some(404));
@@ -181,7 +206,7 @@ async fn other_banks_cannot_tell_that_a_transfer_exists() {
 #[tokio::test]
 async fn receiver_gets_no_proof_of_a_transfer_that_replaced_the_authorized_one() {
     let cluster = Cluster::start();
-    let [sender, receiver] = ["bank-1", "bank-2"].map(|it| cluster.create_client(it));
+    let [sender, receiver] = ["bank-1", "bank-2"].map(|principal| cluster.create_client(principal));
     let [received, other] = ["sg:2:1", "sg:1:2"].map(|payee| build_transfer("sg:1:1", payee));
     for request in [&received, &other] {
         sender.send_transfer(request).await.unwrap();
@@ -195,9 +220,10 @@ async fn receiver_gets_no_proof_of_a_transfer_that_replaced_the_authorized_one()
 async fn only_operator_and_auditor_get_evidence_that_contains_transfers() {
     let cluster = Cluster::start();
     let build_alarm = |stream| {
-        let (peer, parcels, hashes) = (RegionId(0), vec![b"transfers".to_vec()], Vec::new());
-        let proof = ParcelProof { peer, stream, first_index: 0, parcels, hashes };
-        let (kind, proof) = (AlarmKind::InvalidHead, Some(AlarmProof::Parcels(proof)));
+        let (peer, channel_batches, hashes) =
+            (RegionId(0), vec![b"transfers".to_vec()], Vec::new());
+        let proof = ChannelBatchProof { peer, stream, first_index: 0, channel_batches, hashes };
+        let (kind, proof) = (AlarmKind::InvalidHead, Some(AlarmProof::ChannelBatches(proof)));
         Alarm { region: RegionId(1), kind, evidence: Vec::new(), proof }.into()
     };
     cluster.lock_state("sg").alarms = [Stream::Holds, Stream::Outcomes].map(build_alarm).into();
@@ -205,7 +231,8 @@ async fn only_operator_and_auditor_get_evidence_that_contains_transfers() {
         [("bank-1", true), ("treasury", true), ("operator", false), ("auditor", false)]
     {
         let alarms = cluster.create_client(credential).get_status("sg").await.unwrap().alarms;
-        let actual = alarms.iter().map(|it| (it.evidence.is_none(), it.is_evidence_withheld));
+        let actual =
+            alarms.iter().map(|alarm| (alarm.evidence.is_none(), alarm.is_evidence_withheld));
         let expected = [(is_withheld, is_withheld), (false, false)];
         assert_eq!(actual.collect::<Vec<_>>(), expected, "{credential}");
     }

@@ -30,7 +30,9 @@ impl Namespaces {
 
     /// Removes the declarations of the element at `depth`.
     pub fn close_scope(&mut self, depth: usize) {
-        while let Some((_, prefix)) = self.declarations.pop_if(|(it, _)| *it == depth) {
+        while let Some((_, prefix)) =
+            self.declarations.pop_if(|(declared_depth, _)| *declared_depth == depth)
+        {
             let stack = self.by_prefix.get_mut(&prefix).expect("the prefix is declared");
             stack.pop();
             if stack.is_empty() {

@@ -188,7 +188,7 @@ mod tests {
         let root = parse_document(document.as_bytes()).unwrap();
         let namespaces = root.children[0].children.iter().map(|element| &element.namespace);
         assert!(namespaces.clone().zip([first, second].iter().cycle()).all(|(a, b)| **a == **b));
-        assert_eq!(namespaces.map(|it| it.as_ptr()).collect::<HashSet<_>>().len(), 2);
+        assert_eq!(namespaces.map(|namespace| namespace.as_ptr()).collect::<HashSet<_>>().len(), 2);
     }
 
     #[test]

@@ -85,7 +85,7 @@ impl XmlWriter<'_> {
         if text.bytes().fold(true, |result, byte| result & is_plain(byte)) {
             return self.append([text]);
         }
-        for (index, part) in text.split(|it| !is_xml_character(it)).enumerate() {
+        for (index, part) in text.split(|text| !is_xml_character(text)).enumerate() {
             self.append([if index == 0 { "" } else { "\u{fffd}" }, &partial_escape(part)]);
         }
     }

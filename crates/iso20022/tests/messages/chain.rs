@@ -4,9 +4,9 @@ use zledger_iso20022::{
     IdentityContext, TransactionReport, apply_remote_lookup, create_lookup, needs_remote_lookup,
     resolve_payments,
 };
+use zledger_types::service::{ServiceError, Status, TransferRecord};
 use zledger_types::{
-    BankId, DebitScope, PaymentLookup, PaymentRecords, Position, Reason, RegionId, ServiceError,
-    Status, Transfer, TransferRecord,
+    BankId, DebitScope, PaymentLookup, PaymentRecords, Position, Reason, RegionId, Transfer,
 };
 
 use crate::status::parse_query;
@@ -40,7 +40,7 @@ impl Chain {
             _ => Status::Settled,
         };
         let position = Position { height: self.records.len() as u64 + 1, index: 0 };
-        let record = TransferRecord { transfer, status, position };
+        let record = TransferRecord { transfer, status, position, time_ms: 0 };
         self.records.insert(0, record.clone());
         record
     }
@@ -74,7 +74,7 @@ impl Chain {
     }
 
     /// Returns the status for a `TxInf` with `content`.
-    pub fn answer_query(&self, ledger: &Ledger, content: &str) -> String {
+    pub fn respond_to_query(&self, ledger: &Ledger, content: &str) -> String {
         let mut query = parse_query(content);
         let keys = query.list_keys().map(|key| (key, usize::MAX)).collect();
         let ids = query.list_transfer_ids().collect();

@@ -56,7 +56,8 @@ fn encodings_do_not_change_the_payment() {
         |label| format!("<?xml version=\"1.0\" encoding=\"{label}\"?>{}", edit_message(&[]));
     assert_same_payment(format!("\u{feff}{}", declare("utf-8")));
     assert_same_payment(declare("utf-16"));
-    let encode_latin_1 = |text: String| text.chars().map(|it| it as u8).collect::<Vec<_>>();
+    let encode_latin_1 =
+        |text: String| text.chars().map(|character| character as u8).collect::<Vec<_>>();
     assert_same_payment(encode_latin_1(declare("ISO-8859-1")));
     for text in [declare("UTF-16"), format!("\u{feff}{}", declare("UTF-16"))] {
         assert_same_payment(text.encode_utf16().flat_map(u16::to_le_bytes).collect::<Vec<_>>());
@@ -107,11 +108,11 @@ fn a_document_must_hold_exactly_one_supported_message() {
     let message = edit_message(&[]);
     assert_eq!(get_error("<a/>"), MessageError::MessageCount(0));
     assert_eq!(get_error(format!("<a>{message}{message}</a>")), MessageError::MessageCount(2));
-    let cancellation = format!(
-        "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:camt.056.001.08'><FIToFIPmtCxlReq>\
-         <SplmtryData><Envlp>{message}</Envlp></SplmtryData></FIToFIPmtCxlReq></Document>"
+    let modification = format!(
+        "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:camt.087.001.06'><ReqToModfyPmt>\
+         <SplmtryData><Envlp>{message}</Envlp></SplmtryData></ReqToModfyPmt></Document>"
     );
-    for document in [cancellation, message.replace("pacs.008", "pacs.003")] {
+    for document in [modification, message.replace("pacs.008", "pacs.003")] {
         assert!(matches!(get_error(document), MessageError::Unsupported { .. }));
     }
     assert!(matches!(get_error(message.replace("M-1", "")), MessageError::Header(_)));

@@ -37,7 +37,8 @@ fn a_repeated_id_in_one_message_is_a_duplicate() {
     for first in [format_transaction(), replace_uetr(&format_transaction(), "<TxId>T-1</TxId>")] {
         let message = format_message(&[first.clone(), first.replace("I-1", "I-2"), first]);
         let payments = parse_payments(message).unwrap().into_iter();
-        let codes = payments.map(|it| it.instruction.err().map(|reason| reason.code.as_str()));
+        let codes =
+            payments.map(|payment| payment.instruction.err().map(|reason| reason.code.as_str()));
         assert_eq!(Vec::from_iter(codes), [None, Some("AM05"), Some("AM05")]);
     }
 }

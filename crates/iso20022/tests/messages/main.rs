@@ -1,5 +1,6 @@
 //! Messages in, transfers and reports out.
 
+mod cancellation;
 mod chain;
 mod directory;
 mod forms;
@@ -9,7 +10,9 @@ mod preconditions;
 mod queries;
 mod regions;
 mod resends;
+mod returns;
 mod routing;
+mod statement;
 mod status;
 mod support;
 mod terms;

@@ -13,12 +13,12 @@ fn a_rejected_copy_does_not_answer_for_its_original() {
         ["UETR=1", ""].map(|it| [format_payment(&format!("EndToEndId=E TxId=T {it}"))]);
     let (ledger, mut chain) = (Ledger::new(), Chain::default());
     chain.submit_message(&ledger, &format_message(&original));
-    assert_eq!(chain.answer_query(&ledger, "<OrgnlTxId>T</OrgnlTxId>"), "PDNG NARR");
+    assert_eq!(chain.respond_to_query(&ledger, "<OrgnlTxId>T</OrgnlTxId>"), "PDNG NARR");
     assert_eq!(chain.submit_message(&ledger, &format_flagged_message(&copy)), "RJCT AM05");
-    assert_eq!(chain.answer_query(&ledger, "<OrgnlTxId>T</OrgnlTxId>"), "PDNG NARR");
+    assert_eq!(chain.respond_to_query(&ledger, "<OrgnlTxId>T</OrgnlTxId>"), "PDNG NARR");
     // The original may also be one whose record lacks the `TxId`.
     chain.records.pop();
-    assert_eq!(chain.answer_query(&ledger, "<OrgnlTxId>T</OrgnlTxId>"), "PDNG NARR");
+    assert_eq!(chain.respond_to_query(&ledger, "<OrgnlTxId>T</OrgnlTxId>"), "PDNG NARR");
 }
 
 #[test]
@@ -40,10 +40,13 @@ fn a_record_without_its_own_id_is_reported_only_by_its_transfer_id() {
             for addition in
                 ["", "<OrgnlTxId>NOTPROVIDED</OrgnlTxId>", "<OrgnlInstrId>2</OrgnlInstrId>"]
             {
-                assert_eq!(chain.answer_query(&ledger, &(query.clone() + addition)), "PDNG NARR");
+                assert_eq!(
+                    chain.respond_to_query(&ledger, &(query.clone() + addition)),
+                    "PDNG NARR"
+                );
             }
             let reference = format!("<ClrSysRef>{}</ClrSysRef>", chain.records[0].transfer.id);
-            assert_eq!(chain.answer_query(&ledger, &(query.clone() + &reference)), "ACSC");
+            assert_eq!(chain.respond_to_query(&ledger, &(query.clone() + &reference)), "ACSC");
         }
     }
 }
@@ -52,8 +55,8 @@ fn a_record_without_its_own_id_is_reported_only_by_its_transfer_id() {
 fn a_query_by_transaction_id_does_not_deny_a_version_1_payment_with_a_uetr() {
     let message = format_message(&[format_payment("EndToEndId=E TxId=T UETR=1")]);
     let (chain, query) = (create_chain(ProtocolVersion::V1, &message), "<OrgnlTxId>T</OrgnlTxId>");
-    assert_eq!(chain.answer_query(&Ledger::create_upgraded(), query), "PDNG NARR");
-    assert_eq!(Chain::default().answer_query(&Ledger::new(), query), "PDNG AG09");
+    assert_eq!(chain.respond_to_query(&Ledger::create_upgraded(), query), "PDNG NARR");
+    assert_eq!(Chain::default().respond_to_query(&Ledger::new(), query), "PDNG AG09");
 }
 
 /// Queries a payment of version 2 that is dated 1 March and recorded at noon UTC on 2 March.
@@ -61,7 +64,7 @@ fn query_version_2_payment(day: u8) -> String {
     let message = format_message(&format_dated_payment("EndToEndId=E TxId=T", 1));
     let date = format!("<IntrBkSttlmDt>2026-03-0{day}</IntrBkSttlmDt>");
     let query = format!("<OrgnlTxId>T</OrgnlTxId><OrgnlTxRef>{date}</OrgnlTxRef>");
-    create_chain(ProtocolVersion::V2, &message).answer_query(&Ledger::create_upgraded(), &query)
+    create_chain(ProtocolVersion::V2, &message).respond_to_query(&Ledger::create_upgraded(), &query)
 }
 
 #[test]
@@ -82,7 +85,7 @@ fn a_query_is_compared_with_a_date_that_had_begun_before_a_version_2_payment() {
 fn a_query_is_compared_with_the_instruction_id_of_a_version_1_payment() {
     let message = format_message(&[format_payment("InstrId=1 EndToEndId=E TxId=T")]);
     let query = "<OrgnlTxId>T</OrgnlTxId><OrgnlInstrId>2</OrgnlInstrId>";
-    let status =
-        create_chain(ProtocolVersion::V1, &message).answer_query(&Ledger::create_upgraded(), query);
+    let status = create_chain(ProtocolVersion::V1, &message)
+        .respond_to_query(&Ledger::create_upgraded(), query);
     assert_ne!(status, "ACSC", "the answer is about another payment");
 }

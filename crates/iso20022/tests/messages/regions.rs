@@ -1,7 +1,8 @@
 //! Resends of payments that bank 1 has debited in `fra`, which is not its home region.
 
 use zledger_types::DebitScope::{self, Any, Home, HomeChecked};
-use zledger_types::{ProtocolVersion, TransferRecord};
+use zledger_types::ProtocolVersion;
+use zledger_types::service::TransferRecord;
 
 use crate::chain::Chain;
 use crate::resends::{COPIES, format_copies, format_flagged_message, format_payment};

@@ -291,7 +291,13 @@ fn an_ambiguous_unflagged_payment_fails_for_a_client_of_release_0_2() {
     let (id, time, region) = (Uuid::nil(), ledger.time, RegionId(0));
     let context =
         ReportContext { id, time, genesis: &ledger.genesis, region, version: ledger.version };
-    let bytes = StatusReport { original, transactions, receipts: Vec::new() }.encode(context);
+    let bytes = StatusReport {
+        settlement_times: Default::default(),
+        original,
+        transactions,
+        receipts: Vec::new(),
+    }
+    .encode(context);
 
     let report = SavedReport::parse(&bytes).unwrap();
     report.check_transfers(std::iter::empty(), &ledger.genesis).unwrap();

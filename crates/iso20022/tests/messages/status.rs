@@ -6,9 +6,8 @@ use zledger_iso20022::{
     Body, PaymentStatus, ReportContext, ReportSummary, SavedReport, StatusQuery, StatusReport,
     parse_message,
 };
-use zledger_types::{
-    Position, ProtocolVersion, Reason, RegionId, Status, Transfer, TransferRecord,
-};
+use zledger_types::service::{Status, TransferRecord};
+use zledger_types::{Position, ProtocolVersion, Reason, RegionId, Transfer};
 
 use crate::support::{
     Ledger, UETR, edit_message, format_account, format_message, format_status, format_transaction,
@@ -26,12 +25,17 @@ pub fn parse_query(content: &str) -> StatusQuery {
     }
 }
 
-fn answer_query(content: &str, settled: &[Transfer]) -> String {
+fn respond_to_query(content: &str, settled: &[Transfer]) -> String {
     let query = parse_query(content);
-    let matches = settled.iter().filter(|it| query.list_transfer_ids().any(|id| id == it.id));
+    let matches =
+        settled.iter().filter(|transfer| query.list_transfer_ids().any(|id| id == transfer.id));
     let position = Position { height: 1, index: 0 };
-    let create_record =
-        |it: &Transfer| TransferRecord { transfer: it.clone(), status: Status::Settled, position };
+    let create_record = |recorded: &Transfer| TransferRecord {
+        time_ms: 0,
+        transfer: recorded.clone(),
+        status: Status::Settled,
+        position,
+    };
     let records: Vec<_> = matches.map(create_record).collect();
     let records = Vec::from_iter(&records);
     format_status(&query.create_report(&records, Ledger::new().get_query_context()).status)
@@ -99,21 +103,21 @@ fn queries_find_payments_and_never_reject_unknown_ones() {
                  <OrgnlMsgNmId>pacs.008.001.08</OrgnlMsgNmId></OrgnlGrpInf>";
     let by_uetr = format!("<OrgnlUETR>{UETR}</OrgnlUETR>");
     let mut transfers = create_transfers(edit_message(&[]));
-    assert_eq!(answer_query(&by_uetr, &[]), "PDNG AG09");
-    assert_eq!(answer_query(&by_uetr, &transfers), "ACSC");
-    assert_eq!(answer_query("<OrgnlEndToEndId>E-1</OrgnlEndToEndId>", &transfers), "PDNG NARR");
+    assert_eq!(respond_to_query(&by_uetr, &[]), "PDNG AG09");
+    assert_eq!(respond_to_query(&by_uetr, &transfers), "ACSC");
+    assert_eq!(respond_to_query("<OrgnlEndToEndId>E-1</OrgnlEndToEndId>", &transfers), "PDNG NARR");
 
     let cover = edit_message(&[("FIToFICstmrCdtTrf", "FICdtTrf"), ("pacs.008", "pacs.009")]);
     transfers.extend(create_transfers(cover));
-    assert_eq!(answer_query(&by_uetr, &transfers), "PDNG NARR");
-    assert_eq!(answer_query(&format!("{group}{by_uetr}"), &transfers), "ACSC");
+    assert_eq!(respond_to_query(&by_uetr, &transfers), "PDNG NARR");
+    assert_eq!(respond_to_query(&format!("{group}{by_uetr}"), &transfers), "ACSC");
 
     let by_message = format!("{group}<OrgnlEndToEndId>E-1</OrgnlEndToEndId>");
     let transfers =
         create_transfers(format_message(&vec![format_transaction().replace(UETR, ""); 2]));
-    assert_eq!(answer_query(&by_message, &transfers[..1]), "PDNG NARR");
-    assert_eq!(answer_query(&by_message, &transfers[1..]), "PDNG NARR");
-    assert_eq!(answer_query(&by_message, &transfers), "PDNG NARR");
+    assert_eq!(respond_to_query(&by_message, &transfers[..1]), "PDNG NARR");
+    assert_eq!(respond_to_query(&by_message, &transfers[1..]), "PDNG NARR");
+    assert_eq!(respond_to_query(&by_message, &transfers), "PDNG NARR");
 }
 
 #[test]
@@ -129,6 +133,7 @@ fn a_report_keeps_text_and_has_a_group_status() {
     let reason = parse_instruction(edit_message(&[("12.50", &"x ".repeat(200))])).unwrap_err();
     let transactions = [PaymentStatus::Settled, PaymentStatus::Rejected(reason.clone())];
     let report = StatusReport {
+        settlement_times: Default::default(),
         original: parse_message(edit_message(&[]).as_bytes()).unwrap().header,
         transactions: Ok(transactions.map(create_report).into()),
         receipts: Vec::new(),
@@ -157,6 +162,7 @@ fn a_group_is_partly_accepted_only_if_a_payment_is_settled() {
         let status = PaymentStatus::Rejected(reason.clone());
         let rejected = zledger_iso20022::TransactionReport { status, ..create_report() };
         let report = StatusReport {
+            settlement_times: Default::default(),
             original: parse_message(message.as_bytes()).unwrap().header,
             transactions: Ok(vec![create_report(), rejected]),
             receipts: Vec::new(),
@@ -194,10 +200,10 @@ fn a_query_is_answered_only_about_the_payment_that_it_describes() {
         (describe(&format_account("CdtrAcct", "fra:3:31")), "PDNG NARR"),
     ] {
         let query = format!("<OrgnlUETR>{UETR}</OrgnlUETR>{content}");
-        assert_eq!(answer_query(&query, &transfers), expected, "{content}");
+        assert_eq!(respond_to_query(&query, &transfers), expected, "{content}");
     }
     let by_ledger_id = format!("<ClrSysRef>{}</ClrSysRef>", UETR.replace('-', ""));
-    assert_eq!(answer_query(&by_ledger_id, &transfers), "ACSC");
+    assert_eq!(respond_to_query(&by_ledger_id, &transfers), "ACSC");
 }
 
 #[test]
@@ -216,14 +222,22 @@ fn a_report_is_proven_only_by_one_receipt_for_each_of_its_payments() {
     let transfer = ledger.create_transfer(&parse_instruction(edit_message(&[])).unwrap());
     let check_report = |message: &str, count| {
         let position = Position { height: 1, index: 0 };
-        let record =
-            TransferRecord { transfer: transfer.clone(), status: Status::Settled, position };
+        let record = TransferRecord {
+            time_ms: 0,
+            transfer: transfer.clone(),
+            status: Status::Settled,
+            position,
+        };
         let query = || parse_query(&format!("<OrgnlUETR>{UETR}</OrgnlUETR>"));
         let reports =
             (0..count).map(|_| query().create_report(&[&record], ledger.get_query_context()));
         let original = parse_message(edit_message(&[]).as_bytes()).unwrap().header;
-        let report =
-            StatusReport { original, transactions: Ok(reports.collect()), receipts: Vec::new() };
+        let report = StatusReport {
+            settlement_times: Default::default(),
+            original,
+            transactions: Ok(reports.collect()),
+            receipts: Vec::new(),
+        };
         let (id, time, region) = (Uuid::nil(), Timestamp::UNIX_EPOCH, RegionId(0));
         let bytes = report.encode(ReportContext {
             id,
@@ -252,12 +266,12 @@ fn a_query_does_not_deny_a_placeholder_payment_of_release_0_1() {
     let query = "<OrgnlGrpInf><OrgnlMsgId>M-1</OrgnlMsgId><OrgnlMsgNmId>pacs.008</OrgnlMsgNmId>\
                  </OrgnlGrpInf><OrgnlEndToEndId>NOTPROVIDED</OrgnlEndToEndId>\
                  <OrgnlTxId>NOTPROVIDED</OrgnlTxId>";
-    assert_eq!(answer_query(query, &[]), "PDNG NARR");
-    assert_eq!(answer_query(query, &[transfer]), "PDNG NARR");
+    assert_eq!(respond_to_query(query, &[]), "PDNG NARR");
+    assert_eq!(respond_to_query(query, &[transfer]), "PDNG NARR");
     let query = query.replace("<OrgnlEndToEndId>NOTPROVIDED", "<OrgnlEndToEndId>E-1");
-    assert_eq!(answer_query(&query, &[]), "PDNG NARR");
+    assert_eq!(respond_to_query(&query, &[]), "PDNG NARR");
     assert_eq!(
-        answer_query(&query, &[crate::versions::create_placeholder_transfer()]),
+        respond_to_query(&query, &[crate::versions::create_placeholder_transfer()]),
         "PDNG NARR"
     );
 }
@@ -269,13 +283,17 @@ fn a_report_of_release_0_2_about_another_transaction_id_verifies() {
     let (ledger, message) = (Ledger::new(), edit_message(&[("<UETR>", "<TxId>T-1</TxId><UETR>")]));
     let transfer = ledger.create_transfer(&parse_instruction(message.clone()).unwrap());
     let position = Position { height: 1, index: 0 };
-    let record = TransferRecord { transfer, status: Status::Settled, position };
+    let record = TransferRecord { transfer, status: Status::Settled, position, time_ms: 0 };
     let mut transaction = parse_query(&format!("<OrgnlUETR>{UETR}</OrgnlUETR>"))
         .create_report(&[&record], ledger.get_query_context());
     transaction.ids.transaction_id = Some("T-2".into());
     let original = parse_message(message.as_bytes()).unwrap().header;
-    let report =
-        StatusReport { original, transactions: Ok(vec![transaction]), receipts: Vec::new() };
+    let report = StatusReport {
+        settlement_times: Default::default(),
+        original,
+        transactions: Ok(vec![transaction]),
+        receipts: Vec::new(),
+    };
     let (id, time, region) = (Uuid::nil(), Timestamp::UNIX_EPOCH, RegionId(0));
     let bytes = report.encode(ReportContext {
         id,
@@ -284,6 +302,6 @@ fn a_report_of_release_0_2_about_another_transaction_id_verifies() {
         region,
         version: ledger.version,
     });
-    let transfers = [Some(&record.transfer)].into_iter();
+    let transfers = [Some((&record.transfer, time))].into_iter();
     SavedReport::parse(&bytes).unwrap().check_transfers(transfers, &ledger.genesis).unwrap();
 }

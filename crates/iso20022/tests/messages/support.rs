@@ -5,9 +5,11 @@ use zledger_iso20022::{
     Body, Instruction, Payment, PaymentStatus, QueryContext, Router, RoutingContext, StatusReason,
     parse_message,
 };
+use zledger_state::rules::change_directory;
+use zledger_types::service::Status;
 use zledger_types::{
     BankId, Directory, DirectoryChange, Genesis, ProtocolVersion, PublicKey, Reason, Reference,
-    Region, Status, Transfer,
+    Region, Transfer,
 };
 
 pub const UETR: &str = "0f8fad5b-d9cb-469f-a165-70867728950e";
@@ -43,7 +45,7 @@ impl Ledger {
     }
 
     pub fn apply(&mut self, change: DirectoryChange) {
-        self.directory.apply(&self.genesis, &change).unwrap();
+        change_directory(&mut self.directory, &self.genesis, &change).unwrap();
     }
 
     pub fn get_query_context(&self) -> QueryContext<'_> {
@@ -104,8 +106,9 @@ impl Ledger {
         }
         let accounts = [transfer.debit_account, transfer.credit_account];
         let accounts = accounts.map(|account| self.genesis.format_account_id(account)).join(" ");
-        let deadline =
-            transfer.deadline_ms.map(|it| Timestamp::from_millisecond(it as i64).unwrap());
+        let deadline = transfer
+            .deadline_ms
+            .map(|deadline_ms| Timestamp::from_millisecond(deadline_ms as i64).unwrap());
         deadline.map_or(accounts.clone(), |deadline| format!("{accounts} {deadline}"))
     }
 }

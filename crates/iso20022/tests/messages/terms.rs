@@ -133,12 +133,30 @@ fn a_date_in_an_unknown_zone_begins_by_the_clock_of_the_sender() {
 }
 
 #[test]
+fn without_any_offset_a_date_has_begun_once_the_creation_time_has_reached_it() {
+    let ledger = Ledger { time: "2026-03-02T23:30:00Z".parse().unwrap(), ..Ledger::new() };
+    let today = format_date("2026-03-03");
+    for (creation_time, limits, expected) in [
+        ("2026-03-03T07:29:00", today.clone(), DEFAULT_ROUTE),
+        ("2026-03-03T07:29:00", today.clone() + &format_time("FrTm", "07:00:00"), DEFAULT_ROUTE),
+        ("2026-03-03T07:29:00", today.clone() + &format_time("FrTm", "08:00:00"), "DT04"),
+        ("2026-03-03T07:29:00", format_date("2026-03-03Z"), "DT04"),
+        ("2026-03-02T18:29:00", today, "DT04"),
+        ("2026-03-04T07:29:00", format_date("2026-03-04"), "DT04"),
+    ] {
+        let message = format_limited_message("", &limits);
+        let message = message.replace("2026-03-01T10:00:00", creation_time);
+        assert_eq!(ledger.route_message(&message), expected, "{creation_time}, {limits}");
+    }
+}
+
+#[test]
 fn two_clocks_must_agree_on_the_result() {
     let instruction = parse_instruction(format_limited_message("", &format_date("2026-03-03")));
     let (instruction, now_ms) = (instruction.unwrap(), Ledger::new().time.as_millisecond() as u64);
     let skews_ms = [3_600_000, 86_400_000];
     assert_eq!(
-        skews_ms.map(|it| instruction.has_same_schedule_at([now_ms, now_ms + it])),
+        skews_ms.map(|skew_ms| instruction.has_same_schedule_at([now_ms, now_ms + skew_ms])),
         [true, false]
     );
 }

@@ -99,7 +99,8 @@ fn a_statement_has_the_long_id_of_a_summary_as_in_release_0_1() {
         amount: "1.00".into(),
         balance: "1.00".into(),
         reference: Some(text),
-        iso20022: reference.get_payment(id.into()).map(convert_payment),
+        iso20022: convert_payment(id.into(), Some(&reference)),
+        return_of: None,
         reason: None,
     };
     let mut output = Vec::new();

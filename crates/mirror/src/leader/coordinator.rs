@@ -6,11 +6,12 @@
 
 use std::collections::BTreeMap;
 
-use zledger_types::{Control, RegionId, RegionView};
+use zledger_types::view::RegionView;
+use zledger_types::{Control, RegionId};
 
 use super::Context;
 use super::feed::Feed;
-use crate::message::{HolderMessage, HolderStatus, SessionId};
+use crate::message::{MirrorReplicaMessage, MirrorReplicaStatus, SessionId};
 use crate::target::Target;
 use crate::{MirrorConfig, MirrorOutput};
 
@@ -24,15 +25,15 @@ const TARGET_RETRANSMISSION_TIMEOUT_MS: u64 = 250;
 /// An origin whose head is the same in this many checkpoints is cut off.
 const CUT_OFF_CHECKPOINT_COUNT: u64 = 10;
 
-struct HolderProgress {
-    status: HolderStatus,
+struct MirrorReplicaProgress {
+    status: MirrorReplicaStatus,
     heard_at_ms: u64,
     send_target_at_ms: u64,
 }
 
 /// See the module documentation.
 pub struct Coordinator {
-    holders: BTreeMap<u8, HolderProgress>,
+    mirror_replicas: BTreeMap<u8, MirrorReplicaProgress>,
     target: Option<Target>,
     targeted_at_ms: u64,
     proposed_number: u64,
@@ -45,7 +46,7 @@ pub struct Coordinator {
 impl Coordinator {
     pub fn new(config: &MirrorConfig, term: u64) -> Self {
         Self {
-            holders: BTreeMap::new(),
+            mirror_replicas: BTreeMap::new(),
             target: None,
             targeted_at_ms: 0,
             proposed_number: 0,
@@ -56,26 +57,31 @@ impl Coordinator {
     }
 
     /// `status` must have one origin per region.
-    pub fn handle_status(&mut self, now_ms: u64, holder: u8, status: HolderStatus) {
+    pub fn handle_status(&mut self, now_ms: u64, mirror_replica: u8, status: MirrorReplicaStatus) {
         for (origin, feed) in &mut self.feeds {
-            feed.handle_status(now_ms, holder, status.origins[origin.index()]);
+            feed.handle_status(now_ms, mirror_replica, status.origins[origin.index()]);
         }
-        let send_target_at_ms = self.holders.get(&holder).map_or(0, |old| old.send_target_at_ms);
-        let progress = HolderProgress { status, heard_at_ms: now_ms, send_target_at_ms };
-        self.holders.insert(holder, progress);
+        let send_target_at_ms =
+            self.mirror_replicas.get(&mirror_replica).map_or(0, |old| old.send_target_at_ms);
+        let progress = MirrorReplicaProgress { status, heard_at_ms: now_ms, send_target_at_ms };
+        self.mirror_replicas.insert(mirror_replica, progress);
     }
 
     pub fn poll(&mut self, context: &mut Context, view: &RegionView) {
         let now_ms = context.now_ms;
-        self.holders.retain(|_, progress| now_ms < progress.heard_at_ms + REPORT_TIMEOUT_MS);
+        self.mirror_replicas
+            .retain(|_, progress| now_ms < progress.heard_at_ms + REPORT_TIMEOUT_MS);
         self.propose_if_durable(context, view);
         self.update_target(now_ms, view);
         let Some(target) = &self.target else { return };
-        for (&holder, progress) in &mut self.holders {
+        for (&mirror_replica, progress) in &mut self.mirror_replicas {
             let has_target = progress.status.target_number == target.number;
             if !has_target && now_ms >= progress.send_target_at_ms {
                 progress.send_target_at_ms = now_ms + TARGET_RETRANSMISSION_TIMEOUT_MS;
-                context.outbox.send_to_holder(holder, HolderMessage::Target(target.clone()));
+                context.outbox.send_to_mirror_replica(
+                    mirror_replica,
+                    MirrorReplicaMessage::Target(target.clone()),
+                );
             }
         }
         for (origin, feed) in &mut self.feeds {
@@ -83,8 +89,10 @@ impl Coordinator {
                 *feed = Feed::new(*origin);
                 continue;
             };
-            let heights: BTreeMap<_, _> = (self.holders.iter())
-                .map(|(&holder, progress)| (holder, progress.status.origins[origin.index()].height))
+            let heights: BTreeMap<_, _> = (self.mirror_replicas.iter())
+                .map(|(&mirror_replica, progress)| {
+                    (mirror_replica, progress.status.origins[origin.index()].height)
+                })
                 .collect();
             // Once a majority has the head, it becomes readable and the others copy it locally.
             let members = view.membership.get_current();
@@ -99,8 +107,9 @@ impl Coordinator {
         let members = view.membership.get_current();
         let majority = members.get_majority();
         let iter_numbers = || {
-            let holders = members.list_voters().filter_map(|voter| self.holders.get(&voter));
-            holders.flat_map(|holder| &holder.status.checkpoints)
+            let mirror_replicas =
+                members.list_voters().filter_map(|voter| self.mirror_replicas.get(&voter));
+            mirror_replicas.flat_map(|mirror_replica| &mirror_replica.status.checkpoints)
         };
         let durable = iter_numbers()
             .filter(|&&number| number > self.proposed_number.max(view.readable_checkpoint))

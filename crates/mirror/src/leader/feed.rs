@@ -6,12 +6,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use zledger_types::{Lane, RegionId};
+use zledger_types::{PriorityClass, RegionId};
 
 use super::Context;
 use super::scan_receiver::{Relay, ScanReceiver};
 use crate::change_buffer::Delta;
-use crate::message::{HolderMessage, OriginStatus, RegionMessage, SessionId};
+use crate::message::{MirrorReplicaMessage, OriginStatus, RegionMessage, SessionId};
 use crate::target::TargetHead;
 
 const DELTA_RETRANSMISSION_TIMEOUT_MS: u64 = 500;
@@ -59,8 +59,8 @@ impl Feed {
         }
     }
 
-    pub fn handle_status(&mut self, now_ms: u64, holder: u8, status: OriginStatus) {
-        self.scans.values_mut().for_each(|scan| scan.handle_status(now_ms, holder, status));
+    pub fn handle_status(&mut self, now_ms: u64, mirror_replica: u8, status: OriginStatus) {
+        self.scans.values_mut().for_each(|scan| scan.handle_status(now_ms, mirror_replica, status));
     }
 
     pub fn handle_pull_reply(
@@ -103,8 +103,9 @@ impl Feed {
     ) {
         self.scans.retain(|_, scan| scan.poll(context.now_ms, needs_relay, context.outbox));
         self.remove_lost_pulls(context);
-        heights.retain(|&holder, &mut height| {
-            height < head.accounts_height && !self.scans.values().any(|s| s.has_holder(holder))
+        heights.retain(|&mirror_replica, &mut height| {
+            height < head.accounts_height
+                && !self.scans.values().any(|s| s.has_mirror_replica(mirror_replica))
         });
         let buffer = &context.buffers[self.origin.index()];
         let (covered, uncovered) =
@@ -125,7 +126,7 @@ impl Feed {
     fn remove_lost_pulls(&mut self, context: &mut Context) {
         self.pending_pulls.retain(|&(region, since_height), &mut at_ms| {
             let is_lost = context.now_ms >= at_ms + PROBE_DELAY_MS
-                && context.poll_is_drained(region, Lane::Control, at_ms);
+                && context.poll_is_drained(region, PriorityClass::Control, at_ms);
             if is_lost
                 && region == self.origin
                 && let Some(gap) = self.gaps.get_mut(&since_height)
@@ -144,21 +145,25 @@ impl Feed {
     ) {
         let origin = self.origin;
         let mut cached: Option<Delta> = None;
-        for (&holder, &height) in heights {
-            let is_in_flight = self.sent_deltas.get(&holder).is_some_and(|&(since, at_ms)| {
-                since == height && context.now_ms < at_ms + DELTA_RETRANSMISSION_TIMEOUT_MS
-            });
+        for (&mirror_replica, &height) in heights {
+            let is_in_flight =
+                self.sent_deltas.get(&mirror_replica).is_some_and(|&(since, at_ms)| {
+                    since == height && context.now_ms < at_ms + DELTA_RETRANSMISSION_TIMEOUT_MS
+                });
             if is_in_flight {
                 continue;
             }
-            self.sent_deltas.insert(holder, (height, context.now_ms));
+            self.sent_deltas.insert(mirror_replica, (height, context.now_ms));
             cached = cached.filter(|delta| delta.since_height == height).or_else(|| {
                 (context.buffers[origin.index()].coalesce_chain(height, head.accounts_height))
                     .inspect_err(|error| tracing::warn!(%error, %origin, "cannot coalesce changes"))
                     .ok()?
             });
             if let Some(delta) = cached.clone() {
-                context.outbox.send_to_holder(holder, HolderMessage::Delta { origin, delta });
+                context.outbox.send_to_mirror_replica(
+                    mirror_replica,
+                    MirrorReplicaMessage::Delta { origin, delta },
+                );
             }
         }
     }
@@ -184,7 +189,7 @@ impl Feed {
             }
             self.pending_pulls.insert((region, since_height), now_ms);
             let message = RegionMessage::Pull { origin, since_height, max_height };
-            context.outbox.send_to_region(region, Lane::Control, message);
+            context.outbox.send_to_region(region, PriorityClass::Control, message);
         }
     }
 

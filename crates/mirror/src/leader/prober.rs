@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use zledger_types::{Lane, RegionId};
+use zledger_types::{PriorityClass, RegionId};
 
 use crate::message::{Outbox, RegionMessage};
 
@@ -36,7 +36,7 @@ impl Prober {
     pub fn poll_is_drained(
         &mut self,
         now_ms: u64,
-        (region, lane): (RegionId, Lane),
+        (region, lane): (RegionId, PriorityClass),
         sent_at_ms: u64,
         outbox: &mut Outbox,
     ) -> bool {

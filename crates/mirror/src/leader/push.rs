@@ -9,9 +9,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 
-use zledger_types::{Lane, RegionId, TreeHead};
+use zledger_types::{PriorityClass, RegionId, TreeHead};
 
-use super::{Context, MAX_CONTROL_LANE_BYTES};
+use super::{Context, MAX_CONTROL_CLASS_BYTES};
 use crate::change_buffer::ChangeBuffer;
 use crate::message::{LinkedDelta, RegionMessage};
 
@@ -42,7 +42,7 @@ impl PushSender {
 
     pub fn push_delta(&mut self, context: &mut Context, linked: &LinkedDelta) {
         let byte_count = linked.delta.get_byte_count();
-        if byte_count > MAX_CONTROL_LANE_BYTES || self.byte_count + byte_count > WINDOW_BYTES {
+        if byte_count > MAX_CONTROL_CLASS_BYTES || self.byte_count + byte_count > WINDOW_BYTES {
             return;
         }
         self.window.push_back((context.now_ms, byte_count));
@@ -51,13 +51,13 @@ impl PushSender {
             true => RegionMessage::LinkedPush(linked.clone()),
             false => RegionMessage::Push(linked.delta.clone()),
         };
-        context.outbox.send_to_region(self.region, Lane::Control, message);
+        context.outbox.send_to_region(self.region, PriorityClass::Control, message);
     }
 
     pub fn advance_window(&mut self, context: &mut Context) {
         while self.byte_count >= MIN_PROBED_BYTES
             && let Some((_, byte_count)) = (self.window).pop_front_if(|(at_ms, _)| {
-                context.poll_is_drained(self.region, Lane::Control, *at_ms)
+                context.poll_is_drained(self.region, PriorityClass::Control, *at_ms)
             })
         {
             self.byte_count -= byte_count;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use zledger_types::{Lane, RegionId};
+use zledger_types::{PriorityClass, RegionId};
 
 use super::Context;
 use super::send_cursor::SendCursor;
@@ -123,7 +123,7 @@ impl ScanSender {
                 .is_some_and(|(_, chunk)| chunk.is_last && chunk.height > checkpointed_height);
         let end_index = self.encoded_count - u64::from(is_withheld);
         let indexes = self.cursor.poll_indexes(now_ms, end_index, || {
-            context.poll_is_drained(self.requester, Lane::Background, self.last_sent_ms)
+            context.poll_is_drained(self.requester, PriorityClass::Background, self.last_sent_ms)
         });
         for (_, chunk) in self.window.range(indexes) {
             self.last_sent_ms = now_ms;
@@ -131,7 +131,7 @@ impl ScanSender {
                 Some(origin) => RegionMessage::RelayedScanChunk(origin, chunk.clone()),
                 None => RegionMessage::ScanChunk(chunk.clone()),
             };
-            context.outbox.send_to_region(self.requester, Lane::Background, message);
+            context.outbox.send_to_region(self.requester, PriorityClass::Background, message);
         }
     }
 

@@ -1,9 +1,11 @@
 //! The layers and checkpoints of one holder at one moment.
 
+use std::io;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use zledger_types::{AccountId, RemoteAccount};
+use zledger_types::AccountId;
+use zledger_types::service::RemoteAccount;
 
 use super::cursor::AccountCursor;
 use super::layer::Layer;
@@ -39,7 +41,7 @@ impl LayerScan {
     /// Returns the next accounts and whether they are the last, or `None` if a layer is damaged.
     pub fn read_chunk(&mut self) -> Option<(Chunk, bool)> {
         let accounts = self.cursor.read_chunk();
-        let is_intact = !self.layers.iter().any(|layer| layer.is_damaged());
+        let is_intact = !self.layers.iter().any(|layer| layer.is_corrupted());
         is_intact.then(|| (accounts, self.cursor.get_next_id().is_none()))
     }
 }
@@ -60,17 +62,27 @@ pub struct Contents {
 }
 
 impl Contents {
-    /// Returns `None` if checkpoint `number` is not pinned, or a layer is damaged.
-    pub fn read_account(&self, id: AccountId, number: u64) -> Option<RemoteAccount> {
-        let (head, layers) = self.find_state(id.region().index(), number)?;
+    /// Returns `None` if checkpoint `number` is not pinned, or a layer is damaged. The only error
+    /// is [`io::ErrorKind::WouldBlock`].
+    pub fn read_account(&self, id: AccountId, number: u64) -> io::Result<Option<RemoteAccount>> {
+        let Some((head, layers)) = self.find_state(id.region().index(), number) else {
+            return Ok(None);
+        };
         let mut account = None;
         for layer in layers.iter().rev() {
-            account = layer.find_account(id).inspect_err(|error| layer.mark_damaged(error)).ok()?;
+            account = match layer.find_account(id) {
+                Ok(account) => account,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Err(error),
+                Err(error) => {
+                    layer.mark_corrupted(&error);
+                    return Ok(None);
+                }
+            };
             if account.is_some() {
                 break;
             }
         }
-        Some(RemoteAccount { account, checkpoint: number, as_of_ms: head.time_ms })
+        Ok(Some(RemoteAccount { account, checkpoint: number, as_of_ms: head.time_ms }))
     }
 
     /// Returns `None` like [`Self::read_account`].
@@ -78,7 +90,7 @@ impl Contents {
         let (head, layers) = self.find_state(request.origin.index(), request.checkpoint)?;
         let mut cursor = AccountCursor::new(layers, request.first_id);
         let accounts = cursor.read_chunk();
-        let is_intact = !layers.iter().any(|layer| layer.is_damaged());
+        let is_intact = !layers.iter().any(|layer| layer.is_corrupted());
         let (next_id, is_legacy) = (cursor.get_next_id(), self.is_legacy);
         is_intact.then_some(CopyReply { request, head, accounts, next_id, is_legacy })
     }

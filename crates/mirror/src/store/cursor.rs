@@ -86,7 +86,7 @@ impl RunCursor {
 
     fn advance(&mut self) {
         self.current = self.read_account().unwrap_or_else(|error| {
-            self.layer.mark_damaged(&error);
+            self.layer.mark_corrupted(&error);
             None
         });
     }

@@ -36,7 +36,7 @@ pub struct Layer {
     pub runs: Vec<Run>,
     file: Arc<DataFile>,
     /// The first read error.
-    damage: OnceLock<String>,
+    corruption: OnceLock<String>,
 }
 
 impl Layer {
@@ -44,24 +44,24 @@ impl Layer {
         let file = files.get_file(descriptor.file_id)?;
         let runs = postcard::from_bytes_exact(&file.read(descriptor.index)?)
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error.to_string()))?;
-        Ok(Self { descriptor, runs, file, damage: OnceLock::new() })
+        Ok(Self { descriptor, runs, file, corruption: OnceLock::new() })
     }
 
     pub fn height(&self) -> u64 {
         self.descriptor.height
     }
 
-    pub fn is_damaged(&self) -> bool {
+    pub fn is_corrupted(&self) -> bool {
         self.get_damage().is_some()
     }
 
     pub fn get_damage(&self) -> Option<&String> {
-        self.damage.get()
+        self.corruption.get()
     }
 
     /// Records a read error, so that the holder discards the layer.
-    pub fn mark_damaged(&self, error: &io::Error) {
-        if self.damage.set(error.to_string()).is_ok() {
+    pub fn mark_corrupted(&self, error: &io::Error) {
+        if self.corruption.set(error.to_string()).is_ok() {
             tracing::warn!(%error, height = self.height(), "a mirror layer is damaged");
         }
     }
@@ -129,6 +129,6 @@ impl LayerWriter {
         postcard::to_extend(&runs, &mut encoded_index).expect("runs have known lengths");
         let index = file.append([&encoded_index[..]].into_iter())?[0];
         let descriptor = LayerDescriptor { height, account_count, file_id: file.id, index };
-        Ok(Layer { descriptor, runs, file, damage: OnceLock::new() })
+        Ok(Layer { descriptor, runs, file, corruption: OnceLock::new() })
     }
 }

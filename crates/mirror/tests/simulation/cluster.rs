@@ -8,13 +8,15 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use zledger_mirror::{Mirror, MirrorConfig, MirrorOutput, MirrorReader};
 use zledger_storage::{Disk, MemoryDisk};
+use zledger_types::service::RemoteAccount;
+use zledger_types::view::{ChannelView, GlobalState, PeerView, RegionView};
 use zledger_types::*;
 
 use crate::metered_disk::{Counters, Metered};
 use crate::model::{Model, create_id};
 
 const TICK_MS: u64 = 10;
-const SEAL_INTERVAL_MS: u64 = 20;
+const SIGNING_POINT_INTERVAL_MS: u64 = 20;
 const CHECKPOINT_INTERVAL_MS: u64 = 1000;
 const ONE_WAY_DELAY_MS: u64 = 120;
 pub const REPLICA_COUNT: usize = 7;
@@ -34,7 +36,7 @@ pub struct RegionState {
     pub model: Model,
     pub replicas: Vec<Replica>,
     pub view: RegionView,
-    pub changes_per_seal: usize,
+    pub changes_per_signing_point: usize,
     pub is_cut_off: bool,
     /// While set, no new head of the region reaches a checkpoint.
     pub are_heads_lost: bool,
@@ -119,7 +121,7 @@ fn create_region(genesis: &Arc<Genesis>, region: RegionId, account_count: u64) -
             readable_checkpoint: 0,
             administration: Default::default(),
         },
-        changes_per_seal: 5,
+        changes_per_signing_point: 5,
         is_cut_off: false,
         are_heads_lost: false,
         unheard_region: None,
@@ -257,18 +259,19 @@ impl Cluster {
         self.run_until(timeout_ms, |cluster| {
             regions.iter().all(|&region| {
                 let state = &cluster.regions[region];
-                let mut running = cluster.list_holders(region).into_iter();
+                let mut running = cluster.list_mirror_replicas(region).into_iter();
                 state.view.readable_checkpoint >= number
-                    && running.all(|holder| cluster.can_serve(region, holder))
+                    && running.all(|mirror_replica| cluster.can_serve(region, mirror_replica))
             })
         })
     }
 
     /// Lists the running replicas that have mirror files.
-    pub fn list_holders(&self, region: usize) -> Vec<usize> {
+    pub fn list_mirror_replicas(&self, region: usize) -> Vec<usize> {
         let replicas = &self.regions[region].replicas;
-        let is_holder = |it: &Replica| it.process.is_some() && !it.disk.list().unwrap().is_empty();
-        (0..REPLICA_COUNT).filter(|&index| is_holder(&replicas[index])).collect()
+        let is_mirror_replica =
+            |it: &Replica| it.process.is_some() && !it.disk.list().unwrap().is_empty();
+        (0..REPLICA_COUNT).filter(|&index| is_mirror_replica(&replicas[index])).collect()
     }
 
     /// Returns the height of `origin` in the readable checkpoint of `region`, which must have one.
@@ -315,8 +318,8 @@ impl Cluster {
             self.commit_checkpoint();
         }
         for region in 0..self.regions.len() {
-            if self.now_ms.is_multiple_of(SEAL_INTERVAL_MS) {
-                self.seal(region, self.regions[region].changes_per_seal);
+            if self.now_ms.is_multiple_of(SIGNING_POINT_INTERVAL_MS) {
+                self.signing_point(region, self.regions[region].changes_per_signing_point);
             }
             (0..REPLICA_COUNT).for_each(|replica| self.poll_replica(region, replica));
             self.verify_random_read(region);
@@ -332,15 +335,15 @@ impl Cluster {
             _ => self.random.random_range(0..model.account_count + 5),
         };
         let replica = self.random.random_range(0..REPLICA_COUNT);
-        let is_answered = origin != region
+        let has_response = origin != region
             && self.unverified_region != Some(region)
             && self.verify_read(region, replica, origin, index);
-        self.verified_read_count += u64::from(is_answered);
+        self.verified_read_count += u64::from(has_response);
     }
 
-    pub fn seal(&mut self, region: usize, change_count: usize) {
+    pub fn signing_point(&mut self, region: usize, change_count: usize) {
         let (now, state) = (self.get_now(), &mut self.regions[region]);
-        let changes = Arc::new(state.model.seal(change_count, &mut self.random));
+        let changes = Arc::new(state.model.signing_point(change_count, &mut self.random));
         let root = state.model.compute_root();
         state.iter_mirrors().for_each(|mirror| mirror.handle_changes(now, changes.clone(), root));
         state.publish_view(now);
@@ -412,11 +415,17 @@ impl Cluster {
     }
 
     /// Returns the time until the message has left its queue.
-    fn enqueue_message(&mut self, from: usize, to: RegionId, lane: Lane, byte_count: u64) -> u64 {
+    fn enqueue_message(
+        &mut self,
+        from: usize,
+        to: RegionId,
+        lane: PriorityClass,
+        byte_count: u64,
+    ) -> u64 {
         let at_us = self.drained_at_us.entry((from, to, lane as u8)).or_default();
         *at_us = (self.now_ms * 1000).max(*at_us) + byte_count * 1000 / self.lane_bytes_per_ms;
         let delay_ms = *at_us / 1000 - self.now_ms;
-        if lane == Lane::Control {
+        if lane == PriorityClass::Control {
             self.max_control_delay_ms = self.max_control_delay_ms.max(delay_ms);
         }
         delay_ms

@@ -49,20 +49,20 @@ fn steady_state_follows_every_checkpoint_with_two_syncs_and_no_scan() {
     assert_eq!(checkpoint - first_checkpoint, 30);
     assert!(syncs - first_syncs <= 62, "{} syncs in 30 s", syncs - first_syncs);
     assert_eq!(count_scans(&cluster), scan_count);
-    for holder in 0..REPLICA_COUNT {
-        assert!((0..2100).all(|index| cluster.verify_read(0, holder, 1, index)));
+    for mirror_replica in 0..REPLICA_COUNT {
+        assert!((0..2100).all(|index| cluster.verify_read(0, mirror_replica, 1, index)));
     }
 }
 
 #[test]
 fn idle_and_empty_regions_need_no_delta() {
     let mut cluster = Cluster::new(1, &[0, 100, 0]);
-    cluster.regions.iter_mut().for_each(|region| region.changes_per_seal = 0);
+    cluster.regions.iter_mut().for_each(|region| region.changes_per_signing_point = 0);
     cluster.run_until_current(10_000, ALL_REGIONS);
     let scan_count = count_scans(&cluster);
     cluster.elect_leader(0, 3);
     cluster.run_until_current(2500, ALL_REGIONS);
-    cluster.seal(1, 10);
+    cluster.signing_point(1, 10);
     cluster.run_for(3000);
     assert!((0..110).all(|index| cluster.verify_read(0, 1, 1, index)));
     assert_eq!(count_scans(&cluster), scan_count);
@@ -108,7 +108,7 @@ fn check_scan_deferral(resolved_per_second: u64, expected_ms: u64) {
     let peer = &mut cluster.regions[0].view.peers[1];
     (peer.link.mode, peer.sent_count) = (LinkMode::Reconciling, 1_000_000);
     let (scan_count, start_ms) = (count_scans(&cluster), cluster.now_ms);
-    cluster.seal(1, LARGE_CHANGE_COUNT);
+    cluster.signing_point(1, LARGE_CHANGE_COUNT);
     while count_scans(&cluster) == scan_count {
         assert!(cluster.now_ms < start_ms + expected_ms + 5000, "the scan is still deferred");
         assert!(cluster.can_serve(0, 1));
@@ -128,7 +128,7 @@ fn changes_too_large_to_push_are_pulled_without_a_scan() {
     let mut cluster = start_loaded_cluster(&[100, 200_000, 100]);
     let (first, scan_count) = (cluster.regions[0].view.readable_checkpoint, count_scans(&cluster));
     for round in 0..100 {
-        cluster.seal(1, if round % 20 == 0 { 60_000 } else { 2000 });
+        cluster.signing_point(1, if round % 20 == 0 { 60_000 } else { 2000 });
         cluster.run_for(100);
     }
     assert!(cluster.regions[0].view.readable_checkpoint >= first + 4);
@@ -136,7 +136,7 @@ fn changes_too_large_to_push_are_pulled_without_a_scan() {
 }
 
 #[test]
-fn slow_or_dead_holder_does_not_stop_a_scan() {
+fn slow_or_dead_mirror_replica_does_not_stop_a_scan() {
     for is_dead in [false, true] {
         let mut cluster = Cluster::new(1, &[0, 2_500_000]);
         cluster.regions[0].replicas[2].poll_interval_ms = 1500;
@@ -166,13 +166,13 @@ fn readable_checkpoint_needs_a_majority_and_survives_a_power_loss() {
     let mut cluster = start_loaded_cluster(&[2000; 3]);
     cluster.run_for(200);
     let readable = cluster.regions[0].view.readable_checkpoint;
-    (3..REPLICA_COUNT).for_each(|holder| cluster.crash_replica(0, holder));
+    (3..REPLICA_COUNT).for_each(|mirror_replica| cluster.crash_replica(0, mirror_replica));
     cluster.run_for(60_000);
     assert_eq!(cluster.regions[0].view.readable_checkpoint, readable);
-    (0..3).for_each(|holder| cluster.crash_replica(0, holder));
-    for holder in 0..REPLICA_COUNT {
-        cluster.start_replica(0, holder);
-        assert!((0..2100).all(|index| cluster.verify_read(0, holder, 1, index)));
+    (0..3).for_each(|mirror_replica| cluster.crash_replica(0, mirror_replica));
+    for mirror_replica in 0..REPLICA_COUNT {
+        cluster.start_replica(0, mirror_replica);
+        assert!((0..2100).all(|index| cluster.verify_read(0, mirror_replica, 1, index)));
     }
     cluster.run_until_current(10_000, &[0]);
 }
@@ -183,9 +183,9 @@ fn cut_off_region_that_needs_a_scan_does_not_freeze_the_others() {
     cluster.regions[2].is_cut_off = true;
     cluster.run_for(2000);
     // Without their buffers and mirrors, neither region can supply region 2's accounts.
-    for holder in 0..REPLICA_COUNT {
-        cluster.replace_disk(1, holder, MemoryDisk::new());
-        cluster.replace_disk(0, holder, MemoryDisk::new());
+    for mirror_replica in 0..REPLICA_COUNT {
+        cluster.replace_disk(1, mirror_replica, MemoryDisk::new());
+        cluster.replace_disk(0, mirror_replica, MemoryDisk::new());
     }
     cluster.run_until_current(20_000, &[0]);
     cluster.run_until_current(3000, &[0]);
@@ -202,7 +202,8 @@ fn surviving_minority_serves_a_cut_off_region_while_the_others_stay_current() {
     cluster.run_for(2000);
     cluster.start_replica(1, 0);
     let survivor = REPLICA_COUNT - 1;
-    (0..survivor).for_each(|holder| cluster.replace_disk(0, holder, MemoryDisk::new()));
+    (0..survivor)
+        .for_each(|mirror_replica| cluster.replace_disk(0, mirror_replica, MemoryDisk::new()));
     cluster.run_until_current(20_000, &[0]);
     cluster.run_until_current(3000, &[0]);
     assert!((0..2100).all(|index| cluster.verify_read(0, survivor, 2, index)));
@@ -216,7 +217,7 @@ fn take_damage(cluster: &mut Cluster, replica_index: usize) -> Vec<String> {
 }
 
 #[test]
-fn damaged_page_is_detected_and_rebuilt() {
+fn corrupted_page_is_detected_and_rebuilt() {
     let mut cluster = start_loaded_cluster(&[100, 20_000, 100]);
     let disk = cluster.regions[0].replicas[1].disk.clone();
     for name in disk.list().unwrap().iter().filter(|name| name.contains("data")) {
@@ -260,7 +261,7 @@ fn scrub_finds_a_damaged_page_that_nobody_reads() {
 }
 
 #[test]
-fn full_disk_pauses_only_its_holder() {
+fn full_disk_pauses_only_its_mirror_replica() {
     let mut cluster = start_loaded_cluster(&[2000; 3]);
     let first = cluster.regions[0].view.readable_checkpoint;
     cluster.regions[0].replicas[0].memory_disk.set_fault(Some(Fault::StorageFull));
@@ -275,7 +276,7 @@ fn full_disk_pauses_only_its_holder() {
 fn merges_bound_the_disk_space() {
     let mut cluster = start_loaded_cluster(&[0, 5000, 0]);
     cluster.regions[2].is_cut_off = true;
-    cluster.regions[1].changes_per_seal = 100;
+    cluster.regions[1].changes_per_signing_point = 100;
     let written = cluster.regions[0].replicas[0].counters.clone();
     cluster.run_until(600_000, |cluster| {
         assert!(cluster.regions[0].replicas[0].memory_disk.get_used_bytes() < 9 << 20);

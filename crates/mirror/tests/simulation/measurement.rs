@@ -17,15 +17,15 @@ const ACCOUNT_COUNT: u64 = 18_000_000;
 fn measure_first_load_and_steady_state() {
     let mut cluster = Cluster::new(1, &[0, ACCOUNT_COUNT, ACCOUNT_COUNT]);
     let directories = [(); REPLICA_COUNT].map(|()| tempfile::tempdir().unwrap());
-    for (holder, directory) in directories.iter().enumerate() {
+    for (mirror_replica, directory) in directories.iter().enumerate() {
         let disk = FileSystemDisk::new(directory.path()).unwrap();
-        cluster.regions[0].replicas[holder].disk = Arc::new(disk);
-        cluster.start_replica(0, holder);
+        cluster.regions[0].replicas[mirror_replica].disk = Arc::new(disk);
+        cluster.start_replica(0, mirror_replica);
     }
     for origin in [1, 2] {
-        cluster.regions[origin].changes_per_seal = 120;
+        cluster.regions[origin].changes_per_signing_point = 120;
         cluster.regions[origin].replicas[0].memory_disk.set_fault(Some(Fault::StorageFull));
-        (1..REPLICA_COUNT).for_each(|holder| cluster.crash_replica(origin, holder));
+        (1..REPLICA_COUNT).for_each(|mirror_replica| cluster.crash_replica(origin, mirror_replica));
     }
     run_phase(&mut cluster, "load", |cluster| cluster.regions[0].view.readable_checkpoint > 1);
     run_phase(&mut cluster, "merge", |cluster| !cluster.has_background_work());
@@ -38,8 +38,8 @@ fn measure_first_load_and_steady_state() {
 }
 
 fn run_phase(cluster: &mut Cluster, name: &str, is_done: impl Fn(&Cluster) -> bool) {
-    let holder = &cluster.regions[0].replicas[0];
-    let (disk, counters) = (holder.disk.clone(), holder.counters.clone());
+    let mirror_replica = &cluster.regions[0].replicas[0];
+    let (disk, counters) = (mirror_replica.disk.clone(), mirror_replica.counters.clone());
     let (start, mut peak_bytes) = (Instant::now(), 0);
     let virtual_ms = cluster.run_until(200_000, |cluster| {
         peak_bytes = get_used_bytes(disk.as_ref()).max(peak_bytes);

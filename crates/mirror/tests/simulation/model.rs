@@ -59,7 +59,7 @@ impl Model {
     }
 
     /// Opens or changes up to `change_count` accounts, of which a few are hot.
-    pub fn seal(&mut self, change_count: usize, random: &mut StdRng) -> AccountChanges {
+    pub fn signing_point(&mut self, change_count: usize, random: &mut StdRng) -> AccountChanges {
         let previous_height = self.height;
         self.height += random.random_range(1..4);
         let mut accounts = BTreeMap::new();
@@ -122,6 +122,8 @@ impl Model {
             totals: BTreeMap::new(),
             channels: Vec::new(),
             checkpoints: TreeHead::default(),
+            readmissions: Default::default(),
+            concealment: None,
         };
         Arc::new(CertifiedHead { head, signatures: Vec::new() })
     }

@@ -40,7 +40,7 @@ fn reads_continue_after_the_crash_of_a_minority() {
 #[test]
 fn region_stays_readable_if_its_last_changes_cannot_be_pulled() {
     let mut cluster = start_loaded_cluster(&[200, 200, 20_000]);
-    cluster.seal(2, 4000);
+    cluster.signing_point(2, 4000);
     cluster.regions[2].is_cut_off = true;
     run_with_reads(&mut cluster, 20_000);
     for replica in 0..REPLICA_COUNT {
@@ -128,7 +128,7 @@ pub fn miss_unbuffered_seal(cluster: &mut Cluster, origin: usize, relay: usize) 
     let regions = 0..cluster.regions.len();
     let others = Vec::from_iter(regions.filter(|&region| region != origin && region != relay));
     others.iter().for_each(|&region| cluster.regions[region].is_cut_off = true);
-    cluster.seal(origin, LARGE_CHANGE_COUNT);
+    cluster.signing_point(origin, LARGE_CHANGE_COUNT);
     cluster.run_for(1000);
     cluster.run_until_current(20_000, &[relay]);
     cluster.regions[origin].is_cut_off = true;
@@ -145,8 +145,9 @@ fn missed_changes_of_a_cut_off_region_come_from_the_mirror_of_another() {
         miss_unbuffered_seal(&mut cluster, origin, relay);
         cluster.fault_probability = 0.02;
         cluster.run_until_current(40_000, &Vec::from_iter(0..origin));
-        let holder = (0..REPLICA_COUNT).find(|&it| cluster.verify_read(0, it, origin, 0)).unwrap();
-        assert!((0..100_100).all(|index| cluster.verify_read(0, holder, origin, index)));
+        let mirror_replica =
+            (0..REPLICA_COUNT).find(|&it| cluster.verify_read(0, it, origin, 0)).unwrap();
+        assert!((0..100_100).all(|index| cluster.verify_read(0, mirror_replica, origin, index)));
     }
 }
 
@@ -168,7 +169,7 @@ fn damaged_mirror_relays_no_partial_state() {
 #[test]
 fn replaced_disks_do_not_advance_past_the_last_copy_of_a_region() {
     let mut cluster = start_loaded_cluster(&[200, 200, 100_000]);
-    cluster.seal(2, 4000);
+    cluster.signing_point(2, 4000);
     cluster.regions[2].is_cut_off = true;
     run_with_reads(&mut cluster, 20_000);
     for replica in 1..REPLICA_COUNT {

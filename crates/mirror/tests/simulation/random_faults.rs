@@ -67,17 +67,19 @@ fn inject_fault(cluster: &mut Cluster) {
             cluster.regions.iter_mut().for_each(|region| region.is_cut_off = false);
             cluster.regions[region].is_cut_off = random.random_bool(0.5);
         }
-        10 => cluster.regions[region].changes_per_seal = *[0, 1, 20].choose(random).unwrap(),
-        11 => cluster.seal(region, LARGE_CHANGE_COUNT / (1 + 20 * (index % 2))),
+        10 => {
+            cluster.regions[region].changes_per_signing_point = *[0, 1, 20].choose(random).unwrap()
+        }
+        11 => cluster.signing_point(region, LARGE_CHANGE_COUNT / (1 + 20 * (index % 2))),
         12 => {
             let faults = [Fault::FailAfter(random.random_range(0..9)), Fault::FailSync];
             disk.set_fault(faults.choose(random).copied());
         }
-        _ => damage_file(cluster, &disk),
+        _ => corrupt_file(cluster, &disk),
     }
 }
 
-fn damage_file(cluster: &mut Cluster, disk: &MemoryDisk) {
+fn corrupt_file(cluster: &mut Cluster, disk: &MemoryDisk) {
     disk.set_fault(None);
     let names = disk.list().unwrap();
     let Some(name) = names.choose(&mut cluster.random) else { return };

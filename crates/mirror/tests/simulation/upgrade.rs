@@ -15,7 +15,7 @@ const REBUILD_DURATION_MS: u64 = 230_000;
 fn start_legacy_cluster(seed: u64) -> Cluster {
     let account_counts = [200, 200, ACCOUNT_COUNT];
     let mut cluster = Cluster::with_protocol_version(seed, &account_counts, ProtocolVersion::V2);
-    cluster.regions.iter_mut().for_each(|region| region.changes_per_seal = 1);
+    cluster.regions.iter_mut().for_each(|region| region.changes_per_signing_point = 1);
     cluster.run_until_current(10_000, ALL_REGIONS);
     cluster.run_for(2000);
     cluster
@@ -76,7 +76,7 @@ fn legacy_mirror_is_not_relayed() {
 fn rebuild_refuses_no_read_and_happens_once() {
     let mut cluster = start_legacy_cluster(1);
     // The buffers no longer reach back to the first seal, and a scan takes longer than a turn.
-    cluster.seal(2, LARGE_CHANGE_COUNT);
+    cluster.signing_point(2, LARGE_CHANGE_COUNT);
     cluster.run_for(10_000);
     cluster.lane_bytes_per_ms = 20;
     cluster.set_protocol_version(ProtocolVersion::V3);
@@ -109,7 +109,7 @@ fn slow_rebuild_keeps_the_mirrors_of_a_majority() {
     let mut cluster = start_legacy_cluster(1);
     cluster.truncate_members(0, 3);
     // The buffers no longer reach back to the first seal.
-    cluster.seal(2, LARGE_CHANGE_COUNT);
+    cluster.signing_point(2, LARGE_CHANGE_COUNT);
     cluster.run_for(10_000);
     cluster.set_protocol_version(ProtocolVersion::V3);
     let set_write_rate = |cluster: &mut Cluster, bytes_per_second| {

@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use zledger_state::CommandResult;
+use zledger_types::service::{AccountEntry, Direction, EntryKind};
 use zledger_types::{
-    AccountAction, AccountEntry, AccountId, Amount, Command, Currency, Direction, EntryKind, Event,
-    Outcome, Position, Reason, RegionId, Request, Transfer, TransferId, get_unix_ms,
+    AccountAction, AccountId, Amount, Command, Currency, Event, Outcome, Position, Reason,
+    RegionId, Request, Transfer, TransferId, get_unix_ms,
 };
 
 use super::ChannelCounts;
@@ -24,7 +25,7 @@ pub(super) struct BorrowedEntry<'a> {
     pub account: AccountId,
     pub event_index: u32,
     pub subject: Subject<'a>,
-    /// The destination and the sequence number of a hold, or of the hold that a refund ends.
+    /// The destination and the sequence number of a hold, or of one that a refund resolves.
     pub hold: Option<(RegionId, u64)>,
     reason: Option<Reason>,
     original_time_ms: Option<u64>,
@@ -32,7 +33,7 @@ pub(super) struct BorrowedEntry<'a> {
 
 pub(super) enum Subject<'a> {
     Transfer(&'a Transfer),
-    Supply(TransferId, Amount, Currency),
+    Supply(TransferId, Amount, Currency, Option<&'a str>),
     Status(TransferId),
 }
 
@@ -91,7 +92,8 @@ impl<'a> BorrowedEntry<'a> {
                 let other = if is_payee { transfer.debit_account } else { transfer.credit_account };
                 (transfer.id, Some(other), transfer.reference.clone())
             }
-            Subject::Supply(id, ..) | Subject::Status(id) => (id, None, None),
+            Subject::Supply(id, .., reference) => (id, None, reference.map(Into::into)),
+            Subject::Status(id) => (id, None, None),
         };
         let time_ms = block.record.header.time_ms;
         AccountEntry {
@@ -100,7 +102,9 @@ impl<'a> BorrowedEntry<'a> {
             position: Position { height: block.height(), index: self.event_index },
             time_ms,
             // The source region's time may be in the future.
-            original_time_ms: self.original_time_ms.map(|it| it.min(get_unix_ms(time_ms))),
+            original_time_ms: self
+                .original_time_ms
+                .map(|original_time_ms| original_time_ms.min(get_unix_ms(time_ms))),
             id,
             counterparty,
             money: self.get_money(),
@@ -112,7 +116,7 @@ impl<'a> BorrowedEntry<'a> {
     fn get_money(&self) -> Option<(Amount, Currency)> {
         match self.subject {
             Subject::Transfer(transfer) => Some((transfer.amount, transfer.currency)),
-            Subject::Supply(_, amount, currency) => Some((amount, currency)),
+            Subject::Supply(_, amount, currency, _) => Some((amount, currency)),
             Subject::Status(_) => None,
         }
     }
@@ -142,7 +146,11 @@ pub(super) fn visit_activity(block: &ExecutedBlock, mut visit: impl FnMut(Activi
             let hold = Some((transfer.credit_account.region(), sequence));
             visit(Activity::Entry(BorrowedEntry { hold, reason: Some(reason), ..entry }));
         }
-        Event::Control(_) => {}
+        Event::Cancellation { transfer, reason, .. } => {
+            let entry = BorrowedEntry::for_transfer(EntryKind::Refund, index, &transfer);
+            visit(Activity::Entry(BorrowedEntry { reason: Some(reason), ..entry }));
+        }
+        Event::Skip { .. } | Event::Control(_) => {}
     });
 }
 
@@ -155,14 +163,16 @@ pub(super) fn visit_entries(block: &ExecutedBlock, mut visit: impl FnMut(Borrowe
     });
 }
 
-/// Returns the time that its parcel records for the hold of each decision in `block`.
-fn list_hold_times(block: &ExecutedBlock) -> impl Iterator<Item = u64> {
+/// Returns the time that its channel batch records for the hold of each decision in `block`.
+pub(super) fn list_hold_times(block: &ExecutedBlock) -> impl Iterator<Item = u64> {
     let commands = block.block.commands.iter().zip(&block.record.results.commands);
-    let parcels = commands.filter_map(|pair| match pair {
-        (Command::DeliverHolds(_, parcel), CommandResult::Decided(_)) => Some(parcel),
+    let channel_batches = commands.filter_map(|pair| match pair {
+        (Command::DeliverHolds(_, channel_batch), CommandResult::Decided(_)) => Some(channel_batch),
         _ => None,
     });
-    parcels.flat_map(|parcel| (0..parcel.transfers.len()).map(|index| parcel.get_time_ms(index)))
+    channel_batches.flat_map(|channel_batch| {
+        (0..channel_batch.transfers.len()).map(|index| channel_batch.get_time_ms(index))
+    })
 }
 
 /// An opening has no entry, because a repeated one is indistinguishable from the first.
@@ -172,7 +182,7 @@ fn visit_request(
     outcome: Outcome,
     mut visit: impl FnMut(BorrowedEntry<'_>),
 ) {
-    match (request, outcome) {
+    match (request.get_operation(), outcome) {
         (Request::Transfer(transfer), _) => {
             let create_entry = |kind| BorrowedEntry::for_transfer(kind, index, transfer);
             match outcome {
@@ -190,8 +200,7 @@ fn visit_request(
                 }
             }
         }
-        (Request::OpenAccount(..) | Request::Administer(_), _)
-        | (_, Outcome::Held { .. } | Outcome::Rejected(_)) => {}
+        (_, Outcome::Held { .. } | Outcome::Rejected(_)) => {}
         (Request::ChangeAccount(change), Outcome::Settled) => {
             let kind = match change.action {
                 AccountAction::Freeze => EntryKind::Freeze,
@@ -200,16 +209,13 @@ fn visit_request(
             };
             visit(BorrowedEntry::new(kind, change.account, index, Subject::Status(change.id)));
         }
-        (Request::Issue(change) | Request::Redeem(change), Outcome::Settled) => {
-            let is_issuance = matches!(request, Request::Issue(_));
-            let kind = if is_issuance { EntryKind::Issuance } else { EntryKind::Redemption };
-            let subject = Subject::Supply(change.id, change.amount, change.currency);
-            visit(BorrowedEntry::new(kind, change.account, index, subject));
-        }
-        (Request::IssueBulk(issuance), Outcome::Settled) => {
-            for &(account, amount) in &issuance.items {
-                let subject = Subject::Supply(issuance.id, amount, issuance.currency);
-                visit(BorrowedEntry::new(EntryKind::Issuance, account, index, subject));
+        (_, Outcome::Settled) => {
+            let Some(postings) = request.get_supply_postings() else { return };
+            let kind = if postings.is_debit { EntryKind::Redemption } else { EntryKind::Issuance };
+            let reference = request.get_attributed_reference();
+            for &(account, amount) in postings.items.iter() {
+                let subject = Subject::Supply(postings.id, amount, postings.currency, reference);
+                visit(BorrowedEntry::new(kind, account, index, subject));
             }
         }
     }

@@ -2,7 +2,9 @@
 
 use std::io;
 
-use zledger_types::{BankId, EntryKind, FeedPage, encoding::Format};
+use zledger_types::BankId;
+use zledger_types::encoding::Format;
+use zledger_types::service::{EntryKind, FeedPage};
 
 use super::ActivityReader;
 use super::entries::{Activity, BorrowedEntry, visit_activity};

@@ -1,16 +1,17 @@
 //! Finds the transfers of a release, whose event has only their sequence numbers.
 //!
-//! The outbox discards resolved parcels, so the transfers come from the blocks that held them.
-//! Holds are resolved in order, so one segment's holds serve many releases.
+//! The outbox discards resolved channel batches, so the transfers come from the blocks that held
+//! them. Holds are resolved in order, so one segment's holds serve many releases.
 
 use std::io;
 use std::ops::Range;
 
-use zledger_types::{BankId, EntryKind, MAX_REGION_COUNT, Transfer};
+use zledger_types::service::EntryKind;
+use zledger_types::{BankId, MAX_REGION_COUNT, Transfer};
 
 use super::ActivityReader;
 use super::entries::{Release, Subject, visit_entries};
-use crate::history::report_rewritten_block;
+use crate::history::create_rewritten_block_error;
 
 /// The holds of one segment in one channel.
 #[derive(Default)]
@@ -43,7 +44,7 @@ impl HoldFinder {
         let Range { mut start, end } = release.sequences;
         while start < end {
             let Some(window) = self.windows.get_mut(release.destination.index()) else {
-                return Err(report_missing_hold(release, start));
+                return Err(create_missing_hold_error(release, start));
             };
             if !window.sequences.contains(&start) {
                 window.load(reader, self.bank, release, start)?;
@@ -93,12 +94,12 @@ impl Window {
         }
         match self.sequences.contains(&sequence) {
             true => Ok(()),
-            false => Err(report_missing_hold(release, sequence)),
+            false => Err(create_missing_hold_error(release, sequence)),
         }
     }
 }
 
-fn report_missing_hold(release: &Release, sequence: u64) -> io::Error {
+fn create_missing_hold_error(release: &Release, sequence: u64) -> io::Error {
     let cause = format!("it releases the hold {sequence}, which no earlier block has");
-    report_rewritten_block(release.position.height, cause)
+    create_rewritten_block_error(release.position.height, cause)
 }

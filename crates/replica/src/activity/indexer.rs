@@ -3,12 +3,12 @@
 use std::io;
 use std::sync::Arc;
 
-use zledger_types::EntryKind;
 use zledger_types::encoding::Format;
+use zledger_types::service::EntryKind;
 
 use super::entries::{Activity, visit_activity};
 use super::holds::HoldFinder;
-use super::node::{NodeWriter, Posting};
+use super::node::Posting;
 use super::reader::Segment;
 use super::tree::FANOUT;
 use super::{ActivityIndex, ActivityReader, BalanceChange, Boundary, NAME_PREFIX, Version};
@@ -16,9 +16,9 @@ use crate::history::{ExecutedBlock, History};
 
 /// A segment ends with the block that takes it to this weight. It is the least that a statement
 /// decodes for one entry. It is part of the stored format.
-const SEGMENT_WEIGHT: usize = 1024;
+pub(super) const SEGMENT_WEIGHT: usize = 1024;
 /// One step takes about 2 ms.
-const STEP_WEIGHT: usize = 16 << 10;
+pub(super) const STEP_WEIGHT: usize = 16 << 10;
 
 /// The segment that is being built.
 pub(super) struct Indexer {
@@ -45,9 +45,15 @@ impl ActivityIndex {
         let mut indexer =
             slot.take().unwrap_or_else(|| Indexer::new(self.get_version().last_boundary.clone()));
         let (mut reader, mut weight) = (ActivityReader::new(history), 0);
+        // In a drain only readers of feeds and statements get here, and they need no search keys.
+        let is_draining = history.get_view().is_reconciling();
         let mut blocks = history.scan_blocks(indexer.boundary.height + 1..=height);
         while let Some(block) = blocks.next().transpose()? {
             weight += indexer.add_block(&reader, &block)?;
+            self.count_written_bytes(self.flows.add_block(history, &block)?);
+            if !is_draining {
+                self.count_written_bytes(self.search.add_block(&block)?);
+            }
             if indexer.weight >= SEGMENT_WEIGHT {
                 self.append_segment(&reader.version, &mut indexer)?;
                 reader = ActivityReader::new(history);
@@ -58,6 +64,26 @@ impl ActivityIndex {
         }
         let is_current = slot.insert(indexer).boundary.height >= height;
         Ok(Progress { weight, is_current })
+    }
+
+    /// Does one step of the index that is behind, up to the executed `height`.
+    pub(super) fn advance_indexes(&self, history: &History, height: u64) -> io::Result<Progress> {
+        // Closing a short lag first lets both trees share the scan of the remaining blocks.
+        let indexed_height =
+            self.indexer.lock().as_ref().map_or(0, |indexer| indexer.boundary.height);
+        let search_lag = indexed_height.saturating_sub(self.search.get_height());
+        if (1..height.saturating_sub(indexed_height)).contains(&search_lag) {
+            let progress = self.search.index_blocks(history, indexed_height)?;
+            return Ok(Progress { is_current: false, ..progress });
+        }
+        let mut progress = self.index_blocks(history, height)?;
+        if progress.is_current {
+            progress = self.flows.index_blocks(history, height)?;
+        }
+        if progress.is_current {
+            progress = self.search.index_blocks(history, height)?;
+        }
+        Ok(progress)
     }
 
     /// A failed append fails all later ones, so no version ever includes a partial result.
@@ -80,12 +106,7 @@ impl ActivityIndex {
     }
 
     fn append_leaf(&self, version: &Version, segments: &[Arc<[BalanceChange]>]) -> io::Result<()> {
-        let mut writer = NodeWriter::new(version.tree.levels[0].clone());
-        list_leaf_postings(segments)
-            .into_iter()
-            .try_for_each(|posting| writer.add_posting(posting))?;
-        writer.finish()?;
-        self.count_written_bytes(writer.byte_count);
+        self.count_written_bytes(version.tree.append_leaf(list_leaf_postings(segments))?);
         Ok(())
     }
 }
@@ -150,7 +171,11 @@ impl Indexer {
                 Activity::Release(release) => releases.push(release),
                 Activity::Entry(entry) => {
                     boundary.count_entry(entry.account.bank());
-                    self.changes.extend(entry.get_balance_change().map(|it| (entry.account, it)));
+                    self.changes.extend(
+                        entry
+                            .get_balance_change()
+                            .map(|balance_change| (entry.account, balance_change)),
+                    );
                     if let (EntryKind::Hold, Some((destination, _))) = (entry.kind, entry.hold) {
                         boundary.sent_counts[destination.index()] += 1;
                     }

@@ -7,7 +7,7 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use super::ActivityIndex;
-use super::node::{Level, NodeWriter, Posting, Postings};
+use super::node::{Level, NodeWriter, Posting, Postings, TreeKind};
 use super::tree::FANOUT;
 use crate::history::History;
 
@@ -39,7 +39,7 @@ impl ActivityMaintainer {
         if is_paused {
             return Ok(0);
         }
-        let indexing_cost = match index.index_blocks(history, history.get_height()) {
+        let indexing_cost = match index.advance_indexes(history, history.get_height()) {
             Ok(progress) if progress.is_current => 0,
             Ok(progress) => progress.weight as u64 * WEIGHT_COST_BYTES,
             Err(error) if error.kind() == io::ErrorKind::InvalidData => return Err(error),
@@ -54,14 +54,16 @@ impl ActivityMaintainer {
     }
 
     fn step_merge(&mut self, index: &ActivityIndex) -> io::Result<u64> {
-        if self.merge.is_none() {
-            self.merge = Merge::start(index)?;
+        for kind in [TreeKind::Balances, TreeKind::Search] {
+            if self.merge.is_none() {
+                self.merge = Merge::start(index, kind)?;
+            }
         }
         let Some(merge) = &mut self.merge else { return Ok(0) };
         let is_finished = merge.write_postings()?;
         index.count_written_bytes(std::mem::take(&mut merge.writer.byte_count));
         if is_finished {
-            index.update_version(|version| version.tree.levels[merge.level].node_count += 1);
+            index.update_tree(merge.kind, |tree| tree.levels[merge.level].node_count += 1);
             self.merge = None;
         }
         Ok(MERGE_STEP_POSTING_COUNT as u64 * POSTING_COST_BYTES)
@@ -70,6 +72,7 @@ impl ActivityMaintainer {
 
 /// Builds one node from its children.
 struct Merge {
+    kind: TreeKind,
     level: usize,
     postings: ChildPostings,
     writer: NodeWriter,
@@ -113,19 +116,19 @@ impl Iterator for ChildPostings {
 
 impl Merge {
     /// Returns `None` if no node has all its children.
-    fn start(index: &ActivityIndex) -> io::Result<Option<Self>> {
-        let version = index.get_version();
-        let Some(level) = version.tree.find_mergeable_level() else { return Ok(None) };
-        let output = match version.tree.levels.get(level) {
+    fn start(index: &ActivityIndex, kind: TreeKind) -> io::Result<Option<Self>> {
+        let tree = index.get_tree(kind);
+        let Some(level) = tree.find_mergeable_level() else { return Ok(None) };
+        let output = match tree.levels.get(level) {
             Some(output) => output.clone(),
             None => {
-                let output = Level::open(&index.disk, level, 0, index.owner)?;
-                index.update_version(|version| version.tree.levels.push(output.clone()));
+                let output = Level::open(&index.disk, kind, level, 0, index.owner)?;
+                index.update_tree(kind, |tree| tree.levels.push(output.clone()));
                 output
             }
         };
-        let postings = ChildPostings::open(&version.tree.levels[level - 1], output.node_count)?;
-        Ok(Some(Self { level, postings, writer: NodeWriter::new(output) }))
+        let postings = ChildPostings::open(&tree.levels[level - 1], output.node_count)?;
+        Ok(Some(Self { kind, level, postings, writer: NodeWriter::new(output) }))
     }
 
     /// Returns whether the node is complete.

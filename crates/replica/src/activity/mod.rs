@@ -20,11 +20,14 @@
 mod entries;
 mod epochs;
 mod feed;
+mod flows;
 mod holds;
 mod indexer;
+mod length_file;
 mod maintainer;
 mod node;
 mod reader;
+mod search;
 mod section_scan;
 mod statement;
 mod tail_check;
@@ -39,14 +42,20 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use zledger_storage::{Disk, RecordFile};
+use zledger_merkle::NodeSource;
+use zledger_storage::{Disk, RecordFile, TreeFile};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{AccountId, BankId, Hash, MAX_REGION_COUNT};
 
+use self::flows::FlowIndex;
+pub(crate) use self::flows::{FlowReader, FlowVerifier};
 use self::indexer::Indexer;
 pub(crate) use self::maintainer::ActivityMaintainer;
 use self::node::Level;
+pub(crate) use self::node::TreeKind;
 pub(crate) use self::reader::{ActivityReader, MAX_FOREGROUND_ITEM_COUNT};
+use self::search::SearchIndex;
+pub(crate) use self::search::{Match, SearchReader};
 use self::tree::{FANOUT, Tree};
 pub(crate) use self::verifier::ActivityVerifier;
 
@@ -117,6 +126,8 @@ pub(crate) struct ActivityIndex {
     version: Mutex<Arc<Version>>,
     /// `None` before the first step and after a failed one.
     indexer: Mutex<Option<Indexer>>,
+    flows: FlowIndex,
+    search: SearchIndex,
     unsynced_byte_count: AtomicU64,
 }
 
@@ -124,13 +135,16 @@ impl ActivityIndex {
     /// Opens the index as of `node_counts`, a synced result of [`Self::get_node_counts`] or empty.
     pub fn open(disk: &Arc<dyn Disk>, node_counts: &[u64], owner: u64) -> io::Result<Self> {
         let node_counts = if node_counts.is_empty() { &[0] } else { node_counts };
-        let open_level = |(level, &node_count)| Level::open(disk, level, node_count, owner);
+        let open_level =
+            |(level, &node_count)| Level::open(disk, TreeKind::Balances, level, node_count, owner);
         let levels = node_counts.iter().enumerate().map(open_level).collect::<io::Result<_>>()?;
-        Level::remove_from(&**disk, node_counts.len())?;
+        Level::remove_from(&**disk, TreeKind::Balances, node_counts.len())?;
         let segment_count = node_counts[0] * FANOUT;
         let name = format!("{NAME_PREFIX}-segments");
         let boundaries = RecordFile::open(disk.clone(), &name, segment_count, owner)?;
         let last_boundary = read_boundary_before(&boundaries, segment_count)?;
+        let flows = FlowIndex::open(disk, last_boundary.height, owner)?;
+        let search = SearchIndex::open(disk, &boundaries, owner)?;
         let version = Version { last_boundary, tree: Tree { levels }, recent_segments: Vec::new() };
         Ok(Self {
             disk: disk.clone(),
@@ -138,8 +152,24 @@ impl ActivityIndex {
             boundaries,
             version: Mutex::new(Arc::new(version)),
             indexer: Mutex::default(),
+            flows,
+            search,
             unsynced_byte_count: 0.into(),
         })
+    }
+
+    /// Fails unless the files that no snapshot describes were derived from the chain of `headers`.
+    pub fn verify_headers(&self, headers: &TreeFile) -> io::Result<()> {
+        let ends =
+            [("search", self.search.read_last_header()?), ("flows", self.flows.get_last_header())];
+        for (name, (height, hash)) in ends.into_iter().filter(|(_, (height, _))| *height > 0) {
+            if height > headers.len() || headers.get_node(0, height - 1)? != hash {
+                let message =
+                    format!("{NAME_PREFIX}-{name} at height {height} belongs to another history");
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+        }
+        Ok(())
     }
 
     /// Returns the number of nodes on each level of the tree.
@@ -157,26 +187,42 @@ impl ActivityIndex {
         Ok(hashes)
     }
 
+    /// Returns a height up to which the index has read the blocks.
+    pub fn get_indexed_height(&self) -> u64 {
+        self.flows.get_height().min(self.search.get_height())
+    }
+
     /// Makes every earlier result of [`Self::get_node_counts`] durable.
     pub fn sync(&self) -> io::Result<()> {
         self.unsynced_byte_count.store(0, Ordering::Relaxed);
         self.boundaries.sync()?;
+        self.flows.sync()?;
+        self.search.sync()?;
         self.get_version().tree.levels.iter().try_for_each(Level::sync)
     }
 
     /// Returns the number of items that [`Self::verify_items`] must read to cover every file.
     pub fn get_max_item_count(&self) -> u64 {
         let version = self.get_version();
-        version.tree.levels.iter().map(Level::get_page_count).fold(self.boundaries.len(), u64::max)
+        let record_count = self.boundaries.len().max(self.flows.tables.len());
+        let search_levels = self.search.get_tree().levels;
+        let levels = version.tree.levels.iter().chain(&search_levels);
+        levels.map(Level::get_page_count).fold(record_count, u64::max)
     }
 
     /// Verifies the item `index` of each file that has one, and returns the number of bytes read.
     pub fn verify_items(&self, index: u64) -> io::Result<u64> {
         let mut byte_count = 0;
-        if index < self.boundaries.len() {
-            byte_count += self.boundaries.read(index)?.len() as u64;
+        if index == 0 {
+            self.flows.verify_length()?;
+            self.search.verify_lengths().map_err(verifier::classify_range_error)?;
         }
-        for level in &self.get_version().tree.levels {
+        self.search.verify_header_item(index)?;
+        for file in [&self.boundaries, &self.flows.tables].iter().filter(|file| index < file.len())
+        {
+            byte_count += file.read(index)?.len() as u64;
+        }
+        for level in self.get_version().tree.levels.iter().chain(&self.search.get_tree().levels) {
             byte_count += level.verify_items(index)?;
         }
         Ok(byte_count)
@@ -188,6 +234,20 @@ impl ActivityIndex {
 
     fn update_version(&self, change: impl FnOnce(&mut Version)) {
         change(Arc::make_mut(&mut self.version.lock()));
+    }
+
+    fn get_tree(&self, kind: TreeKind) -> Tree {
+        match kind {
+            TreeKind::Balances => self.get_version().tree.clone(),
+            TreeKind::Search => self.search.get_tree(),
+        }
+    }
+
+    fn update_tree(&self, kind: TreeKind, change: impl FnOnce(&mut Tree)) {
+        match kind {
+            TreeKind::Balances => self.update_version(|version| change(&mut version.tree)),
+            TreeKind::Search => self.search.update_tree(change),
+        }
     }
 
     fn count_written_bytes(&self, byte_count: u64) {

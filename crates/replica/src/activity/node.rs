@@ -51,6 +51,54 @@ impl Format for Page {
     const TAG: Tag = Tag::PostingPage;
 }
 
+/// A [`Page`] without balance changes. Each run has its gap, then its children shifted left by one
+/// bit, and then its `extra_count` if that bit is set.
+#[derive(Serialize, Deserialize)]
+struct KeyPage(Vec<u64>);
+
+impl Format for KeyPage {
+    const TAG: Tag = Tag::KeyPage;
+}
+
+/// The use of a tree, which determines the names and the format of its files.
+#[derive(Clone, Copy)]
+pub(crate) enum TreeKind {
+    Balances,
+    /// The accounts of its postings are search keys, and every change is 0.
+    Search,
+}
+
+impl TreeKind {
+    /// Returns the start of the name of each file, which the level's number follows.
+    pub fn get_name_prefix(self) -> String {
+        match self {
+            Self::Balances => format!("{NAME_PREFIX}-level-"),
+            Self::Search => format!("{NAME_PREFIX}-search-"),
+        }
+    }
+
+    fn encode_page(self, page: &Page) -> Vec<u8> {
+        let Self::Search = self else { return page.encode() };
+        let mut numbers = Vec::with_capacity(2 * page.0.len());
+        for run in &page.0 {
+            numbers.extend([run.gap, run.children << 1 | u64::from(run.extra_count > 0)]);
+            numbers.extend(Some(u64::from(run.extra_count)).filter(|&count| count > 0));
+        }
+        KeyPage(numbers).encode()
+    }
+
+    fn decode_page(self, bytes: &[u8]) -> io::Result<Page> {
+        let Self::Search = self else { return Ok(Page::decode(bytes)?) };
+        let mut numbers = KeyPage::decode(bytes)?.0.into_iter();
+        let read_run = || {
+            let (gap, packed) = (numbers.next()?, numbers.next()?);
+            let extra_count = if packed & 1 == 1 { numbers.next()? as u32 } else { 0 };
+            Some(Run { gap, extra_count, children: packed >> 1, change: 0 })
+        };
+        Ok(Page(std::iter::from_fn(read_run).collect()))
+    }
+}
+
 impl Run {
     fn pack_children(children: u32) -> u64 {
         match children.is_power_of_two() {
@@ -85,6 +133,7 @@ impl Page {
 /// The first `node_count` nodes of one level. Clones share the files.
 #[derive(Clone)]
 pub(super) struct Level {
+    pub kind: TreeKind,
     pages: RecordFile,
     /// The last account of each page.
     last_accounts: ArrayFile<8>,
@@ -97,14 +146,16 @@ impl Level {
     /// Opens the files and truncates them to `node_count` nodes, or creates them if that is 0.
     pub fn open(
         disk: &Arc<dyn Disk>,
+        kind: TreeKind,
         level: usize,
         node_count: u64,
         owner: u64,
     ) -> io::Result<Self> {
-        let name = format!("{NAME_PREFIX}-level-{level}");
+        let name = format!("{}{level}", kind.get_name_prefix());
         let node_ends = ArrayFile::open(disk.clone(), &format!("{name}.nodes"), node_count, owner)?;
         let page_count = read_first_page_index(&node_ends, node_count)?;
         Ok(Self {
+            kind,
             pages: RecordFile::open(disk.clone(), &name, page_count, owner)?,
             last_accounts: ArrayFile::open(
                 disk.clone(),
@@ -118,8 +169,8 @@ impl Level {
     }
 
     /// Removes the files of `first_level` and above.
-    pub fn remove_from(disk: &dyn Disk, first_level: usize) -> io::Result<()> {
-        let prefix = format!("{NAME_PREFIX}-level-");
+    pub fn remove_from(disk: &dyn Disk, kind: TreeKind, first_level: usize) -> io::Result<()> {
+        let prefix = kind.get_name_prefix();
         let parse_level = |name: &str| name.strip_prefix(&prefix)?.split('.').next()?.parse().ok();
         let names = disk.list()?.into_iter();
         names
@@ -156,25 +207,37 @@ impl Level {
             return Ok(0);
         }
         let (key, bytes) = (self.last_accounts.read(index)?, self.pages.read(index)?);
-        let last_run = Page::decode(&bytes)?.into_runs().last();
+        let last_run = self.kind.decode_page(&bytes)?.into_runs().last();
         if last_run.map(|(_, last, _)| last) != Some(u64::from_le_bytes(key)) {
-            let message = format!("page {index} of a {NAME_PREFIX}-level file has another's key");
+            let message = format!(
+                "page {index} of a {}* file has another's key",
+                self.kind.get_name_prefix()
+            );
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
         Ok(bytes.len() as u64)
     }
 
     pub fn find_posting(&self, node: u64, account: AccountId) -> io::Result<Option<Posting>> {
-        let (pages, bits) = (self.read_page_range(node)?, account.to_bits());
-        let index = super::reader::find_first(pages.clone(), |index| {
-            Ok(u64::from_le_bytes(self.last_accounts.read(index)?) >= bits)
-        })?;
-        if index == pages.end {
-            return Ok(None);
+        Ok(self.find_postings(node, &[account])?.pop())
+    }
+
+    /// Returns the postings that `node` has of the sorted `accounts`, and reads no page twice.
+    pub fn find_postings(&self, node: u64, accounts: &[AccountId]) -> io::Result<Vec<Posting>> {
+        let (mut pages, mut postings) = (self.read_page_range(node)?, Vec::new());
+        let mut pending = accounts.iter().map(|account| account.to_bits()).peekable();
+        while let Some(&bits) = pending.peek() {
+            pages.start = super::reader::find_first(pages.clone(), |index| {
+                Ok(u64::from_le_bytes(self.last_accounts.read(index)?) >= bits)
+            })?;
+            let Some(index) = pages.next() else { break };
+            for (first, last, run) in self.read_page(index)?.into_runs() {
+                while let Some(bits) = pending.next_if(|&bits| bits <= last) {
+                    postings.extend((bits >= first).then(|| run.to_posting(bits)));
+                }
+            }
         }
-        let mut runs = self.read_page(index)?.into_runs();
-        let found = runs.find(|&(first, last, _)| (first..=last).contains(&bits));
-        Ok(found.map(|(.., run)| run.to_posting(bits)))
+        Ok(postings)
     }
 
     /// Iterates over the postings of `node`, with one page in memory.
@@ -195,7 +258,7 @@ impl Level {
     }
 
     fn read_page(&self, index: u64) -> io::Result<Page> {
-        Ok(Page::decode(&self.pages.read(index)?)?)
+        self.kind.decode_page(&self.pages.read(index)?)
     }
 }
 
@@ -262,7 +325,7 @@ impl NodeWriter {
     }
 
     fn write_page(&mut self) -> io::Result<()> {
-        let bytes = self.page.encode();
+        let bytes = self.level.kind.encode_page(&self.page);
         self.page.0.clear();
         self.byte_count += bytes.len() as u64;
         self.level.pages.append(&bytes)?;

@@ -4,7 +4,8 @@ use std::io;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
-use zledger_types::{AccountId, RegionView};
+use zledger_types::AccountId;
+use zledger_types::view::RegionView;
 
 use super::tree::{FANOUT, list_children};
 use super::{Boundary, Version, read_boundary_before};
@@ -18,7 +19,7 @@ pub(crate) const MAX_FOREGROUND_ITEM_COUNT: usize = 1000;
 
 /// A short-lived view of the activity up to one height.
 pub(crate) struct ActivityReader<'a> {
-    history: &'a History,
+    pub(super) history: &'a History,
     pub(super) version: Arc<Version>,
     /// At least the height of the last boundary. The blocks after that form the *open segment*,
     /// which weighs less than a complete one.
@@ -147,7 +148,11 @@ impl<'a> ActivityReader<'a> {
     }
 
     /// Extends the tree by a last leaf, which has the recent segments and the open one.
-    fn find_next_leaf(&self, account: AccountId, first_leaf: u64) -> io::Result<(u64, u32)> {
+    pub(super) fn find_next_leaf(
+        &self,
+        account: AccountId,
+        first_leaf: u64,
+    ) -> io::Result<(u64, u32)> {
         let Version { tree, recent_segments, .. } = &*self.version;
         Ok(tree.find_next_leaf(account, first_leaf)?.unwrap_or_else(|| {
             let children = (recent_segments.iter().enumerate())

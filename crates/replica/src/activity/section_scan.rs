@@ -8,11 +8,14 @@ use std::io;
 use std::ops::RangeInclusive;
 
 use parking_lot::Mutex;
-use zledger_types::{AccountEntry, AccountId, EntryKind, RegionId, RegionView};
+use zledger_types::service::{AccountEntry, EntryKind};
+use zledger_types::view::RegionView;
+use zledger_types::{AccountId, RegionId};
 
-use super::entries::{BorrowedEntry, visit_entries};
+use super::entries::{BorrowedEntry, Subject, visit_entries};
 use super::reader::{MAX_FOREGROUND_ITEM_COUNT, MAX_PAGE_WEIGHT};
 use super::{ActivityReader, ChannelCounts};
+use crate::history::HistoryReader;
 
 /// The segments of a small page that the calling thread scans before it starts workers, so that a
 /// quiet account waits for no low-priority thread.
@@ -26,9 +29,26 @@ pub(super) struct ItemFilter<'a> {
     pub resolved_counts: Option<ChannelCounts>,
     /// Tells which holds below those counts were skipped. Such a hold never ends.
     pub view: &'a RegionView,
+    /// The last block of the statement.
+    pub last_height: u64,
 }
 
 impl ItemFilter<'_> {
+    /// Returns whether the selected `entry` is in the section of the open holds, but is cancelled.
+    fn is_cancelled(
+        &self,
+        entry: &BorrowedEntry<'_>,
+        history: &mut HistoryReader<'_>,
+    ) -> io::Result<bool> {
+        let (Some(_), Some((_, sequence)), Subject::Transfer(transfer)) =
+            (self.resolved_counts, entry.hold, &entry.subject)
+        else {
+            return Ok(false);
+        };
+        let position = history.find_cancellation(transfer, sequence)?;
+        Ok(position.is_some_and(|position| position.height <= self.last_height))
+    }
+
     fn is_selected(&self, entry: &BorrowedEntry<'_>) -> bool {
         entry.account == self.account
             && entry.get_movement().is_some()
@@ -119,14 +139,18 @@ impl ActivityReader<'_> {
         heights: RangeInclusive<u64>,
         filter: ItemFilter,
     ) -> io::Result<Vec<BlockItems>> {
-        let mut blocks = Vec::new();
+        let (mut blocks, mut history) = (Vec::new(), HistoryReader::new(self.history));
         for block in self.read_blocks(heights) {
             let (block, mut items) = (block?, Vec::new());
             visit_entries(&block, |entry| {
                 if filter.is_selected(&entry) {
-                    items.push(entry.to_entry(&block));
+                    match filter.is_cancelled(&entry, &mut history) {
+                        Ok(true) => {}
+                        result => items.push(result.map(|_| entry.to_entry(&block))),
+                    }
                 }
             });
+            let items: Vec<_> = items.into_iter().collect::<io::Result<_>>()?;
             if !items.is_empty() {
                 blocks.push(BlockItems {
                     height: block.height(),

@@ -7,10 +7,11 @@
 use std::io;
 use std::ops::ControlFlow;
 
-use zledger_types::{
-    AccountEntry, AccountId, Currency, Direction, StatementCursor, StatementEntry, StatementPage,
-    StatementQuery, StatementSection, Tally,
+use zledger_types::service::{
+    AccountEntry, Direction, StatementCursor, StatementEntry, StatementPage, StatementQuery,
+    StatementSection,
 };
+use zledger_types::{AccountId, Currency, Tally};
 
 use super::entries::{visit_activity, visit_entries};
 use super::reader::MAX_PAGE_WEIGHT;
@@ -79,9 +80,12 @@ impl ActivityReader<'_> {
         let mut page = builder.page;
         let epochs = self.list_epoch_starts(page.cursor.last_height)?;
         page.revision = page.cursor.query.to_ms.map_or(0, |it| epochs.count_reopenings(it));
-        for entry in page.entries.iter_mut().map(|it| &mut it.entry).chain(&mut page.open_holds) {
+        for entry in
+            page.entries.iter_mut().map(|entry| &mut entry.entry).chain(&mut page.open_holds)
+        {
             entry.time_ms = epochs.get_booking_time_ms(entry.time_ms);
-            entry.original_time_ms = entry.original_time_ms.map(|it| it.min(entry.time_ms));
+            entry.original_time_ms =
+                entry.original_time_ms.map(|original_time_ms| original_time_ms.min(entry.time_ms));
         }
         Ok(Some(page))
     }
@@ -134,7 +138,7 @@ impl ActivityReader<'_> {
         let mut segments =
             self.list_account_segments(query.account, first_index, next_height..=last_height);
         let (resolved_counts, view) = (builder.resolved_counts, &*self.get_view());
-        let filter = ItemFilter { account: query.account, resolved_counts, view };
+        let filter = ItemFilter { account: query.account, resolved_counts, view, last_height };
         loop {
             // With a `direction`, most items may be unlisted, and short scans would be many.
             let listed_count = if query.direction.is_none() { builder.count_items() } else { 0 };

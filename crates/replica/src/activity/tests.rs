@@ -1,5 +1,8 @@
 //! The index against a naive model, on a generated chain that fills three levels of the tree.
 
+mod foreign_files;
+mod search;
+
 use std::sync::Arc;
 
 use rand::rngs::SmallRng;
@@ -7,9 +10,14 @@ use rand::{RngExt, SeedableRng};
 use zledger_state::{BlockResults, CommandResult, Ledger};
 use zledger_storage::{Disk, Index, IndexOptions, Log, LogOptions, MemoryDisk};
 use zledger_types::encoding::Format;
+use zledger_types::service::{
+    AccountEntry, Direction, EntryKind, StatementEntry, StatementQuery, StatementSection,
+};
 use zledger_types::*;
 
-use super::{ActivityIndex, ActivityMaintainer, ActivityReader, ActivityVerifier};
+use super::{
+    ActivityIndex, ActivityMaintainer, ActivityReader, ActivityVerifier, FlowVerifier, TreeKind,
+};
 use crate::history::{BlockRecord, ExecutedBlock, Files, History};
 
 const HOME: RegionId = RegionId(0);
@@ -28,6 +36,7 @@ struct Model {
     event_count: u32,
     /// The Unix time of the first block of each epoch after the first.
     epoch_starts_ms: Vec<u64>,
+    link_mode: LinkMode,
 }
 
 fn run_on_threads(thread_count: usize) -> impl super::section_scan::RunWorkers {
@@ -58,7 +67,9 @@ impl Model {
         let replica_keys = vec![(&SigningKey::from_bytes(&[1; 32])).into()];
         let region = Region { name: "a".to_owned(), banks: BANKS.into(), replica_keys };
         let genesis = Arc::new(Genesis::new(vec![region]).unwrap());
-        let view = Ledger::new(genesis.clone(), HOME).get_view();
+        let mut view = Ledger::new(genesis.clone(), HOME).get_view();
+        view.peers.resize_with(3, Default::default);
+        view.channels.resize_with(3, Default::default);
         Self {
             rng: SmallRng::seed_from_u64(1),
             history: History::new(genesis, log, files, index, &[0; 16], usize::MAX, view),
@@ -69,6 +80,7 @@ impl Model {
             results: BlockResults::default(),
             event_count: 0,
             epoch_starts_ms: Vec::new(),
+            link_mode: LinkMode::Connected,
         }
     }
 
@@ -153,7 +165,7 @@ impl Model {
         self.add_request(Request::IssueBulk(issuance), Outcome::Settled);
     }
 
-    /// Refuses the first transfer of the parcel, and credits the second.
+    /// Refuses the first transfer of the channel batch, and credits the second.
     fn add_hold_delivery(&mut self) {
         let transfers =
             vec![self.draw_transfer(RegionId(1), HOME), self.draw_transfer(RegionId(1), HOME)];
@@ -165,7 +177,7 @@ impl Model {
         self.add_command(
             Command::DeliverHolds(
                 RegionId(1),
-                HoldParcel { time_ms, transfers, ..HoldParcel::default() },
+                HoldBatch { time_ms, transfers, ..HoldBatch::default() },
             ),
             CommandResult::Decided(vec![Refusal { offset: 0, reason: Reason::AccountClosed }]),
         );
@@ -185,9 +197,9 @@ impl Model {
         released.iter().for_each(|transfer| _ = self.expect_entry(EntryKind::Release, transfer));
         self.event_count += u32::from(!released.is_empty());
         let (count, refusals) = (transfers.len() as u32, vec![Refusal { offset: 0, reason }]);
-        let parcel = OutcomeParcel { first_sequence, count, refusals };
+        let channel_batch = OutcomeBatch { first_sequence, count, refusals };
         self.add_command(
-            Command::DeliverOutcomes(RegionId(channel as u8 + 1), parcel),
+            Command::DeliverOutcomes(RegionId(channel as u8 + 1), channel_batch),
             CommandResult::Resolved(vec![refunded.clone()]),
         );
     }
@@ -208,24 +220,34 @@ impl Model {
         }
         // An ignored delivery has no event, and gives the block the weight of a whole segment.
         if self.rng.random_bool(0.7) {
-            let parcel = OutcomeParcel { count: 1024, ..OutcomeParcel::default() };
-            self.add_command(Command::DeliverOutcomes(RegionId(1), parcel), CommandResult::Ignored);
+            let channel_batch = OutcomeBatch { count: 1024, ..OutcomeBatch::default() };
+            self.add_command(
+                Command::DeliverOutcomes(RegionId(1), channel_batch),
+                CommandResult::Ignored,
+            );
         }
         let next_block = Block { time_ms: self.block.time_ms, ..Block::default() };
         let block = std::mem::replace(&mut self.block, next_block);
         let (results, previous) = (std::mem::take(&mut self.results), Hash([0; 32]));
         let (time_ms, events) = (block.time_ms, TreeHead::default());
-        let header =
-            BlockHeader { region: HOME, height, previous, time_ms, is_sealed: false, events };
+        let header = BlockHeader {
+            region: HOME,
+            height,
+            previous,
+            time_ms,
+            is_signing_point: false,
+            events,
+        };
         let block =
             ExecutedBlock::new(block, BlockRecord::new(header, results, &Default::default()), None);
         let mut view = self.history.get_view();
+        Arc::make_mut(&mut view).peers[1].link.mode = self.link_mode;
         let epoch = LedgerTime::unpack(time_ms).epoch;
         if epoch > view.administration.time_epoch {
             Arc::make_mut(&mut Arc::make_mut(&mut view).administration).time_epoch = epoch;
             self.epoch_starts_ms.resize(epoch.into(), get_unix_ms(time_ms));
         }
-        self.history.append(block, previous, &[], Some(view), 0).unwrap();
+        self.history.append(block, header.compute_hash(), &[], Some(view), 0).unwrap();
         self.event_count = 0;
     }
 
@@ -243,7 +265,8 @@ impl Model {
         let later_starts_ms = self.epoch_starts_ms[time.epoch.into()..].iter();
         let time_ms =
             later_starts_ms.fold(time.unix_ms, |time_ms, start_ms| time_ms.min(*start_ms));
-        let original_time_ms = entry.original_time_ms.map(|it| it.min(time_ms));
+        let original_time_ms =
+            entry.original_time_ms.map(|original_time_ms| original_time_ms.min(time_ms));
         AccountEntry { time_ms, original_time_ms, ..entry.clone() }
     }
 
@@ -252,7 +275,8 @@ impl Model {
     }
 
     fn check_feed(&mut self, bank: BankId) {
-        let expected: Vec<_> = self.entries.iter().filter(|it| it.account.bank() == bank).collect();
+        let expected: Vec<_> =
+            self.entries.iter().filter(|entry| entry.account.bank() == bank).collect();
         let (start, limit) =
             (self.rng.random_range(0..=expected.len()), self.rng.random_range(1..500));
         let (reader, count) = (self.create_reader(), expected.len() as u64);
@@ -308,7 +332,9 @@ impl Model {
         for entry in own_entries.filter(|entry| entry.time_ms < query.to_ms.unwrap_or(u64::MAX)) {
             match entry.kind {
                 EntryKind::Hold => open_holds.push(entry.clone()),
-                EntryKind::Release | EntryKind::Refund => open_holds.retain(|it| it.id != entry.id),
+                EntryKind::Release | EntryKind::Refund => {
+                    open_holds.retain(|open_hold| open_hold.id != entry.id)
+                }
                 _ => {}
             }
             balance = match (entry.kind.get_direction(), entry.money.unwrap().0.get()) {
@@ -337,7 +363,11 @@ impl Model {
     fn verify_index(&self) -> std::io::Result<()> {
         let index = &self.history.files.activity;
         (0..index.get_max_item_count()).try_for_each(|it| index.verify_items(it).map(drop))?;
-        let mut verifier = ActivityVerifier::new(&self.history);
+        for kind in [TreeKind::Balances, TreeKind::Search] {
+            let mut verifier = ActivityVerifier::new(&self.history, kind);
+            while verifier.verify_next(&self.history, kind)?.is_some() {}
+        }
+        let mut verifier = FlowVerifier::new(&self.history);
         while verifier.verify_next(&self.history)?.is_some() {}
         Ok(())
     }
@@ -389,17 +419,19 @@ fn statements_book_each_entry_no_later_than_the_next_time_reset() {
 }
 
 #[test]
-fn verification_finds_damage_in_every_file() {
+fn verification_finds_corruption_in_every_file() {
     let mut model = Model::new();
     (0..1600).for_each(|_| model.append_block());
     model.run_maintainer(&mut ActivityMaintainer::default(), usize::MAX);
     let index = &model.history.files.activity;
     index.sync().unwrap();
-    let verify =
-        || (0..index.get_max_item_count()).try_for_each(|it| index.verify_items(it).map(drop));
+    let verify = || {
+        (0..index.get_max_item_count())
+            .try_for_each(|item_index| index.verify_items(item_index).map(drop))
+    };
     let mut names = model.disk.list().unwrap();
     names.retain(|name| name.starts_with(super::NAME_PREFIX));
-    assert_eq!(names.len(), 10);
+    assert_eq!(names.len(), 24);
     for name in names {
         let (file, mut byte) = (model.disk.open(&name).unwrap(), [0]);
         let offset = file.get_length().unwrap() - 1;
@@ -423,7 +455,9 @@ fn verification_finds_edits_with_valid_checksums_in_every_file() {
     for name in model.disk.list().unwrap().iter().filter(|it| it.starts_with(super::NAME_PREFIX)) {
         let (file, mut bytes) = (model.disk.open(name).unwrap(), [0; 5]);
         // These are in the first item, which follows a header of 32 bytes.
-        for offset in if name.contains('.') { 32..36 } else { 34..50 } {
+        let item_offsets = if name.contains('.') { 32..36 } else { 34..50 };
+        // A length file has only a header, whose parameters start at offset 12.
+        for offset in if name.ends_with(".length") { 12..24 } else { item_offsets } {
             file.read_at(offset, &mut bytes).unwrap();
             let forged: [u8; 5] = std::array::from_fn(|index| bytes[index] ^ CRC_POLYNOMIAL[index]);
             file.write_at(offset, &forged).unwrap();

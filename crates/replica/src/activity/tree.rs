@@ -8,7 +8,7 @@ use std::io;
 
 use zledger_types::AccountId;
 
-use super::node::Level;
+use super::node::{Level, NodeWriter, Posting};
 
 /// The number of children of a node: one for each bit of a posting's `children`.
 pub(super) const FANOUT: u64 = u32::BITS as u64;
@@ -20,7 +20,7 @@ pub(super) struct Tree {
 }
 
 /// Returns the number of leaves below a node of `level`.
-fn get_width(level: usize) -> u64 {
+pub(super) fn get_width(level: usize) -> u64 {
     FANOUT.pow(level as u32)
 }
 
@@ -44,15 +44,34 @@ impl Tree {
 
     /// Returns the balance of `account` after the first `leaf_count` leaves.
     pub fn sum_changes(&self, account: AccountId, leaf_count: u64) -> io::Result<u64> {
-        let (mut balance, mut summed_count) = (0_u64, 0);
+        self.list_covering_nodes(leaf_count).into_iter().try_fold(
+            0_u64,
+            |balance, (level, node)| {
+                let change = level.find_posting(node, account)?.map_or(0, |posting| posting.change);
+                Ok(balance.wrapping_add_signed(change))
+            },
+        )
+    }
+
+    /// Returns the fewest nodes that cover exactly the first `leaf_count` leaves.
+    pub fn list_covering_nodes(&self, leaf_count: u64) -> Vec<(&Level, u64)> {
+        let (mut cover, mut covered_count) = (Vec::new(), 0);
         for (level, nodes) in self.levels.iter().enumerate().rev() {
             let width = get_width(level);
-            for node in summed_count / width..nodes.node_count.min(leaf_count / width) {
-                let change = nodes.find_posting(node, account)?.map_or(0, |it| it.change);
-                (balance, summed_count) = (balance.wrapping_add_signed(change), (node + 1) * width);
+            for node in covered_count / width..nodes.node_count.min(leaf_count / width) {
+                cover.push((nodes, node));
+                covered_count = (node + 1) * width;
             }
         }
-        Ok(balance)
+        cover
+    }
+
+    /// Writes the next leaf from sorted `postings`, and returns its size. The caller then raises the
+    /// level's `node_count`.
+    pub fn append_leaf(&self, postings: Vec<Posting>) -> io::Result<u64> {
+        let mut writer = NodeWriter::new(self.levels[0].clone());
+        postings.into_iter().try_for_each(|posting| writer.add_posting(posting))?;
+        writer.finish().map(|()| writer.byte_count)
     }
 
     /// Returns the first leaf from `first_leaf` on that has `account`, and its `children`.

@@ -10,15 +10,16 @@ use serde::{Deserialize, Serialize};
 use super::holds::HoldFinder;
 use super::indexer::{list_leaf_postings, verify_segment};
 use super::maintainer::ChildPostings;
-use super::node::{Posting, Postings};
+use super::node::{Posting, Postings, TreeKind};
+use super::search::derive_keys;
 use super::tree::FANOUT;
-use super::{ActivityReader, BalanceChange, NAME_PREFIX};
+use super::{ActivityReader, BalanceChange};
 use crate::history::History;
 
 /// The postings that one step compares.
 const STEP_POSTING_COUNT: u64 = 4096;
 /// What reading one unit of weight, and comparing one posting, count as in the scrub's budget.
-const WEIGHT_COST_BYTES: u64 = 64;
+pub(super) const WEIGHT_COST_BYTES: u64 = 64;
 const POSTING_COST_BYTES: u64 = 16;
 
 /// The position of a verification. After a restart it continues at the start of its node.
@@ -50,19 +51,16 @@ impl Default for Progress {
 }
 
 impl ActivityVerifier {
-    pub fn new(history: &History) -> Self {
-        let node_counts = history.files.activity.get_node_counts();
+    pub fn new(history: &History, kind: TreeKind) -> Self {
+        let levels = history.files.activity.get_tree(kind).levels;
+        let node_counts = levels.iter().map(|level| level.node_count).collect();
         Self { node_counts, level: 0, node: 0, progress: Progress::default() }
     }
 
-    /// Returns the cost in bytes, or `None` at the end.
-    pub fn verify_next(&mut self, history: &History) -> io::Result<Option<u64>> {
-        let result = self.run_step(&ActivityReader::new(history), history);
-        // A stored offset that is out of range.
-        let result = result.map_err(|error| match error.kind() {
-            io::ErrorKind::InvalidInput => io::Error::new(io::ErrorKind::InvalidData, error),
-            _ => error,
-        });
+    /// Returns the cost in bytes, or `None` at the end. `kind` is the one that [`Self::new`] got.
+    pub fn verify_next(&mut self, history: &History, kind: TreeKind) -> io::Result<Option<u64>> {
+        let result = self.run_step(&ActivityReader::new(history), history, kind);
+        let result = result.map_err(classify_range_error);
         if let (Err(error), Progress::Comparing { .. }) = (&result, &self.progress) {
             self.progress = match error.kind() {
                 io::ErrorKind::InvalidData => Progress::Failed(error.to_string()),
@@ -76,14 +74,17 @@ impl ActivityVerifier {
         &mut self,
         reader: &ActivityReader<'_>,
         history: &History,
+        kind: TreeKind,
     ) -> io::Result<Option<u64>> {
-        let (levels, level, node) = (&reader.version.tree.levels, self.level, self.node);
+        let (levels, level, node) =
+            (&history.files.activity.get_tree(kind).levels, self.level, self.node);
         let (Some(nodes), Some(&node_count)) = (levels.get(level), self.node_counts.get(level))
         else {
             return Ok(None);
         };
-        // A restart truncates the index.
-        if node >= node_count.min(nodes.node_count) {
+        // A restart truncates the index, and the search index can be ahead of the boundaries.
+        let max_count = if level == 0 { reader.version.tree.get_leaf_count() } else { u64::MAX };
+        if node >= node_count.min(nodes.node_count).min(max_count) {
             (self.level, self.node) = (level + 1, 0);
             return Ok(Some(0));
         }
@@ -96,7 +97,8 @@ impl ActivityVerifier {
                     let posting = stored.next().transpose()?;
                     if posting != combine_next_postings(expected)? {
                         let message = format!(
-                            "node {node} of {NAME_PREFIX}-level-{level} was not derived from the blocks"
+                            "node {node} of {}{level} was not derived from the blocks",
+                            kind.get_name_prefix()
                         );
                         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
                     }
@@ -115,7 +117,10 @@ impl ActivityVerifier {
             }
             Progress::Deriving(segments, holds) => {
                 let segment = reader.read_segment(node * FANOUT + segments.len() as u64)?;
-                let (changes, weight) = verify_segment(history, reader, segment, holds)?;
+                let (changes, weight) = match kind {
+                    TreeKind::Balances => verify_segment(history, reader, segment, holds)?,
+                    TreeKind::Search => derive_keys(history, segment)?,
+                };
                 segments.push(changes.into());
                 return Ok(Some(weight as u64 * WEIGHT_COST_BYTES));
             }
@@ -125,6 +130,14 @@ impl ActivityVerifier {
             stored: nodes.read_postings(node)?,
         };
         Ok(Some(0))
+    }
+}
+
+/// A stored offset that is out of range is corruption.
+pub(super) fn classify_range_error(error: io::Error) -> io::Error {
+    match error.kind() {
+        io::ErrorKind::InvalidInput => io::Error::new(io::ErrorKind::InvalidData, error),
+        _ => error,
     }
 }
 

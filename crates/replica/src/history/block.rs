@@ -19,7 +19,7 @@ use super::event_path;
 use crate::health::create_quarantine_error;
 
 /// What is stored about a block besides its log entry.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct BlockRecord {
     pub header: BlockHeader,
     pub results: BlockResults,
@@ -46,12 +46,12 @@ pub fn decode_block(entry: &Entry) -> io::Result<Block> {
     }
     Block::decode(&entry.payload).map_err(|error| match error {
         DecodeError::Version { .. } => error.into(),
-        _ => report_rewritten_block(entry.index, error),
+        _ => create_rewritten_block_error(entry.index, error),
     })
 }
 
 /// Returns the error for a block that has valid checksums but is not the one that was committed.
-pub(crate) fn report_rewritten_block(height: u64, cause: impl Display) -> io::Error {
+pub(crate) fn create_rewritten_block_error(height: u64, cause: impl Display) -> io::Error {
     let cause = format!("the stored block {height} was rewritten: {cause}");
     create_quarantine_error(QuarantineKind::RewrittenBlock, cause)
 }
@@ -75,13 +75,16 @@ impl ExecutedBlock {
     /// Joins a log entry with its encoded [`BlockRecord`].
     pub fn decode(entry: &Entry, record: &[u8]) -> io::Result<Self> {
         let height = entry.index;
-        let record =
-            BlockRecord::decode(record).map_err(|error| report_rewritten_block(height, error))?;
+        let record = BlockRecord::decode(record)
+            .map_err(|error| create_rewritten_block_error(height, error))?;
         let block = decode_block(entry)?;
         let shape =
             (record.header.height, record.results.outcomes.len(), record.results.commands.len());
         if shape != (height, block.requests.len(), block.commands.len()) {
-            return Err(report_rewritten_block(height, "its results are those of another block"));
+            return Err(create_rewritten_block_error(
+                height,
+                "its results are those of another block",
+            ));
         }
         Ok(Self::new(block, record, None))
     }
@@ -121,7 +124,7 @@ impl ExecutedBlock {
 
     pub fn get_event(&self, index: u32) -> io::Result<Event<'_>> {
         let event = self.record.results.get_event(&self.block, index as usize);
-        event.ok_or_else(|| self.report_mismatch())
+        event.ok_or_else(|| self.create_mismatch_error())
     }
 
     /// Returns whether every event is known to match the header.
@@ -135,7 +138,7 @@ impl ExecutedBlock {
             let tree = self.record.results.build_tree(&self.block);
             (tree.head() == self.record.header.events).then_some(tree)
         };
-        (self.tree.get_or_init(build_tree).as_ref()).ok_or_else(|| self.report_mismatch())
+        (self.tree.get_or_init(build_tree).as_ref()).ok_or_else(|| self.create_mismatch_error())
     }
 
     /// Compares the block's `time_ms` and `is_sealed` with its header. `previous_time_ms` is that
@@ -143,9 +146,9 @@ impl ExecutedBlock {
     pub fn verify_time_and_seal(&self, previous_time_ms: u64) -> io::Result<()> {
         let (block, header) = (&self.block, &self.record.header);
         let time_ms = previous_time_ms.max(block.time_ms);
-        if (header.time_ms, header.is_sealed) != (time_ms, block.is_sealed) {
+        if (header.time_ms, header.is_signing_point) != (time_ms, block.is_signing_point) {
             let cause = "its time or its seal does not match its header";
-            return Err(report_rewritten_block(self.height(), cause));
+            return Err(create_rewritten_block_error(self.height(), cause));
         }
         Ok(())
     }
@@ -155,11 +158,11 @@ impl ExecutedBlock {
         if self.tree.get().is_some() {
             return self.prove_events(index..index + 1);
         }
-        event_path::build_event_path(self, index.into()).ok_or_else(|| self.report_mismatch())
+        event_path::build_event_path(self, index.into()).ok_or_else(|| self.create_mismatch_error())
     }
 
-    fn report_mismatch(&self) -> io::Error {
-        report_rewritten_block(self.height(), "its events do not match its header")
+    fn create_mismatch_error(&self) -> io::Error {
+        create_rewritten_block_error(self.height(), "its events do not match its header")
     }
 
     fn prove_events(&self, indexes: Range<u32>) -> io::Result<Vec<Hash>> {

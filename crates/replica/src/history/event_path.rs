@@ -31,7 +31,9 @@ pub(super) fn build_event_path(block: &ExecutedBlock, index: u64) -> Option<Vec<
     };
     block.visit_events(|index, event| {
         let subtree_index = u64::from(index) / SUBTREE_SIZE;
-        if let Some((_, leaves)) = tree.subtrees.iter_mut().find(|it| it.0 == subtree_index) {
+        if let Some((_, leaves)) =
+            tree.subtrees.iter_mut().find(|subtree| subtree.0 == subtree_index)
+        {
             leaves.push(event.compute_hash());
         }
     });
@@ -57,7 +59,8 @@ impl NodeSource for PartialTree<'_> {
             Some(level) => (self.subtree_roots, index << level, 1 << level),
             None => {
                 let first = index << level;
-                let subtree = self.subtrees.iter().find(|it| it.0 == first / SUBTREE_SIZE);
+                let subtree =
+                    self.subtrees.iter().find(|subtree| subtree.0 == first / SUBTREE_SIZE);
                 (&subtree.ok_or(MissingNode)?.1[..], first % SUBTREE_SIZE, 1 << level)
             }
         };
@@ -81,8 +84,14 @@ mod tests {
         let results = BlockResults { outcomes: Vec::new(), commands };
         let (tree, previous) = (results.build_tree(&block), Hash::default());
         let (region, events) = (RegionId(0), tree.head());
-        let header =
-            BlockHeader { region, height: 1, previous, time_ms: 0, is_sealed: false, events };
+        let header = BlockHeader {
+            region,
+            height: 1,
+            previous,
+            time_ms: 0,
+            is_signing_point: false,
+            events,
+        };
         (ExecutedBlock::new(block, BlockRecord::new(header, results, &tree), None), tree)
     }
 
@@ -100,10 +109,10 @@ mod tests {
     #[test]
     fn a_rewritten_block_or_record_has_no_path() {
         let edits: [fn(&mut ExecutedBlock); _] = [
-            |it| it.block.commands.swap(1, 2),
-            |it| _ = it.block.commands.pop(),
-            |it| it.record.subtree_roots[1] = Hash::default(),
-            |it| it.record.subtree_roots.clear(),
+            |block| block.block.commands.swap(1, 2),
+            |block| _ = block.block.commands.pop(),
+            |block| block.record.subtree_roots[1] = Hash::default(),
+            |block| block.record.subtree_roots.clear(),
         ];
         for edit in edits {
             let (mut block, _) = create_stored_block(300);

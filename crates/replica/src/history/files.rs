@@ -11,10 +11,13 @@ use zledger_merkle::{
 };
 use zledger_state::{Ledger, Outbox, TreeHeads};
 use zledger_storage::{Disk, RecordFile, TreeFile, is_index_file_name};
-use zledger_types::encoding::{Format, Tag};
-use zledger_types::{Hash, OutcomeParcel, RegionId, Stream};
+use zledger_types::encoding::Format;
+use zledger_types::encoding::Tag;
+use zledger_types::{Checkpoint, Hash, MaskTable, OutcomeBatch, RegionId, Stream};
 
 use super::ExecutedBlock;
+use super::block_files::BlockFiles;
+use super::record_hashes::RecordHashes;
 use super::resolutions::{Resolution, Resolutions};
 use crate::activity::ActivityIndex;
 
@@ -27,7 +30,14 @@ pub(crate) const SCRUB_POSITION_NAME: &str = "derived-scrub-position";
 
 /// Returns whether a replica gives `name` to a derived file. It leaves all other files alone.
 pub(crate) fn is_derived_name(name: &str) -> bool {
-    is_append_only_name(name) || is_index_file_name(INDEX_NAME, name) || name == SCRUB_POSITION_NAME
+    is_append_only_name(name)
+        || name.strip_suffix(".tmp").is_some_and(is_length_name)
+        || is_index_file_name(INDEX_NAME, name)
+        || name == SCRUB_POSITION_NAME
+}
+
+fn is_length_name(name: &str) -> bool {
+    is_append_only_name(name) && (name.ends_with(".length") || name.ends_with(".start"))
 }
 
 /// Returns whether `name` is that of one of the [`Files`].
@@ -36,19 +46,46 @@ fn is_append_only_name(name: &str) -> bool {
     let (stem, extension) = name.split_once('.').unwrap_or((name, ""));
     let is_known_stem = match stem.rsplit_once('-').filter(|it| it.1.parse::<u8>().is_ok()) {
         Some((kind, _)) => {
-            matches!(kind, "holds" | "outcomes" | "resolutions" | "received" | "activity-level")
+            matches!(
+                kind,
+                "holds"
+                    | "outcomes"
+                    | "resolutions"
+                    | "received"
+                    | "activity-level"
+                    | "activity-search"
+            )
         }
-        None => matches!(stem, "blocks" | "checkpoints" | "activity-segments"),
+        None => matches!(
+            stem,
+            "blocks"
+                | "checkpoints"
+                | "sections"
+                | "activity-segments"
+                | "activity-flows"
+                | "activity-search-headers"
+        ),
     };
-    is_known_stem && matches!(extension, "" | "offsets" | "tree" | "keys" | "nodes")
+    is_known_stem
+        && matches!(extension, "" | "offsets" | "tree" | "keys" | "nodes" | "tree.start" | "length")
 }
 
-/// Records, each with one leaf in a Merkle tree.
+/// Records, each with one leaf in a Merkle tree. A batch of holds gets its leaf once it may be
+/// sent.
 #[derive(Clone)]
 pub(crate) struct HashedFile {
     pub records: RecordFile,
     pub tree: TreeFile,
     name: Arc<str>,
+    record_hashes: Arc<RecordHashes>,
+}
+
+/// A checkpoint is hashed with its heads concealed.
+fn hash_record(record: &[u8]) -> Hash {
+    match record.first() == Some(&(Tag::Checkpoint as u8)) {
+        true => Checkpoint::hash_encoding(record),
+        false => hash_leaf(record),
+    }
 }
 
 fn report_foreign_item(name: &str, index: u64) -> io::Error {
@@ -58,7 +95,18 @@ fn report_foreign_item(name: &str, index: u64) -> io::Error {
 
 impl HashedFile {
     fn open(disk: &Arc<dyn Disk>, name: &str, length: u64, owner: u64) -> io::Result<Self> {
+        Self::open_with_leaf_count(disk, name, length, length, owner)
+    }
+
+    fn open_with_leaf_count(
+        disk: &Arc<dyn Disk>,
+        name: &str,
+        length: u64,
+        leaf_count: u64,
+        owner: u64,
+    ) -> io::Result<Self> {
         Ok(Self {
+            record_hashes: Arc::default(),
             name: name.into(),
             records: RecordFile::open(
                 disk.clone(),
@@ -69,10 +117,19 @@ impl HashedFile {
             tree: TreeFile::open(
                 disk.clone(),
                 &format!("{DERIVED_PREFIX}{name}.tree"),
-                length,
+                leaf_count,
                 owner,
             )?,
         })
+    }
+
+    /// `unsent_hashes` are those of the records without leaves.
+    pub(super) fn load_record_hashes(
+        &self,
+        unsent_hashes: impl Iterator<Item = Hash>,
+        masks: MaskTable,
+    ) {
+        self.record_hashes.load((self.tree.len()..).zip(unsent_hashes), masks);
     }
 
     pub fn append(&self, record: &[u8], leaf: Hash) -> io::Result<()> {
@@ -80,49 +137,85 @@ impl HashedFile {
         self.records.append(record)
     }
 
-    /// Returns the record at `index` of a file whose leaves are the hashes of its records, if it
-    /// leads to the root of the tree, which is in memory.
+    /// Returns the record at `index`, if it leads to the root of the tree, which is in memory, or has
+    /// the hash that execution gave it.
     pub fn read_verified_record(&self, index: u64) -> io::Result<Bytes> {
         let record = self.records.read(index)?;
-        self.verify_leaves(index, &[hash_leaf(&record)])?;
+        self.verify_records(index, std::slice::from_ref(&record))?;
         Ok(record)
     }
 
-    /// Verifies the nodes and the retained records at `indexes` of such a file, and returns the size
-    /// of those records. No other thread may discard records meanwhile.
+    /// Like [`Self::read_verified_record`], for consecutive records.
+    pub fn read_verified_range(&self, indexes: Range<u64>) -> io::Result<Vec<Bytes>> {
+        let records = self.records.read_range(indexes.clone())?;
+        self.verify_records(indexes.start, &records)?;
+        Ok(records)
+    }
+
+    /// Verifies the nodes and the retained records at `indexes`, and returns the size of those
+    /// records. No other thread may discard records meanwhile.
     pub fn verify_items(&self, indexes: Range<u64>) -> io::Result<u64> {
-        if indexes.is_empty() {
-            return Ok(0);
+        let leaf_indexes = indexes.start..indexes.end.min(self.tree.len());
+        if !leaf_indexes.is_empty() {
+            let leaves = self.tree.read_consistent_leaves(leaf_indexes)?;
+            let leaves = leaves.ok_or_else(|| self.create_mismatch_error(indexes.start))?;
+            self.verify_leaves(indexes.start, &leaves)?;
         }
-        let leaves = self.tree.read_consistent_leaves(indexes.clone())?;
-        let mut leaves = leaves.ok_or_else(|| self.report_mismatch(indexes.start))?;
-        self.verify_leaves(indexes.start, &leaves)?;
         let retained = indexes.start.max(self.records.get_first_index())..indexes.end;
         let records =
-            if retained.is_empty() { Vec::new() } else { self.records.read_range(retained)? };
-        if records.iter().rev().any(|record| Some(hash_leaf(record)) != leaves.pop()) {
-            return Err(self.report_mismatch(indexes.start));
-        }
+            if retained.is_empty() { Vec::new() } else { self.read_verified_range(retained)? };
         Ok(records.iter().map(|record| record.len() as u64).sum())
+    }
+
+    fn verify_records(&self, first_index: u64, records: &[Bytes]) -> io::Result<()> {
+        let result = self.compare_records(first_index, records);
+        // A discard since the read has removed the hashes. A second read reports that.
+        if result.is_err() && first_index < self.records.get_first_index() {
+            self.records.read(first_index)?;
+        }
+        result
+    }
+
+    fn compare_records(&self, first_index: u64, records: &[Bytes]) -> io::Result<()> {
+        let (mut start, mut leaves) = (first_index, Vec::new());
+        for (index, record) in (first_index..).zip(records) {
+            let hash = hash_record(record);
+            let Some(expected) = self.record_hashes.get_hash(index) else {
+                leaves.push(self.record_hashes.compute_leaf(record, hash));
+                continue;
+            };
+            if hash != expected {
+                return Err(self.create_mismatch_error(index));
+            }
+            self.verify_leaves(start, &std::mem::take(&mut leaves))?;
+            start = index + 1;
+        }
+        self.verify_leaves(start, &leaves)
     }
 
     fn verify_leaves(&self, first_index: u64, leaves: &[Hash]) -> io::Result<()> {
         let (head, end_index) = (self.tree.head(), first_index + leaves.len() as u64);
+        if leaves.is_empty() {
+            return Ok(());
+        }
+        if end_index > head.size {
+            return Err(self.create_mismatch_error(first_index));
+        }
         let proof = prove_range(&self.tree, first_index..end_index, head.size)?;
         verify_range(leaves, first_index, &proof, &head)
-            .map_err(|_| self.report_mismatch(first_index))
+            .map_err(|_| self.create_mismatch_error(first_index))
     }
 
-    fn report_mismatch(&self, index: u64) -> io::Error {
+    fn create_mismatch_error(&self, index: u64) -> io::Error {
         report_foreign_item(&self.name, index)
     }
 
-    /// Returns the root of the tree and a hash of the last records, as of the end of `indexes`.
-    fn hash_tails(&self, indexes: Range<u64>) -> io::Result<[Hash; 2]> {
-        Ok([compute_tree_head(&self.tree, indexes.end)?.root, self.records.hash_tail(indexes)?])
+    /// Returns the root of the first `leaf_count` leaves, and a hash of the last records of `indexes`.
+    fn hash_tails(&self, indexes: Range<u64>, leaf_count: u64) -> io::Result<[Hash; 2]> {
+        Ok([compute_tree_head(&self.tree, leaf_count)?.root, self.records.hash_tail(indexes)?])
     }
 
-    fn sync(&self) -> io::Result<()> {
+    pub fn sync(&self) -> io::Result<()> {
         self.tree.sync()?;
         self.records.sync()
     }
@@ -146,38 +239,39 @@ pub(crate) struct FileLengths {
     peers: Vec<[u64; 4]>,
     /// The nodes on each level of the activity index.
     activity: Vec<u64>,
+    /// Version 1 lacks it, so [`SnapshotLayout`](super::SnapshotLayout) stores it.
+    #[serde(skip)]
+    pub sections: u64,
+    /// The same for the leaves of each region's holds. Empty if every channel batch has its leaf.
+    #[serde(skip)]
+    pub hold_leaves: Vec<u64>,
 }
 
 impl FileLengths {
+    fn get_hold_leaf_count(&self, region_index: usize) -> u64 {
+        let record_count = self.peers.get(region_index).map_or(0, |lengths| lengths[0]);
+        self.hold_leaves.get(region_index).copied().unwrap_or(record_count)
+    }
+
     /// Returns these lengths with an empty activity index.
     pub fn without_activity(&self) -> Self {
         Self { activity: Vec::new(), ..self.clone() }
     }
 }
 
-/// The first chunk of a snapshot: what the other files must have for it to be usable.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct SnapshotLayout {
-    /// The term of the last executed entry.
-    pub term: u64,
-    pub lengths: FileLengths,
-}
-
-impl Format for SnapshotLayout {
-    const TAG: Tag = Tag::SnapshotLayout;
-}
-
 /// Clones share the files.
 #[derive(Clone)]
 pub(crate) struct Files {
     /// Block `height` has index `height - 1`.
-    pub blocks: HashedFile,
+    pub blocks: BlockFiles,
     /// Checkpoint `number` has index `number - 1`.
     pub checkpoints: HashedFile,
     /// One per region. The region's own stays empty.
     pub peers: Vec<PeerFiles>,
     /// The executor does not append to it, and [`Self::sync`] leaves it out.
     pub activity: Arc<ActivityIndex>,
+    /// The [sections](super::section). The same applies to them.
+    pub sections: HashedFile,
     /// The names of all these files.
     pub names: Arc<[String]>,
 }
@@ -190,12 +284,24 @@ impl Files {
         lengths: &FileLengths,
         owner: u64,
     ) -> io::Result<Self> {
+        let blocks =
+            BlockFiles::open(disk, &format!("{DERIVED_PREFIX}blocks"), lengths.blocks, owner)?;
+        let activity = ActivityIndex::open(disk, &lengths.activity, owner)?;
+        activity.verify_headers(&blocks.tree)?;
         let peers = (0..region_count).map(|index| {
             let [holds, outcomes, resolutions, received] =
                 lengths.peers.get(index).copied().unwrap_or_default();
             let resolutions_name = format!("{DERIVED_PREFIX}resolutions-{index}");
+            let leaf_count = lengths.get_hold_leaf_count(index);
+            let holds_name = format!("holds-{index}");
             Ok(PeerFiles {
-                holds: HashedFile::open(disk, &format!("holds-{index}"), holds, owner)?,
+                holds: HashedFile::open_with_leaf_count(
+                    disk,
+                    &holds_name,
+                    holds,
+                    leaf_count,
+                    owner,
+                )?,
                 outcomes: HashedFile::open(disk, &format!("outcomes-{index}"), outcomes, owner)?,
                 resolutions: Resolutions::open(
                     disk.clone(),
@@ -212,33 +318,38 @@ impl Files {
             })
         });
         Ok(Self {
-            blocks: HashedFile::open(disk, "blocks", lengths.blocks, owner)?,
+            blocks,
             checkpoints: HashedFile::open(disk, "checkpoints", lengths.checkpoints, owner)?,
             peers: peers.collect::<io::Result<_>>()?,
-            activity: Arc::new(ActivityIndex::open(disk, &lengths.activity, owner)?),
+            activity: Arc::new(activity),
+            sections: HashedFile::open(disk, "sections", lengths.sections, owner)?,
             names: disk.list()?.into_iter().filter(|name| is_append_only_name(name)).collect(),
         })
     }
 
-    pub fn list_parcel_and_checkpoint_files(&self) -> impl Iterator<Item = &HashedFile> {
+    pub fn list_channel_batch_and_checkpoint_files(&self) -> impl Iterator<Item = &HashedFile> {
         self.peers
             .iter()
             .flat_map(|peer| [&peer.holds, &peer.outcomes, &peer.received_outcomes])
-            .chain([&self.checkpoints])
+            .chain([&self.checkpoints, &self.sections])
     }
 
-    /// Frees the space of up to `max_count` hold parcels before each region's index in
-    /// `first_unresolved_parcels`, and returns their size.
+    /// Frees the space of up to `max_count` hold batches before each region's index in
+    /// `first_unresolved_channel_batches`, and returns their size.
     pub fn discard_resolved_holds(
         &self,
-        first_unresolved_parcels: &[u64],
+        first_unresolved_channel_batches: &[u64],
         max_count: u64,
     ) -> io::Result<u64> {
-        let outboxes = self.peers.iter().map(|peer| &peer.holds.records);
-        let discard = |(outbox, &end_index): (&RecordFile, &u64)| {
-            outbox.discard_before(end_index.min(outbox.get_first_index().saturating_add(max_count)))
-        };
-        outboxes.zip(first_unresolved_parcels).map(discard).sum()
+        let outboxes = self.peers.iter().map(|peer| &peer.holds);
+        let discard =
+            |(HashedFile { records, record_hashes, .. }, &end_index): (&HashedFile, &u64)| {
+                let end_index = end_index.min(records.get_first_index().saturating_add(max_count));
+                records
+                    .discard_before(end_index)
+                    .inspect(|_| record_hashes.remove_before(end_index))
+            };
+        outboxes.zip(first_unresolved_channel_batches).map(discard).sum()
     }
 
     pub fn get_stream(&self, peer: RegionId, stream: Stream) -> &HashedFile {
@@ -250,6 +361,12 @@ impl Files {
     }
 
     pub fn get_lengths(&self) -> FileLengths {
+        let (activity, sections) = (self.activity.get_node_counts(), self.sections.records.len());
+        FileLengths { activity, sections, ..self.get_executed_lengths() }
+    }
+
+    /// Omits the files that are built in the background, so all replicas agree on the result.
+    pub fn get_executed_lengths(&self) -> FileLengths {
         let peers = self.peers.iter().map(|peer| {
             [
                 peer.holds.records.len(),
@@ -258,11 +375,15 @@ impl Files {
                 peer.received_outcomes.records.len(),
             ]
         });
+        let holds = || self.peers.iter().map(|peer| &peer.holds);
+        let has_unsent = holds().any(|file| file.tree.len() != file.records.len());
+        let hold_leaves = holds().filter(|_| has_unsent).map(|file| file.tree.len()).collect();
         FileLengths {
             blocks: self.blocks.records.len(),
             checkpoints: self.checkpoints.records.len(),
+            hold_leaves,
             peers: peers.collect(),
-            activity: self.activity.get_node_counts(),
+            ..FileLengths::default()
         }
     }
 
@@ -271,17 +392,26 @@ impl Files {
     pub fn compute_fingerprint(
         &self,
         lengths: &FileLengths,
-        first_unresolved_parcels: &[u64],
+        first_unresolved_channel_batches: &[u64],
     ) -> io::Result<Hash> {
         let mut hashes = self.activity.hash_tails(&lengths.activity)?;
-        hashes.extend(self.blocks.hash_tails(0..lengths.blocks)?);
-        hashes.extend(self.checkpoints.hash_tails(0..lengths.checkpoints)?);
-        let peers = self.peers.iter().zip(&lengths.peers).zip(first_unresolved_parcels);
-        for ((peer, &[holds, outcomes, resolutions, received]), &first_unresolved) in peers {
-            hashes.extend(peer.holds.hash_tails(first_unresolved..holds)?);
-            hashes.extend(peer.outcomes.hash_tails(0..outcomes)?);
+        hashes.extend(self.blocks.hash_tails(lengths.blocks)?);
+        hashes.extend(self.checkpoints.hash_tails(0..lengths.checkpoints, lengths.checkpoints)?);
+        let peers = self.peers.iter().zip(&lengths.peers).zip(first_unresolved_channel_batches);
+        for (index, ((peer, &[holds, outcomes, resolutions, received]), &first_unresolved)) in
+            peers.enumerate()
+        {
+            hashes.extend(
+                peer.holds
+                    .hash_tails(first_unresolved..holds, lengths.get_hold_leaf_count(index))?,
+            );
+            hashes.extend(peer.outcomes.hash_tails(0..outcomes, outcomes)?);
             hashes.push(peer.resolutions.hash_tail(resolutions)?);
-            hashes.extend(peer.received_outcomes.hash_tails(0..received)?);
+            hashes.extend(peer.received_outcomes.hash_tails(0..received, received)?);
+        }
+        // Without sections, the result is that of release 0.3.
+        if lengths.sections > 0 {
+            hashes.extend(self.sections.hash_tails(0..lengths.sections, lengths.sections)?);
         }
         Ok(compute_root(&hashes))
     }
@@ -292,9 +422,23 @@ impl Files {
         let streams = (self.peers.iter().zip(&channels)).flat_map(|(peer, channel)| {
             [(&peer.holds, channel.holds), (&peer.outcomes, channel.outcomes)]
         });
-        let mut pairs = streams.chain([(&self.blocks, blocks), (&self.checkpoints, checkpoints)]);
+        if self.blocks.tree.head() != blocks {
+            return Err(report_foreign_item("blocks", blocks.size));
+        }
+        let mut pairs = streams.chain([(&self.checkpoints, checkpoints)]);
         let mismatch = pairs.find(|(file, head)| file.tree.head() != *head);
-        mismatch.map_or(Ok(()), |(file, head)| Err(file.report_mismatch(head.size)))
+        mismatch.map_or(Ok(()), |(file, head)| Err(file.create_mismatch_error(head.size)))
+    }
+
+    /// Takes what verifies the hold batches whose leaves are missing or masked from `ledger`, at whose
+    /// height the files end.
+    pub fn load_record_hashes(&self, ledger: &Ledger) {
+        let channels = ledger.get_view().channels.into_iter();
+        for ((peer, files), channel) in (0..).map(RegionId).zip(&self.peers).zip(channels) {
+            files
+                .holds
+                .load_record_hashes(ledger.list_unsent_hashes(peer), channel.cancellations.masks);
+        }
     }
 
     /// Compares the last item of each parcel, checkpoint and resolution file with its tree or with
@@ -304,24 +448,27 @@ impl Files {
         &self,
         read_block: impl Fn(u64) -> io::Result<Option<ExecutedBlock>>,
     ) -> io::Result<()> {
-        for file in self.list_parcel_and_checkpoint_files() {
+        for file in self.list_channel_batch_and_checkpoint_files() {
             file.verify_items(file.records.len().saturating_sub(1)..file.records.len())?;
         }
         for (peer, files) in (0..).map(RegionId).zip(&self.peers) {
             let Some(index) = files.resolutions.len().checked_sub(1) else { continue };
-            let report_mismatch = || report_foreign_item(&format!("resolutions-{}", peer.0), index);
+            let create_mismatch_error =
+                || report_foreign_item(&format!("resolutions-{}", peer.0), index);
             let height = files.resolutions.read(index)?.1.position.height;
-            let block = read_block(height)?.ok_or_else(report_mismatch)?;
+            let block = read_block(height)?.ok_or_else(create_mismatch_error)?;
             // A rebuild must not adopt a rewritten block, which its next reader reports.
             if block.get_tree().is_err() {
                 continue;
             }
             let last = block.list_resolutions().into_iter().rfind(|it| it.0 == peer);
-            let (_, end_sequence, resolution) = last.ok_or_else(report_mismatch)?;
+            let (_, end_sequence, resolution) = last.ok_or_else(create_mismatch_error)?;
             self.verify_resolution(peer, index, (end_sequence, resolution))?;
-            if let Some((_, parcel)) = block.list_received_outcomes().rfind(|it| it.0 == peer) {
+            if let Some((_, channel_batch)) =
+                block.list_received_outcomes().rfind(|it| it.0 == peer)
+            {
                 let index = files.received_outcomes.records.len().saturating_sub(1);
-                self.verify_received_outcomes(peer, index, parcel)?;
+                self.verify_received_outcomes(peer, index, channel_batch)?;
             }
         }
         Ok(())
@@ -346,11 +493,11 @@ impl Files {
         &self,
         peer: RegionId,
         index: u64,
-        expected: &OutcomeParcel,
+        expected: &OutcomeBatch,
     ) -> io::Result<()> {
         let file = &self.peers[peer.index()].received_outcomes;
         if index >= file.tree.len() || file.tree.get_node(0, index)? != expected.compute_hash() {
-            return Err(file.report_mismatch(index));
+            return Err(file.create_mismatch_error(index));
         }
         Ok(())
     }
@@ -358,6 +505,13 @@ impl Files {
     /// Returns the hash of the header at `height`, which is at least 1.
     pub fn read_header_hash(&self, height: u64) -> io::Result<Hash> {
         self.blocks.tree.get_node(0, height - 1)
+    }
+
+    /// Also syncs the files that are built in the background.
+    pub fn sync_all(&self) -> io::Result<()> {
+        self.sync()?;
+        self.activity.sync()?;
+        self.sections.sync()
     }
 
     pub fn sync(&self) -> io::Result<()> {
@@ -373,17 +527,23 @@ impl Files {
 }
 
 impl Outbox for Files {
-    fn append_parcel(
+    fn append_channel_batch(
         &mut self,
         peer: RegionId,
         stream: Stream,
-        parcel: &[u8],
-        leaf: Hash,
+        channel_batch: &[u8],
     ) -> io::Result<()> {
-        self.get_stream(peer, stream).append(parcel, leaf)
+        let HashedFile { records, record_hashes, .. } = self.get_stream(peer, stream);
+        record_hashes.insert_hash(records.len(), hash_leaf(channel_batch));
+        records.append(channel_batch)
     }
 
-    fn read_parcel(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+    fn append_leaf(&mut self, peer: RegionId, stream: Stream, leaf: Hash) -> io::Result<()> {
+        let HashedFile { tree, record_hashes, .. } = self.get_stream(peer, stream);
+        tree.append(leaf).map(|()| record_hashes.remove_if_leaf(tree.len() - 1, leaf))
+    }
+
+    fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
         self.get_stream(peer, stream).read_verified_record(index)
     }
 }

@@ -69,7 +69,7 @@ impl IndexRecovery {
         self.snapshot_height.saturating_sub(self.indexed_height.load(Ordering::Acquire))
     }
 
-    fn compute_fingerprint(&self, header_hash: Hash) -> u64 {
+    pub fn compute_fingerprint(&self, header_hash: Hash) -> u64 {
         // The suffix makes release 0.3, which has other payment keys, refuse this index.
         self.hasher.hash(&[&header_hash.0[..], &[1]].concat())
     }

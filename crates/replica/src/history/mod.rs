@@ -4,15 +4,22 @@
 //! so a payload is stored once.
 
 mod block;
+mod block_files;
 mod event_path;
 mod files;
 mod index_recovery;
+mod key_hasher;
 mod key_probe;
 mod outcomes;
 mod payments;
+mod preparer;
 mod reader;
+mod record_hashes;
 mod resolutions;
 mod scan;
+mod section;
+mod section_copy;
+mod snapshot_layout;
 #[cfg(test)]
 mod tests;
 
@@ -22,19 +29,25 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use siphasher::sip::SipHasher13;
 use zledger_consensus::LogSource;
 use zledger_storage::{Index, LogReader};
 use zledger_types::encoding::Format;
-use zledger_types::{Checkpoint, Genesis, Hash, Position, RegionView, RequestKey};
+use zledger_types::view::RegionView;
+use zledger_types::{
+    CertifiedStateRoot, Checkpoint, Genesis, Hash, Position, ProtocolVersion, RequestKey,
+};
 
 pub use self::block::decode_block;
-pub(crate) use self::block::{BlockRecord, ExecutedBlock, report_rewritten_block};
+pub(crate) use self::block::{BlockRecord, ExecutedBlock, create_rewritten_block_error};
 pub(crate) use self::files::{
-    Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, SnapshotLayout, is_derived_name,
+    FileLengths, Files, HashedFile, INDEX_NAME, SCRUB_POSITION_NAME, is_derived_name,
 };
 pub(crate) use self::index_recovery::IndexRecovery;
+pub(crate) use self::key_hasher::KeyHasher;
+use self::preparer::Preparer;
 pub(crate) use self::reader::{HistoryReader, LoadedBlock, Side};
+pub(crate) use self::section::{RunningTotals, Section, SectionBuilder, find_capture};
+pub(crate) use self::snapshot_layout::SnapshotLayout;
 
 const EVENT_INDEX_BITS: u32 = 17;
 
@@ -63,7 +76,8 @@ pub(crate) struct History {
     /// Maps the keyed hash of a side and a request key to the position of its first event, and
     /// that of a secondary key to the position of each of its events.
     pub index: Index,
-    index_hasher: SipHasher13,
+    pub preparer: Preparer,
+    index_hasher: KeyHasher,
     genesis: Arc<Genesis>,
     pub index_recovery: IndexRecovery,
     cache: Mutex<BlockCache>,
@@ -72,6 +86,7 @@ pub(crate) struct History {
     /// the block changes that. A view is therefore never older than a height loaded before it.
     height: AtomicU64,
     view: Mutex<Arc<RegionView>>,
+    state_root: Mutex<Option<Arc<CertifiedStateRoot>>>,
 }
 
 impl History {
@@ -81,21 +96,24 @@ impl History {
         log: LogReader,
         files: Files,
         index: Index,
-        index_secret: &[u8; 16],
+        index_hasher: impl Into<KeyHasher>,
         max_cache_weight: usize,
         view: RegionView,
     ) -> Self {
+        let index_hasher = index_hasher.into();
         Self {
             genesis,
-            index_recovery: IndexRecovery::new(&index, index_secret, view.height),
+            index_recovery: IndexRecovery::new(&index, &index_hasher.get_secret(), view.height),
             log,
             files,
             index,
-            index_hasher: SipHasher13::new_with_key(index_secret),
+            index_hasher,
+            preparer: Preparer::default(),
             cache: Mutex::default(),
             max_cache_weight,
             height: view.height.into(),
             view: Mutex::new(Arc::new(view)),
+            state_root: Mutex::default(),
         }
     }
 
@@ -104,9 +122,27 @@ impl History {
         self.height.load(Ordering::Acquire)
     }
 
-    /// Returns the cross-region state after the last block that had a hold, a command or a seal.
+    /// Returns the protocol version of the first block.
+    pub fn get_initial_version(&self) -> zledger_types::ProtocolVersion {
+        self.genesis.protocol_version()
+    }
+
+    /// Returns the cross-region state after the last block that had a hold, a command or a signing
+    /// point.
     pub fn get_view(&self) -> Arc<RegionView> {
         self.view.lock().clone()
+    }
+
+    /// Returns the highest state root that an executed block has recorded.
+    pub fn get_state_root(&self) -> Option<Arc<CertifiedStateRoot>> {
+        self.state_root.lock().clone()
+    }
+
+    pub fn raise_state_root(&self, certified: &Arc<CertifiedStateRoot>) {
+        let mut latest = self.state_root.lock();
+        if latest.as_ref().is_none_or(|latest| latest.root.height < certified.root.height) {
+            *latest = Some(certified.clone());
+        }
     }
 
     /// Returns the height of the last executed block, and the view as of exactly that height.
@@ -134,6 +170,10 @@ impl History {
         self.index_recovery.check_block(block.height(), header_hash)?;
         for checkpoint in checkpoints {
             self.files.checkpoints.append(&checkpoint.encode(), checkpoint.compute_hash())?;
+        }
+        let version = new_view.as_ref().map(|view| view.administration.protocol_version);
+        if version.is_some_and(|version| version >= ProtocolVersion::V4) {
+            self.files.blocks.start_compact_layout()?;
         }
         self.files.blocks.append(&block.record.encode(), header_hash)?;
         self.insert_keys(&block);
@@ -190,10 +230,7 @@ impl History {
     }
 
     fn hash_key(&self, side: Side, key: RequestKey) -> u64 {
-        let mut bytes = [side as u8; 19];
-        bytes[..16].copy_from_slice(&key.id.0);
-        bytes[16..18].copy_from_slice(&key.bank.0.to_le_bytes());
-        self.index_hasher.hash(&bytes)
+        self.index_hasher.hash_key(side, key)
     }
 
     fn insert_keys(&self, block: &ExecutedBlock) {

@@ -1,17 +1,16 @@
 //! Proofs of another region's decisions, from the copy of its outcome stream that this region keeps.
 //!
-//! The path of a parcel needs every leaf of the tree that the destination's head commits to. If
-//! the destination was ahead of the copy at a checkpoint, for example when the link failed, the
+//! The path of a channel batch needs every leaf of the tree that the destination's head commits to.
+//! If the destination was ahead of the copy at a checkpoint, for example when the link failed, the
 //! proof uses the last checkpoint at which it was not. The same root commits to both.
 
 use std::io;
 use std::ops::Range;
 
 use zledger_merkle::{compute_tree_head, prove_inclusion};
-use zledger_state::CommandResult;
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Checkpoint, Command, EarlierCheckpoint, OutcomeParcel, OutcomeProof, RegionId, Transfer,
+    Checkpoint, Command, EarlierCheckpoint, OutcomeBatch, OutcomeProof, RegionId, Transfer,
 };
 
 use super::{ExecutedBlock, History};
@@ -20,11 +19,13 @@ impl ExecutedBlock {
     /// Returns each outcome parcel that the block applied, with the region that it came from.
     pub fn list_received_outcomes(
         &self,
-    ) -> impl DoubleEndedIterator<Item = (RegionId, &OutcomeParcel)> {
+    ) -> impl DoubleEndedIterator<Item = (RegionId, &OutcomeBatch)> {
         self.block.commands.iter().zip(&self.record.results.commands).filter_map(
             |pair| match pair {
-                (Command::DeliverOutcomes(peer, parcel), CommandResult::Resolved(_)) => {
-                    Some((*peer, parcel))
+                (Command::DeliverOutcomes(peer, channel_batch), result)
+                    if result.is_resolution() =>
+                {
+                    Some((*peer, channel_batch))
                 }
                 _ => None,
             },
@@ -33,12 +34,12 @@ impl ExecutedBlock {
 }
 
 impl History {
-    /// Appends the outcome parcels that `block` applied. The state machine applies each parcel of
-    /// a stream once and in order, so the copy has the same leaves as the original.
+    /// Appends the outcome batches that `block` applied. The state machine applies each channel
+    /// batch of a stream once and in order, so the copy has the same leaves as the original.
     pub(super) fn append_received_outcomes(&self, block: &ExecutedBlock) -> io::Result<()> {
-        block.list_received_outcomes().try_for_each(|(peer, parcel)| {
+        block.list_received_outcomes().try_for_each(|(peer, channel_batch)| {
             let copy = &self.files.peers[peer.index()].received_outcomes;
-            copy.append(&parcel.encode(), parcel.compute_hash())
+            copy.append(&channel_batch.encode(), channel_batch.compute_hash())
         })
     }
 
@@ -57,7 +58,7 @@ impl History {
             checkpoint
                 .cut
                 .get_channel(destination, source)
-                .map(|it| it.outcomes)
+                .map(|channel| channel.outcomes)
                 .unwrap_or_default()
         };
         let length = copy.records.len();
@@ -76,9 +77,9 @@ impl History {
         if index == tree.size || compute_tree_head(&copy.tree, tree.size)? != tree {
             return Ok(None);
         }
-        let parcel = self.read_outcomes(destination, index)?;
+        let channel_batch = self.read_outcomes(destination, index)?;
         let path = prove_inclusion(&copy.tree, index, tree.size)?;
-        Ok(Some(OutcomeProof { parcel, index, path, earlier }))
+        Ok(Some(OutcomeProof { channel_batch, index, path, earlier }))
     }
 
     fn prove_checkpoint(&self, number: u64, size: u64) -> io::Result<EarlierCheckpoint> {
@@ -86,15 +87,15 @@ impl History {
         Ok(EarlierCheckpoint { checkpoint: self.read_checkpoint(number)?, path })
     }
 
-    fn read_outcomes(&self, peer: RegionId, index: u64) -> io::Result<OutcomeParcel> {
+    fn read_outcomes(&self, peer: RegionId, index: u64) -> io::Result<OutcomeBatch> {
         let copy = &self.files.peers[peer.index()].received_outcomes;
-        Ok(OutcomeParcel::decode(&copy.read_verified_record(index)?)?)
+        Ok(OutcomeBatch::decode(&copy.read_verified_record(index)?)?)
     }
 }
 
 /// Returns the first index for which `predicate` is false, or the end of the range. It must be true
 /// for a prefix of the range.
-fn find_partition_point(
+pub(super) fn find_partition_point(
     Range { mut start, mut end }: Range<u64>,
     predicate: impl Fn(u64) -> io::Result<bool>,
 ) -> io::Result<u64> {

@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use std::collections::btree_map::Entry;
 use std::io;
 
+use zledger_types::service::TransferRecord;
 use zledger_types::{
     BankId, DebitScope, Event, PaymentKey, PaymentLookup, PaymentRecords, Position, Precondition,
-    ProtocolVersion, RegionId, RequestKey, TransferRecord, get_unix_ms,
+    ProtocolVersion, RegionId, RequestKey, get_unix_ms,
 };
 
 use super::{History, HistoryReader, Side, unpack_position};
@@ -21,8 +22,9 @@ impl History {
     }
 
     fn list_payment_keys(&self, event: &Event<'_>) -> Vec<(BankId, PaymentKey)> {
-        // A refund repeats the transfer of its hold.
-        let Some(transfer) = Side::get_key(event).and(event.get_transfer()) else {
+        // A refund or a cancellation repeats the transfer of its hold.
+        let key = Side::get_key(event).filter(|(side, _)| *side != Side::Cancellation);
+        let Some(transfer) = key.and(event.get_transfer()) else {
             return Vec::new();
         };
         let (sender, receiver) = (transfer.debit_account.bank(), transfer.credit_account.bank());
@@ -48,7 +50,7 @@ impl History {
         let mut bytes = [0; 18];
         bytes[..16].copy_from_slice(&key.0);
         bytes[16..].copy_from_slice(&bank.0.to_le_bytes());
-        self.index_hasher.hash(&bytes)
+        self.index_hasher.hash_bytes(&bytes)
     }
 }
 
@@ -61,7 +63,7 @@ impl HistoryReader<'_> {
     ) -> io::Result<PaymentRecords> {
         let mut records = PaymentRecords { height: self.height(), ..PaymentRecords::default() };
         let keys: Vec<_> = lookup.ids.iter().map(|&id| RequestKey { bank, id }).collect();
-        for (index, position, event) in self.find_transfer_events(&keys)? {
+        for (index, position, _, event) in self.find_transfer_events(&keys)? {
             let record = self.create_record(position, &event)?;
             records.by_id.entry(keys[index].id).or_default().extend(record);
             let payment = event.get_transfer().and_then(|transfer| transfer.get_payment());
@@ -149,7 +151,13 @@ impl HistoryReader<'_> {
         event: &Event<'_>,
     ) -> io::Result<Option<TransferRecord>> {
         let status = self.get_status(event)?;
-        Ok(event.get_transfer().map(|it| TransferRecord { transfer: it.clone(), status, position }))
+        let time_ms = self.read_block(position)?.record.header.time_ms;
+        Ok(event.get_transfer().map(|it| TransferRecord {
+            transfer: it.clone(),
+            status,
+            position,
+            time_ms,
+        }))
     }
 
     /// Returns the positions that have the hash of any of `keys`, newest first.

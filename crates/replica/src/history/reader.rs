@@ -5,11 +5,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use zledger_merkle::{prove_inclusion, prove_range};
+use zledger_types::service::{Status, TransferRecord};
+use zledger_types::view::RegionView;
 use zledger_types::{
-    CredentialId, Event, EventProof, EventRangeProof, MAX_PARCEL_SIZE, MAX_REGION_COUNT, Outcome,
-    Position, RegionId, RegionView, RequestKey, Status,
+    CredentialId, Event, EventProof, EventRangeProof, MAX_CHANNEL_BATCH_SIZE, MAX_REGION_COUNT,
+    Outcome, Position, Reason, RegionId, RequestKey, Transfer,
 };
 
+use super::resolutions::{Resolution, ResolutionKind};
 use super::{ExecutedBlock, History, unpack_position};
 
 /// The number of blocks that one reader keeps, which suits lookups in about the order of the chain.
@@ -22,6 +25,8 @@ pub enum Side {
     Source,
     /// It decided on the transfer, which another region holds.
     Destination,
+    /// It cancelled the hold, or the hold expired.
+    Cancellation,
 }
 
 impl Side {
@@ -30,6 +35,7 @@ impl Side {
         match event {
             Event::Request { request, .. } => request.get_key().map(|key| (Self::Source, key)),
             Event::Decision { transfer, .. } => Some((Self::Destination, transfer.get_key())),
+            Event::Cancellation { transfer, .. } => Some((Self::Cancellation, transfer.get_key())),
             _ => None,
         }
     }
@@ -47,7 +53,9 @@ impl LoadedBlock {
     /// Loads the block of `position`, and verifies that event. A block that is already among
     /// `loaded_blocks` is verified as a whole instead, so no block is loaded a third time.
     pub fn load(history: &History, position: Position, loaded_blocks: &[Self]) -> io::Result<Self> {
-        if let Some(loaded) = loaded_blocks.iter().find(|it| it.block.height() == position.height) {
+        if let Some(loaded) =
+            loaded_blocks.iter().find(|block| block.block.height() == position.height)
+        {
             loaded.block.get_tree()?;
             return Ok(loaded.clone());
         }
@@ -117,9 +125,9 @@ impl<'a> HistoryReader<'a> {
         self.view.administration.is_credential_withdrawn(credential)
     }
 
-    /// Returns whether the sealed `height` can be proven against.
+    /// Returns whether the signing point at `height` can be proven against.
     pub fn covers_height(&self, height: u64) -> bool {
-        height <= self.view.height
+        height <= self.view.height && !self.view.administration.readmissions.is_lost_height(height)
     }
 
     /// Returns the block for reading the event at `position`.
@@ -133,7 +141,7 @@ impl<'a> HistoryReader<'a> {
             None => self.history.read_block(height)?,
             Some(blocks) => {
                 let Some(block) = self.history.get_cached_block(height) else {
-                    let loaded = blocks.iter().find(|it| it.is_verified_at(position));
+                    let loaded = blocks.iter().find(|block| block.is_verified_at(position));
                     self.missing_position = loaded.is_none().then_some(position);
                     return Ok(loaded.ok_or(io::ErrorKind::WouldBlock)?.block.clone());
                 };
@@ -156,6 +164,18 @@ impl<'a> HistoryReader<'a> {
         keys: &[RequestKey],
         mut on_match: impl FnMut(usize, Position, Event<'_>),
     ) -> io::Result<()> {
+        self.find_timed_events(side, keys, |index, position, _, event| {
+            on_match(index, position, event)
+        })
+    }
+
+    /// Like [`Self::find_events`], with the time of each event's block after its position.
+    fn find_timed_events(
+        &mut self,
+        side: Side,
+        keys: &[RequestKey],
+        mut on_match: impl FnMut(usize, Position, u64, Event<'_>),
+    ) -> io::Result<()> {
         let hashes: Vec<_> = keys.iter().map(|&key| self.history.hash_key(side, key)).collect();
         let mut candidates = Vec::new();
         self.history.index.lookup_batch(&hashes, |key_index, packed| {
@@ -167,45 +187,133 @@ impl<'a> HistoryReader<'a> {
             let block = self.read_block(position)?;
             let event = block.get_event(position.index)?;
             if Side::get_key(&event) == Some((side, keys[key_index])) {
-                on_match(key_index, position, event);
+                on_match(key_index, position, block.record.header.time_ms, event);
             }
         }
         Ok(())
     }
 
-    /// Returns the index in `keys`, the position and this region's first event of every transfer
-    /// that has one of `keys`: those that it sent, and then those that it received.
+    /// Returns the index in `keys`, the position, the time and this region's first event of every
+    /// transfer that has one of `keys`: those that it sent, and then those that it received.
     pub fn find_transfer_events(
         &mut self,
         keys: &[RequestKey],
-    ) -> io::Result<Vec<(usize, Position, Event<'static>)>> {
+    ) -> io::Result<Vec<(usize, Position, u64, Event<'static>)>> {
         let mut matches = Vec::new();
         for side in [Side::Source, Side::Destination] {
-            self.find_events(side, keys, |key_index, position, event| {
+            self.find_timed_events(side, keys, |key_index, position, time_ms, event| {
                 if event.get_transfer().is_some() {
-                    matches.push((key_index, position, event.into_owned()));
+                    matches.push((key_index, position, time_ms, event.into_owned()));
                 }
             })?;
         }
         Ok(matches)
     }
 
+    /// Returns the record of the transfer whose first `event` is at `position` and `time_ms`.
+    pub fn describe_transfer(
+        &mut self,
+        position: Position,
+        time_ms: u64,
+        event: &Event<'_>,
+    ) -> io::Result<TransferRecord> {
+        let transfer = event.get_transfer().expect("the event is a transfer's").clone();
+        Ok(TransferRecord { transfer, status: self.get_status(event)?, position, time_ms })
+    }
+
     /// Returns the current status of the request or decision `event`.
     pub fn get_status(&mut self, event: &Event<'_>) -> io::Result<Status> {
         Ok(match *event {
             Event::Request { outcome: Outcome::Rejected(reason), .. } => Status::Rejected(reason),
-            Event::Request { outcome: Outcome::Held { .. }, .. } => {
-                match self.find_resolution(event)? {
-                    None => Status::Held,
-                    Some((_, status)) => status,
-                }
+            Event::Request { outcome: Outcome::Held { sequence }, .. } => {
+                let transfer = event.get_transfer().expect("only a transfer is held");
+                self.get_hold_status(transfer, sequence)?
             }
             Event::Decision { sequence, ref transfer, refusal: Some(reason) } => {
                 let source = transfer.debit_account.region();
-                let is_refunded = self.view.is_refusal_refunded(source, sequence);
+                // An operator's verdict has the same reason, but precedes the source's refund.
+                let is_cancelled =
+                    reason == Reason::Cancelled && !self.was_indeterminate(transfer, sequence);
+                let is_refunded = is_cancelled || self.view.is_refusal_refunded(source, sequence);
                 if is_refunded { Status::Refunded(reason) } else { Status::Held }
             }
             _ => Status::Settled,
+        })
+    }
+
+    fn was_indeterminate(&self, transfer: &Transfer, sequence: u64) -> bool {
+        let records = self.view.administration.readmissions.records.iter();
+        records.flat_map(|record| &record.decisions).any(|decision| {
+            decision.source == transfer.debit_account.region()
+                && decision.sequences.contains(&sequence)
+        })
+    }
+
+    /// Returns the time of the block that released the hold at `position`, if one did.
+    pub fn find_release_time(&mut self, position: Position) -> io::Result<Option<u64>> {
+        let block = self.read_block(position)?;
+        let event = block.get_event(position.index)?;
+        let (&Event::Request { outcome: Outcome::Held { sequence }, .. }, Some(transfer)) =
+            (&event, event.get_transfer())
+        else {
+            return Ok(None);
+        };
+        match self.find_resolution(transfer, sequence)? {
+            Some(Resolution { kind: ResolutionKind::Release, position }) => {
+                Ok(Some(self.read_block(position)?.record.header.time_ms))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn get_hold_status(&mut self, transfer: &Transfer, sequence: u64) -> io::Result<Status> {
+        let position = match self.find_resolution(transfer, sequence)? {
+            None => {
+                let reason = self.get_cancellations(transfer).masks.find_reason(sequence);
+                return Ok(reason.map_or(Status::Held, Status::Refunded));
+            }
+            Some(Resolution { kind: ResolutionKind::Release, .. }) => return Ok(Status::Settled),
+            Some(Resolution { kind: ResolutionKind::Refund, position }) => position,
+            Some(Resolution { kind: ResolutionKind::Skip, .. }) => {
+                self.locate_cancellation(transfer)?
+            }
+        };
+        match self.read_block(position)?.get_event(position.index)? {
+            Event::Refund { reason, .. } | Event::Cancellation { reason, .. } => {
+                Ok(Status::Refunded(reason))
+            }
+            other => unreachable!("{other:?} is indexed as a refund"),
+        }
+    }
+
+    /// Returns the state of the cancellations in the channel of `transfer`, which this region holds.
+    pub fn get_cancellations(&self, transfer: &Transfer) -> &zledger_types::view::CancellationView {
+        &self.view.channels[transfer.credit_account.region().index()].cancellations
+    }
+
+    /// Returns the position of the cancellation or expiry of the hold `sequence`, if it has one.
+    pub fn find_cancellation(
+        &mut self,
+        transfer: &Transfer,
+        sequence: u64,
+    ) -> io::Result<Option<Position>> {
+        let is_cancelled = match self.find_resolution(transfer, sequence)? {
+            None => self.get_cancellations(transfer).masks.find_reason(sequence).is_some(),
+            Some(resolution) => resolution.kind == ResolutionKind::Skip,
+        };
+        is_cancelled.then(|| self.locate_cancellation(transfer)).transpose()
+    }
+
+    fn locate_cancellation(&mut self, transfer: &Transfer) -> io::Result<Position> {
+        // Until a start has verified the index, lookups find nothing.
+        if self.height < self.view.height {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        let found = self.find_first_event(Side::Cancellation, None, transfer.get_key())?;
+        found.map(|(position, _)| position).ok_or_else(|| {
+            let message =
+                format!("the id index lacks the cancellation of transfer {}", transfer.id);
+            io::Error::new(io::ErrorKind::InvalidData, message)
         })
     }
 
@@ -226,15 +334,22 @@ impl<'a> HistoryReader<'a> {
         Ok(first)
     }
 
-    /// Proves a transfer's first `event`, which is at `position`, and its release or refund, as far
+    /// Proves a transfer's first `event`, which is at `position`, and the end of its hold, as far
     /// as the header tree of `height` covers them. The reader must cover `height`.
     pub fn prove_steps(
         &mut self,
         (position, event): &(Position, Event<'_>),
         height: u64,
     ) -> io::Result<Vec<EventProof>> {
-        let resolution = self.find_resolution(event)?.map(|(position, _)| position);
-        (std::iter::once(*position).chain(resolution))
+        let ending = match (event, event.get_transfer()) {
+            (&Event::Request { outcome: Outcome::Held { sequence }, .. }, Some(transfer)) => {
+                let resolution = self.find_resolution(transfer, sequence)?;
+                self.find_cancellation(transfer, sequence)?
+                    .or(resolution.map(|resolution| resolution.position))
+            }
+            _ => None,
+        };
+        (std::iter::once(*position).chain(ending))
             .filter(|position| position.height <= height)
             .map(|position| self.prove_event(position, height))
             .collect()
@@ -257,7 +372,7 @@ impl<'a> HistoryReader<'a> {
         };
         let block = self.read_block(position)?;
         let (header, mut events) = (block.record.header, Vec::new());
-        let keys = std::iter::once(&key).chain(next_keys).take(MAX_PARCEL_SIZE);
+        let keys = std::iter::once(&key).chain(next_keys).take(MAX_CHANNEL_BATCH_SIZE);
         for (index, &key) in (position.index..header.events.size as u32).zip(keys) {
             let event = block.get_event(index)?;
             if !matches!(&event, Event::Decision { transfer, .. }
@@ -295,42 +410,48 @@ impl<'a> HistoryReader<'a> {
         })
     }
 
-    /// Returns the position of the release or refund of `event`, and the resulting status, if that
-    /// is a hold and is resolved. The status comes from the verified event at that position.
-    fn find_resolution(&mut self, event: &Event<'_>) -> io::Result<Option<(Position, Status)>> {
-        let (&Event::Request { outcome: Outcome::Held { sequence }, .. }, Some(transfer)) =
-            (event, event.get_transfer())
-        else {
-            return Ok(None);
-        };
+    /// Returns the event that resolved the hold `sequence`, if its outcome has arrived. The result
+    /// comes from the verified event at the stored position.
+    fn find_resolution(
+        &mut self,
+        transfer: &Transfer,
+        sequence: u64,
+    ) -> io::Result<Option<Resolution>> {
         let peer = transfer.credit_account.region().index();
         let resolutions = &self.history.files.peers[peer].resolutions;
         if !self.view.is_resolved(transfer.credit_account.region(), sequence) {
             return Ok(None);
         }
         let position = resolutions.find(sequence, &mut self.resolution_hints[peer])?.position;
-        let report_mismatch = || {
+        let create_mismatch_error = || {
             let message =
                 format!("derived-resolutions-{peer} has a wrong position for hold {sequence}");
             io::Error::new(io::ErrorKind::InvalidData, message)
         };
         if !(1..=self.history.get_height()).contains(&position.height) {
-            return Err(report_mismatch());
+            return Err(create_mismatch_error());
         }
-        let status = match self.read_block(position)?.get_event(position.index)? {
-            Event::Release { destination, first_sequence: first, count }
-                if destination.index() == peer
-                    && (first..first + u64::from(count)).contains(&sequence) =>
+        let has_hold = |destination: RegionId, first: u64, count: u32| {
+            destination.index() == peer && (first..first + u64::from(count)).contains(&sequence)
+        };
+        let kind = match self.read_block(position)?.get_event(position.index)? {
+            Event::Release { destination, first_sequence, count }
+                if has_hold(destination, first_sequence, count) =>
             {
-                Status::Settled
+                ResolutionKind::Release
             }
-            Event::Refund { transfer: refunded, reason, .. }
+            Event::Skip { destination, first_sequence, count }
+                if has_hold(destination, first_sequence, count) =>
+            {
+                ResolutionKind::Skip
+            }
+            Event::Refund { transfer: refunded, .. }
                 if refunded.get_key() == transfer.get_key() =>
             {
-                Status::Refunded(reason)
+                ResolutionKind::Refund
             }
-            _ => return Err(report_mismatch()),
+            _ => return Err(create_mismatch_error()),
         };
-        Ok(Some((position, status)))
+        Ok(Some(Resolution { position, kind }))
     }
 }

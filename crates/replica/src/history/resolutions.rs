@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use zledger_storage::{ArrayFile, Disk};
 use zledger_types::{Event, Hash, Position, RegionId};
 
@@ -13,31 +14,44 @@ use super::{ExecutedBlock, pack_position, unpack_position};
 /// without a hint first tries the suffixes of these lengths.
 const RECENT_ITEM_COUNTS: [u64; 3] = [16, 128, 1024];
 
-/// One item per release or refund event of one channel: the sequence number after the holds that
+/// One item per release, refund or skip event of one channel: the sequence number after the holds that
 /// it resolves, then its position. Holds are resolved in order, so the items are sorted.
 #[derive(Clone)]
 pub(crate) struct Resolutions(ArrayFile<17>);
 
-/// The event that ended a hold.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The type of the event that resolved a hold. Its number is stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ResolutionKind {
+    Release = 0,
+    Refund = 1,
+    /// The hold had ended before, with an event that the id index has.
+    Skip = 2,
+}
+
+/// The event that resolved a hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Resolution {
     pub position: Position,
-    pub is_refund: bool,
+    pub kind: ResolutionKind,
 }
 
 impl ExecutedBlock {
-    /// Returns the destination, the end sequence and the resolution of each release and refund.
+    /// Returns the destination, the end sequence and the resolution of each release, refund and skip.
     pub fn list_resolutions(&self) -> Vec<(RegionId, u64, Resolution)> {
         let mut resolutions = Vec::new();
         self.visit_events(|index, event| {
             let position = Position { height: self.height(), index };
             match event {
                 Event::Release { destination, first_sequence, count } => {
-                    let resolution = Resolution { position, is_refund: false };
+                    let resolution = Resolution { position, kind: ResolutionKind::Release };
+                    resolutions.push((destination, first_sequence + u64::from(count), resolution));
+                }
+                Event::Skip { destination, first_sequence, count } => {
+                    let resolution = Resolution { position, kind: ResolutionKind::Skip };
                     resolutions.push((destination, first_sequence + u64::from(count), resolution));
                 }
                 Event::Refund { sequence, transfer, .. } => {
-                    let resolution = Resolution { position, is_refund: true };
+                    let resolution = Resolution { position, kind: ResolutionKind::Refund };
                     resolutions.push((transfer.credit_account.region(), sequence + 1, resolution));
                 }
                 _ => {}
@@ -65,7 +79,7 @@ impl Resolutions {
     }
 
     pub fn append(&self, end_sequence: u64, resolution: Resolution) -> io::Result<()> {
-        let mut item = [resolution.is_refund.into(); 17];
+        let mut item = [resolution.kind as u8; 17];
         item[..8].copy_from_slice(&end_sequence.to_le_bytes());
         item[8..16].copy_from_slice(&pack_position(resolution.position).to_le_bytes());
         self.0.append(&item)
@@ -98,11 +112,16 @@ impl Resolutions {
     /// Returns the end sequence and the resolution in the item at `index`.
     pub fn read(&self, index: u64) -> io::Result<(u64, Resolution)> {
         let item = self.0.read(index)?;
-        let (&[end_sequence, position], &[is_refund]) = item.as_chunks() else {
+        let (&[end_sequence, position], &[kind]) = item.as_chunks() else {
             unreachable!("17 bytes are two words and a byte")
         };
         let position = unpack_position(u64::from_le_bytes(position));
-        Ok((u64::from_le_bytes(end_sequence), Resolution { position, is_refund: is_refund != 0 }))
+        let kind = match kind {
+            0 => ResolutionKind::Release,
+            1 => ResolutionKind::Refund,
+            _ => ResolutionKind::Skip,
+        };
+        Ok((u64::from_le_bytes(end_sequence), Resolution { position, kind }))
     }
 }
 
@@ -117,8 +136,9 @@ mod tests {
         let file = Resolutions::open(Arc::new(MemoryDisk::default()), "file", 0, 1).unwrap();
         let mut expected = Vec::new();
         for (height, count) in (1..).zip([3, 1, 1, 9, 1, 4, 2].repeat(20)) {
+            let kinds = [ResolutionKind::Release, ResolutionKind::Refund, ResolutionKind::Skip];
             let resolution =
-                Resolution { position: Position { height, index: 2 }, is_refund: count == 1 };
+                Resolution { position: Position { height, index: 2 }, kind: kinds[count % 3] };
             expected.extend(std::iter::repeat_n(resolution, count));
             file.append(expected.len() as u64, resolution).unwrap();
         }

@@ -8,7 +8,7 @@ use zledger_consensus::{Entry, LogSource};
 use zledger_merkle::{prove_range, verify_range};
 use zledger_types::encoding::Format;
 
-use super::{ExecutedBlock, History, report_rewritten_block};
+use super::{ExecutedBlock, History, create_rewritten_block_error};
 
 /// The most blocks, and the most stored bytes after the first block, that are read at once.
 const MAX_BATCH_BLOCK_COUNT: u64 = 256;
@@ -41,7 +41,7 @@ impl History {
     /// Returns from 1 to `max_count` blocks, starting at `first_height`.
     fn read_batch(&self, first_height: u64, max_count: u64) -> io::Result<Vec<Arc<ExecutedBlock>>> {
         let cache = self.cache.lock();
-        let first_cached_height = cache.blocks.front().map_or(u64::MAX, |it| it.0.height());
+        let first_cached_height = cache.blocks.front().map_or(u64::MAX, |block| block.0.height());
         if let Some(offset) = first_height.checked_sub(first_cached_height) {
             let cached = cache.blocks.range(offset as usize..).take(max_count as usize);
             return Ok(cached.map(|(block, _)| block.clone()).collect());
@@ -67,7 +67,7 @@ impl History {
     }
 
     /// Returns the verified blocks of consecutive executed `entries`, at least one.
-    fn decode_entries(&self, entries: &[Entry]) -> io::Result<Vec<Arc<ExecutedBlock>>> {
+    pub(super) fn decode_entries(&self, entries: &[Entry]) -> io::Result<Vec<Arc<ExecutedBlock>>> {
         let indexes = entries[0].index - 1..entries[entries.len() - 1].index;
         let records = self.files.blocks.records.read_range(indexes)?;
         let pairs = entries.iter().zip(&records);
@@ -88,7 +88,7 @@ impl History {
         let proof = prove_range(tree, first_index..last_height, head.size)?;
         verify_range(&leaves, first_index, &proof, &head).map_err(|_| {
             let cause = format!("a header up to height {last_height} is not in the header tree");
-            report_rewritten_block(first_index + 1, cause)
+            create_rewritten_block_error(first_index + 1, cause)
         })
     }
 }

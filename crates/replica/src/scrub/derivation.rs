@@ -61,9 +61,9 @@ impl Derivation {
             history.files.verify_resolution(peer, *count, (end_sequence, resolution))?;
             *count += 1;
         }
-        for (peer, parcel) in block.list_received_outcomes() {
+        for (peer, channel_batch) in block.list_received_outcomes() {
             let count = &mut self.received_counts[peer.index()];
-            history.files.verify_received_outcomes(peer, *count, parcel)?;
+            history.files.verify_received_outcomes(peer, *count, channel_batch)?;
             *count += 1;
         }
         Ok(self)

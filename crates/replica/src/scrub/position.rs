@@ -1,7 +1,8 @@
 //! The stored position of the scrub, so that a pass continues after a restart.
 //!
-//! The file is a hint: it is never synced, and a damaged one only restarts the pass. Its name makes
-//! it a derived file, so the rebuild that follows any repair removes it with the data it refers to.
+//! The file is a hint: it is never synced, and a corrupted one only restarts the pass. Its name
+//! makes it a derived file, so the rebuild that follows any repair removes it with the data it
+//! refers to.
 
 use std::io;
 

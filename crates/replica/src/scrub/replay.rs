@@ -8,11 +8,11 @@ use std::io;
 use zledger_consensus::LogSource;
 use zledger_state::{Ledger, OpenHolds};
 
-use super::{BLOCK_COST_BYTES, EVENT_COST_BYTES, STEP_BYTES, get_stored_height};
+use super::{BLOCK_COST_BYTES, EVENT_COST_BYTES, STEP_BYTES};
 use crate::account_check::Sample;
 use crate::context::Context;
-use crate::executor::may_follow_loss;
-use crate::history::{decode_block, report_rewritten_block};
+use crate::history::{create_rewritten_block_error, decode_block};
+use crate::restore::may_follow_loss;
 
 /// One read of the log returns at most this many entries.
 const MAX_BATCH_ENTRIES: u64 = 32;
@@ -35,7 +35,7 @@ impl Replay {
     pub fn run_step(&mut self, context: &Context) -> io::Result<Option<u64>> {
         let Sample { height, header_hash, digest } = self.expected;
         let first = self.ledger.height() + 1;
-        let end = (height.min(get_stored_height(context)) + 1).min(first + MAX_BATCH_ENTRIES);
+        let end = (height.min(context.get_stored_height()) + 1).min(first + MAX_BATCH_ENTRIES);
         // The other stages report a log that cannot be read.
         let entries = context.history.log.read_entries(first, end.max(first), STEP_BYTES);
         let mut byte_count = BLOCK_COST_BYTES;
@@ -44,14 +44,17 @@ impl Replay {
                 self.ledger.stop_local_writes();
             }
             let execution = self.ledger.execute(&decode_block(&entry)?, &mut self.outbox)?;
-            self.outbox.discard_resolved(&self.ledger.get_first_unresolved_parcels());
+            self.outbox.discard_resolved(&self.ledger.get_first_unresolved_channel_batches());
             byte_count += BLOCK_COST_BYTES + EVENT_COST_BYTES * execution.header.events.size;
             if entry.index < height {
                 continue;
             }
             // A rebuild would replace results that clients have received.
             if execution.header_hash != header_hash {
-                return Err(report_rewritten_block(height, "the log executes to another header"));
+                return Err(create_rewritten_block_error(
+                    height,
+                    "the log executes to another header",
+                ));
             }
             if self.ledger.compute_state_digest() != digest {
                 let message = format!(

@@ -1,12 +1,13 @@
 //! Feeds and statements. They need a majority of the region, and no other region.
 
-use std::io;
-use std::sync::atomic::Ordering;
+mod listings;
 
-use zledger_types::{
-    BankId, FeedPage, LedgerTime, ServiceError, StatementCursor, StatementPage, StatementQuery,
-    get_unix_ms,
+use std::io;
+
+use zledger_types::service::{
+    FeedPage, ServiceError, StatementCursor, StatementPage, StatementQuery,
 };
+use zledger_types::{BankId, LedgerTime, get_unix_ms};
 
 use super::Service;
 use crate::Ports;
@@ -69,7 +70,7 @@ impl<P: Ports> Service<P> {
     /// reset would reopen the period.
     fn has_period_ended(&self, end_ms: u64) -> Result<bool, ServiceError> {
         let clock = self.context.clock.lock().estimate_time(self.ports.now());
-        let ledger_ms = get_unix_ms(self.context.executed_time_ms.load(Ordering::Relaxed));
+        let ledger_ms = get_unix_ms(self.context.executor.get().executed_time_ms);
         let lag_ms = clock.region_skew_ms.unwrap_or(0).min(0).unsigned_abs();
         let earliest_ms = clock.bounds.map(|it| it.earliest_ms).filter(|&it| it > 0);
         let now_ms = earliest_ms.unwrap_or(clock.unix_ms) + lag_ms;
@@ -117,14 +118,22 @@ impl<P: Ports> Service<P> {
         is_sufficient: impl Fn(&Boundary) -> bool,
         work: impl FnOnce(&ActivityReader<'_>) -> io::Result<T>,
     ) -> Result<T, ServiceError> {
-        let deadline_us = self.get_deadline_us();
-        let has_expired = || self.ports.now().monotonic_us >= deadline_us;
-        let result = self.ports.run_blocking(|| {
+        self.read_index(|has_expired| {
             let reader =
                 ActivityReader::catch_up(&self.context.history, is_sufficient, has_expired)?;
             reader.as_ref().map(work).transpose()
-        });
-        result.map_err(|error| self.report_storage_error(error))?.ok_or_else(|| {
+        })
+    }
+
+    /// Runs `work`, which returns `None` if the request expires while it advances an index.
+    pub(super) fn read_index<T>(
+        &self,
+        work: impl FnOnce(&dyn Fn() -> bool) -> io::Result<Option<T>>,
+    ) -> Result<T, ServiceError> {
+        let deadline_us = self.get_deadline_us();
+        let has_expired = || self.ports.now().monotonic_us >= deadline_us;
+        let result = self.ports.run_blocking(|| work(&has_expired));
+        result.map_err(|error| self.create_storage_error(error))?.ok_or_else(|| {
             ServiceError::Unavailable("the replica is still indexing its history".to_owned())
         })
     }

@@ -5,14 +5,14 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures_channel::oneshot;
+use zledger_types::service::{RegionSettings, ServiceError};
 use zledger_types::{
-    AdminAction, Administration, BankId, Event, RegionSettings, Request, RequestKey, ServiceError,
-    TransferId, get_unix_ms,
+    AdminAction, Administration, BankId, Event, Request, RequestKey, TransferId, get_unix_ms,
 };
 
 use super::Service;
 use crate::history::Side;
-use crate::{NodeInput, Ports};
+use crate::{ConsensusInput, Ports};
 
 impl<P: Ports> Service<P> {
     /// Returns the replicated settings as far as this replica has executed, without waiting.
@@ -20,7 +20,7 @@ impl<P: Ports> Service<P> {
         self.context.history.get_view().administration.clone()
     }
 
-    /// Makes the replica hand over the leadership from now on, whenever it has it.
+    /// Makes the replica transfer the leadership from now on, whenever it has it.
     pub fn begin_shutdown(&self) {
         self.context.health.is_stopping.store(true, Ordering::Relaxed);
     }
@@ -38,7 +38,7 @@ impl<P: Ports> Service<P> {
     /// Waits until the estimate of the time accounts for any pause of this machine before this call.
     pub async fn check_clock(&self) -> Result<(), ServiceError> {
         let (reply, receiver) = oneshot::channel();
-        self.ports.send(NodeInput::CheckClock { reply, deadline_us: self.get_deadline_us() });
+        self.ports.send(ConsensusInput::CheckClock { reply, deadline_us: self.get_deadline_us() });
         receiver.await.map_err(|_| self.describe_unavailability())
     }
 
@@ -51,7 +51,7 @@ impl<P: Ports> Service<P> {
     pub async fn read_command(&self, id: TransferId) -> Result<Option<AdminAction>, ServiceError> {
         self.wait_until_current().await?;
         let key = RequestKey { bank: BankId::TREASURY, id };
-        self.read_blocks(key.bank, 1, &mut Vec::new(), |reader| {
+        self.read_blocks(key.bank, 1, &mut Vec::new(), move |reader| {
             let mut action = None;
             reader.find_events(Side::Source, &[key], |_, _, event| {
                 if let Event::Request { request, .. } = event
@@ -71,7 +71,9 @@ impl<P: Ports> Service<P> {
         let view = self.context.history.get_view();
         let (administration, link) =
             (view.administration.clone(), self.context.get_link_settings(&view));
-        let ledger_ms = get_unix_ms(self.context.executed_time_ms.load(Ordering::Relaxed));
-        Ok(RegionSettings { administration, link, time_ms: self.get_unix_ms().max(ledger_ms) })
+        let disabled_detours = self.context.settings.disabled_detours.clone();
+        let ledger_ms = get_unix_ms(self.context.executor.get().executed_time_ms);
+        let time_ms = self.get_unix_ms().max(ledger_ms);
+        Ok(RegionSettings { administration, link, disabled_detours, time_ms })
     }
 }

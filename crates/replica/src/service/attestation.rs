@@ -7,7 +7,7 @@ use zledger_types::DiskAttestation;
 use zledger_types::encoding::Format;
 
 use super::Service;
-use crate::{NodeInput, Ports};
+use crate::{ConsensusInput, Ports};
 
 impl<P: Ports> Service<P> {
     /// Returns the value that an attestation must name, which differs for each start.
@@ -35,14 +35,14 @@ impl<P: Ports> Service<P> {
                 .to_owned()
         } else if let Some(reason) = &*context.suspension_reason.lock() {
             format!("the replica is waiting for {reason}")
-        } else if context.consensus_status.lock().is_proven {
+        } else if context.consensus_actor.get().consensus.is_recovered {
             "the replica's disk is already proven".to_owned()
         } else {
             tracing::warn!(statement.reason, "an operator attested the disk");
             context
                 .health
                 .update_identity(|identity| identity.unrecorded_attestation = Some(attestation))?;
-            self.ports.send(NodeInput::AttestDisk);
+            self.ports.send(ConsensusInput::AttestDisk);
             return Ok(());
         };
         Err(io::Error::new(io::ErrorKind::InvalidInput, refusal))

@@ -4,18 +4,20 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use futures_channel::oneshot;
 use zledger_merkle::{compute_tree_head, prove_inclusion};
 use zledger_storage::TreeFile;
 use zledger_types::encoding::Format;
+use zledger_types::service::{ServiceError, StateQuery};
 use zledger_types::{
     AuditTree, BlockPage, CertifiedHead, CheckpointPage, ExportedBlock, Hash, HeaderProof,
-    PrefixProof, ServiceError, SignedStatement, Statement,
+    PrefixProof, ProtocolVersion, SignedTreeHead, TreeHeadClaim,
 };
 
 use super::Service;
-use crate::Ports;
 use crate::calls::{Address, Call, CallResult};
 use crate::history::{BlockRecord, ExecutedBlock, History};
+use crate::{Ports, StateRootInput};
 
 const LEADER_TIMEOUT_US: u64 = 1_000_000;
 /// A page of blocks ends once it has this weight, which is about 1 MB and 10 ms of work.
@@ -31,7 +33,7 @@ impl<P: Ports> Service<P> {
         // A former leader that was removed or cut off would return its last head forever.
         self.wait_until_current().await?;
         let leader = Address { region: self.context.region(), replica: self.get_leader() };
-        match self.call(leader, Call::ReadCertifiedHead, LEADER_TIMEOUT_US).await? {
+        match self.send_call(leader, Call::ReadCertifiedHead, LEADER_TIMEOUT_US).await? {
             CallResult::CertifiedHead(certified) => Ok(certified),
             _ => Err(ServiceError::Unavailable("no reachable leader has certified a head".into())),
         }
@@ -39,24 +41,23 @@ impl<P: Ports> Service<P> {
 
     /// Signs the region's trees, as of a ReadIndex that starts after `nonce` was received. Without
     /// that order, a stale replica would sign evidence of a rollback against its own region.
-    pub async fn sign_statement(&self, nonce: Hash) -> Result<SignedStatement, ServiceError> {
+    pub async fn sign_statement(&self, nonce: Hash) -> Result<SignedTreeHead, ServiceError> {
         let (height, checkpoint_count) = self
             .read_state(self.get_deadline_us(), |ledger| {
                 (ledger.height(), ledger.get_view().global.get_checkpoint_number())
             })
             .await?;
         let compute_head = |tree, size| {
-            compute_tree_head(self.get_tree_file(tree), size)
-                .map_err(|error| self.report_storage_error(error))
+            self.read_history(1, |_| compute_tree_head(self.get_tree_file(tree), size))
         };
-        let statement = Statement {
+        let statement = TreeHeadClaim {
             region: self.context.region(),
             nonce,
             blocks: compute_head(AuditTree::Blocks, height)?,
             checkpoints: compute_head(AuditTree::Checkpoints, checkpoint_count)?,
         };
         let signature = self.get_signer(height)?.sign(statement.compute_hash());
-        Ok(SignedStatement { statement, signature })
+        Ok(SignedTreeHead { statement, signature })
     }
 
     /// Proves the headers at `heights`, each from 1 to `size`, in the tree of `size` blocks.
@@ -103,7 +104,29 @@ impl<P: Ports> Service<P> {
             AuditTree::Blocks => encode_blocks(history, range),
             AuditTree::Checkpoints => encode_checkpoints(history, range),
         });
-        page.map_err(|error| self.report_storage_error(error))
+        page.map_err(|error| self.create_storage_error(error))
+    }
+
+    /// Returns the encoding that `query` names, at the pace of the background budget.
+    pub async fn read_retained_state(&self, query: StateQuery) -> Result<Vec<u8>, ServiceError> {
+        self.wait_for_revocations().await?;
+        if !self.context.settings.are_state_roots_enabled {
+            return Err(ServiceError::NotFound("this release has no state roots".to_owned()));
+        }
+        if self.context.history.get_view().administration.protocol_version < ProtocolVersion::V4 {
+            let message = "the region has no state roots until protocol version 4 is active";
+            return Err(ServiceError::NotFound(message.to_owned()));
+        }
+        let (sender, receiver) = oneshot::channel();
+        self.ports.send(StateRootInput::Query(query, sender));
+        receiver.await.map_err(|_| match query {
+            StateQuery::Root => {
+                ServiceError::Overloaded("the region is capturing its state; ask again".to_owned())
+            }
+            StateQuery::Page { height, index } => ServiceError::NotFound(format!(
+                "this replica does not retain page {index} of a state at height {height}"
+            )),
+        })
     }
 
     fn get_tree_file(&self, tree: AuditTree) -> &TreeFile {

@@ -2,13 +2,13 @@
 
 use std::ops::RangeInclusive;
 
-use futures_channel::oneshot;
 use zledger_consensus::LogSource;
 use zledger_types::encoding::Format;
-use zledger_types::{AuditTree, BankId, Cut, ServiceError};
+use zledger_types::service::ServiceError;
+use zledger_types::{AuditTree, BankId, Cut};
 
 use super::Service;
-use crate::{CallInput, LogPage, Ports};
+use crate::{LogPage, Ports};
 
 /// Bounds the time for which the verification of a page occupies its thread.
 const MAX_PAGE_BYTES: u64 = 1 << 20;
@@ -21,33 +21,22 @@ impl<P: Ports> Service<P> {
         let (first, last) = heights.into_inner();
         self.wait_for_revocations().await?;
         self.wait_for_size(AuditTree::Blocks, last).await?;
-        let durable_height = self.context.consensus_status.lock().durable_index;
+        let durable_height = self.context.consensus_actor.get().consensus.durable_index;
         let end = (last.min(durable_height) + 1).min(first + MAX_PAGE_ENTRY_COUNT);
         if end <= first {
             return Err(ServiceError::Unavailable(format!(
                 "block {first} is not yet on this disk"
             )));
         }
-        let ((sender, receiver), context) = (oneshot::channel(), self.context.clone());
-        let read = move || {
-            let history = &context.history;
-            let page = history.log.read_entries(first, end, MAX_PAGE_BYTES).and_then(|entries| {
-                history.verify_entries(&entries)?;
-                Ok(LogPage(entries).encode())
-            });
-            // The replica must be quarantined even if the client has disconnected.
-            if let Err(Err(error)) = sender.send(page) {
-                context.health.record_read_error(&error);
-            }
-        };
-        self.ports.send(CallInput::Run(BankId::TREASURY, Box::new(read)));
-        let page = receiver.await.map_err(|_| {
-            ServiceError::Overloaded("too many reads of the log are waiting".to_owned())
-        })?;
-        page.map_err(|error| self.report_storage_error(error))
+        self.run_history_job(BankId::TREASURY, move |history| {
+            let entries = history.log.read_entries(first, end, MAX_PAGE_BYTES)?;
+            history.verify_entries(&entries)?;
+            Ok(LogPage(entries).encode())
+        })
+        .await
     }
 
-    /// Reads, linearizably, the [heads](zledger_types::RegionView::collect_required_heads) of the
+    /// Reads, linearizably, the [heads](zledger_types::view::RegionView::collect_required_heads) of the
     /// other regions in this region's chain.
     pub async fn read_recorded_heads(&self) -> Result<Cut, ServiceError> {
         self.read_state(self.get_deadline_us(), |ledger| ledger.get_view().collect_required_heads())

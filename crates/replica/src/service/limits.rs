@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use zledger_types::{BankId, LimitRefusal, MemoryStatus, Request, ServiceError};
+use zledger_types::service::{LimitRefusal, MemoryStatus, ServiceError};
+use zledger_types::{BankId, Request};
 
 use super::Service;
 use crate::Ports;
@@ -36,7 +37,7 @@ impl<P: Ports> Service<P> {
         Ok(limiter.check_accounts(bank, new_count as u64).err())
     }
 
-    pub(super) fn report_refusal(&self, refusal: LimitRefusal) -> ServiceError {
+    pub(super) fn create_limit_error(&self, refusal: LimitRefusal) -> ServiceError {
         self.context.limiter.record_refusal(refusal.limit);
         ServiceError::Limited(refusal)
     }

@@ -7,14 +7,15 @@ use std::sync::atomic::Ordering;
 
 use futures_channel::oneshot;
 use zledger_consensus::{LogSource, MemberMask, is_restored_between};
+use zledger_state::rules::{MemberChangeError, derive_successor};
+use zledger_types::service::{RequestResult, ServiceError, Status};
 use zledger_types::{
-    AdminAction, Enrollment, LATEST_HEIGHT, MemberChange, MemberChangeError, MemberSet, Membership,
-    Request, RequestResult, ServiceError, Signer, Status,
+    AdminAction, Enrollment, LATEST_HEIGHT, MemberChange, MemberSet, Membership, Request, Signer,
 };
 
 use super::Service;
-use crate::node::MembershipInput;
-use crate::{KeyStore, NodeInput, Ports};
+use crate::consensus_actor::MembershipInput;
+use crate::{ConsensusInput, KeyStore, Ports};
 
 impl<P: Ports> Service<P> {
     /// Returns the members as far as this replica has executed, without waiting.
@@ -34,7 +35,7 @@ impl<P: Ports> Service<P> {
                 pending.members.get(replica).is_none_or(|it| it.key == old.key)
             })
         };
-        let is_overdue = self.context.is_endorsement_overdue.load(Ordering::Relaxed);
+        let is_overdue = self.context.consensus_actor.get().is_endorsement_overdue;
         if !(is_overdue && membership.pending.as_ref().is_some_and(has_same_keys)) {
             require_endorsed(&membership)?;
         }
@@ -78,12 +79,13 @@ impl<P: Ports> Service<P> {
     }
 
     /// Fails if `requests` are an operator's command that would leave the region without a majority.
-    /// The result holds only for this leadership, so the node never forwards such a command.
+    /// The result holds only for this leadership, so the consensus actor never forwards such a
+    /// command.
     pub(super) async fn check_member_command(
         &self,
         requests: &[Request],
     ) -> Result<(), ServiceError> {
-        match find_action(requests) {
+        match Request::find_sole_action(requests) {
             Some(AdminAction::ChangeMembers(change)) => self.check_member_change(change).await,
             Some(&AdminAction::TransferLeadership(successor)) => {
                 self.check_leadership_transfer(successor).await
@@ -98,13 +100,14 @@ impl<P: Ports> Service<P> {
         requests: &[Request],
         results: &[RequestResult],
     ) {
-        if let Some(&AdminAction::TransferLeadership(successor)) = find_action(requests)
+        if let Some(&AdminAction::TransferLeadership(successor)) =
+            Request::find_sole_action(requests)
             && let [RequestResult::Recorded { status: Status::Settled, position, .. }] = *results
         {
             let candidates =
-                (0..=u8::MAX).filter(|&it| successor.is_none_or(|chosen| chosen == it));
+                (0..=u8::MAX).filter(|&index| successor.is_none_or(|chosen| chosen == index));
             let input = MembershipInput::TransferLeadership(candidates.collect(), position);
-            self.ports.send(NodeInput::Membership(input));
+            self.ports.send(ConsensusInput::Membership(input));
         }
     }
 
@@ -113,7 +116,7 @@ impl<P: Ports> Service<P> {
     /// A change that does not apply passes, so that its id gets a recorded outcome.
     async fn check_member_change(&self, change: &MemberChange) -> Result<(), ServiceError> {
         let (membership, current) = self.read_current_members().await?;
-        let Ok(successor) = membership.derive_successor(change, LATEST_HEIGHT) else {
+        let Ok(successor) = derive_successor(&membership, change, LATEST_HEIGHT) else {
             return Ok(());
         };
         if [membership.get_current(), &successor].map(|it| it.list_voters().count()) == [3, 2] {
@@ -130,12 +133,14 @@ impl<P: Ports> Service<P> {
     /// Fails unless this replica leads, and `successor`, or else any other voter, can take over.
     async fn check_leadership_transfer(&self, successor: Option<u8>) -> Result<(), ServiceError> {
         let (membership, current) = self.read_current_members().await?;
-        let mut voters = membership.get_current().list_voters().filter(|&it| current.contains(it));
+        let mut voters =
+            membership.get_current().list_voters().filter(|&voter| current.contains(voter));
         let is_successor =
-            |voter| successor.map_or(voter != self.context.replica(), |it| it == voter);
+            |voter| successor.map_or(voter != self.context.replica(), |chosen| chosen == voter);
         voters.any(is_successor).then_some(()).ok_or_else(|| {
-            let subject = successor
-                .map_or("no other replica is a".to_owned(), |it| format!("replica {it} is no"));
+            let subject = successor.map_or("no other replica is a".to_owned(), |index| {
+                format!("replica {index} is no")
+            });
             ServiceError::Unavailable(format!("{subject} voter that is proven and keeps up"))
         })
     }
@@ -189,22 +194,17 @@ impl<P: Ports> Service<P> {
         let membership = self.read_membership().await?;
         require_endorsed(&membership)?;
         let (sender, receiver) = oneshot::channel();
-        self.ports.send(NodeInput::Membership(MembershipInput::ListCurrent(sender)));
+        self.ports.send(ConsensusInput::Membership(MembershipInput::ListCurrent(sender)));
         let current = receiver.await.map_err(|_| {
-            let cause = self.get_wait_reason().map(|it| format!("; the replica waits for {it}"));
+            let cause = self
+                .get_wait_reason()
+                .map(|wait_reason| format!("; the replica waits for {wait_reason}"));
             ServiceError::Unavailable(format!(
                 "only the region's leader takes this command{}",
                 cause.unwrap_or_default()
             ))
         })?;
         Ok((membership, current))
-    }
-}
-
-fn find_action(requests: &[Request]) -> Option<&AdminAction> {
-    match requests {
-        [Request::Administer(request)] => Some(&request.action),
-        _ => None,
     }
 }
 
@@ -222,7 +222,7 @@ fn require_current(current: MemberMask, replica: u8) -> Result<(), ServiceError>
 
 fn require_majority(current: MemberMask, set: &MemberSet) -> Result<(), ServiceError> {
     let (available, missing): (Vec<_>, Vec<_>) =
-        set.list_voters().partition(|&it| current.contains(it));
+        set.list_voters().partition(|&voter| current.contains(voter));
     (available.len() >= set.get_majority()).then_some(()).ok_or_else(|| {
         ServiceError::Unavailable(format!(
             "member set {} would have no majority: voters {available:?} keep up, and {missing:?} do not",

@@ -8,6 +8,8 @@ mod admin;
 mod attestation;
 mod audit;
 mod backup;
+mod cancellations;
+mod evidence;
 mod limits;
 mod members;
 mod proofs;
@@ -19,17 +21,22 @@ mod write_monitor;
 mod writes;
 
 use std::io;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use futures_channel::oneshot;
 use zledger_state::Ledger;
-use zledger_types::{BankId, ServiceError};
+use zledger_storage::run_without_waiting;
+use zledger_types::BankId;
+use zledger_types::service::ServiceError;
 
 use self::write_monitor::WriteMonitor;
+use crate::archive::{NEEDS_ARCHIVE, is_archive_error, run_without_archive};
 use crate::calls::{Address, Call, CallResult};
 use crate::context::Context;
 use crate::history::{History, HistoryReader, LoadedBlock};
-use crate::{CallInput, NodeInput, Ports};
+use crate::read_queue::{ReadClass, Requester};
+use crate::{CallInput, ConsensusInput, Ports};
 
 /// Work on up to this many items is too short to be worth leaving the caller's thread.
 const MAX_INLINE_ITEM_COUNT: usize = 16;
@@ -63,7 +70,7 @@ impl<P: Ports> Service<P> {
         }
         let (sender, receiver) = oneshot::channel();
         let query = Box::new(move |ledger: &Ledger| _ = sender.send(query(ledger)));
-        self.ports.send(NodeInput::Read { query, deadline_us });
+        self.ports.send(ConsensusInput::Read { query, deadline_us });
         receiver.await.map_err(|_| self.describe_unavailability())
     }
 
@@ -72,28 +79,31 @@ impl<P: Ports> Service<P> {
         self.read_state(self.get_deadline_us(), |_| ()).await
     }
 
-    /// Runs `work`, which reads about `item_count` items of the history.
+    /// Runs `work`, which reads about `item_count` items of the history. It blocks the calling task
+    /// if it is long or not cached, but no other.
     fn read_history<T>(
         &self,
         item_count: usize,
-        work: impl FnOnce(&mut HistoryReader<'_>) -> io::Result<T>,
+        work: impl Fn(&mut HistoryReader<'_>) -> io::Result<T>,
     ) -> Result<T, ServiceError> {
         let history = &self.context.history;
         let run = || work(&mut HistoryReader::with_cancellation(history, P::is_request_cancelled));
-        let result =
-            if item_count > MAX_INLINE_ITEM_COUNT { self.ports.run_blocking(run) } else { run() };
-        result.map_err(|error| self.report_storage_error(error))
+        let inline_result = (item_count <= MAX_INLINE_ITEM_COUNT).then(|| run_without_waiting(run));
+        (inline_result.filter(|result| !would_block(result)))
+            .unwrap_or_else(|| self.ports.run_blocking(run))
+            .map_err(|error| self.create_storage_error(error))
     }
 
     /// Runs `work`, which reads the blocks of about `item_count` of `bank`'s requests. Small work
-    /// stays on the caller's thread, and restarts after each old block that another thread loads.
+    /// stays on the caller's thread while all that it reads is cached. It restarts on another
+    /// thread for a page that is not, and after each old block that a third one loads.
     /// `loaded_blocks` keeps those blocks for the request's next step.
-    async fn read_blocks<T>(
+    async fn read_blocks<T: Send + 'static>(
         &self,
         bank: BankId,
         item_count: usize,
         loaded_blocks: &mut Vec<LoadedBlock>,
-        work: impl Fn(&mut HistoryReader<'_>) -> io::Result<T>,
+        work: impl Fn(&mut HistoryReader<'_>) -> io::Result<T> + Clone + Send + 'static,
     ) -> Result<T, ServiceError> {
         // A write looks its keys up without a read barrier, and must not trust a rewritten log.
         if !self.context.is_execution_confirmed() {
@@ -102,11 +112,25 @@ impl<P: Ports> Service<P> {
         if item_count > MAX_INLINE_ITEM_COUNT {
             return self.read_history(item_count, work);
         }
+        let try_work = move |history: &History, loaded_blocks: &[LoadedBlock]| {
+            let mut reader = HistoryReader::without_loading(history, loaded_blocks);
+            match (work(&mut reader), reader.missing_position()) {
+                (Err(_), Some(position)) => Ok(ControlFlow::Continue(position)),
+                (result, _) => result.map(ControlFlow::Break),
+            }
+        };
         loop {
-            let mut reader = HistoryReader::without_loading(&self.context.history, loaded_blocks);
-            let position = match (work(&mut reader), reader.missing_position()) {
-                (Err(_), Some(position)) => position,
-                (result, _) => return result.map_err(|error| self.report_storage_error(error)),
+            let result = run_without_waiting(|| try_work(&self.context.history, loaded_blocks));
+            let progress = if would_block(&result) {
+                let (try_work, loaded) = (try_work.clone(), loaded_blocks.clone());
+                let queue = (ReadClass::Device, self.get_requester(bank));
+                self.run_read(queue, move |context| try_work(&context.history, &loaded)).await?
+            } else {
+                result.map_err(|error| self.create_storage_error(error))?
+            };
+            let position = match progress {
+                ControlFlow::Break(value) => return Ok(value),
+                ControlFlow::Continue(position) => position,
             };
             let earlier = loaded_blocks.clone();
             let load = move |history: &History| LoadedBlock::load(history, position, &earlier);
@@ -118,19 +142,54 @@ impl<P: Ports> Service<P> {
     async fn run_history_job<T: Send + 'static>(
         &self,
         bank: BankId,
-        work: impl FnOnce(&History) -> io::Result<T> + Send + 'static,
+        work: impl Fn(&History) -> io::Result<T> + Send + 'static,
     ) -> Result<T, ServiceError> {
-        let ((sender, receiver), context) = (oneshot::channel(), self.context.clone());
-        let job = move || _ = sender.send(work(&context.history));
-        self.ports.send(CallInput::Run(bank, Box::new(job)));
-        let result = receiver.await.map_err(|_| {
-            ServiceError::Overloaded("too many reads of old blocks are waiting".to_owned())
-        })?;
-        result.map_err(|error| self.report_storage_error(error))
+        let queue = (ReadClass::Processor, self.get_requester(bank));
+        self.run_read(queue, move |context| work(&context.history)).await
+    }
+
+    fn get_requester(&self, bank: BankId) -> Requester {
+        Requester::Bank(self.context.region(), bank)
+    }
+
+    /// Runs `work` in `queue`. If it needs the archive, it starts again on the threads for that.
+    async fn run_read<T: Send + 'static>(
+        &self,
+        (mut class, requester): (ReadClass, Requester),
+        mut work: impl Fn(&Context) -> io::Result<T> + Send + 'static,
+    ) -> Result<T, ServiceError> {
+        loop {
+            let ((sender, receiver), context) = (oneshot::channel(), self.context.clone());
+            self.context.reads.try_start((class, requester), &self.ports, move || {
+                if !sender.is_canceled() {
+                    let result = match class {
+                        ReadClass::Archive => work(&context),
+                        _ => run_without_archive(|| work(&context)),
+                    };
+                    // Corruption must be recorded even if the client has disconnected meanwhile.
+                    if let Err((Err(error), _)) = sender.send((result, work))
+                        && !is_archive_error(&error)
+                    {
+                        context.health.record_read_error(&error);
+                    }
+                }
+                None
+            });
+            let result;
+            (result, work) = receiver.await.map_err(|_| {
+                ServiceError::Overloaded("too many reads of the history are waiting".to_owned())
+            })?;
+            match result {
+                Err(error) if error.kind() == NEEDS_ARCHIVE && class != ReadClass::Archive => {
+                    class = ReadClass::Archive;
+                }
+                result => return result.map_err(|error| self.create_storage_error(error)),
+            }
+        }
     }
 
     /// Answers `call` at `to`, which may be this replica or any replica of its region.
-    async fn call(
+    async fn send_call(
         &self,
         to: Address,
         call: Call,
@@ -138,7 +197,12 @@ impl<P: Ports> Service<P> {
     ) -> Result<CallResult, ServiceError> {
         let is_own_replica = to.replica.is_none_or(|replica| replica == self.context.replica());
         if to.region == self.context.region() && is_own_replica {
-            return call.answer(&self.context).map_err(|error| self.report_storage_error(error));
+            let result = run_without_waiting(|| call.response(&self.context));
+            if would_block(&result) {
+                let queue = (ReadClass::Device, Requester::Mirror);
+                return self.run_read(queue, move |context| call.response(context)).await;
+            }
+            return result.map_err(|error| self.create_storage_error(error));
         }
         let (reply, receiver) = oneshot::channel();
         self.ports.send(CallInput::Start { to, call, timeout_us, reply });
@@ -150,12 +214,20 @@ impl<P: Ports> Service<P> {
         ServiceError::Unavailable(format!("the replica timed out waiting for {cause}"))
     }
 
-    fn report_storage_error(&self, error: io::Error) -> ServiceError {
+    fn create_storage_error(&self, error: io::Error) -> ServiceError {
         if error.kind() == io::ErrorKind::ConnectionAborted {
             return ServiceError::Unavailable("the client cancelled the request".to_owned());
+        }
+        if is_archive_error(&error) {
+            let cause = "the request needs old blocks, which the archive cannot supply now";
+            return ServiceError::Unavailable(cause.to_owned());
         }
         self.context.health.record_read_error(&error);
         tracing::error!(%error, "cannot read the history");
         ServiceError::Unavailable("the replica cannot read its storage; use another".to_owned())
     }
+}
+
+fn would_block<T>(result: &io::Result<T>) -> bool {
+    matches!(result, Err(error) if error.kind() == io::ErrorKind::WouldBlock)
 }

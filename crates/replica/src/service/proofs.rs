@@ -1,13 +1,15 @@
 //! Checkpoints, and proofs of transfers against them.
 
+mod supply;
+
 use std::io;
 
 use futures_util::future::try_join;
 use zledger_merkle::{compute_tree_head, prove_inclusion};
+use zledger_types::service::{PublishedCheckpoint, PublishedProof, ServiceError};
 use zledger_types::{
-    BankId, Checkpoint, Event, EventProof, Hash, LATEST_HEIGHT, Outcome, Position,
-    PublishedCheckpoint, PublishedProof, RegionId, RequestKey, ServiceError, Transfer, TransferId,
-    TransferProof, sign_checkpoint_note,
+    BankId, Checkpoint, Event, EventProof, Hash, LATEST_HEIGHT, Outcome, Position, RegionId,
+    RequestKey, Transfer, TransferId, TransferProof, sign_checkpoint_note,
 };
 
 use super::Service;
@@ -25,12 +27,12 @@ impl<P: Ports> Service<P> {
         number: Option<u64>,
     ) -> Result<PublishedCheckpoint, ServiceError> {
         let (history, number) = (&self.context.history, self.resolve_checkpoint(number).await?);
-        let tree = compute_tree_head(&history.files.checkpoints.tree, number)
-            .map_err(|error| self.report_storage_error(error))?;
+        let (tree, checkpoint) = self.read_history(1, |_| {
+            let tree = compute_tree_head(&history.files.checkpoints.tree, number)?;
+            Ok((tree, history.read_checkpoint(number)?))
+        })?;
         Ok(PublishedCheckpoint {
-            checkpoint: history
-                .read_checkpoint(number)
-                .map_err(|error| self.report_storage_error(error))?,
+            checkpoint,
             root: tree.root,
             note: sign_checkpoint_note(
                 &self.context.genesis,
@@ -38,6 +40,16 @@ impl<P: Ports> Service<P> {
                 tree,
             ),
         })
+    }
+
+    fn has_lost_head(&self, number: u64) -> Result<bool, ServiceError> {
+        let (history, view) = (&self.context.history, self.context.history.get_view());
+        let readmissions = &view.administration.readmissions;
+        if readmissions.get_epoch(self.context.region()) == 0 {
+            return Ok(false);
+        }
+        let checkpoint = self.read_history(1, |_| history.read_checkpoint(number))?;
+        Ok(readmissions.is_lost_height(checkpoint.cut.get_height(self.context.region())))
     }
 
     /// Proves a transfer of the sender `bank` against the checkpoint `number`, by default the
@@ -51,9 +63,21 @@ impl<P: Ports> Service<P> {
         number: Option<u64>,
     ) -> Result<PublishedProof, ServiceError> {
         let key = RequestKey { bank, id };
+        let is_latest = number.is_none();
         let (number, mut candidates) = self.prove_from_history(key, source, number).await?;
+        if self.has_lost_head(number)? {
+            let cause =
+                format!("checkpoint {number} has a head of blocks that this region has lost");
+            return Err(if is_latest {
+                ServiceError::Unavailable(cause)
+            } else {
+                ServiceError::NotFound(cause)
+            });
+        }
         if candidates.len() > 1 {
-            let get_name = |it: &Candidate| self.context.genesis.get_region_name(it.source).into();
+            let get_name = |candidate: &Candidate| {
+                self.context.genesis.get_region_name(candidate.source).into()
+            };
             return Err(ServiceError::AmbiguousId(candidates.iter().map(get_name).collect()));
         }
         let not_covered = || {
@@ -61,15 +85,15 @@ impl<P: Ports> Service<P> {
             ServiceError::NotFound(cause)
         };
         let LocalProof { mut proof, root, transfer, missing_side } =
-            candidates.pop().and_then(|it| it.proof).ok_or_else(not_covered)?;
+            candidates.pop().and_then(|candidate| candidate.proof).ok_or_else(not_covered)?;
         let mut unavailable_regions = Vec::new();
         if let Some(side) = missing_side {
             match (side, self.fetch_steps(side, &transfer, &proof.checkpoint).await?) {
-                (Side::Source, steps) if steps.is_empty() => {
+                (Side::Source | Side::Cancellation, steps) if steps.is_empty() => {
                     let cause = "the debit account's region is unreachable";
                     return Err(ServiceError::Unavailable(cause.to_owned()));
                 }
-                (Side::Source, steps) => proof.steps = steps,
+                (Side::Source | Side::Cancellation, steps) => proof.steps = steps,
                 (Side::Destination, steps) if steps.len() == 1 => {
                     _ = proof.steps.splice(1..1, steps)
                 }
@@ -89,8 +113,8 @@ impl<P: Ports> Service<P> {
     ) -> Result<(u64, Vec<Candidate>), ServiceError> {
         let region = self.context.region();
         let prove = |number| {
-            self.run_history_job(key.bank, move |it| {
-                prove_candidates(it, region, key, source, number)
+            self.run_history_job(key.bank, move |history| {
+                prove_candidates(history, region, key, source, number)
             })
         };
         // Until a restarted replica has verified its id index, a lookup finds nothing.
@@ -133,10 +157,13 @@ impl<P: Ports> Service<P> {
         let (region, source) = (get_region(side, transfer), get_region(Side::Source, transfer));
         let height = checkpoint.cut.get_height(region);
         let call = Call::ProveSteps { side, source, key: transfer.get_key(), height };
-        Ok(match self.call(Address { region, replica: None }, call, REGION_TIMEOUT_US).await? {
-            CallResult::Steps(steps) => steps,
-            _ => Vec::new(),
-        })
+        Ok(
+            match self.send_call(Address { region, replica: None }, call, REGION_TIMEOUT_US).await?
+            {
+                CallResult::Steps(steps) => steps,
+                _ => Vec::new(),
+            },
+        )
     }
 }
 
@@ -165,7 +192,7 @@ fn prove_candidates(
 ) -> io::Result<Vec<Candidate>> {
     let mut reader = HistoryReader::new(history);
     let mut candidates = Vec::new();
-    for (_, position, event) in reader.find_transfer_events(&[key])? {
+    for (_, position, _, event) in reader.find_transfer_events(&[key])? {
         let transfer = event.get_transfer().expect("only transfers are found");
         let found = get_region(Side::Source, transfer);
         if source.is_none_or(|source| source == found) {
@@ -189,6 +216,9 @@ fn prove_locally(
     let checkpoint = history.read_checkpoint(number)?;
     let height = checkpoint.cut.get_height(region);
     if !reader.covers_height(height) {
+        if history.get_view().administration.readmissions.is_lost_height(height) {
+            return Ok(None);
+        }
         // The region was rolled back, and has learned of a checkpoint with its lost head.
         return Err(io::Error::other(format!(
             "checkpoint {number} has the unknown height {height}"
@@ -203,13 +233,16 @@ fn prove_locally(
     let (mut outcome, mut missing_side) = (None, None);
     match first.1 {
         Event::Decision { sequence, .. }
-            if steps.is_empty() && outgoing.is_some_and(|it| sequence < it.sent_count) =>
+            if steps.is_empty()
+                && outgoing.is_some_and(|outgoing| sequence < outgoing.sent_count) =>
         {
             missing_side = Some(Side::Source);
         }
         _ if steps.is_empty() => return Ok(None),
+        // The destination has no part in this ending.
+        _ if steps.iter().any(|step| matches!(step.event, Event::Cancellation { .. })) => {}
         Event::Request { outcome: Outcome::Held { sequence }, .. }
-            if incoming.is_some_and(|it| sequence < it.decided_count) =>
+            if incoming.is_some_and(|summary| sequence < summary.decided_count) =>
         {
             outcome = history.prove_outcome(&transfer, sequence, &checkpoint)?;
             missing_side = outcome.is_none().then_some(Side::Destination);
@@ -229,7 +262,7 @@ fn prove_locally(
 
 fn get_region(side: Side, transfer: &Transfer) -> RegionId {
     match side {
-        Side::Source => transfer.debit_account.region(),
+        Side::Source | Side::Cancellation => transfer.debit_account.region(),
         Side::Destination => transfer.credit_account.region(),
     }
 }

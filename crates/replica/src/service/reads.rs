@@ -1,12 +1,14 @@
 //! Reads of accounts and transfers.
 
 use std::io;
+use std::sync::Arc;
 
 use futures_channel::oneshot;
 use zledger_state::Ledger;
+use zledger_types::service::{RemoteAccount, ServiceError, TransferRecord};
 use zledger_types::{
     Account, AccountId, BankId, LinkMode, PaymentLookup, PaymentRecords, Position, Receipt,
-    RegionId, RemoteAccount, RequestKey, ServiceError, Transfer, TransferId, TransferRecord,
+    RegionId, RequestKey, Transfer, TransferId,
 };
 
 use super::Service;
@@ -14,8 +16,8 @@ use crate::calls::{Address, Call, CallResult};
 use crate::history::HistoryReader;
 use crate::{CallInput, ExecutorInput, Ports};
 
-/// How long one mirror holder may take before the next is asked.
-const HOLDER_TIMEOUT_US: u64 = 500_000;
+/// How long one mirror replica may take before the next is asked.
+const MIRROR_REPLICA_TIMEOUT_US: u64 = 500_000;
 /// The time that one id or key of a lookup, and its share of the result, take on a link of 256 kbit/s.
 const LOOKUP_KEY_TRANSMISSION_US: u64 = 1_000;
 /// A lookup of more accounts than this waits until the executor has no block to execute.
@@ -62,14 +64,18 @@ impl<P: Ports> Service<P> {
                 min_checkpoint.max(1)
             )));
         }
-        // This replica comes first. A majority of the voters has the checkpoint.
-        let mut holders: Vec<_> = view.membership.get_current().members.keys().copied().collect();
-        holders.sort_by_key(|holder| holder.wrapping_sub(context.replica()));
-        for replica in holders.into_iter().map(Some) {
-            let (holder, call) =
+        // This replica comes first. A majority of the voters has the checkpoint. A call to a
+        // replica that has crashed would wait for its timeout, so those come last.
+        let mut mirror_replicas: Vec<_> =
+            view.membership.get_current().members.keys().copied().collect();
+        mirror_replicas.sort_by_cached_key(|&replica| {
+            (!context.peer_versions.is_connected(replica), replica.wrapping_sub(context.replica()))
+        });
+        for replica in mirror_replicas.into_iter().map(Some) {
+            let (mirror_replica, call) =
                 (Address { region: context.region(), replica }, Call::ReadMirror(id, checkpoint));
             if let Ok(CallResult::Account(account)) =
-                self.call(holder, call, HOLDER_TIMEOUT_US).await
+                self.send_call(mirror_replica, call, MIRROR_REPLICA_TIMEOUT_US).await
             {
                 return Ok(account);
             }
@@ -87,9 +93,23 @@ impl<P: Ports> Service<P> {
         ids: Vec<TransferId>,
     ) -> Result<Vec<Vec<TransferRecord>>, ServiceError> {
         self.wait_until_current().await?;
-        let keys: Vec<_> = ids.into_iter().map(|id| RequestKey { bank, id }).collect();
-        self.read_blocks(bank, keys.len(), &mut Vec::new(), |reader| find_transfers(&keys, reader))
-            .await
+        let keys: Arc<[_]> = ids.into_iter().map(|id| RequestKey { bank, id }).collect();
+        self.read_blocks(bank, keys.len(), &mut Vec::new(), move |reader| {
+            find_transfers(&keys, reader)
+        })
+        .await
+    }
+
+    /// Reads the time at which each of the holds of `bank` at `positions` was released.
+    pub async fn read_release_times(
+        &self,
+        bank: BankId,
+        positions: Vec<Position>,
+    ) -> Result<Vec<Option<u64>>, ServiceError> {
+        self.read_blocks(bank, positions.len(), &mut Vec::new(), move |reader| {
+            positions.iter().map(|&position| reader.find_release_time(position)).collect()
+        })
+        .await
     }
 
     /// Reads payments of the sender `bank` as far as this replica has executed, which includes
@@ -101,8 +121,11 @@ impl<P: Ports> Service<P> {
     ) -> Result<PaymentRecords, ServiceError> {
         let item_count = lookup.ids.len() + lookup.keys.len();
         let item_count = lookup.keys.values().fold(item_count, |count, &limit| count.max(limit));
-        self.read_blocks(bank, item_count, &mut Vec::new(), |it| it.find_payments(bank, &lookup))
-            .await
+        let lookup = Arc::new(lookup);
+        self.read_blocks(bank, item_count, &mut Vec::new(), move |reader| {
+            reader.find_payments(bank, &lookup)
+        })
+        .await
     }
 
     /// Reads, linearizably, the transfers of the sender `bank` that match `lookup` in the other
@@ -174,7 +197,7 @@ impl<P: Ports> Service<P> {
         positions.dedup();
         let Some(last) = positions.last() else { return Ok(Vec::new()) };
         let signer = self.get_signer(last.height)?;
-        self.read_blocks(bank, positions.len(), &mut Vec::new(), |reader| {
+        self.read_blocks(bank, positions.len(), &mut Vec::new(), move |reader| {
             let mut receipts = Vec::new();
             for group in positions.chunk_by(|left, right| left.height == right.height) {
                 let runs = group.chunk_by(|left, right| left.index + 1 == right.index);
@@ -193,8 +216,8 @@ fn find_transfers(
     reader: &mut HistoryReader<'_>,
 ) -> io::Result<Vec<Vec<TransferRecord>>> {
     let mut records = vec![Vec::new(); keys.len()];
-    for (key_index, position, event) in reader.find_transfer_events(keys)? {
-        records[key_index].extend(reader.create_record(position, &event)?);
+    for (key_index, position, time_ms, event) in reader.find_transfer_events(keys)? {
+        records[key_index].push(reader.describe_transfer(position, time_ms, &event)?);
     }
     Ok(records)
 }

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
+use zledger_types::service::{ClockStatus, LinkStatus, ReplicaStatus, StorageStatus, TimeSource};
+use zledger_types::view::{ChannelView, RegionView};
 use zledger_types::{
-    ChannelView, ClockStatus, Currency, Head, LinkMode, LinkStatus, Now, ProtocolVersion, RegionId,
-    RegionView, ReplicaStatus, Stream, TimeSource, get_unix_ms,
+    Currency, Head, LinkMode, Now, ProtocolVersion, RegionId, Stream, get_unix_ms,
 };
 
 use super::Service;
@@ -13,8 +14,8 @@ use crate::Ports;
 
 /// A replica that has more committed blocks than this to execute is not ready.
 const MAX_READY_LAG: u64 = 1000;
-/// A leader seals at least once a second. Heartbeats need no disk, so a replica keeps its leader
-/// while its disk hangs, or while a majority's do.
+/// A leader adds a signing point at least once a second. Heartbeats need no disk, so a replica
+/// keeps its leader while its disk hangs, or while a majority's do.
 const MAX_READY_EXECUTION_AGE_MS: u64 = 10_000;
 /// A replica executes what the others have committed, so it stays current while its own log hangs.
 /// Seals make it sync every second, also in an idle region. A majority that is slower than this
@@ -30,24 +31,20 @@ impl<P: Ports> Service<P> {
     /// Returns the replica's own state, without consulting any other replica.
     pub fn get_status(&self) -> ReplicaStatus {
         let context = &self.context;
-        let (consensus, view) = (*context.consensus_status.lock(), context.history.get_view());
+        let (consensus, view) =
+            (context.consensus_actor.get().consensus, context.history.get_view());
         let now = self.ports.now();
-        let head = context.executed_head.lock().clone();
+        let head = context.gateway.get().executed_head;
         let clock = self.get_clock_status(&view, now);
         let get_age_ms = |time_ms| clock.unix_ms.saturating_sub(get_unix_ms(time_ms));
-        // A ledger time that is paused or in the future says nothing about a seal's age.
+        // A ledger time that is paused or in the future says nothing about a signing point's age.
         let execution_age_ms = self.measure_execution_age_ms();
         let get_head_age_ms = |head: &Head| match clock.source {
             TimeSource::None if clock.skew_ms.is_some() => execution_age_ms,
             _ => execution_age_ms.max(get_age_ms(head.time_ms)),
         };
         let alarms = view.peers.iter().filter_map(|peer| peer.alarm.clone());
-        let flags = [
-            &context.is_snapshot_postponed,
-            &context.is_writing_snapshot,
-            &context.is_maintaining_index,
-            &context.is_updating_mirror,
-        ];
+        let flags = [&context.is_writing_snapshot, &context.is_maintaining_index];
         ReplicaStatus {
             region: context.region(),
             replica: context.replica(),
@@ -56,17 +53,26 @@ impl<P: Ports> Service<P> {
             height: context.history.get_height(),
             members: view.membership.get_current().members.keys().copied().collect(),
             quorum_size: view.membership.get_current().get_majority() as u8,
-            head_age_ms: head.as_ref().map(get_head_age_ms),
+            head_age_ms: head.as_deref().map(get_head_age_ms),
             checkpoint_age_ms: (view.global.latest_checkpoint.as_ref())
                 .map(|checkpoint| get_age_ms(checkpoint.time_ms)),
             waiting_for: self.get_wait_reason(),
-            has_background_work: flags.iter().any(|flag| flag.load(Ordering::Relaxed)),
+            has_background_work: context.executor.get().is_snapshot_postponed
+                || context.mirror_actor.get().is_updating
+                || flags.iter().any(|flag| flag.load(Ordering::Relaxed)),
             pacer_rate: (context.get_leader() == Some(context.replica()))
-                .then(|| context.pacer_rate.load(Ordering::Relaxed)),
+                .then(|| context.consensus_actor.get().pacer_rate),
             checkpoint: view.global.get_checkpoint_number(),
             readable_checkpoint: view.readable_checkpoint,
             protocol_version: view.administration.protocol_version,
-            storage: context.health.get_status(now.monotonic_ms()),
+            storage: StorageStatus {
+                index_read_count: context.history.index.get_read_count(),
+                state_root_height: context.history.get_state_root().map(|root| root.root.height),
+                first_local_height: context.history.log.get_first_index(),
+                archived_height: context.archive.archived_height.load(Ordering::Relaxed),
+                archive_problems: context.archive.list_problems(),
+                ..context.health.get_status(now.monotonic_ms())
+            },
             limits: context.limiter.get_status(now),
             log_syncs: context.log_syncs.get_status(now.monotonic_us),
             writes: self.write_monitor.get_status(now.monotonic_us),
@@ -81,29 +87,31 @@ impl<P: Ports> Service<P> {
         let get_lead_ms = |time_ms| get_unix_ms(time_ms).saturating_sub(clock.unix_ms);
         let checkpoint = view.global.latest_checkpoint.as_ref();
         ClockStatus {
-            ledger_lead_ms: get_lead_ms(self.context.executed_time_ms.load(Ordering::Relaxed)),
-            checkpoint_lead_ms: checkpoint.map_or(0, |it| get_lead_ms(it.time_ms)),
+            ledger_lead_ms: get_lead_ms(self.context.executor.get().executed_time_ms),
+            checkpoint_lead_ms: checkpoint.map_or(0, |checkpoint| get_lead_ms(checkpoint.time_ms)),
             ..clock
         }
     }
 
     fn list_links(&self, view: &RegionView, now_ms: u64) -> Vec<LinkStatus> {
         let context = &self.context;
-        let round_trips_ms = context.round_trips_ms.lock().clone();
+        let gateway = context.gateway.get();
         let link_settings = context.get_link_settings(view);
-        let ledger_ms = get_unix_ms(context.executed_time_ms.load(Ordering::Relaxed));
+        let ledger_ms = get_unix_ms(context.executor.get().executed_time_ms);
         let get_age_ms = |time_ms| now_ms.saturating_sub(time_ms);
         let peers = context.genesis.region_ids().zip(&view.peers);
         let peers = peers.filter(|(region, _)| *region != context.region());
         let links = peers.map(|(region, peer)| LinkStatus {
             region,
             state: peer.link,
-            rtt_ms: round_trips_ms.get(region.index()).copied().flatten(),
+            rtt_ms: gateway.round_trips_ms.get(region.index()).copied().flatten(),
+            detour: gateway.detours.get(&region).copied(),
             sent_count: peer.sent_count,
             resolved_count: peer.resolved_count,
+            cancelled_count: view.channels[region.index()].cancellations.count_cancelled(),
             refunded_count: peer.refunded_count,
             received_count: peer.decided_count,
-            buffered_parcel_count: self.count_buffered_parcels(view, region),
+            buffered_parcel_count: self.count_buffered_channel_batches(view, region),
             oldest_held_age_ms: peer.oldest_held_time_ms.map(get_age_ms),
             buffered_amounts: sum_buffered_amounts(&view.channels[region.index()]),
             max_buffered_count: link_settings.max_buffered_count,
@@ -112,7 +120,7 @@ impl<P: Ports> Service<P> {
         links.collect()
     }
 
-    fn count_buffered_parcels(&self, view: &RegionView, region: RegionId) -> u64 {
+    fn count_buffered_channel_batches(&self, view: &RegionView, region: RegionId) -> u64 {
         let outbox = &self.context.history.files.get_stream(region, Stream::Holds).records;
         outbox.len().saturating_sub(view.channels[region.index()].resolving_index)
     }
@@ -125,7 +133,7 @@ impl<P: Ports> Service<P> {
         if self.context.is_suspended {
             return self.context.suspension_reason.lock().clone();
         }
-        let consensus = *self.context.consensus_status.lock();
+        let consensus = self.context.consensus_actor.get().consensus;
         let lag = consensus.commit_index.saturating_sub(self.context.history.get_height());
         if consensus.leader.is_none()
             && let Some(cause) = self.context.peer_versions.describe_outdated_replicas()
@@ -148,14 +156,13 @@ impl<P: Ports> Service<P> {
             _ if let count @ 1.. = self.context.history.index_recovery.count_unindexed_blocks() => {
                 Some(format!("its id index, which lacks {count} stored blocks"))
             }
+            _ if consensus.is_isolated => Some("messages from a majority of the region".to_owned()),
             _ if lag > MAX_READY_LAG => Some(format!("the execution of {lag} blocks")),
             _ if membership_wait.is_some() => membership_wait,
-            _ if self.context.is_waiting_for_regions.load(Ordering::Relaxed) => {
+            _ if self.context.consensus_actor.get().is_waiting_for_regions => {
                 Some("the other regions to confirm that its region has lost no history".to_owned())
             }
-            _ if consensus.is_leader
-                && self.context.is_waiting_for_time.load(Ordering::Relaxed) =>
-            {
+            _ if consensus.is_leader && self.context.consensus_actor.get().is_waiting_for_time => {
                 Some("the other regions to confirm its region's time".to_owned())
             }
             _ if !self.context.is_execution_confirmed() => Some(
@@ -180,8 +187,8 @@ impl<P: Ports> Service<P> {
     /// may not show that the origin's link is autonomous.
     fn is_view_stale_for_copies(&self) -> bool {
         let (context, height) = (&self.context, self.context.history.get_height());
-        context.joined_commit_index.get().is_none_or(|&index| height < index)
-            && !context.uncopied_origins.lock().is_empty()
+        context.consensus_actor.get().joined_commit_index.is_none_or(|index| height < index)
+            && !context.mirror_actor.get().uncopied_origins.is_empty()
     }
 
     /// Returns a region whose accounts this replica must copy from a peer before another disk is
@@ -192,22 +199,24 @@ impl<P: Ports> Service<P> {
         let can_copy = view.administration.protocol_version >= ProtocolVersion::V3
             && view.readable_checkpoint > 0
             && !is_stopped(self.context.region());
-        self.context.uncopied_origins.lock().iter().copied().find(|&origin| {
+        self.context.mirror_actor.get().uncopied_origins.into_iter().find(|&origin| {
             let mode = view.peers[origin.index()].link.mode;
             can_copy && mode == LinkMode::Autonomous && !is_stopped(origin)
         })
     }
 
-    /// Returns the time since the last seal was executed.
+    /// Returns the time since the last signing point was executed.
     fn measure_execution_age_ms(&self) -> u64 {
-        let sealed_at_ms = self.context.sealed_at_ms.load(Ordering::Relaxed);
-        self.ports.now().monotonic_ms().saturating_sub(sealed_at_ms)
+        let signing_point_at_ms = self.context.executor.get().signing_point_at_ms;
+        self.ports.now().monotonic_ms().saturating_sub(signing_point_at_ms)
     }
 }
 
 fn sum_buffered_amounts(channel: &ChannelView) -> BTreeMap<Currency, u128> {
     let flows = channel.flows.iter();
     flows
-        .map(|(&currency, it)| (currency, it.sent.amount - it.released.amount - it.refunded.amount))
+        .map(|(&currency, flows)| {
+            (currency, flows.sent.amount - flows.released.amount - flows.refunded.amount)
+        })
         .collect()
 }

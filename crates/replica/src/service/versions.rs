@@ -4,7 +4,8 @@
 //! They serve availability. If a replica is replaced by an older release after a check, its peers
 //! send it nothing that it cannot decode, and it falls behind until it is upgraded again.
 
-use zledger_types::{AdminAction, ProtocolVersion, RegionId, Request, ServiceError};
+use zledger_types::service::ServiceError;
+use zledger_types::{AdminAction, ProtocolVersion, RegionId, Request};
 
 use super::Service;
 use crate::Ports;
@@ -21,15 +22,24 @@ impl<P: Ports> Service<P> {
 
     /// Fails if `requests` need a version that is not active, unless they can activate it.
     pub(super) async fn check_versions(&self, requests: &[Request]) -> Result<(), ServiceError> {
-        if let [Request::Administer(request)] = requests
-            && let AdminAction::ActivateProtocolVersion(version) = request.action
+        if let Some(&AdminAction::ActivateProtocolVersion(version)) =
+            Request::find_sole_action(requests)
         {
             return self.check_activation(version).await;
         }
         let required = ProtocolVersion::find_highest(requests.iter().map(Request::get_version));
-        if required > self.get_protocol_version() {
-            self.wait_until_current().await?;
+        self.require_version(required).await
+    }
+
+    /// Fails unless the version `required` is active.
+    pub(super) async fn require_version(
+        &self,
+        required: ProtocolVersion,
+    ) -> Result<(), ServiceError> {
+        if required == ProtocolVersion::V1 || required <= self.get_protocol_version() {
+            return Ok(());
         }
+        self.wait_until_current().await?;
         let active = self.get_protocol_version();
         (required <= active).then_some(()).ok_or_else(|| {
             ServiceError::Unsupported(format!(
@@ -60,7 +70,7 @@ impl<P: Ports> Service<P> {
             let (name, to) =
                 (self.context.genesis.get_region_name(region), Address { region, replica: None });
             let CallResult::MemberVersions(members) =
-                self.call(to, Call::ReadMemberVersions, VERSION_CALL_TIMEOUT_US).await?
+                self.send_call(to, Call::ReadMemberVersions, VERSION_CALL_TIMEOUT_US).await?
             else {
                 let cause = format!("{name} is unreachable, or runs a release before 0.3");
                 return Err(ServiceError::Unavailable(name_obstacle(cause)));

@@ -1,7 +1,8 @@
 //! Counts the outcomes and the latency of this replica's clients' writes.
 
 use parking_lot::Mutex;
-use zledger_types::{Request, ServiceError, WriteCounts, WriteStatus};
+use zledger_types::service::ServiceError;
+use zledger_types::{Request, WriteCounts, WriteStatus};
 
 use super::Service;
 use crate::Ports;

@@ -7,18 +7,23 @@
 use std::collections::HashSet;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use futures_channel::oneshot;
+use zledger_types::service::{
+    Acknowledgement, LimitRefusal, ReceiptMode, RequestResult, ServiceError,
+};
+use zledger_types::view::ChannelView;
 use zledger_types::{
-    Acknowledgement, AdminAction, BankId, ChannelView, CredentialId, LATEST_HEIGHT, LimitRefusal,
-    Position, Precondition, ReceiptMode, RegionId, Request, RequestResult, ServiceError, Signer,
+    AdminAction, BankId, CredentialId, LATEST_HEIGHT, Position, Precondition, RegionId, Request,
+    Signer,
 };
 
 use super::Service;
 use super::write_monitor::WriteTimer;
+use crate::consensus_actor::{Submission, SubmitError, is_small};
 use crate::history::{ExecutedBlock, HistoryReader, LoadedBlock, Side};
-use crate::node::{Submission, SubmitError};
-use crate::{NodeInput, Ports};
+use crate::{ConsensusInput, Ports};
 
 /// What a write has learned about the log's records of its requests.
 #[derive(Default)]
@@ -49,9 +54,11 @@ impl<P: Ports> Service<P> {
         mode: ReceiptMode,
         precondition: Precondition,
     ) -> Result<Acknowledgement, ServiceError> {
+        let requests = Arc::new(requests);
         let timer = WriteTimer::start(self, &requests);
         let (mut records, mut loaded_blocks) = (Records::default(), Vec::new());
         let bank = requests.first().map_or(BankId::TREASURY, Request::get_sender);
+        let start_us = self.ports.now().monotonic_us;
         let result = async {
             self.get_signer(LATEST_HEIGHT)?;
             let (positions, has_resends) = self
@@ -64,23 +71,31 @@ impl<P: Ports> Service<P> {
                     &mut records,
                 )
                 .await?;
-            let signer =
-                self.get_signer(positions.iter().map(|it| it.height).max().unwrap_or(0))?;
+            let signer = self
+                .get_signer(positions.iter().map(|position| position.height).max().unwrap_or(0))?;
+            let (item_count, own_requests) = (requests.len(), requests.clone());
+            let acknowledge = move |reader: &mut HistoryReader<'_>| {
+                acknowledge_requests(
+                    &own_requests,
+                    (&positions, has_resends),
+                    mode,
+                    &signer,
+                    reader,
+                )
+            };
             let acknowledgement =
-                self.read_blocks(bank, requests.len(), &mut loaded_blocks, |reader| {
-                    acknowledge_requests(
-                        &requests,
-                        (&positions, has_resends),
-                        mode,
-                        &signer,
-                        reader,
-                    )
-                });
-            acknowledgement
-                .await
-                .inspect(|it| self.start_leadership_transfer(&requests, &it.results))
+                self.read_blocks(bank, item_count, &mut loaded_blocks, acknowledge).await?;
+            self.start_leadership_transfer(&requests, &acknowledgement.results);
+            Ok(acknowledgement)
         }
         .await;
+        if result.is_ok()
+            && is_small(&requests)
+            && self.context.consensus_actor.get().consensus.is_leader
+        {
+            let latency_us = self.ports.now().monotonic_us - start_us;
+            self.context.write_latencies_us.lock().push(latency_us);
+        }
         let result = result.map_err(|error| match error {
             ServiceError::Unavailable(cause)
             | ServiceError::Overloaded(cause)
@@ -110,7 +125,7 @@ impl<P: Ports> Service<P> {
     /// Returns whether the replica has no leader, and its log may have a key of `requests`. A
     /// lookup covers only executed blocks, and after a restart it needs a leader.
     fn may_be_leaderless_resend(&self, requests: &[Request]) -> bool {
-        if self.context.consensus_status.lock().leader.is_some() {
+        if self.context.consensus_actor.get().consensus.leader.is_some() {
             return false;
         }
         let keys: HashSet<_> = requests.iter().filter_map(Request::get_key).collect();
@@ -125,7 +140,7 @@ impl<P: Ports> Service<P> {
         &self,
         credential: CredentialId,
         bank: BankId,
-        requests: &[Request],
+        requests: &Arc<Vec<Request>>,
         precondition: &Precondition,
         loaded_blocks: &mut Vec<LoadedBlock>,
         records: &mut Records,
@@ -133,12 +148,13 @@ impl<P: Ports> Service<P> {
         let deadline_us = self.get_deadline_us();
         // Its sender is not listed yet. Execution rejects it if that credential is revoked.
         let is_self_issuance =
-            matches!(requests, [Request::Administer(it)] if it.is_self_issuance());
+            Request::find_sole_command(requests).is_some_and(|request| request.is_self_issuance());
         let (mut limit_refusal, mut is_lookup_current) = (None, false);
         loop {
-            let lookup = self.read_blocks(bank, requests.len(), loaded_blocks, |reader| {
+            let requests = requests.clone();
+            let lookup = self.read_blocks(bank, requests.len(), loaded_blocks, move |reader| {
                 (is_self_issuance || !reader.is_revoked(credential))
-                    .then(|| look_up(requests, reader))
+                    .then(|| look_up(&requests, reader))
                     .transpose()
             });
             let Some((known, mut submission)) = lookup.await? else {
@@ -152,6 +168,7 @@ impl<P: Ports> Service<P> {
             self.check_versions(&submission.requests).await?;
             self.check_member_command(&submission.requests).await?;
             let admission = (self.check_own_history(&submission.requests))
+                .and_then(|()| self.check_approval(&submission.requests))
                 .and_then(|()| self.check_disk_limit(&submission.requests))
                 .and_then(|()| self.check_channels(bank, &submission.requests));
             // An older lookup can have missed a resend, or the end of the refusal's cause.
@@ -163,7 +180,7 @@ impl<P: Ports> Service<P> {
             if let Some(refusal) = limit_refusal.take()
                 && !submission.requests.is_empty()
             {
-                return Err(self.report_refusal(refusal));
+                return Err(self.create_limit_error(refusal));
             }
             let result =
                 if let Some(refusal) = self.find_limit_refusal(bank, &submission.requests).await? {
@@ -173,7 +190,8 @@ impl<P: Ports> Service<P> {
                     self.read_state(deadline_us, |_| Ok(Vec::new())).await?
                 } else {
                     let (reply, receiver) = oneshot::channel();
-                    self.ports.send(NodeInput::Submit { submission, deadline_us, reply });
+                    submission.queued_at_us = Some(self.ports.now().monotonic_us);
+                    self.ports.send(ConsensusInput::Submit { submission, deadline_us, reply });
                     let result = receiver.await.unwrap_or(Err(SubmitError::Unknown));
                     records.may_have_new |= matches!(result, Ok(_) | Err(SubmitError::Unknown));
                     result
@@ -181,7 +199,8 @@ impl<P: Ports> Service<P> {
             match result {
                 Ok(assigned) => {
                     let mut assigned = assigned.into_iter();
-                    let positions = known.iter().filter_map(|it| it.or_else(|| assigned.next()));
+                    let positions =
+                        known.iter().filter_map(|position| position.or_else(|| assigned.next()));
                     return Ok((positions.collect(), known.iter().any(Option::is_some)));
                 }
                 Err(SubmitError::Overloaded) => {
@@ -237,12 +256,12 @@ impl<P: Ports> Service<P> {
     /// history, because money that it has forgotten to debit could be spent again. An operator can
     /// freeze accounts, and then accept that risk, but not ahead of the alarm.
     fn check_own_history(&self, requests: &[Request]) -> Result<(), ServiceError> {
-        let is_command = |request: &Request| match request {
+        let is_command = |request: &Request| match request.get_operation() {
             Request::ChangeAccount(change) => change.is_by_operator,
             request => matches!(request, Request::Administer(_)),
         };
-        let is_resumption = matches!(requests, [Request::Administer(request)]
-            if request.action == AdminAction::ResumeLocalWrites);
+        let is_resumption =
+            Request::find_sole_action(requests) == Some(&AdminAction::ResumeLocalWrites);
         match self.context.get_history_alarm_kind() {
             None if is_resumption => Err(ServiceError::Unsupported(
                 "the region has no alarm about its own history, and so accepts writes".to_owned(),
@@ -277,7 +296,7 @@ impl<P: Ports> Service<P> {
         let (context, view) = (&self.context, self.context.history.get_view());
         let get_name = |region: RegionId| context.genesis.get_region_name(region);
         for region in context.genesis.region_ids().filter(|&region| region != context.region()) {
-            let is_for_region = |request: &&Request| matches!(request, Request::Transfer(it) if it.credit_account.region() == region);
+            let is_for_region = |request: &&Request| matches!(request, Request::Transfer(transfer) if transfer.credit_account.region() == region);
             let new_count = requests.iter().filter(is_for_region).count() as u64;
             if new_count == 0 {
                 continue;
@@ -317,7 +336,7 @@ fn acknowledge_requests(
     reader: &mut HistoryReader<'_>,
 ) -> io::Result<Acknowledgement> {
     if positions.len() != requests.len() {
-        return Err(report_mismatch());
+        return Err(create_mismatch_error());
     }
     let mut sorted: Vec<_> = positions.iter().copied().zip(0..).collect();
     sorted.sort_unstable();
@@ -348,15 +367,15 @@ fn acknowledge_requests(
 
 /// Returns whether the request at `index` of `block` has the key of `request`, but other content.
 fn is_conflict(request: &Request, block: &ExecutedBlock, index: u32) -> io::Result<bool> {
-    let recorded = block.block.requests.get(index as usize).ok_or_else(report_mismatch)?;
+    let recorded = block.block.requests.get(index as usize).ok_or_else(create_mismatch_error)?;
     if request.is_resend_of(recorded) {
         return Ok(false);
     }
     let has_same_key = request.get_key().is_some_and(|key| recorded.get_key() == Some(key));
-    has_same_key.then_some(true).ok_or_else(report_mismatch)
+    has_same_key.then_some(true).ok_or_else(create_mismatch_error)
 }
 
-fn report_mismatch() -> io::Error {
+fn create_mismatch_error() -> io::Error {
     io::Error::other("the assigned positions do not match their requests")
 }
 
@@ -376,5 +395,5 @@ fn look_up(
     })?;
     let unknown = requests.iter().zip(&known).filter(|(_, position)| position.is_none());
     let requests = unknown.map(|(request, _)| request.clone()).collect();
-    Ok((known, Submission { covered_height: reader.height(), requests, ..Submission::default() }))
+    Ok((known, Submission::new(reader.height(), requests)))
 }

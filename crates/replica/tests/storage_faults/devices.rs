@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use zledger_consensus::HardState;
-use zledger_replica::{NodeInput, Ports, Recovery};
+use zledger_replica::{ConsensusInput, Ports, Recovery};
 use zledger_storage::{Disk, Fault, Log, find_stream_end};
-use zledger_types::{AdminAction, MemoryStatus, ServiceError, Status};
+use zledger_types::AdminAction;
+use zledger_types::service::{MemoryStatus, ServiceError, Status};
 
-use crate::damage::{list_segments, read_file};
+use crate::corruption::{list_segments, read_file};
 use crate::members::build_command;
 use crate::region::{Machine, Region, build_transfer, get_account};
 
@@ -36,7 +37,7 @@ fn full_disks_refuse_cross_region_transfers_first_and_lose_nothing() {
 
     let is_waiting = |machine: &Machine| machine.recovery == Some(Recovery::WaitForSpace);
     region.wait_until("a majority stops", |region| {
-        region.machines.iter().filter(|it| is_waiting(it)).count() > 1
+        region.machines.iter().filter(|machine| is_waiting(machine)).count() > 1
     });
     for index in region.list_indexes() {
         if let Err(error) = region.try_start(index) {
@@ -206,7 +207,7 @@ fn destroy_last_physical_sectors(damaged_count: usize) -> Region {
 fn destroyed_physical_sector_of_a_minority_loses_nothing() {
     let mut region = destroy_last_physical_sectors(1);
     // Two unverified disks of three are no quorum.
-    (1..3).for_each(|index| region.machines[index].ports.send(NodeInput::AttestDisk));
+    (1..3).for_each(|index| region.machines[index].ports.send(ConsensusInput::AttestDisk));
     region.check_history();
 }
 
@@ -236,6 +237,6 @@ fn power_cut_that_destroys_every_unsynced_sector_of_every_voter_loses_nothing() 
     region.start_all();
     region.run_for(15_000);
     assert!(region.list_indexes().all(|index| !region.is_ready(index)));
-    region.machines.iter().for_each(|machine| machine.ports.send(NodeInput::AttestDisk));
+    region.machines.iter().for_each(|machine| machine.ports.send(ConsensusInput::AttestDisk));
     region.check_history();
 }

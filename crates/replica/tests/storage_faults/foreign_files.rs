@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use zledger_replica::{DiskOrigin, KeyDirectory, Recovery, format_directory};
 use zledger_storage::{Disk, MemoryDisk, find_stream_end};
-use zledger_types::{Amount, BankId, Request, SupplyChange, TransferId};
+use zledger_types::service::{ReceiptMode, Status};
+use zledger_types::{Amount, BankId, ProtocolVersion, Reason, Request, SupplyChange, TransferId};
 
-use crate::damage::{
+use crate::corruption::{
     forge_bits, list_segments, read_file, remove_files, rewrite_first_transfer, rewrite_snapshot,
 };
 use crate::region::{Region, assert_waiting, build_transfer, get_account};
@@ -19,7 +20,7 @@ fn list_files(disk: &MemoryDisk, prefix: &str) -> Vec<String> {
     disk.list().unwrap().into_iter().filter(|name| name.starts_with(prefix)).collect()
 }
 
-fn copy_files(source: &MemoryDisk, target: &MemoryDisk, prefix: &str) {
+pub fn copy_files(source: &MemoryDisk, target: &MemoryDisk, prefix: &str) {
     remove_files(target, prefix);
     for name in list_files(source, prefix) {
         write_file(target, &name, &read_file(source, &name));
@@ -128,8 +129,9 @@ fn assert_forgery_is_rebuilt(region: &mut Region, name: &str, offset: usize) {
 }
 
 /// Returns a region of one replica with 40 full parcels of holds, whose ids `first_number` selects.
+/// Its link is down, so from protocol version 4 on they would have no leaves.
 fn create_region_with_holds(first_number: usize) -> Region {
-    let mut region = Region::create(1, 0);
+    let mut region = Region::create_at_version(1, 0, ProtocolVersion::V3);
     let (amount, currency) = (Amount::new(40 * 256).unwrap(), "JPY".parse().unwrap());
     let change =
         SupplyChange { id: TransferId([2; 16]), account: get_account(0, 1), amount, currency };
@@ -150,6 +152,31 @@ fn foreign_bytes_in_the_middle_of_a_channel_file_are_rebuilt() {
 }
 
 #[test]
+fn unsent_and_cancelled_holds_are_no_damage() {
+    let mut region = Region::create(1, 0);
+    let holds = (0..600).map(|number| build_transfer((1 << 20) + number, get_account(1, 1)));
+    let (amount, currency) = (Amount::new(600).unwrap(), "JPY".parse().unwrap());
+    let change =
+        SupplyChange { id: TransferId([3; 16]), account: get_account(0, 1), amount, currency };
+    region.submit(0, [Request::Issue(change)].into_iter().chain(holds).collect()).unwrap();
+    let (service, id) = (region.get_service(0), TransferId((1_u128 << 20).to_le_bytes()));
+    let cancel =
+        service.cancel_transfers(Default::default(), BankId(1), vec![id], ReceiptMode::Shared);
+    region.run_to_completion(cancel).unwrap();
+    for _ in 0..2 {
+        region.run_for(15_000);
+        region.wait_until_repaired();
+        let service = region.get_service(0);
+        let records =
+            region.run_to_completion(service.read_transfers(BankId(1), vec![id])).unwrap();
+        assert_eq!(records[0][0].status, Status::Refunded(Reason::Cancelled));
+        assert_eq!(region.get_status(0).storage.last_damage, None);
+        region.start(0);
+    }
+    assert_forgery_is_rebuilt(&mut region, "derived-holds-1", 100);
+}
+
+#[test]
 fn foreign_bytes_in_the_middle_of_the_activity_index_are_rebuilt() {
     let mut region = Region::create(1, 4);
     // Each of these blocks ends a segment, and 32 segments fill a leaf.
@@ -158,6 +185,7 @@ fn foreign_bytes_in_the_middle_of_the_activity_index_are_rebuilt() {
         region.submit(0, requests.collect()).unwrap();
     }
     assert_forgery_is_rebuilt(&mut region, "derived-activity-segments", 32 + 8);
+    assert_forgery_is_rebuilt(&mut region, "derived-activity-search-0", 32 + 8);
 }
 
 #[test]
@@ -177,8 +205,8 @@ fn foreign_channel_files_beside_a_snapshot_without_a_fingerprint_are_not_used() 
         region.cut_power(0, 0);
         region.machines[0].disk = disk;
         region.start(0);
-        let damage = region.get_status(0).storage.last_damage;
-        assert_eq!(damage.is_some(), !names.is_empty(), "{names:?}: {damage:?}");
+        let corruption = region.get_status(0).storage.last_damage;
+        assert_eq!(corruption.is_some(), !names.is_empty(), "{names:?}: {corruption:?}");
     }
 }
 
@@ -298,7 +326,7 @@ fn zeroed_end_of_the_log_makes_the_replica_behind() {
         }
         region.run_for(300);
         region.kill(0);
-        region.machines[0].ports.marker.take();
+        region.machines[0].ports.watermark.take();
         if !has_host_record {
             region.machines[0].key_disk = MemoryDisk::new();
         }

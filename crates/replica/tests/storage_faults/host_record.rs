@@ -3,7 +3,7 @@
 use zledger_replica::DiskOrigin;
 use zledger_storage::{Disk, Fault, MemoryDisk};
 
-use crate::damage::read_file;
+use crate::corruption::read_file;
 use crate::region::{Region, assert_waiting, build_transfer, get_account};
 use crate::resumption::attest_disk;
 

@@ -3,9 +3,9 @@
 use std::pin::pin;
 use std::task::{Context, Waker};
 
+use zledger_types::service::{ReceiptMode, RequestResult, ServiceError};
 use zledger_types::{
-    AdminAction, AdminRequest, BankId, CredentialId, Limit, LimitChange, ReceiptMode, Request,
-    RequestResult, ServiceError, TransferId,
+    AdminAction, AdminRequest, BankId, CredentialId, Limit, LimitChange, Request, TransferId,
 };
 
 use crate::region::{Region, build_transfer, get_account};

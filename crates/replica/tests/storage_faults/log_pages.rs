@@ -6,9 +6,10 @@ use zledger_consensus::{Entry, LogSource};
 use zledger_replica::LogPage;
 use zledger_storage::Log;
 use zledger_types::encoding::Format;
-use zledger_types::{Block, QuarantineKind, ServiceError};
+use zledger_types::service::ServiceError;
+use zledger_types::{Block, QuarantineKind};
 
-use crate::damage::rewrite_log;
+use crate::corruption::rewrite_log;
 use crate::region::{LOG_OPTIONS, Region, build_transfer, get_account};
 
 /// Stops replica 0, applies `edit` to its block with transfer 77, and starts it without a scrub.
@@ -50,7 +51,7 @@ fn page_of_an_unchanged_log_starts_at_any_height() {
 fn page_with_a_rewritten_block_is_refused() {
     let edits: [fn(&mut Block); 4] = [
         |block| block.requests[0] = build_transfer(7777, get_account(0, 2)),
-        |block| block.is_sealed ^= true,
+        |block| block.is_signing_point ^= true,
         |block| block.time_ms += 1,
         |block| block.time_ms = 0,
     ];

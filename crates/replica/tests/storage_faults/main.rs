@@ -1,10 +1,15 @@
 //! Whole replicas on disks that lose power, flip bits, lose files, fill up, fail and stall.
 
-mod damage;
+mod age;
+mod archive;
+mod cancellation_fence;
+mod corruption;
 mod devices;
 mod foreign_files;
 mod host_record;
+mod installation;
 mod limits;
+mod local_writes;
 mod log_pages;
 mod members;
 mod monitoring;
@@ -21,4 +26,5 @@ mod resumption;
 mod revocation;
 mod slow_syncs;
 mod snapshots;
+mod state_roots;
 mod used_ids;

@@ -5,9 +5,10 @@ use std::pin::pin;
 use std::task::{Context, Waker};
 
 use zledger_replica::KeyStore;
+use zledger_types::service::{ReceiptMode, RequestResult, ServiceError, Status};
 use zledger_types::{
-    AdminAction, AdminRequest, CredentialId, Endpoints, MemberChange, ReceiptMode, Request,
-    RequestResult, ServiceError, SigningKey, Status, TransferId,
+    AdminAction, AdminRequest, CredentialId, Endpoints, Hash, MemberChange, ReadmissionRequest,
+    RegionId, Request, SigningKey, TransferId, TreeHead,
 };
 
 use crate::region::Region;
@@ -38,12 +39,12 @@ fn removal_that_waited_on_an_isolated_leader_does_not_stop_the_region() {
         let requests = build_removal(removed);
         let mut command = pin!(service.submit(Default::default(), requests, ReceiptMode::Shared));
         let mut context = Context::from_waker(Waker::noop());
-        let mut is_answered = command.as_mut().poll(&mut context).is_ready();
+        let mut has_response = command.as_mut().poll(&mut context).is_ready();
         for _ in 0..delay_ms / 5 {
             region.run_for(5);
-            is_answered = is_answered || command.as_mut().poll(&mut context).is_ready();
+            has_response = has_response || command.as_mut().poll(&mut context).is_ready();
         }
-        if is_answered || region.get_service(leader).get_membership().pending.is_some() {
+        if has_response || region.get_service(leader).get_membership().pending.is_some() {
             assert!(delay_ms > 0);
             break;
         }
@@ -54,7 +55,8 @@ fn removal_that_waited_on_an_isolated_leader_does_not_stop_the_region() {
             // The entry left the leader before the isolation, while all replicas were running.
             break;
         }
-        let others = region.list_indexes().filter(|it| ![leader, removed, successor].contains(it));
+        let others =
+            region.list_indexes().filter(|index| ![leader, removed, successor].contains(index));
         others.take(3).for_each(|index| region.kill(index));
         region.machines[leader].is_isolated = false;
         let error = region.run_to_completion(command).err();
@@ -231,4 +233,22 @@ impl KeyStore for ReplacedKey {
     fn get_endpoints(&self) -> Option<Endpoints> {
         None
     }
+}
+
+#[test]
+fn approval_of_a_readmission_is_refused_by_default() {
+    let mut region = Region::create(1, 0);
+    // The link to the other region becomes autonomous.
+    region.run_for(60_000);
+    let base = TreeHead { size: 1, root: Hash::default() };
+    let request =
+        ReadmissionRequest { region: RegionId(1), epoch: 1, base, attestation: "stopped".into() };
+    let command = build_command(9, AdminAction::ApproveReadmission(request));
+    let result = region.submit(0, command.clone());
+    assert!(matches!(result, Err(ServiceError::Unsupported(_))), "{result:?}");
+
+    region.settings.is_readmission_enabled = true;
+    region.start(0);
+    region.wait_for_leader();
+    assert_eq!(region.submit(0, command).unwrap()[0].0, Status::Settled);
 }

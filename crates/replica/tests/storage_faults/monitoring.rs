@@ -1,6 +1,7 @@
 //! What a replica tells operators and clients about slow disks and a lost quorum.
 
-use zledger_types::{ServiceError, Status, WriteCounts};
+use zledger_types::WriteCounts;
+use zledger_types::service::{ServiceError, Status};
 
 use crate::region::{Region, build_transfer, get_account};
 

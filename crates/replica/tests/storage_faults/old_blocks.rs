@@ -1,11 +1,9 @@
 //! Resends and lookups whose blocks are no longer cached.
 
-use zledger_types::{
-    Acknowledgement, BankId, CredentialId, Event, QuarantineKind, ReceiptMode, Request,
-    RequestResult, TransferId,
-};
+use zledger_types::service::{Acknowledgement, ReceiptMode, RequestResult};
+use zledger_types::{BankId, CredentialId, Event, QuarantineKind, Request, TransferId};
 
-use crate::damage::rewrite_first_transfer;
+use crate::corruption::rewrite_first_transfer;
 use crate::region::{IS_REQUEST_CANCELLED, Region, build_transfer, get_account};
 
 /// Enough for the path of one event to need only a part of the block.

@@ -2,7 +2,7 @@
 
 use zledger_storage::MemoryDisk;
 
-use crate::damage::{Damage, damage_file, list_segments, remove_files};
+use crate::corruption::{Corruption, corrupt_file, list_segments, remove_files};
 use crate::region::{Region, assert_waiting};
 
 /// Returns the disks of a cluster with more elections and blocks, and the cluster that replaced it.
@@ -67,7 +67,7 @@ fn log_is_not_repaired_from_an_earlier_cluster() {
         region.kill_all();
         restore_disk(&mut region, 0, earlier_disks[0].clone());
         let disk = &region.machines[1].disk;
-        damage_file(disk, &list_segments(disk)[1], Damage::Removal, 0);
+        corrupt_file(disk, &list_segments(disk)[1], Corruption::Removal, 0);
         [0, 1].into_iter().for_each(|index| region.start(index));
         region.run_for(3000);
         assert_waiting(&mut region, 1, "the repair of its log");
@@ -89,7 +89,7 @@ fn log_without_its_first_block_is_repaired_only_by_its_own_cluster() {
     region.kill_all();
     region.machines[0].disk = later.machines[0].disk.clone();
     let disk = &region.machines[1].disk;
-    damage_file(disk, &list_segments(disk)[0], Damage::Removal, 0);
+    corrupt_file(disk, &list_segments(disk)[0], Corruption::Removal, 0);
     [0, 1].into_iter().for_each(|index| region.start(index));
     region.run_for(3000);
     assert_waiting(&mut region, 1, "the repair of its log");
@@ -115,7 +115,7 @@ fn running_cluster_repairs_a_log_of_unknown_origin_beside_a_disk_of_a_later_one(
     region.run_for(3000);
     region.kill(1);
     let disk = &region.machines[1].disk;
-    damage_file(disk, &list_segments(disk)[0], Damage::Removal, 0);
+    corrupt_file(disk, &list_segments(disk)[0], Corruption::Removal, 0);
     remove_files(disk, "creation-time");
     region.start(1);
     region.wait_until("replica 1 is ready", |region| region.is_ready(1));

@@ -3,9 +3,10 @@
 
 use std::task::{Context, Waker};
 
+use zledger_types::service::{ReceiptMode, ServiceError};
 use zledger_types::{
     AdminAction, AdminRequest, BankId, CredentialId, DebitScope, DirectoryChange, PaymentKey,
-    PaymentLookup, Precondition, ReceiptMode, Request, ServiceError, Transfer, TransferId,
+    PaymentLookup, Precondition, Request, Transfer, TransferId,
 };
 
 use crate::region::{Region, build_transfer, get_account};

@@ -4,7 +4,7 @@ use zledger_replica::DiskOrigin;
 use zledger_storage::Disk;
 use zledger_types::{AuditTree, BankId, QuarantineKind, TransferId};
 
-use crate::damage::{remove_files, rewrite_first_transfer, rewrite_log};
+use crate::corruption::{remove_files, rewrite_first_transfer, rewrite_log};
 use crate::region::{Region, assert_waiting, build_transfer, get_account};
 
 #[test]

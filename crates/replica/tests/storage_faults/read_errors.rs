@@ -6,7 +6,7 @@ use zledger_consensus::{Entry, LogSource};
 use zledger_storage::{Disk, Fault, Log, LogRepair, MemoryDisk, find_stream_end};
 use zledger_types::{DiskAttestation, DiskStatement, RegionId};
 
-use crate::damage::{list_segments, read_file};
+use crate::corruption::{list_segments, read_file};
 use crate::region::{Region, assert_waiting};
 use crate::resumption::attest_disk;
 

@@ -8,14 +8,14 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use zledger_replica::{
-    Actor, DiskOrigin, Effect, GatewayInput, KeyDirectory, Leadership, NodeInput, Ports, Recovery,
-    Replica, ReplicaConfig, Service, Settings, format_directory,
+    ActorKind, CallInput, ConsensusInput, DiskOrigin, Effect, GatewayInput, KeyDirectory,
+    Leadership, Ports, Recovery, Replica, ReplicaConfig, Service, Settings, format_directory,
 };
 use zledger_storage::{Disk, LogOptions, MemoryDisk};
+use zledger_types::service::{ReceiptMode, ReplicaStatus, RequestResult, ServiceError, Status};
 use zledger_types::{
     AccountId, Amount, AuditTree, BankId, CredentialId, Genesis, Now, Position, ProtocolVersion,
-    ReceiptMode, RegionId, ReplicaStatus, Request, RequestResult, ServiceError, Signer, SigningKey,
-    Status, SupplyChange, Transfer, TransferId,
+    RegionId, Request, Signer, SigningKey, SupplyChange, Transfer, TransferId,
 };
 
 const STEP_US: u64 = 5000;
@@ -34,7 +34,7 @@ pub struct TestPorts {
     pub clock_offset_ms: Rc<Cell<i64>>,
     pub leadership: Rc<Cell<Option<Leadership>>>,
     effects: Rc<RefCell<Vec<Effect>>>,
-    pub marker: Rc<RefCell<Option<Vec<u8>>>>,
+    pub watermark: Rc<RefCell<Option<Vec<u8>>>>,
 }
 
 thread_local! {
@@ -69,8 +69,8 @@ impl Ports for TestPorts {
         self.effects.borrow_mut().push(effect);
     }
 
-    fn store_marker(&self, marker: &[u8]) -> io::Result<()> {
-        self.marker.replace(Some(marker.to_vec()));
+    fn store_watermark(&self, watermark: &[u8]) -> io::Result<()> {
+        self.watermark.replace(Some(watermark.to_vec()));
         Ok(())
     }
 
@@ -99,12 +99,18 @@ pub struct Machine {
     pub unreachable_peers: Vec<usize>,
     /// Whether the replies to its requests for a log repair are delayed.
     pub are_calls_stalled: bool,
+    /// The reads that could have blocked the consensus actor's thread.
+    pub node_read_count: u64,
+    /// The jobs that a server would have run on a reader thread.
+    pub read_job_count: u64,
 }
 
 pub struct Region {
     pub machines: Vec<Machine>,
     pub settings: Settings,
-    genesis: Arc<Genesis>,
+    /// Whether a replica that asks to be opened again stays stopped instead.
+    pub stops_at_failure: bool,
+    pub genesis: Arc<Genesis>,
     now_us: Rc<Cell<u64>>,
     start_count: u64,
     /// The position of each acknowledged transfer of 1 from account 1 to account 2.
@@ -130,11 +136,11 @@ pub fn build_transfer(number: usize, credit_account: AccountId) -> Request {
 impl Region {
     /// Starts the first of two regions, and acknowledges `transfer_count` transfers.
     pub fn create(replica_count: u8, transfer_count: usize) -> Self {
-        Self::create_with_version(replica_count, transfer_count, ProtocolVersion::LATEST)
+        Self::create_at_version(replica_count, transfer_count, ProtocolVersion::LATEST)
     }
 
     /// Like [`Self::create`], for a ledger whose initial protocol version is `version`.
-    pub fn create_with_version(
+    pub fn create_at_version(
         replica_count: u8,
         transfer_count: usize,
         version: ProtocolVersion,
@@ -168,6 +174,8 @@ impl Region {
             is_isolated: false,
             unreachable_peers: Vec::new(),
             are_calls_stalled: false,
+            node_read_count: 0,
+            read_job_count: 0,
         };
         let mut settings = Settings {
             snapshot_interval: 300,
@@ -178,8 +186,15 @@ impl Region {
         };
         settings.index.memtable_entries = 64;
         let machines = (0..replica_count).map(create_machine).collect();
-        let mut region =
-            Self { machines, settings, genesis, now_us, start_count: 0, positions: vec![] };
+        let mut region = Self {
+            machines,
+            settings,
+            stops_at_failure: false,
+            genesis,
+            now_us,
+            start_count: 0,
+            positions: vec![],
+        };
         region.create_cluster(transfer_count);
         region
     }
@@ -223,7 +238,7 @@ impl Region {
             signer: machine.signer.clone(),
             settings: self.settings.clone(),
             disk: Arc::new(machine.disk.clone()),
-            marker: machine.ports.marker.borrow().clone(),
+            watermark: machine.ports.watermark.borrow().clone(),
             key_directory: KeyDirectory::new(machine.key_disk.clone()),
             recorded_set: None,
             incarnation: self.start_count << 32,
@@ -245,7 +260,7 @@ impl Region {
         self.machines[index].ports.effects.take();
         if self.machines[index].replica.take().is_some() {
             for machine in self.machines.iter().filter(|machine| machine.replica.is_some()) {
-                machine.ports.send(NodeInput::Disconnected(index as u8));
+                machine.ports.send(ConsensusInput::Disconnected(index as u8));
             }
         }
     }
@@ -254,12 +269,12 @@ impl Region {
         self.list_indexes().for_each(|index| self.kill(index));
     }
 
-    /// Drops the unsynced writes and the marker, and resets the uptime.
+    /// Drops the unsynced writes and the watermark, and resets the uptime.
     pub fn cut_power(&mut self, index: usize, seed: u64) {
         self.kill(index);
         self.machines[index].disk.crash(seed);
         self.machines[index].key_disk.crash(seed);
-        self.machines[index].ports.marker.take();
+        self.machines[index].ports.watermark.take();
         self.machines[index].ports.booted_at_us.set(self.machines[index].ports.now().monotonic_us);
     }
 
@@ -344,7 +359,7 @@ impl Region {
         let reply = self.run_to_completion(write)?;
         let unpack = |result| match result {
             RequestResult::Recorded { status, position, .. } => (status, position),
-            RequestResult::Conflict => panic!("a request conflicts with the recorded one"),
+            other => panic!("a request is not recorded: {other:?}"),
         };
         Ok(reply.results.into_iter().map(unpack).collect())
     }
@@ -374,7 +389,7 @@ impl Region {
     /// Waits until every replica has scrubbed all of its data without a finding.
     #[track_caller]
     pub fn wait_until_repaired(&mut self) {
-        // The first pass may have begun before the damage.
+        // The first pass may have begun before the corruption.
         for _ in 0..2 {
             let get_progress = |region: &Self, index| {
                 let service = region.get_service(index);
@@ -395,15 +410,10 @@ impl Region {
     #[track_caller]
     pub fn check_history(&mut self) {
         self.wait_until_repaired();
-        let count = self.positions.len();
         let (height, mut chains) = (self.get_status(0).height, Vec::new());
         for index in self.list_indexes() {
-            self.check_resends(index);
+            self.check_responses(index);
             let service = self.get_service(index);
-            let read = service.read_accounts(vec![get_account(0, 1), get_account(0, 2)]);
-            let accounts = self.run_to_completion(read).unwrap().into_iter().flatten();
-            let balances = Vec::from_iter(accounts.map(|account| account.available));
-            assert_eq!(balances, [OPENING_BALANCE - count as u64, count as u64], "replica {index}");
             let read = service.read_page(AuditTree::Blocks, height..=height);
             chains.push(self.run_to_completion(read).unwrap());
         }
@@ -423,6 +433,18 @@ impl Region {
         assert_eq!(self.submit(index, requests).unwrap(), expected, "replica {index}");
     }
 
+    /// Checks that one replica has each transfer at its acknowledged position, and the balances.
+    #[track_caller]
+    pub fn check_responses(&mut self, index: usize) {
+        self.check_resends(index);
+        let count = self.positions.len();
+        let service = self.get_service(index);
+        let read = service.read_accounts(vec![get_account(0, 1), get_account(0, 2)]);
+        let accounts = self.run_to_completion(read).unwrap().into_iter().flatten();
+        let balances = Vec::from_iter(accounts.map(|account| account.available));
+        assert_eq!(balances, [OPENING_BALANCE - count as u64, count as u64], "replica {index}");
+    }
+
     fn run_step(&mut self) {
         self.now_us.set(self.now_us.get() + STEP_US);
         for index in self.list_indexes() {
@@ -431,7 +453,7 @@ impl Region {
                 self.machines[index].replica.as_ref().unwrap().health.record_failure(&error);
             self.kill(index);
             self.machines[index].recovery = Some(recovery);
-            if recovery == Recovery::Reopen {
+            if recovery == Recovery::Reopen && !self.stops_at_failure {
                 self.start(index);
             }
         }
@@ -453,41 +475,47 @@ impl Region {
             is_executor_stalled,
             is_maintenance_stalled,
             are_calls_stalled,
+            disk,
+            node_read_count,
+            read_job_count,
             ..
         } = &mut self.machines[index]
         else {
             return Ok(());
         };
         for effect in ports.effects.take() {
+            let is_for_consensus_actor = matches!(effect, Effect::ConsensusActor(_));
+            let initial_count = disk.get_blocking_read_count();
+            *read_job_count += u64::from(matches!(effect, Effect::Call(CallInput::Run(_))));
             match effect {
-                Effect::Node(input) => replica.node.handle(input, ports)?,
-                Effect::Log(input) => replica.log.handle(input, ports)?,
                 Effect::Executor(input) if *is_executor_stalled => ports.send(input),
-                Effect::Executor(input) => replica.executor.handle(input, ports)?,
-                Effect::Gateway(input) => replica.gateway.handle(input, ports)?,
-                Effect::Mirror(input) => replica.mirror.handle(input, ports)?,
                 Effect::Call(input) if *are_calls_stalled => ports.send(input),
-                Effect::Call(input) => replica.calls.handle(input, ports)?,
-                Effect::Snapshot(input) => replica.maintenance.handle(input, ports)?,
                 Effect::Peer((to, message)) => {
                     if let Some(peer) = &reachable[usize::from(to)] {
                         peer.send(message.into_input(index as u8));
                     }
                 }
                 Effect::Wan(_) => {}
+                input => replica.handle_input(input, ports)?,
+            }
+            if is_for_consensus_actor {
+                *node_read_count += disk.get_blocking_read_count() - initial_count;
             }
         }
-        replica.node.poll(ports)?;
-        if ports.now().monotonic_ms().is_multiple_of(*sync_interval_ms) {
-            replica.log.poll(ports)?;
+        let is_sync_due = ports.now().monotonic_ms().is_multiple_of(*sync_interval_ms);
+        let is_polled = |actor: &ActorKind| match actor {
+            ActorKind::Log => is_sync_due,
+            ActorKind::Maintenance => !*is_maintenance_stalled,
+            _ => true,
+        };
+        for actor in ActorKind::ALL.into_iter().filter(is_polled) {
+            let initial_count = disk.get_blocking_read_count();
+            replica.poll_actor(actor, ports)?;
+            if actor == ActorKind::ConsensusActor {
+                *node_read_count += disk.get_blocking_read_count() - initial_count;
+            }
         }
-        replica.preallocation.poll(ports)?;
-        replica.executor.poll(ports)?;
-        replica.gateway.poll(ports)?;
-        replica.mirror.poll(ports)?;
-        replica.calls.poll(ports)?;
-        replica.host_record.poll(ports)?;
-        if *is_maintenance_stalled { Ok(()) } else { replica.maintenance.poll(ports).map(drop) }
+        Ok(())
     }
 }
 

@@ -5,7 +5,7 @@ use zledger_storage::{Disk, MemoryDisk};
 use zledger_types::encoding::Format;
 use zledger_types::{AuditTree, DiskAttestation, DiskStatement, RegionId};
 
-use crate::damage::{Damage, damage_file, list_segments, read_file, remove_files};
+use crate::corruption::{Corruption, corrupt_file, list_segments, read_file, remove_files};
 use crate::region::{Region, assert_waiting};
 
 #[test]
@@ -23,14 +23,14 @@ fn power_cut_on_all_seven_replicas_loses_no_acknowledged_transfer() {
 }
 
 /// Leaves replica 1 with the only log that has the last transfers, and stops it. Replica 2 missed
-/// them, and `damage` makes replica 0 forget them.
-fn check_forgetful_replica_stays_behind(damage: impl FnOnce(&mut Region, MemoryDisk)) {
+/// them, and `corruption` makes replica 0 forget them.
+fn check_forgetful_replica_stays_behind(corruption: impl FnOnce(&mut Region, MemoryDisk)) {
     let mut region = Region::create(3, 100);
     region.kill(2);
     let backup = region.machines[0].disk.deep_copy();
     region.send_transfers(8);
     region.kill_all();
-    damage(&mut region, backup);
+    corruption(&mut region, backup);
     region.start(2);
     for seed in 0..2 {
         region.start(0);
@@ -53,11 +53,11 @@ fn detected_rollback_survives_a_reboot() {
 }
 
 #[test]
-fn truncated_log_is_behind_even_without_a_marker() {
+fn truncated_log_is_behind_even_without_a_watermark() {
     check_forgetful_replica_stays_behind(|region, _| {
         region.cut_power(0, 0);
         let disk = &region.machines[0].disk;
-        damage_file(disk, list_segments(disk).last().unwrap(), Damage::Truncation, 50);
+        corrupt_file(disk, list_segments(disk).last().unwrap(), Corruption::Truncation, 50);
     });
 }
 
@@ -79,7 +79,7 @@ fn identity_that_a_start_has_read_survives_a_power_cut() {
         // A process was killed between its first write of an update and the sync.
         let disk = region.machines[0].disk.clone();
         disk.open(names[0]).unwrap().write_at(0, &updated).unwrap();
-        region.machines[0].ports.marker.take();
+        region.machines[0].ports.watermark.take();
         region.machines[0].key_disk = MemoryDisk::new();
         region.start(0);
         region.cut_power(0, seed);
@@ -95,7 +95,7 @@ fn member_that_is_formatted_as_new_by_mistake_is_behind() {
 }
 
 #[test]
-fn new_cluster_starts_despite_the_markers_of_an_earlier_one() {
+fn new_cluster_starts_despite_the_watermarks_of_an_earlier_one() {
     for replica_count in [1, 2, 3, 7] {
         let mut region = Region::create(replica_count, 0);
         region.kill_all();

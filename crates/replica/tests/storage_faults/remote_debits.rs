@@ -1,9 +1,9 @@
 //! Which remote lookups need an answer from the other region, which never sends one.
 
-use zledger_replica::{Leadership, NodeInput, Ports};
+use zledger_replica::{ConsensusInput, Leadership, Ports};
 use zledger_types::{
-    AdminAction, AdminRequest, Alarm, AlarmKind, BankId, Command, Control, CredentialId,
-    PaymentLookup, ProtocolVersion, RegionId, Request, TransferId,
+    AdminAction, AdminRequest, Alarm, AlarmKind, BankId, Control, CredentialId, PaymentLookup,
+    ProtocolVersion, RegionId, Request, TransferId,
 };
 
 use crate::region::Region;
@@ -25,7 +25,7 @@ fn propose_control(region: &mut Region, control: Control) {
     // The status lacks `start_height`, and the leader ignores the proposals with a wrong one.
     for start_height in 0..=status.height {
         let leadership = Leadership { term: status.term, start_height };
-        let input = NodeInput::Propose(leadership, Command::Control(control.clone()));
+        let input = ConsensusInput::Propose(leadership, control.clone());
         region.machines[leader].ports.send(input);
     }
     region.run_for(1000);
@@ -51,7 +51,7 @@ fn flagged_payment_needs_a_region_that_has_no_iso_20022_payment_of_its_bank() {
 
 #[test]
 fn unflagged_payment_does_not_need_a_region_that_was_stopped_before_the_activation() {
-    let mut region = Region::create_with_version(1, 0, ProtocolVersion::V3);
+    let mut region = Region::create_at_version(1, 0, ProtocolVersion::V3);
     let alarm =
         Alarm { region: RegionId(1), kind: AlarmKind::Rollback, evidence: Vec::new(), proof: None };
     propose_control(&mut region, Control::RaiseAlarm(alarm.into()));

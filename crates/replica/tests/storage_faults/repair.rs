@@ -1,17 +1,17 @@
-//! A replica repairs damaged files, from its own log or from its peers.
+//! A replica repairs corrupted files, from its own log or from its peers.
 
 use std::sync::Arc;
 
 use zledger_consensus::{Entry, HardState, LogSource};
 use zledger_replica::DiskOrigin;
 use zledger_storage::{Disk, Log, LogOptions, MemoryDisk};
-use zledger_types::{ServiceError, Status};
+use zledger_types::service::{ServiceError, Status};
 
-use crate::damage::{Damage, damage_file, list_segments, read_file, remove_files};
+use crate::corruption::{Corruption, corrupt_file, list_segments, read_file, remove_files};
 use crate::read_errors::make_log_unreadable;
 use crate::region::{Region, assert_waiting, build_transfer, get_account};
 
-fn damage_every_file(damage: Damage, is_running: bool) {
+fn corrupt_every_file(corruption: Corruption, is_running: bool) {
     let mut region = Region::create(3, 300);
     let names = region.machines[0].disk.list().unwrap();
     for kind in ["identity", "log-", "snapshot-", "derived-blocks", "derived-ids.run", "mirror-"] {
@@ -33,8 +33,8 @@ fn damage_every_file(damage: Damage, is_running: bool) {
         if !disk.list().unwrap().contains(&name) {
             continue;
         }
-        println!("{damage:?} in {name}");
-        damage_file(&disk, &name, damage, 40);
+        println!("{corruption:?} in {name}");
+        corrupt_file(&disk, &name, corruption, 40);
         if !is_running {
             region.cut_power(0, 0);
             region.start(0);
@@ -51,35 +51,37 @@ fn damage_every_file(damage: Damage, is_running: bool) {
 fn flipped_bits_in_any_file_are_repaired() {
     [false, true]
         .into_iter()
-        .for_each(|is_running| damage_every_file(Damage::FlippedBits, is_running));
+        .for_each(|is_running| corrupt_every_file(Corruption::FlippedBits, is_running));
 }
 
 #[test]
 fn truncation_of_any_file_is_repaired() {
     [false, true]
         .into_iter()
-        .for_each(|is_running| damage_every_file(Damage::Truncation, is_running));
+        .for_each(|is_running| corrupt_every_file(Corruption::Truncation, is_running));
 }
 
 #[test]
 fn removal_of_any_file_is_repaired() {
-    [false, true].into_iter().for_each(|is_running| damage_every_file(Damage::Removal, is_running));
+    [false, true]
+        .into_iter()
+        .for_each(|is_running| corrupt_every_file(Corruption::Removal, is_running));
 }
 
 #[test]
-fn different_damage_in_every_log_loses_nothing() {
+fn different_corruption_in_every_log_loses_nothing() {
     let mut region = Region::create(3, 600);
     for index in region.list_indexes() {
         region.cut_power(index, 0);
         let disk = &region.machines[index].disk;
         let segments = list_segments(disk);
-        damage_file(disk, &segments[0], Damage::FlippedBits, 15 + 30 * index);
+        corrupt_file(disk, &segments[0], Corruption::FlippedBits, 15 + 30 * index);
         remove_files(disk, "snapshot");
     }
     // Only replica 2 has the entries of this segment.
     for index in [0, 1] {
         let disk = &region.machines[index].disk;
-        damage_file(disk, &list_segments(disk)[2], Damage::Removal, 0);
+        corrupt_file(disk, &list_segments(disk)[2], Corruption::Removal, 0);
     }
     region.start_all();
     region.check_history();
@@ -92,7 +94,7 @@ fn replica_keeps_its_intact_entries_and_stays_out_while_no_peer_has_the_missing_
     region.kill_all();
     for index in [0, 1] {
         let disk = &region.machines[index].disk;
-        damage_file(disk, &list_segments(disk)[0], Damage::FlippedBits, 50);
+        corrupt_file(disk, &list_segments(disk)[0], Corruption::FlippedBits, 50);
     }
     for seed in 0..3 {
         for index in [0, 1] {
@@ -106,19 +108,19 @@ fn replica_keeps_its_intact_entries_and_stays_out_while_no_peer_has_the_missing_
     }
     let disk = &region.machines[2].disk;
     assert!(list_segments(disk).len() > 2, "the removed segment is not the active one");
-    damage_file(disk, &list_segments(disk)[1], Damage::Removal, 0);
+    corrupt_file(disk, &list_segments(disk)[1], Corruption::Removal, 0);
     region.start(2);
     region.check_history();
 }
 
 #[test]
-fn leader_that_finds_damage_while_a_follower_catches_up_is_replaced() {
+fn leader_that_finds_corruption_while_a_follower_catches_up_is_replaced() {
     let mut region = Region::create(5, 300);
     region.settings.scrub_bytes_per_second = 0;
     region.start_all();
     let leader = region.wait_for_leader();
     let (disk, follower) = (&region.machines[leader].disk, (leader + 1) % 5);
-    damage_file(disk, &list_segments(disk)[0], Damage::FlippedBits, 50);
+    corrupt_file(disk, &list_segments(disk)[0], Corruption::FlippedBits, 50);
     region.kill(follower);
     region.format(follower, DiskOrigin::Replaced);
     region.start(follower);
@@ -154,12 +156,12 @@ fn replica_that_restarts_often_finishes_a_scrub_pass() {
 }
 
 #[test]
-fn read_that_finds_damage_fails_and_starts_the_repair() {
+fn read_that_finds_corruption_fails_and_starts_the_repair() {
     let mut region = Region::create(3, 300);
     region.settings.scrub_bytes_per_second = 0;
     region.start_all();
     region.wait_until("replica 0 is ready", |region| region.is_ready(0));
-    damage_file(&region.machines[0].disk, "derived-blocks", Damage::Truncation, 1);
+    corrupt_file(&region.machines[0].disk, "derived-blocks", Corruption::Truncation, 1);
     let resend = |region: &mut Region| region.submit(0, vec![build_transfer(0, get_account(0, 2))]);
     assert!(matches!(resend(&mut region), Err(ServiceError::Unavailable(_))));
     region.wait_until("replica 0 is ready again", |region| region.is_ready(0));
@@ -173,7 +175,7 @@ fn flipped_bit_in_the_last_sector_of_every_log_needs_no_operator() {
         for index in region.list_indexes() {
             region.cut_power(index, 0);
             let disk = &region.machines[index].disk;
-            damage_file(disk, list_segments(disk).last().unwrap(), Damage::FlippedBit, 100);
+            corrupt_file(disk, list_segments(disk).last().unwrap(), Corruption::FlippedBit, 100);
         }
         region.start_all();
         region.check_history();
@@ -182,7 +184,7 @@ fn flipped_bit_in_the_last_sector_of_every_log_needs_no_operator() {
 
 /// The other replica cannot elect a leader alone, so no leader can tell this one to give up.
 #[test]
-fn pair_recovers_from_damage_to_entries_that_only_one_replica_has() {
+fn pair_recovers_from_corruption_to_entries_that_only_one_replica_has() {
     let mut region = Region::create(2, 10);
     region.kill_all();
     let disk = region.machines[0].disk.clone();

@@ -1,13 +1,14 @@
-//! A region that resumes without a proven quorum, while the other region is unreachable.
+//! A region that resumes without a recovered quorum, while the other region is unreachable.
 
 mod clocks;
 
 use zledger_consensus::LogSource;
 use zledger_replica::DiskOrigin;
 use zledger_storage::{Log, MemoryDisk};
-use zledger_types::{DiskAttestation, DiskStatement, QuarantineKind, RegionId, ServiceError};
+use zledger_types::service::ServiceError;
+use zledger_types::{DiskAttestation, DiskStatement, QuarantineKind, RegionId};
 
-use crate::damage::{Damage, damage_file, list_segments};
+use crate::corruption::{Corruption, corrupt_file, list_segments};
 use crate::region::{LOG_OPTIONS, Region, build_transfer, get_account};
 
 const REGIONS_WAIT: &str = "the other regions to confirm";
@@ -29,7 +30,7 @@ fn writes_wait_for_an_unreachable_region_once_and_across_a_failover() {
     region.run_for(4000);
     let error = region.submit(follower, vec![build_transfer(4, get_account(0, 2))]).unwrap_err();
     assert!(
-        matches!(&error, ServiceError::Unavailable(it) if it.contains(REGIONS_WAIT)),
+        matches!(&error, ServiceError::Unavailable(cause) if cause.contains(REGIONS_WAIT)),
         "{error}"
     );
     // The request waited for 3 s.
@@ -96,12 +97,12 @@ fn late_replica_keeps_its_conflicting_log_and_is_not_told_to_erase_it() {
 #[test]
 fn late_replica_repairs_its_log_only_from_the_same_history() {
     let mut region = lose_history();
-    // The new history grows past the damaged entries.
+    // The new history grows past the corrupted entries.
     region.run_for(120_000);
     let disk = region.machines[0].disk.clone();
-    damage_file(&disk, &list_segments(&disk)[1], Damage::FlippedBits, 50);
+    corrupt_file(&disk, &list_segments(&disk)[1], Corruption::FlippedBits, 50);
     region.start(0);
-    // First with a leader, and then with a proven majority that has none.
+    // First with a leader, and then with a recovered majority that has none.
     for is_isolated in [false, true] {
         (2..7).for_each(|index| region.machines[index].is_isolated = is_isolated);
         region.run_for(2000);
@@ -129,7 +130,7 @@ fn election_after_a_power_cut_does_not_wait_for_a_repair_that_needs_a_leader() {
         writer.sync().unwrap();
     }
     drop(writer);
-    damage_file(&disk, &list_segments(&disk)[segment_count], Damage::FlippedBits, 50);
+    corrupt_file(&disk, &list_segments(&disk)[segment_count], Corruption::FlippedBits, 50);
     region.start_all();
     region.wait_until("the repair has ended", |region| region.is_ready(leader));
     region.check_history();
@@ -156,7 +157,7 @@ fn check_election_waits_for_repair(restore_disk: fn(&mut Region, usize, MemoryDi
     region.list_indexes().for_each(|index| region.cut_power(index, 0));
     backups.into_iter().for_each(|(index, disk)| restore_disk(&mut region, index, disk));
     let disk = region.machines[leader].disk.clone();
-    damage_file(&disk, &list_segments(&disk)[0], Damage::FlippedBits, 50);
+    corrupt_file(&disk, &list_segments(&disk)[0], Corruption::FlippedBits, 50);
     region.machines[leader].are_calls_stalled = true;
     region.start_all();
     region.run_for(5000);

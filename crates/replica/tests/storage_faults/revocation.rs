@@ -3,9 +3,8 @@
 use std::pin::pin;
 use std::task::{Context, Waker};
 
-use zledger_types::{
-    AdminAction, AdminRequest, CredentialId, ReceiptMode, Request, ServiceError, Status, TransferId,
-};
+use zledger_types::service::{ReceiptMode, ServiceError, Status};
+use zledger_types::{AdminAction, AdminRequest, CredentialId, Request, TransferId};
 
 use crate::region::{OPENING_BALANCE, Region, build_transfer, get_account};
 
@@ -49,7 +48,9 @@ fn revocation_between_the_callers_check_and_the_lookup_refuses_the_write() {
     let service = region.get_service(follower);
     let write = service.submit(REVOKED, build_transfers(), ReceiptMode::Shared);
     region.machines[follower].is_executor_stalled = false;
-    region.wait_until("the revocation is executed", |it| has_executed_revocation(it, follower));
+    region.wait_until("the revocation is executed", |region| {
+        has_executed_revocation(region, follower)
+    });
     let error = region.run_to_completion(write).err();
     assert!(matches!(error, Some(ServiceError::Revoked(_))), "{error:?}");
     assert_unrecorded(&mut region, follower);

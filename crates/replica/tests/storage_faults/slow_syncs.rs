@@ -41,8 +41,8 @@ impl Ports for SlowSyncPorts {
         self.ports.send(effect);
     }
 
-    fn store_marker(&self, marker: &[u8]) -> io::Result<()> {
-        self.ports.store_marker(marker)
+    fn store_watermark(&self, watermark: &[u8]) -> io::Result<()> {
+        self.ports.store_watermark(watermark)
     }
 
     fn run_blocking<T>(&self, work: impl FnOnce() -> T) -> T {

@@ -1,13 +1,14 @@
-//! Restarts from a base and a delta snapshot, and damage to either.
+//! Restarts from a base and a delta snapshot, and corruption to either.
 
-use zledger_replica::{NodeInput, Ports};
+use zledger_replica::{ConsensusInput, Ports};
 use zledger_storage::{Disk, MemoryDisk};
 use zledger_types::encoding::{Format, Tag};
 use zledger_types::{
-    AdminAction, Administration, Alarm, AlarmKind, Amount, Command, Control, RegionId, Request,
+    AdminAction, Administration, Alarm, AlarmKind, Amount, Command, Control, ProtocolVersion,
+    RegionId, Request,
 };
 
-use crate::damage::{Damage, damage_file, rewrite_snapshot};
+use crate::corruption::{Corruption, corrupt_file, rewrite_snapshot};
 use crate::members::build_command;
 use crate::region::{Region, build_transfer, get_account};
 
@@ -46,12 +47,12 @@ fn restart_resumes_from_the_delta_and_keeps_the_base() {
 }
 
 #[test]
-fn damaged_base_is_replaced() {
-    for damage in [Damage::FlippedBits, Damage::Truncation, Damage::Removal] {
+fn corrupted_base_is_replaced() {
+    for corruption in [Corruption::FlippedBits, Corruption::Truncation, Corruption::Removal] {
         for is_running in [false, true] {
             let mut region = create_region_with_delta();
             let base = list_snapshots(&region).remove(0);
-            damage_file(&region.machines[0].disk, &base, damage, 70);
+            corrupt_file(&region.machines[0].disk, &base, corruption, 70);
             if !is_running {
                 region.cut_power(0, 0);
                 region.start(0);
@@ -62,16 +63,20 @@ fn damaged_base_is_replaced() {
             region.cut_power(0, 0);
             region.start(0);
             region.check_history();
-            assert_eq!(region.get_status(0).storage.damage_count, 1, "{damage:?}, {is_running}");
+            assert_eq!(
+                region.get_status(0).storage.damage_count,
+                1,
+                "{corruption:?}, {is_running}"
+            );
         }
     }
 }
 
 #[test]
-fn damaged_or_missing_delta_loses_nothing() {
-    for damage in [Damage::FlippedBits, Damage::Truncation, Damage::Removal] {
+fn corrupted_or_missing_delta_loses_nothing() {
+    for corruption in [Corruption::FlippedBits, Corruption::Truncation, Corruption::Removal] {
         let mut region = create_region_with_delta();
-        damage_file(&region.machines[0].disk, &list_snapshots(&region)[1], damage, 70);
+        corrupt_file(&region.machines[0].disk, &list_snapshots(&region)[1], corruption, 70);
         region.cut_power(0, 0);
         region.start(0);
         region.check_history();
@@ -145,8 +150,8 @@ fn snapshot_with_an_edited_counter_of_a_bank_is_rebuilt() {
         });
         region.start(0);
         region.wait_until_repaired();
-        let damage = region.get_status(0).storage.last_damage.unwrap_or_default();
-        assert!(damage.contains("the state from the snapshot differs"), "{damage:?}");
+        let corruption = region.get_status(0).storage.last_damage.unwrap_or_default();
+        assert!(corruption.contains("the state from the snapshot differs"), "{corruption:?}");
     }
 }
 
@@ -165,11 +170,11 @@ fn rewrite_as_resumed(disk: &MemoryDisk, administration: &Administration) {
         Part(&Administration { has_resumed_local_writes, ..administration.clone() }).encode();
     let distance_from_end = part.iter().rev().zip(other.iter().rev()).position(|(a, b)| a != b);
     // A marker and `changed_height` precede the fields that no later command has changed.
-    let (marker, fields) = part.split_at(10);
+    let (watermark, fields) = part.split_at(10);
     let count_height_bytes = |bytes: &[u8]| bytes.iter().position(|&it| it < 0x80).unwrap() + 1;
     rewrite_snapshot(disk, |chunks, trailer| {
-        let start = chunks[1].windows(marker.len()).position(|it| it == marker).unwrap();
-        let stored = &mut chunks[1][start + marker.len()..];
+        let start = chunks[1].windows(watermark.len()).position(|it| it == watermark).unwrap();
+        let stored = &mut chunks[1][start + watermark.len()..];
         let (offset, expected) =
             (count_height_bytes(stored), &fields[count_height_bytes(fields)..]);
         assert!(stored[offset..].starts_with(expected));
@@ -182,11 +187,15 @@ fn rewrite_as_resumed(disk: &MemoryDisk, administration: &Administration) {
 fn snapshot_of_release_0_2_has_resumed_writes_only_if_the_log_has() {
     // `r` is a resumption of local writes, and `p` a power cut.
     for (steps, expected) in [("r", true), ("rp", false), ("rpr", true)] {
-        let mut region = Region::create(1, 0);
+        let mut region = Region::create_at_version(1, 0, ProtocolVersion::V3);
         let (ports, kind) = (&region.machines[0].ports, AlarmKind::Rollback);
         let alarm = Alarm { region: RegionId(0), kind, evidence: vec![], proof: None };
         let command = Command::Control(Control::RaiseAlarm(alarm.into()));
-        ports.send(NodeInput::Propose(ports.leadership.get().unwrap(), command));
+        ports.send(ConsensusInput::create_proposal(
+            ports.leadership.get().unwrap(),
+            command,
+            usize::MAX,
+        ));
         region.run_for(1000);
         for (id_byte, step) in (3..).zip(steps.chars()) {
             if step == 'r' {

@@ -1,47 +1,56 @@
 //! Each region's committed chain, its execution by the model, and the replicas' heads.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use zledger_consensus::Entry;
 use zledger_merkle::{Frontier, MemoryTree};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    AccountChanges, Block, BlockHeader, Command, Currency, Event, GlobalEntry, Hash, Head, Outcome,
-    Position, ProtocolVersion, RegionId, Request, RequestKey, Totals, TreeHead, get_unix_ms,
+    AccountChanges, Block, BlockHeader, Command, Control, Currency, Event, GlobalEntry, Hash, Head,
+    Outcome, Position, ProtocolVersion, Reason, RegionId, Request, RequestKey, Totals, TreeHead,
+    get_unix_ms,
 };
 
-use super::books::Books;
+use super::balances::Balances;
 use super::{Checker, Verdict, fail, require};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Chain {
     pub entries: Vec<Entry>,
     pub headers: Vec<BlockHeader>,
     pub header_tree: Frontier,
-    pub books: Books,
+    pub balances: Balances,
     pub records: BTreeMap<RequestKey, Record>,
-    pub seals: BTreeMap<u64, Seal>,
+    pub signing_points: BTreeMap<u64, SigningPoint>,
     /// The global entries after the last checkpoint.
     pub global_entries: Vec<GlobalEntry>,
     pub checkpoint_tree: Frontier,
-    /// `global_entries` and `checkpoint_tree` as of the last seal.
-    pub sealed_global_log: (Vec<GlobalEntry>, Frontier),
+    /// `global_entries` and `checkpoint_tree` as of the last signing point.
+    pub signed_global_log: (Vec<GlobalEntry>, Frontier),
     /// The last block that had a request or a delivery.
     pub active_height: u64,
     /// The highest version that a command has activated.
     pub activated_version: ProtocolVersion,
+    pub has_head_secret: bool,
+    pub was_restored: bool,
+    /// By region.
+    pub approved_epochs: [u32; zledger_types::MAX_REGION_COUNT],
+    /// The regions of whose approved epoch no head is recorded yet.
+    pub closed_regions: BTreeSet<RegionId>,
 }
 
 /// A request that has a key.
+#[derive(Clone)]
 pub(super) struct Record {
     pub request: Request,
     pub outcome: Outcome,
     pub position: Position,
 }
 
-/// The model's state after a sealed block.
-pub(super) struct Seal {
+/// The model's state after a signing point.
+#[derive(Clone)]
+pub(super) struct SigningPoint {
     blocks: TreeHead,
     checkpoints: TreeHead,
     pub totals: BTreeMap<Currency, Totals>,
@@ -93,10 +102,11 @@ impl Checker {
     /// Checks a head that a replica is about to sign.
     pub fn check_head(&mut self, head: &Head) -> Verdict {
         let (region, height) = (head.region, head.height());
-        let Some(seal) = self.chains[region.index()].seals.get_mut(&height) else {
-            fail!(Accounting, "region {region} has a head at the unsealed height {height}");
+        let Some(signing_point) = self.chains[region.index()].signing_points.get_mut(&height)
+        else {
+            fail!(Accounting, "region {region} has a head at the non-signing height {height}");
         };
-        if let Some(first) = &seal.head {
+        if let Some(first) = &signing_point.head {
             require!(first == head, Accounting, "replicas computed {first:?} and {head:?}");
             return Ok(());
         }
@@ -104,18 +114,18 @@ impl Checker {
         let mut totals = head.totals.clone();
         totals.retain(|_, sum| *sum != Totals::default());
         let actual = (head.blocks, head.checkpoints, &totals);
-        let expected = (seal.blocks, seal.checkpoints, &seal.totals);
+        let expected = (signing_point.blocks, signing_point.checkpoints, &signing_point.totals);
         require!(actual == expected, Accounting, "a head has {actual:?}; expected {expected:?}");
-        seal.head = Some(head.clone());
+        signing_point.head = Some(head.clone());
         self.check_channel_summaries(head)
     }
 
-    /// Checks the accounts that a replica of `region` reports as changed at a seal.
+    /// Checks the accounts that a replica of `region` reports as changed at a signing point.
     pub fn check_changes(&self, region: RegionId, changes: &AccountChanges) -> Verdict {
         let mut actual = changes.clone();
         actual.accounts.sort_unstable_by_key(|account| account.id);
-        let expected = self.chains[region.index()].seals.get(&changes.height);
-        let expected = expected.map(|seal| &seal.changes);
+        let expected = self.chains[region.index()].signing_points.get(&changes.height);
+        let expected = expected.map(|signing_point| &signing_point.changes);
         require!(Some(&actual) == expected, Accounting, "{actual:?}; expected {expected:?}");
         Ok(())
     }
@@ -124,18 +134,22 @@ impl Checker {
         let chain = &mut self.chains[region.index()];
         let previous = chain.headers.last().copied();
         let time_ms = block.time_ms.max(previous.map_or(0, |header| header.time_ms));
-        chain.books.height = height;
+        chain.balances.height = height;
         let is_delivery = |command: &Command| !matches!(command, Command::Control(_));
         if !block.requests.is_empty() || block.commands.iter().any(is_delivery) {
             chain.active_height = height;
         }
         let mut events =
             Events { region, time_ms: get_unix_ms(time_ms), height, leaves: Vec::new() };
+        chain.balances.ignores_freezes = self.rebuild.is_some();
         for request in &block.requests {
             self.execute_request(request, &mut events)?;
         }
+        self.chains[region.index()].balances.ignores_freezes = false;
         for command in &block.commands {
             match command {
+                Command::DeliverHolds(peer, _) | Command::DeliverOutcomes(peer, _)
+                    if self.chains[region.index()].closed_regions.contains(peer) => {}
                 Command::DeliverHolds(peer, holds) => {
                     self.deliver_holds(*peer, holds, &mut events)?
                 }
@@ -145,18 +159,44 @@ impl Checker {
                 Command::DeliverFinalOutcomes(..) => {
                     fail!(ExactlyOnce, "region {region} ended holds by a final head")
                 }
+                Command::ExpireHolds(holds) => {
+                    for hold in holds {
+                        self.cancel_hold(hold, Reason::DeadlineExpired, &mut events)?;
+                    }
+                }
+                Command::Control(Control::RecordHeads { head, .. })
+                    if head.head.get_epoch()
+                        != self.chains[region.index()].approved_epochs
+                            [head.head.region.index()] => {}
+                Command::Control(control @ Control::AdoptReadmission(adoption)) => {
+                    if self.adopt_epoch(region, &adoption.start)? {
+                        events.push(&Event::Control(Cow::Borrowed(control)));
+                    }
+                }
+                // A new leader can propose a secret before it has executed its predecessor's.
+                Command::Control(control @ Control::SetHeadSecret(_)) => {
+                    if !std::mem::replace(&mut self.chains[region.index()].has_head_secret, true) {
+                        events.push(&Event::Control(Cow::Borrowed(control)));
+                    }
+                }
                 Command::Control(control) => {
+                    self.apply_link_control(region, control);
                     self.apply_control(region, control)?;
                     events.push(&Event::Control(Cow::Borrowed(control)));
                 }
             }
+        }
+        let version = self.get_version(region);
+        for channel in self.channels[region.index()].iter_mut().filter(|_| block.is_signing_point) {
+            channel.unsent.add_signing_point(version);
+            channel.signed_unsent = channel.unsent.clone();
         }
         self.chains[region.index()].append_header(BlockHeader {
             region,
             height,
             previous: previous.map_or(self.genesis.id(), |header| header.compute_hash()),
             time_ms,
-            is_sealed: block.is_sealed,
+            is_signing_point: block.is_signing_point,
             events: MemoryTree::from_leaves(events.leaves).head(),
         });
         Ok(())
@@ -164,28 +204,34 @@ impl Checker {
 
     fn execute_request(&mut self, request: &Request, events: &mut Events) -> Verdict {
         let (region, position) = (events.region, events.get_next_position());
-        let chain = &mut self.chains[region.index()];
-        let books = &mut chain.books;
+        let version = self.get_version(region);
+        let balances = &mut self.chains[region.index()].balances;
         let mut outcome = Outcome::Settled;
-        let result = match request {
+        let result = match request.get_operation() {
             Request::Transfer(transfer) if transfer.credit_account.region() != region => {
                 let destination = transfer.credit_account.region();
                 let channel = &mut self.channels[region.index()][destination.index()];
-                books.hold(transfer).map(|()| {
-                    outcome = Outcome::Held { sequence: channel.push(transfer, position) };
+                balances.hold(transfer).map(|()| {
+                    let sequence = channel.push(transfer, position);
+                    channel.unsent.add_hold(sequence, version);
+                    outcome = Outcome::Held { sequence };
                 })
             }
-            Request::Transfer(transfer) => {
-                let version = chain.activated_version.max(self.genesis.protocol_version());
-                books.settle(transfer, events.time_ms, version)
-            }
-            Request::OpenAccount(id, currency) => books.open_account(*id, *currency),
-            Request::ChangeAccount(change) => books.change_account(change),
-            Request::Issue(item) => books.issue(item.currency, &[(item.account, item.amount)]),
-            Request::Redeem(change) => books.redeem(change),
-            Request::IssueBulk(bulk) => books.issue(bulk.currency, &bulk.items),
+            Request::Transfer(transfer) => balances.settle(transfer, events.time_ms, version),
+            Request::Cancel(hold) => match self.cancel_hold(hold, Reason::Cancelled, events)? {
+                true => return Ok(()),
+                false => Err(Reason::TooLate),
+            },
+            Request::OpenAccount(id, currency) => balances.open_account(*id, *currency),
+            Request::ChangeAccount(change) => balances.change_account(change),
+            Request::Issue(item) => balances.issue(item.currency, &[(item.account, item.amount)]),
+            Request::Redeem(change) => balances.redeem(change),
+            Request::IssueBulk(bulk) => balances.issue(bulk.currency, &bulk.items),
+            Request::Attributed(_) => unreachable!("an operation has no attribution"),
             // No command moves money, and only those about members can be invalid.
-            Request::Administer(it) => self.execute_action(region, position.height, &it.action),
+            Request::Administer(command) => {
+                self.execute_action(region, position.height, &command.action)
+            }
         };
         let outcome = result.map_or_else(Outcome::Rejected, |()| outcome);
         events.push(&Event::Request { request: Cow::Borrowed(request), outcome });
@@ -195,26 +241,40 @@ impl Checker {
         if let Some(Record { position: first, .. }) = chain.records.insert(key, record) {
             fail!(Acknowledgement, "{key:?} is at both {first:?} and {position:?}");
         }
-        self.check_attempted(region, key)
+        match request {
+            Request::Issue(_) | Request::Redeem(_) if self.rebuild.is_some() => Ok(()),
+            _ => self.check_attempted(region, key),
+        }
     }
 }
 
 impl Chain {
+    /// Closes the channels with `region` if `epoch` is new, and returns whether it is.
+    pub(super) fn record_epoch(&mut self, region: RegionId, epoch: u32) -> bool {
+        let is_new = epoch > self.approved_epochs[region.index()];
+        if is_new {
+            self.approved_epochs[region.index()] = epoch;
+            self.closed_regions.insert(region);
+        }
+        is_new
+    }
+
     fn append_header(&mut self, header: BlockHeader) {
         self.headers.push(header);
         self.header_tree.push(header.compute_hash());
-        if header.is_sealed {
-            let previous_height = self.seals.last_key_value().map_or(0, |(height, _)| *height);
-            let accounts = self.books.list_changed_accounts(previous_height).collect();
-            let seal = Seal {
+        if header.is_signing_point {
+            let previous_height =
+                self.signing_points.last_key_value().map_or(0, |(height, _)| *height);
+            let accounts = self.balances.list_changed_accounts(previous_height).collect();
+            let signing_point = SigningPoint {
                 blocks: self.header_tree.head(),
                 checkpoints: self.checkpoint_tree.head(),
-                totals: self.books.compute_totals(),
+                totals: self.balances.compute_totals(),
                 changes: AccountChanges { previous_height, height: header.height, accounts },
                 head: None,
             };
-            self.seals.insert(header.height, seal);
-            self.sealed_global_log = (self.global_entries.clone(), self.checkpoint_tree.clone());
+            self.signing_points.insert(header.height, signing_point);
+            self.signed_global_log = (self.global_entries.clone(), self.checkpoint_tree.clone());
         }
     }
 }

@@ -1,12 +1,14 @@
 //! The life of each hold, seen from both of its regions at once.
 
 use std::borrow::Cow;
+use std::collections::VecDeque;
 
 use zledger_types::{
-    Event, Head, HoldParcel, MAX_PARCEL_SIZE, Outcome, OutcomeParcel, Position, Reason, RegionId,
-    Request, Transfer,
+    Event, Head, HoldBatch, MAX_CHANNEL_BATCH_SIZE, Outcome, OutcomeBatch, Position, Reason,
+    RegionId, Request, Transfer,
 };
 
+use super::cancellations::Unsent;
 use super::chain::{Events, Record};
 use super::{Checker, Verdict, fail, require};
 use crate::coverage::Counter;
@@ -14,30 +16,40 @@ use crate::coverage::Counter;
 #[derive(Clone)]
 pub(super) struct Hold {
     pub transfer: Transfer,
-    position: Position,
+    pub position: Position,
     /// The credit or the refusal, in the destination's chain.
     pub decision: Option<Position>,
     pub refusal: Option<Reason>,
-    /// The release or the refund, in the source's chain.
+    /// The release, refund or skip, in the source's chain.
     pub resolution: Option<Position>,
+    /// The cancellation or expiry, in the source's chain.
+    pub cancellation: Option<(Position, Reason)>,
 }
 
 /// The holds from one region for another, by sequence number.
 #[derive(Clone, Default)]
 pub(super) struct Channel {
     pub holds: Vec<Hold>,
+    pub unsent: Unsent,
+    /// `unsent` as of the source's last signing point.
+    pub signed_unsent: Unsent,
+    /// The holds after `holds` that the source has lost, and the destination has decided.
+    pub awaiting_rebuild: VecDeque<Hold>,
 }
 
 impl Channel {
     /// Returns the hold's sequence number.
     pub fn push(&mut self, transfer: &Transfer, position: Position) -> u64 {
         let transfer = transfer.clone();
+        let lost = self.awaiting_rebuild.pop_front();
+        let (decision, refusal) = lost.map_or((None, None), |hold| (hold.decision, hold.refusal));
         self.holds.push(Hold {
             transfer,
             position,
-            decision: None,
-            refusal: None,
+            decision,
+            refusal,
             resolution: None,
+            cancellation: None,
         });
         self.holds.len() as u64 - 1
     }
@@ -61,7 +73,7 @@ impl Channel {
 }
 
 impl Checker {
-    /// Counts the holds that are neither released nor refunded, between the selected regions.
+    /// Counts the holds whose outcome has not arrived, between the selected regions.
     pub fn count_open_holds(&self, is_selected: impl Fn(RegionId, RegionId) -> bool) -> u64 {
         let regions = || self.genesis.region_ids();
         let channels = regions()
@@ -80,14 +92,16 @@ impl Checker {
         let channel = &self.channels[from.index()][to.index()];
         let open = channel.holds[channel.count_resolved(u64::MAX) as usize..].iter();
         let undecided = open.take_while(|hold| hold.decision.is_none());
-        undecided.take(zledger_types::MAX_PARCEL_SIZE).filter_map(|hold| hold.transfer.deadline_ms)
+        undecided
+            .take(zledger_types::MAX_CHANNEL_BATCH_SIZE)
+            .filter_map(|hold| hold.transfer.deadline_ms)
     }
 
     /// Returns the oldest transfer of a channel that was decided, if `source` still holds it.
     pub fn find_undelivered_outcome(&self, source: RegionId) -> Option<&Transfer> {
         let channels = self.channels[source.index()].iter();
-        let mut oldest =
-            channels.filter_map(|it| it.holds.get(it.count_resolved(u64::MAX) as usize));
+        let mut oldest = channels
+            .filter_map(|channel| channel.holds.get(channel.count_resolved(u64::MAX) as usize));
         oldest.find(|hold| hold.decision.is_some()).map(|hold| &hold.transfer)
     }
 
@@ -108,20 +122,26 @@ impl Checker {
         Some(&self.channels[source.index()][destination.index()].holds[sequence as usize])
     }
 
-    /// Credits or refuses the holds of `parcel`, if it starts at the cursor.
+    /// Credits or refuses the holds of `channel_batch`, if it starts at the cursor.
     pub(super) fn deliver_holds(
         &mut self,
         source: RegionId,
-        parcel: &HoldParcel,
+        channel_batch: &HoldBatch,
         events: &mut Events,
     ) -> Verdict {
         let channel = &mut self.channels[source.index()][events.region.index()];
-        if parcel.first_sequence != channel.count_decided(u64::MAX) {
+        if channel_batch.first_sequence != channel.count_decided(u64::MAX) {
             return Ok(());
         }
-        self.coverage.count_if(parcel.transfers.len() == MAX_PARCEL_SIZE, Counter::FullParcel);
-        let books = &mut self.chains[events.region.index()].books;
-        for (sequence, transfer) in (parcel.first_sequence..).zip(&parcel.transfers) {
+        self.coverage.count_if(
+            channel_batch.transfers.len() == MAX_CHANNEL_BATCH_SIZE,
+            Counter::FullChannelBatch,
+        );
+        let balances = &mut self.chains[events.region.index()].balances;
+        let dictated = self.rebuild.as_mut().and_then(|rebuild| rebuild.dictated_outcomes.take());
+        balances.ignores_freezes = dictated.is_some();
+        let time_ms = if dictated.is_some() { 0 } else { events.time_ms };
+        for (sequence, transfer) in (channel_batch.first_sequence..).zip(&channel_batch.transfers) {
             let hold = channel.holds.get_mut(sequence as usize);
             let Some(hold) = hold.filter(|hold| hold.transfer == *transfer) else {
                 let is_decided =
@@ -130,29 +150,47 @@ impl Checker {
                 let defect = if is_repeated { "was already decided" } else { "is not that hold" };
                 fail!(ExactlyOnce, "{transfer:?}, delivered as hold {sequence}, {defect}");
             };
-            let refusal = books.credit(transfer, events.time_ms).err();
+            let offset = sequence - channel_batch.first_sequence;
+            let marked = channel_batch.mask.as_ref().and_then(|mask| mask.get_reason(offset));
+            let marked =
+                dictated.as_ref().map_or(marked, |dictated| dictated.find_refusal(sequence));
+            let cancellation = hold.cancellation.map(|(_, reason)| reason);
+            require!(
+                marked == cancellation || (dictated.is_some() && cancellation.is_none()),
+                ExactlyOnce,
+                "{transfer:?} is delivered as {marked:?}, but its cancellation is {:?}",
+                hold.cancellation
+            );
+            let refusal = marked.or_else(|| balances.credit(transfer, time_ms).err());
             (hold.decision, hold.refusal) = (Some(events.get_next_position()), refusal);
             events.push(&Event::Decision { sequence, transfer: Cow::Borrowed(transfer), refusal });
         }
+        balances.ignores_freezes = false;
         Ok(())
     }
 
-    /// Releases or refunds the holds of `parcel`, if it starts at the cursor.
+    /// Releases or refunds the holds of `channel_batch`, if it starts at the cursor.
     pub(super) fn deliver_outcomes(
         &mut self,
         destination: RegionId,
-        parcel: &OutcomeParcel,
+        channel_batch: &OutcomeBatch,
         events: &mut Events,
     ) -> Verdict {
         let channel = &mut self.channels[events.region.index()][destination.index()];
-        if parcel.first_sequence != channel.count_resolved(u64::MAX) {
+        if channel_batch.first_sequence != channel.count_resolved(u64::MAX) {
             return Ok(());
         }
-        let books = &mut self.chains[events.region.index()].books;
-        let get_refusal = |offset| parcel.refusals.iter().find(|it| it.offset == offset);
-        let mut release_count = 0;
-        for (offset, sequence) in (0..parcel.count).zip(parcel.first_sequence..) {
+        let balances = &mut self.chains[events.region.index()].balances;
+        let get_refusal =
+            |offset| channel_batch.refusals.iter().find(|refusal| refusal.offset == offset);
+        let (mut release_count, mut skip_count) = (0, 0);
+        for (offset, sequence) in (0..channel_batch.count).zip(channel_batch.first_sequence..) {
             let refusal = get_refusal(offset).map(|refusal| refusal.reason);
+            let is_next_skipped = offset + 1 < channel_batch.count
+                && channel
+                    .holds
+                    .get(sequence as usize + 1)
+                    .is_some_and(|hold| hold.cancellation.is_some());
             let hold = channel.holds.get_mut(sequence as usize);
             let decision = hold.as_ref().and_then(|hold| hold.decision.map(|_| hold.refusal));
             let Some(hold) = hold.filter(|_| decision == Some(refusal)) else {
@@ -163,8 +201,18 @@ impl Checker {
                     events.region
                 );
             };
-            books.resolve(&hold.transfer, refusal.is_some());
             hold.resolution = Some(events.get_next_position());
+            if hold.cancellation.is_some() {
+                self.coverage.count(Counter::CancelledHoldSkipped);
+                skip_count += 1;
+                if !is_next_skipped {
+                    let count = std::mem::take(&mut skip_count);
+                    let first_sequence = sequence + 1 - u64::from(count);
+                    events.push(&Event::Skip { destination, first_sequence, count });
+                }
+                continue;
+            }
+            balances.resolve(&hold.transfer, refusal.is_some());
             if let Some(reason) = refusal {
                 self.coverage.count(Counter::Refund);
                 self.coverage.count_if(reason == Reason::DeadlineExpired, Counter::DeadlineRefund);
@@ -174,7 +222,7 @@ impl Checker {
             }
             self.coverage.count(Counter::Release);
             release_count += 1;
-            if offset + 1 == parcel.count || get_refusal(offset + 1).is_some() {
+            if offset + 1 == channel_batch.count || get_refusal(offset + 1).is_some() {
                 let count = std::mem::take(&mut release_count);
                 let first_sequence = sequence + 1 - u64::from(count);
                 events.push(&Event::Release { destination, first_sequence, count });

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use zledger_merkle::verify_inclusion;
 use zledger_types::encoding::Format;
+use zledger_types::service::{PublishedProof, ServiceError};
 use zledger_types::{
     Checkpoint, Control, Currency, Event, EventProof, Hash, Outcome, OutcomeProof, Position,
-    PublishedProof, RegionId, RequestKey, ServiceError, TransferProof, TreeHead,
+    RegionId, RequestKey, TransferProof, TreeHead,
 };
 
 use super::{Checker, Invocation, Verdict, fail, require};
@@ -34,7 +35,9 @@ impl Checker {
         match control {
             Control::WriteGlobalLog { first_index, entries, .. } => {
                 let stored = &mut chain.global_entries;
-                for (index, entry) in (*first_index..).zip(entries).filter(|it| it.0 > latest) {
+                for (index, entry) in
+                    (*first_index..).zip(entries).filter(|numbered| numbered.0 > latest)
+                {
                     let offset = (index - latest - 1) as usize;
                     require!(offset <= stored.len(), Verifiability, "global entry {index}: a gap");
                     self.coverage.count_if(offset < stored.len(), Counter::GlobalEntryReplaced);
@@ -47,6 +50,11 @@ impl Checker {
                 (latest + 1..=*index).try_for_each(|number| self.commit_checkpoint(region, number))
             }
             Control::RecordMemberSet(endorsed) => self.record_member_set(region, endorsed),
+            Control::RecordHeads { head, .. } => {
+                chain.closed_regions.remove(&head.head.region);
+                Ok(())
+            }
+            Control::Rebuild(step) => self.apply_rebuild_step(region, step),
             Control::RaiseAlarm(alarm) => fail!(Stability, "region {region} raised {alarm:?}"),
             _ => Ok(()),
         }
@@ -75,18 +83,27 @@ impl Checker {
         let mut surpluses = BTreeMap::<Currency, i128>::new();
         for certified in cut.iter() {
             let head = &certified.head;
-            let seal = self.chains[head.region.index()].seals.get(&head.height());
-            let seal = seal.filter(|seal| seal.head.as_ref() == Some(head));
-            let Some(seal) = seal.filter(|_| certified.verify(&self.genesis).is_ok()) else {
+            self.coverage.count_if(
+                self.find_lost_history(cut, head.region).is_some(),
+                Counter::CutWithLostHead,
+            );
+            let signing_point =
+                self.get_chain_at(cut, head.region).signing_points.get(&head.height());
+            let signing_point =
+                signing_point.filter(|signing_point| signing_point.head.as_ref() == Some(head));
+            let Some(signing_point) =
+                signing_point.filter(|_| certified.verify(&self.genesis).is_ok())
+            else {
                 fail!(Verifiability, "checkpoint {number} has the invalid head {certified:?}");
             };
-            for (&currency, sum) in &seal.totals {
+            for (&currency, sum) in &signing_point.totals {
                 *surpluses.entry(currency).or_default() +=
                     i128::from(sum.available) + sum.redeemed as i128 - sum.issued as i128;
             }
         }
-        for (source, channels) in self.genesis.region_ids().zip(&self.channels) {
-            for (destination, channel) in self.genesis.region_ids().zip(channels) {
+        for source in self.genesis.region_ids() {
+            for destination in self.genesis.region_ids() {
+                let channel = self.get_channel_at(cut, source, destination);
                 let counts @ [resolved, decided, sent] = [
                     channel.count_resolved(cut.get_height(source)),
                     channel.count_decided(cut.get_height(destination)),
@@ -99,7 +116,12 @@ impl Checker {
                      {destination}, {resolved} holds are resolved, {decided} decided, {sent} sent"
                 );
                 for (sequence, hold) in (resolved..sent).zip(&channel.holds[resolved as usize..]) {
-                    if sequence >= decided || hold.refusal.is_some() {
+                    let source_height = cut.get_height(source);
+                    let is_cancelled = hold
+                        .cancellation
+                        .is_some_and(|cancellation| cancellation.0.height <= source_height);
+                    self.coverage.count_if(is_cancelled, Counter::CutWithCancellation);
+                    if !is_cancelled && (sequence >= decided || hold.refusal.is_some()) {
                         *surpluses.entry(hold.transfer.currency).or_default() +=
                             i128::from(hold.transfer.amount.get());
                     }
@@ -120,7 +142,8 @@ impl Checker {
     ) -> Verdict {
         let number = checkpoint.number;
         let expected = self.checkpoints.get((number as usize).wrapping_sub(1));
-        let is_equal = expected.is_some_and(|it| it.0 == *checkpoint && it.1 == root);
+        let is_equal =
+            expected.is_some_and(|expected| expected.0 == *checkpoint && expected.1 == root);
         require!(is_equal, Verifiability, "a published checkpoint {number} is not in the chain");
         require!(number >= at.checkpoint, Linearizability, "checkpoint {number} is stale: {at:?}");
         Ok(())
@@ -156,6 +179,21 @@ impl Checker {
         });
         let actual: Vec<_> = actual.collect();
         let mut expected = self.list_steps(key, &proof.checkpoint);
+        let hold = self.find_steps_at(&proof.checkpoint.cut, key).and_then(|(.., hold)| hold);
+        // The source proves a cancellation without the refusal that follows it.
+        if let Some((position, _)) = hold.and_then(|hold| hold.cancellation)
+            && actual.first() == expected.first()
+            && position.height <= cut.get_height(expected[0].0)
+        {
+            expected = vec![expected[0], (expected[0].0, position)];
+            require!(
+                actual == expected && proof.outcome.is_none(),
+                Verifiability,
+                "the proof of the cancelled {key:?} has steps {actual:?}; expected {expected:?}"
+            );
+            self.coverage.count(Counter::CancellationProof);
+            return Ok(());
+        }
         let step_count = expected.len();
         if let Some(outcome) = &proof.outcome {
             let is_valid = step_count > 1 && self.is_outcome_valid(key, outcome, proof, &tree);
@@ -175,7 +213,8 @@ impl Checker {
         );
         self.coverage
             .count_if(step_count == 3 && unavailable_regions.is_empty(), Counter::CrossRegionProof);
-        self.coverage.count_if(actual.iter().any(|it| it.0 != at.region), Counter::FetchedProof);
+        self.coverage
+            .count_if(actual.iter().any(|step| step.0 != at.region), Counter::FetchedProof);
         self.coverage.count_if(!unavailable_regions.is_empty(), Counter::PartialProof);
         Ok(())
     }
@@ -183,11 +222,11 @@ impl Checker {
     fn is_outcome_valid(
         &self,
         key: RequestKey,
-        OutcomeProof { parcel, index, path, earlier }: &OutcomeProof,
+        OutcomeProof { channel_batch, index, path, earlier }: &OutcomeProof,
         proof: &TransferProof,
         checkpoints: &TreeHead,
     ) -> bool {
-        let hold = self.find_record(key).and_then(|(_, record)| self.get_hold(record));
+        let hold = self.find_steps_at(&proof.checkpoint.cut, key).and_then(|(.., hold)| hold);
         let (Some(hold), Some(&Event::Request { outcome: Outcome::Held { sequence }, .. })) =
             (hold, proof.steps.first().map(|step| &step.event))
         else {
@@ -202,9 +241,9 @@ impl Checker {
         let outcomes = channel.map(|channel| channel.outcomes).unwrap_or_default();
         let leaf = checkpoint.compute_hash();
         verify_inclusion(&leaf, checkpoint.number - 1, checkpoint_path, checkpoints).is_ok()
-            && verify_inclusion(&parcel.compute_hash(), *index, path, &outcomes).is_ok()
-            && (parcel.first_sequence..parcel.get_end()).contains(&sequence)
-            && parcel.find_refusal(sequence) == hold.refusal
+            && verify_inclusion(&channel_batch.compute_hash(), *index, path, &outcomes).is_ok()
+            && (channel_batch.first_sequence..channel_batch.get_end()).contains(&sequence)
+            && channel_batch.find_refusal(sequence) == hold.refusal
     }
 
     pub(super) fn check_proof_error(
@@ -225,9 +264,11 @@ impl Checker {
 
     /// Returns the events of the transfer `key` that `checkpoint` covers, in causal order.
     fn list_steps(&self, key: RequestKey, checkpoint: &Checkpoint) -> Vec<(RegionId, Position)> {
-        let Some((source, record)) = self.find_record(key) else { return Vec::new() };
-        let mut steps = vec![(source, record.position)];
-        if let Some(hold) = self.get_hold(record) {
+        let Some((source, position, hold)) = self.find_steps_at(&checkpoint.cut, key) else {
+            return Vec::new();
+        };
+        let mut steps = vec![(source, position)];
+        if let Some(hold) = hold {
             steps.extend(hold.decision.map(|at| (hold.transfer.credit_account.region(), at)));
             steps.extend(hold.resolution.map(|at| (source, at)));
         }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use zledger_state::rules::{execute_member_action, record_member_set};
 use zledger_types::encoding::Format;
 use zledger_types::{
     AdminAction, EndorsedMemberSet, LATEST_HEIGHT, MemberChange, Membership, Reason, Receipt,
@@ -23,7 +24,7 @@ impl Checker {
         height: u64,
         action: &AdminAction,
     ) -> Result<(), Reason> {
-        self.memberships[region.index()].execute_action(action, height)?;
+        execute_member_action(&mut self.memberships[region.index()], action, height)?;
         match action {
             AdminAction::ChangeMembers(MemberChange::Promote(_)) => {
                 self.coverage.count(Counter::LearnerPromoted)
@@ -37,6 +38,13 @@ impl Checker {
             &AdminAction::ActivateProtocolVersion(version) => {
                 self.chains[region.index()].activated_version = version;
             }
+            AdminAction::ApproveReadmission(request) => {
+                let chain = &mut self.chains[region.index()];
+                if request.epoch < chain.approved_epochs[request.region.index()] {
+                    return Err(Reason::InvalidCommand);
+                }
+                chain.record_epoch(request.region, request.epoch);
+            }
             _ => {}
         }
         Ok(())
@@ -48,7 +56,8 @@ impl Checker {
         region: RegionId,
         endorsed: &Arc<EndorsedMemberSet>,
     ) -> Verdict {
-        let is_recorded = self.memberships[region.index()].record_set(endorsed).is_some();
+        let is_recorded =
+            record_member_set(&mut self.memberships[region.index()], endorsed).is_some();
         require!(is_recorded, Verifiability, "region {region} ordered the unusable {endorsed:?}");
         let is_own = endorsed.set.region == region;
         self.coverage.count_if(!is_own, Counter::ForeignMemberSet);

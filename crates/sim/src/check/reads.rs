@@ -3,12 +3,11 @@
 //! The chain is the linearization. A reply must be the model's state at one height, between the
 //! highest height that any replica had committed at the invocation and the highest at the reply.
 
-use zledger_types::{
-    Account, AccountId, Outcome, RegionId, RemoteAccount, Request, RequestKey, Status,
-    TransferRecord,
-};
+use zledger_types::service::{RemoteAccount, Status, TransferRecord};
+use zledger_types::{Account, AccountId, Outcome, RegionId, Request, RequestKey};
 
 use super::chain::Record;
+use super::channels::Hold;
 use super::{Checker, Invocation, Verdict, fail, require};
 use crate::coverage::Counter;
 
@@ -23,16 +22,16 @@ impl Checker {
         ids: &[AccountId],
         accounts: &[Option<Account>],
     ) -> Verdict {
-        let books = &self.chains[at.region.index()].books;
+        let balances = &self.chains[at.region.index()].balances;
         let is_state_at = |height| {
-            ids.iter().map(|&id| books.get_account(id, height)).eq(accounts.iter().copied())
+            ids.iter().map(|&id| balances.get_account(id, height)).eq(accounts.iter().copied())
         };
         require!(
-            (at.height..=books.height).any(is_state_at),
+            (at.height..=balances.height).any(is_state_at),
             Linearizability,
             "a read returned {accounts:?}, which is no state of heights {} to {}",
             at.height,
-            books.height
+            balances.height
         );
         self.coverage.count(Counter::LocalRead);
         Ok(())
@@ -71,7 +70,10 @@ impl Checker {
         };
         let height = checkpoint.cut.get_height(id.region());
         let expected = RemoteAccount {
-            account: self.chains[id.region().index()].books.get_account(id, height),
+            account: self
+                .get_chain_at(&checkpoint.cut, id.region())
+                .balances
+                .get_account(id, height),
             checkpoint: number,
             as_of_ms: checkpoint.cut.get_head(id.region()).map_or(0, |head| head.time_ms),
         };
@@ -93,6 +95,9 @@ impl Checker {
         match (record.outcome, self.get_hold(record)) {
             (Outcome::Rejected(reason), _) => Status::Rejected(reason),
             (_, None) => Status::Settled,
+            (_, Some(&Hold { cancellation: Some((at, reason)), .. })) if at.height <= height => {
+                Status::Refunded(reason)
+            }
             (_, Some(hold)) if hold.resolution.is_none_or(|at| at.height > height) => Status::Held,
             (_, Some(hold)) => hold.refusal.map_or(Status::Settled, Status::Refunded),
         }
@@ -118,7 +123,9 @@ impl Checker {
         };
         let position = position.filter(|position| position.height <= height);
         let create_record = |status| {
-            Some(TransferRecord { transfer: transfer.clone(), status, position: position? })
+            let position = position?;
+            let time_ms = self.chains[region.index()].headers[position.height as usize - 1].time_ms;
+            Some(TransferRecord { transfer: transfer.clone(), status, position, time_ms })
         };
         statuses.into_iter().filter_map(create_record).collect()
     }

@@ -1,4 +1,4 @@
-//! The loss of a region's unsealed blocks.
+//! The loss of a region's blocks after its last signing point.
 //!
 //! The model keeps the checkpoints that those blocks committed, so each must recur unchanged.
 
@@ -6,7 +6,7 @@ use zledger_consensus::{Entry, Resumption};
 use zledger_merkle::Frontier;
 use zledger_replica::decode_block;
 use zledger_types::encoding::Format;
-use zledger_types::{Command, Control, RegionId};
+use zledger_types::{Command, Control, ProtocolVersion, RegionId};
 
 use super::Checker;
 
@@ -25,10 +25,10 @@ impl Checker {
 
     /// Returns the commands after the last seal of `region`, or `None` if it has no seal, or if a
     /// later block changes an account or a member set.
-    pub fn list_unsealed_controls(&self, region: RegionId) -> Option<Vec<Control>> {
+    pub fn list_controls_after_signing_point(&self, region: RegionId) -> Option<Vec<Control>> {
         let chain = &self.chains[region.index()];
         let mut controls = Vec::new();
-        for entry in &chain.entries[*chain.seals.last_key_value()?.0 as usize..] {
+        for entry in &chain.entries[*chain.signing_points.last_key_value()?.0 as usize..] {
             let block = decode_block(entry).ok().filter(|block| block.requests.is_empty())?;
             for command in block.commands {
                 match command {
@@ -41,16 +41,28 @@ impl Checker {
         Some(controls)
     }
 
-    /// Drops the blocks that [`Self::list_unsealed_controls`] has listed, and returns the others.
-    pub fn truncate_to_last_seal(&mut self, region: RegionId) -> Vec<Entry> {
+    /// Returns the regions that must confirm a head of `region` after its restore.
+    pub fn list_unconfirmed_peers(&self, region: RegionId) -> Vec<RegionId> {
+        let can_cancel = self.get_version(region) >= ProtocolVersion::V4;
+        self.genesis.region_ids().filter(|&peer| can_cancel && peer != region).collect()
+    }
+
+    /// Drops the blocks that [`Self::list_controls_after_signing_point`] has listed, and returns
+    /// the others.
+    pub fn truncate_to_last_signing_point(&mut self, region: RegionId) -> Vec<Entry> {
         let chain = &mut self.chains[region.index()];
-        let height = *chain.seals.last_key_value().expect("the chain has a seal").0;
+        let height =
+            *chain.signing_points.last_key_value().expect("the chain has a signing point").0;
         chain.entries.truncate(height as usize);
         chain.headers.truncate(height as usize);
         chain.header_tree = Frontier::default();
         chain.headers.iter().for_each(|header| chain.header_tree.push(header.compute_hash()));
-        chain.books.height = height;
-        (chain.global_entries, chain.checkpoint_tree) = chain.sealed_global_log.clone();
+        chain.balances.height = height;
+        (chain.global_entries, chain.checkpoint_tree) = chain.signed_global_log.clone();
+        chain.was_restored = true;
+        for channel in &mut self.channels[region.index()] {
+            channel.unsent = channel.signed_unsent.clone();
+        }
         // Across a restore, only a client's `min_checkpoint` keeps its remote reads in order.
         self.remote_checkpoints[region.index()] = 0;
         chain.entries.clone()

@@ -1,9 +1,7 @@
 //! Replies to writes, and their receipts.
 
-use zledger_types::{
-    Acknowledgement, Event, Outcome, Position, Receipt, RegionId, Request, RequestKey,
-    RequestResult, ServiceError, Status,
-};
+use zledger_types::service::{Acknowledgement, RequestResult, ServiceError, Status};
+use zledger_types::{Event, Outcome, Position, Receipt, RegionId, Request, RequestKey};
 
 use super::chain::Record;
 use super::{Checker, Invocation, Verdict, fail, require};
@@ -68,11 +66,15 @@ impl Checker {
                 continue;
             };
             let receipt = receipts.get(receipt_index);
-            let Some(outcome) = receipt.and_then(|it| find_outcome(it, request, position)) else {
+            let Some(outcome) =
+                receipt.and_then(|receipt| find_outcome(receipt, request, position))
+            else {
                 fail!(Acknowledgement, "{receipt:?} lacks {request:?} at {position:?}");
             };
             let expected = match (record, outcome) {
-                (Some(record), _) => [at.height, u64::MAX].map(|it| self.get_status(record, it)),
+                (Some(record), _) => {
+                    [at.height, u64::MAX].map(|height| self.get_status(record, height))
+                }
                 (None, Outcome::Rejected(reason)) => [Status::Rejected(reason); 2],
                 (None, _) => [Status::Settled; 2],
             };
@@ -88,7 +90,7 @@ impl Checker {
     }
 
     /// The header commits to the model's events, so a valid receipt has the model's outcomes.
-    fn check_receipt(&self, region: RegionId, receipt: &Receipt) -> Verdict {
+    pub(super) fn check_receipt(&self, region: RegionId, receipt: &Receipt) -> Verdict {
         let actual = receipt.header;
         let expected = self.chains[region.index()].headers.get(actual.height as usize - 1);
         require!(Some(&actual) == expected, Accounting, "{actual:?}; expected {expected:?}");

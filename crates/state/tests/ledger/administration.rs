@@ -1,6 +1,6 @@
 //! Administration commands: a rejected one changes nothing, and an operator always remains.
 
-use zledger_state::Ledger;
+use zledger_state::{CommandResult, Ledger};
 use zledger_types::Outcome::{Rejected, Settled};
 use zledger_types::*;
 
@@ -97,4 +97,65 @@ fn activation_turns_the_rest_of_a_drain_limit_into_a_countdown() {
         // A delivery since the last count has used the allowance.
         assert_eq!([0, 1].map(|count| administration.get_drain_idle_ms(B, count)), [idle_ms, 0]);
     }
+}
+
+#[test]
+fn a_debit_scope_needs_version_4() {
+    let create_request = |bank| {
+        let change = DirectoryChange::SetDebitScope(BankId(bank), DebitScope::Any);
+        create_command(FIRST, AdminAction::ChangeDirectory(vec![change]))
+    };
+    let regions = create_genesis().regions().to_vec();
+    let genesis = Genesis::with_protocol_version(regions, ProtocolVersion::V3).unwrap();
+    let mut earlier =
+        TestRegion { ledger: Ledger::new(genesis.into(), A), ..TestRegion::new(A, &[]) };
+    assert_eq!(earlier.submit(create_request(1)), Rejected(Reason::InvalidCommand));
+    let mut latest = TestRegion::new(A, &[]);
+    assert_eq!(latest.submit(create_request(9)), Rejected(Reason::BankNotFound));
+    assert_eq!(latest.submit(create_request(1)), Settled);
+    let (administration, genesis) = (latest.ledger.administration(), create_genesis());
+    let scopes = [1, 2].map(|bank| administration.get_debit_scope(&genesis, BankId(bank)));
+    assert_eq!(scopes, [DebitScope::Any, DebitScope::Home]);
+}
+
+#[test]
+fn the_activation_of_version_4_alone_makes_every_bank_check_the_other_regions() {
+    let regions = create_genesis().regions().to_vec();
+    let genesis = Genesis::with_protocol_version(regions, ProtocolVersion::V1).unwrap();
+    let mut region =
+        TestRegion { ledger: Ledger::new(genesis.clone().into(), A), ..TestRegion::new(A, &[]) };
+    let get_scope =
+        |region: &TestRegion| region.ledger.administration().get_debit_scope(&genesis, BankId(1));
+    let earlier_scope = get_scope(&region);
+    let action = AdminAction::ActivateProtocolVersion(ProtocolVersion::V4);
+    assert_eq!(region.submit(create_command(FIRST, action)), Settled);
+    let scopes = [earlier_scope, get_scope(&region)];
+    assert_eq!(scopes, [DebitScope::Any, DebitScope::HomeChecked]);
+}
+
+#[test]
+fn only_blocks_end_resumed_local_writes_from_version_4_on() {
+    let mut region = create_version_3_region();
+    let has_resumed = |region: &TestRegion| region.ledger.administration().has_resumed_local_writes;
+    let resumption = create_command(FIRST, AdminAction::ResumeLocalWrites);
+    let activation =
+        create_command(FIRST, AdminAction::ActivateProtocolVersion(ProtocolVersion::V4));
+    let stop = Command::Control(Control::StopLocalWrites);
+
+    region.submit(resumption.clone());
+    assert_eq!(region.apply(stop.clone()).results.commands, [CommandResult::Ignored]);
+    assert!(has_resumed(&region));
+    region.ledger.stop_local_writes();
+    assert!(!has_resumed(&region));
+
+    region.submit(resumption.clone());
+    region.submit(activation.clone());
+    assert!(!has_resumed(&region), "the blocks before version 4 do not determine the flag");
+
+    region.submit(resumption);
+    region.submit(activation);
+    region.ledger.stop_local_writes();
+    assert!(has_resumed(&region));
+    assert_eq!(region.apply(stop).results.commands, [CommandResult::Applied]);
+    assert!(!has_resumed(&region));
 }

@@ -16,13 +16,13 @@ const BANK_COUNT: u16 = 4;
 struct CountingOutbox<'a>(&'a MemoryOutbox, Cell<u64>);
 
 impl Outbox for CountingOutbox<'_> {
-    fn append_parcel(&mut self, _: RegionId, _: Stream, _: &[u8], _: Hash) -> io::Result<()> {
+    fn append_channel_batch(&mut self, _: RegionId, _: Stream, _: &[u8]) -> io::Result<()> {
         unreachable!("a report only reads")
     }
 
-    fn read_parcel(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+    fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
         self.1.set(self.1.get() + 1);
-        self.0.read_parcel(peer, stream, index)
+        self.0.read_channel_batch(peer, stream, index)
     }
 }
 
@@ -66,11 +66,11 @@ impl Corridor {
     fn decide_holds(&mut self) -> Vec<Command> {
         self.destination.receive(&mut self.source, Stream::Holds);
         self.source.record_head(&mut self.destination);
-        let delivered_count = self.source.ledger.get_view().peers[1].delivered_outcome_parcels;
+        let delivered_count = self.source.ledger.get_view().peers[1].delivered_outcome_batches;
         self.destination.list_deliveries(A, Stream::Outcomes).split_off(delivered_count as usize)
     }
 
-    /// Checks the report, and returns the number of parcels that it read.
+    /// Checks the report, and returns the number of channel batches that it read.
     fn check_report(&self) -> u64 {
         let outbox = CountingOutbox(&self.source.outbox, Cell::new(0));
         let report = self.source.ledger.draft_bank_report(None).complete(&outbox).unwrap();
@@ -80,7 +80,12 @@ impl Corridor {
         for row in &report.rows {
             let is_own = |transfer: &&Transfer| transfer.debit_account.bank() == row.bank;
             let sum_resolved = |reason| {
-                sum_amounts(resolved.iter().filter(is_own).filter(|it| get_refusal(it) == reason))
+                sum_amounts(
+                    resolved
+                        .iter()
+                        .filter(is_own)
+                        .filter(|transfer| get_refusal(transfer) == reason),
+                )
             };
             assert_eq!(row.released, sum_resolved(None));
             for &(reason, tally) in &row.refunds {
@@ -110,16 +115,16 @@ fn sum_amounts<'a>(transfers: impl Iterator<Item = &'a Transfer>) -> Tally {
 }
 
 #[test]
-fn report_is_exact_and_reads_few_parcels_throughout_a_drain() {
+fn report_is_exact_and_reads_few_channel_batches_throughout_a_drain() {
     let mut corridor = Corridor::new();
     for _ in 0..400 {
         corridor.send_transfers(100);
-        corridor.source.seal();
+        corridor.source.add_signing_point();
     }
     for (index, delivery) in corridor.decide_holds().into_iter().enumerate() {
         if index % 5 == 0 {
             let read_count = corridor.check_report();
-            assert!(read_count <= 8, "{read_count} of 400 parcels were read");
+            assert!(read_count <= 8, "{read_count} of 400 channel batches were read");
         }
         corridor.source.apply(delivery);
     }
@@ -127,7 +132,7 @@ fn report_is_exact_and_reads_few_parcels_throughout_a_drain() {
 }
 
 #[test]
-fn report_includes_unsealed_holds_and_survives_a_snapshot() {
+fn report_includes_holds_after_the_signing_point_and_survives_a_snapshot() {
     let mut corridor = Corridor::new();
     for count in [1, 300, 7, 2000, 40] {
         corridor.send_transfers(count);
@@ -135,7 +140,7 @@ fn report_includes_unsealed_holds_and_survives_a_snapshot() {
         if let Some(delivery) = corridor.decide_holds().into_iter().next() {
             corridor.source.apply(delivery);
         }
-        corridor.source.seal();
+        corridor.source.add_signing_point();
         let chunks = corridor.source.ledger.create_snapshot().encode_chunks(0);
         corridor.source.ledger =
             Ledger::load_snapshot(create_genesis(), chunks.into_iter().map(Ok), None).unwrap();
@@ -149,7 +154,7 @@ fn state_does_not_grow_with_the_backlog() {
     for _ in 0..100 {
         corridor.send_transfers(3000);
     }
-    corridor.source.seal();
+    corridor.source.add_signing_point();
     let summary_size = corridor.source.ledger.create_snapshot().encode_chunks(0)[0].len();
     assert!(summary_size < 20_000, "the summary has {summary_size} bytes");
 }

@@ -40,7 +40,7 @@ fn delivery_needs_the_cursor_a_covering_head_and_no_alarm() {
     let (mut a, mut b) = (TestRegion::new(A, &[500]), TestRegion::new(B, &[0]));
     for amount in [1, 10, 100] {
         send(&mut a, 0, amount);
-        a.seal();
+        a.add_signing_point();
     }
     let deliveries = a.list_deliveries(B, Stream::Holds);
     assert!(is_ignored(&mut b, &deliveries[0]), "no head covers it");
@@ -55,12 +55,12 @@ fn delivery_needs_the_cursor_a_covering_head_and_no_alarm() {
 }
 
 #[test]
-fn outage_stores_full_parcels_however_often_it_seals() {
+fn outage_stores_full_channel_batches_at_any_rate_of_signing_points() {
     let mut a = TestRegion::new(A, &[1000]);
     let set_link = |a: &mut TestRegion, mode, target_count| {
         let state = LinkState { mode, target_count, ..LinkState::default() };
         a.apply(Command::Control(Control::SetLinkState(B, state)));
-        a.seal();
+        a.add_signing_point();
     };
     let list_sizes = |a: &TestRegion| {
         let deliveries = a.list_deliveries(B, Stream::Holds);
@@ -69,7 +69,7 @@ fn outage_stores_full_parcels_however_often_it_seals() {
     set_link(&mut a, LinkMode::Autonomous, 0);
     for _ in 0..600 {
         send(&mut a, 0, 1);
-        a.seal();
+        a.add_signing_point();
     }
     assert_eq!(list_sizes(&a), [256, 256]);
     set_link(&mut a, LinkMode::Autonomous, 512);
@@ -121,12 +121,15 @@ fn releases_are_the_runs_between_refunds() {
 #[test]
 fn credit_that_is_not_yet_released_is_counted_once() {
     let (mut a, mut b) = (TestRegion::new(A, &[500]), TestRegion::new(B, &[0]));
-    let before_hold = a.seal();
+    let before_hold = a.add_signing_point();
     send(&mut a, 0, 100);
     b.receive(&mut a, Stream::Holds);
-    let totals = Cut(vec![Some(a.seal()), Some(b.seal())]).reconcile().unwrap().totals[&get_euro()];
+    let totals = Cut(vec![Some(a.add_signing_point()), Some(b.add_signing_point())])
+        .reconcile()
+        .unwrap()
+        .totals[&get_euro()];
     assert_eq!((totals.available, totals.held, totals.in_flight), (500, 100, 0));
-    let inconsistent = Cut(vec![Some(before_hold), Some(b.seal())]);
+    let inconsistent = Cut(vec![Some(before_hold), Some(b.add_signing_point())]);
     assert_eq!(inconsistent.reconcile(), Err(CutError::Inconsistent { from: A, to: B }));
 }
 
@@ -137,13 +140,13 @@ fn hold_during_outage(source: &mut TestRegion, times_ms: &[u64]) -> Vec<u8> {
     for &time_ms in times_ms {
         source.time_ms = time_ms;
         send(source, 0, 1);
-        source.seal();
+        source.add_signing_point();
         let chunks = source.ledger.create_snapshot().encode_chunks(0).into_iter().map(Ok);
         source.ledger = Ledger::load_snapshot(create_genesis(), chunks, None).unwrap();
     }
     source.apply(Command::Control(Control::SetLinkState(B, LinkState::default())));
-    source.seal();
-    source.outbox.get_parcels(B, Stream::Holds)[0].to_vec()
+    source.add_signing_point();
+    source.outbox.get_channel_batches(B, Stream::Holds)[0].to_vec()
 }
 
 #[test]
@@ -151,8 +154,11 @@ fn parcel_of_an_outage_has_the_time_of_each_hold() {
     let after_reset = LedgerTime { epoch: 1, unix_ms: 1500 }.pack();
     let times_ms = [2000, 2000, 32_000, 32_000, 14_400_000, after_reset];
     let bytes = hold_during_outage(&mut TestRegion::new(A, &[500]), &times_ms);
-    let parcel = HoldParcel::decode_canonical(&bytes).unwrap();
-    assert_eq!(std::array::from_fn(|index| parcel.get_time_ms(index)), times_ms.map(get_unix_ms));
+    let channel_batch = HoldBatch::decode_canonical(&bytes).unwrap();
+    assert_eq!(
+        std::array::from_fn(|index| channel_batch.get_time_ms(index)),
+        times_ms.map(get_unix_ms)
+    );
 }
 
 #[test]
@@ -163,7 +169,7 @@ fn parcel_of_an_outage_keeps_its_bytes_at_version_2() {
     a.submit(Request::OpenAccount(create_id(A, 0), get_euro()));
     a.submit(Request::Issue(create_supply_change(create_id(A, 0), 2)));
     let transfers = vec![create_transfer(create_id(A, 0), create_id(B, 0), 1); 2];
-    let expected = HoldParcel { time_ms: 2000, transfers, ..HoldParcel::default() };
+    let expected = HoldBatch { time_ms: 2000, transfers, ..HoldBatch::default() };
     assert_eq!(hold_during_outage(&mut a, &[2000, 32_000]), expected.encode());
 }
 
@@ -178,23 +184,24 @@ fn stopped_channel_ends_holds_only_as_a_final_head_allows() {
     send(&mut a, 0, 1);
     b.receive(&mut a, Stream::Holds);
     send(&mut a, 0, 10);
-    let open_head = b.seal();
+    let open_head = b.add_signing_point();
     raise_alarm(&mut b, B);
     b.receive(&mut a, Stream::Holds);
     assert_eq!(b.get_balance(0), (1, 0), "a delivery followed the region's own alarm");
 
-    let final_head = b.seal();
-    let release = |first_sequence, count| OutcomeParcel { first_sequence, count, refusals: vec![] };
-    let deliver = |parcel| Command::DeliverFinalOutcomes(final_head.clone(), parcel, 0);
+    let final_head = b.add_signing_point();
+    let release = |first_sequence, count| OutcomeBatch { first_sequence, count, refusals: vec![] };
+    let deliver =
+        |channel_batch| Command::DeliverFinalOutcomes(final_head.clone(), channel_batch, 0);
     assert!(is_ignored(&mut a, &deliver(release(0, 1))), "the source has no alarm");
     raise_alarm(&mut a, B);
     assert!(is_ignored(&mut a, &Command::DeliverFinalOutcomes(open_head, release(0, 1), 0)));
     assert!(is_ignored(&mut a, &deliver(release(0, 2))), "hold 1 is undecided");
     assert!(!is_ignored(&mut a, &deliver(release(0, 1))));
     assert!(is_ignored(&mut a, &deliver(release(1, 1))), "hold 1 is undecided");
-    assert!(is_ignored(&mut a, &deliver(OutcomeParcel::refuse_undecided(1, 2))));
+    assert!(is_ignored(&mut a, &deliver(OutcomeBatch::refuse_undecided(1, 2))));
     for _ in 0..2 {
-        a.apply(deliver(OutcomeParcel::refuse_undecided(1, 1)));
+        a.apply(deliver(OutcomeBatch::refuse_undecided(1, 1)));
         assert_eq!(a.get_balance(0), (499, 0));
     }
 }
@@ -204,18 +211,18 @@ fn skipped_holds_stay_open_in_heads_reports_and_snapshots() {
     let (mut a, mut b) = (TestRegion::new(A, &[500]), TestRegion::new(B, &[0]));
     for amount in [1, 2, 4, 8, 16, 32] {
         send(&mut a, 0, amount);
-        a.seal();
+        a.add_signing_point();
     }
     [&mut a, &mut b].into_iter().for_each(|region| raise_alarm(region, B));
-    let final_head = b.seal();
+    let final_head = b.add_signing_point();
     let refund = |first_sequence, count, skipped_count| {
-        let parcel = OutcomeParcel::refuse_undecided(first_sequence, count);
-        Command::DeliverFinalOutcomes(final_head.clone(), parcel, skipped_count)
+        let channel_batch = OutcomeBatch::refuse_undecided(first_sequence, count);
+        Command::DeliverFinalOutcomes(final_head.clone(), channel_batch, skipped_count)
     };
     assert!(is_ignored(&mut a, &refund(2, 1, 1)), "the refund of hold 0 is missing");
     for command in [refund(0, 1, 0), refund(2, 2, 1), refund(5, 1, 1)] {
         assert!(!is_ignored(&mut a, &command));
-        a.seal();
+        a.add_signing_point();
         let chunks = a.ledger.create_snapshot().encode_chunks(0).into_iter().map(Ok);
         a.ledger = zledger_state::Ledger::load_snapshot(create_genesis(), chunks, None).unwrap();
         assert!(is_ignored(&mut a, &command));
@@ -224,7 +231,7 @@ fn skipped_holds_stay_open_in_heads_reports_and_snapshots() {
     assert_eq!(a.get_balance(0), (482, 18));
     let view = a.ledger.get_view();
     assert_eq!(Vec::from_iter((0..6).filter(|&it| !view.is_resolved(B, it))), [1, 4]);
-    let head = &a.seal().head;
+    let head = &a.add_signing_point().head;
     assert_eq!((head.channels[1].resolved_count, head.channels[1].count_endings()), (1, 4));
     let report = a.ledger.draft_bank_report(None).complete(&a.outbox).unwrap();
     assert!(head.is_valid(2) && report.is_covered_by(Some(head)));
@@ -242,9 +249,13 @@ fn bank_report_omits_the_holds_that_ended_behind_a_skipped_one() {
     for (payer, amount) in [(create_id(A, 0), 1), (second, 2), (third, 4), (third, 8)] {
         a.submit(Request::Transfer(create_transfer(payer, create_id(B, 0), amount)));
     }
-    a.seal();
+    a.add_signing_point();
     [&mut a, &mut b].into_iter().for_each(|region| raise_alarm(region, B));
-    a.apply(Command::DeliverFinalOutcomes(b.seal(), OutcomeParcel::refuse_undecided(1, 2), 1));
+    a.apply(Command::DeliverFinalOutcomes(
+        b.add_signing_point(),
+        OutcomeBatch::refuse_undecided(1, 2),
+        1,
+    ));
     let report = a.ledger.draft_bank_report(None).complete(&a.outbox).unwrap();
     let amounts = report.rows.iter().map(|it| Some(it.oldest_hold.as_ref()?.transfer.amount.get()));
     assert_eq!(Vec::from_iter(amounts), [Some(1), None, Some(8)]);

@@ -1,7 +1,9 @@
 //! Tests of the state machine through its public interface.
 
 mod administration;
+mod auditor_rules;
 mod bank_report;
+mod cancellation;
 mod channel;
 mod model;
 mod region;

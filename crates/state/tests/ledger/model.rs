@@ -69,7 +69,7 @@ fn check_history(seed: u64) {
                 region.receive(peer, Stream::Outcomes);
                 model.resolve(index);
             }
-            // Enough transfers to fill several parcels.
+            // Enough transfers to fill several channel batches.
             _ => (0..random.random_range(0..700)).for_each(|_| {
                 let payer = random.random_range(0..ACCOUNT_COUNT);
                 let payee = random.random_range(0..=ACCOUNT_COUNT);
@@ -84,9 +84,15 @@ fn check_history(seed: u64) {
         }
         let actual = regions.each_ref().map(|r| std::array::from_fn(|n| r.get_balance(n as u64)));
         assert_eq!(actual, model.balances, "seed {seed}");
-        let books = Cut(regions.iter_mut().map(|region| Some(region.seal())).collect()).reconcile();
+        let reconciliation =
+            Cut(regions.iter_mut().map(|region| Some(region.add_signing_point())).collect())
+                .reconcile();
         let available: u64 = model.balances.as_flattened().iter().map(|balance| balance.0).sum();
-        assert_eq!(books.unwrap().totals[&get_euro()].available, available.into(), "seed {seed}");
+        assert_eq!(
+            reconciliation.unwrap().totals[&get_euro()].available,
+            available.into(),
+            "seed {seed}"
+        );
     }
 }
 

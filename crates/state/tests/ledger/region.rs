@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use zledger_state::{Execution, Ledger, MemoryOutbox};
+use zledger_state::{Execution, Ledger, MemoryOutbox, PreparedBlock};
 use zledger_types::encoding::Format;
 use zledger_types::*;
 
@@ -69,10 +69,13 @@ impl TestRegion {
         region
     }
 
-    /// Also checks that each event can be read by its index.
+    /// Also checks that a preparation leaves the tree unchanged, and that each event can be read
+    /// by its index.
     pub fn execute(&mut self, block: Block) -> Execution {
         let block = Block { time_ms: self.time_ms, ..block };
-        let execution = self.ledger.execute(&block, &mut self.outbox).unwrap();
+        let prepared = PreparedBlock::new(block.clone());
+        let execution = self.ledger.execute_prepared(&prepared, &mut self.outbox).unwrap();
+        assert_eq!(execution.tree, execution.results.build_tree(&block));
         let mut event_count = 0;
         execution.results.visit_events(&block, |event| {
             assert_eq!(execution.results.get_event(&block, event_count), Some(event));
@@ -91,23 +94,27 @@ impl TestRegion {
     }
 
     /// The state machine leaves signatures to the gateway, so the head has none.
-    pub fn seal(&mut self) -> Arc<CertifiedHead> {
-        let head = self.execute(Block { is_sealed: true, ..Block::default() }).seal.unwrap().head;
+    pub fn add_signing_point(&mut self) -> Arc<CertifiedHead> {
+        let head = self
+            .execute(Block { is_signing_point: true, ..Block::default() })
+            .signing_point
+            .unwrap()
+            .head;
         Arc::new(CertifiedHead { head, signatures: Vec::new() })
     }
 
-    /// Seals `peer` and records its head.
+    /// Adds a signing point to `peer` and records its head.
     pub fn record_head(&mut self, peer: &mut Self) {
         self.apply(Command::Control(Control::RecordHeads {
-            head: peer.seal(),
+            head: peer.add_signing_point(),
             dependencies: vec![],
         }));
     }
 
-    /// Returns the delivery of every closed parcel of `stream` for `peer`.
+    /// Returns the delivery of every closed channel batch of `stream` for `peer`.
     pub fn list_deliveries(&self, peer: RegionId, stream: Stream) -> Vec<Command> {
-        let parcels = self.outbox.get_parcels(peer, stream).iter();
-        parcels
+        let channel_batches = self.outbox.get_channel_batches(peer, stream).iter();
+        channel_batches
             .map(|bytes| match stream {
                 Stream::Holds => Command::DeliverHolds(self.id, Format::decode(bytes).unwrap()),
                 Stream::Outcomes => {

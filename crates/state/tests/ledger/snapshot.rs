@@ -22,7 +22,7 @@ fn loaded_snapshot_continues_with_the_same_heads() {
     (0..600).for_each(|number| send_payment(&mut a, number * 31, create_id(B, number % 2), 7));
     b.receive(&mut a, Stream::Holds);
     let (snapshot, outbox) = (a.ledger.create_snapshot(), a.outbox.clone());
-    let head = b.seal();
+    let head = b.add_signing_point();
     let finish = |region: &mut TestRegion| {
         let control = Control::RecordHeads { head: head.clone(), dependencies: Vec::new() };
         region.apply(Command::Control(control));
@@ -30,7 +30,7 @@ fn loaded_snapshot_continues_with_the_same_heads() {
             .into_iter()
             .for_each(|command| _ = region.apply(command));
         send_payment(region, 19_999, create_id(A, 0), 1000);
-        (region.seal(), region.get_balance(0), region.get_balance(31))
+        (region.add_signing_point(), region.get_balance(0), region.get_balance(31))
     };
     let expected = finish(&mut a);
     assert_eq!((expected.1, expected.2), ((1993, 0), (1000, 0)));
@@ -43,7 +43,7 @@ fn loaded_snapshot_continues_with_the_same_heads() {
 fn snapshot_whose_balances_differ_from_its_totals_is_refused() {
     let [honest, other] = [100, 101].map(|balance| {
         let mut region = TestRegion::new(A, &[balance]);
-        region.seal();
+        region.add_signing_point();
         region.ledger.create_snapshot().encode_chunks(0)
     });
     let error = load_chunks(vec![honest[0].clone(), other[1].clone()], None).err().unwrap();
@@ -54,7 +54,7 @@ fn snapshot_whose_balances_differ_from_its_totals_is_refused() {
 fn base_and_delta_load_the_same_state_as_a_new_base() {
     // Two threads load this many accounts, and the new ones fill the last range and start another.
     let mut region = TestRegion::new(A, &vec![1000; 147_400]);
-    let base_height = region.seal().head.height();
+    let base_height = region.add_signing_point().head.height();
     let base = region.ledger.create_snapshot().encode_chunks(0);
     (0..1000)
         .for_each(|number| send_payment(&mut region, number * 97, create_id(A, number % 3), 5));
@@ -62,7 +62,7 @@ fn base_and_delta_load_the_same_state_as_a_new_base() {
         region.submit(Request::OpenAccount(create_id(A, number), get_euro()));
         send_payment(&mut region, 0, create_id(A, number), 1);
     }
-    region.seal();
+    region.add_signing_point();
     let snapshot = region.ledger.create_snapshot();
     assert!((500..2000).contains(&snapshot.estimate_changed_count(base_height)));
     let delta = snapshot.encode_chunks(base_height);
@@ -85,14 +85,18 @@ fn base_and_delta_load_the_same_state_as_a_new_base() {
 }
 
 #[test]
-fn seals_and_scans_list_each_changed_account_once() {
+fn signing_points_and_scans_list_each_changed_account_once() {
     let mut region = TestRegion::new(A, &[10, 10, 10]);
-    let height = region.seal().head.height();
+    let height = region.add_signing_point().head.height();
     (0..2).for_each(|_| send_payment(&mut region, 0, create_id(A, 2), 1));
-    let seal = region.execute(Block { is_sealed: true, ..Block::default() }).seal.unwrap();
+    let signing_point =
+        region.execute(Block { is_signing_point: true, ..Block::default() }).signing_point.unwrap();
     let scan = region.ledger.freeze_accounts().into_changed_since(height);
     send_payment(&mut region, 0, create_id(A, 1), 5);
     let balances: Vec<_> = scan.map(|account| (account.id.number(), account.available)).collect();
     assert_eq!(balances, [(0, 8), (2, 12)]);
-    assert_eq!((seal.changes.previous_height, seal.changes.accounts.len()), (height, 2));
+    assert_eq!(
+        (signing_point.changes.previous_height, signing_point.changes.accounts.len()),
+        (height, 2)
+    );
 }

@@ -114,7 +114,7 @@ impl BlockFile {
         if self.header != header {
             return Err(self
                 .file
-                .report_corruption(0, "the header changed after the file was opened"));
+                .create_corruption_error(0, "the header changed after the file was opened"));
         }
         self.read_ahead(range);
         Ok(bytes)
@@ -143,7 +143,7 @@ impl BlockFile {
         let verify_block = |range: Range<u64>| {
             let block = &bytes[(range.start - start) as usize..(range.end - start) as usize];
             let data = strip_checksum([0, range.start], block).ok_or_else(|| {
-                self.file.report_corruption(HEADER_SIZE + range.start, "checksum mismatch")
+                self.file.create_corruption_error(HEADER_SIZE + range.start, "checksum mismatch")
             })?;
             Ok(bytes.slice_ref(data))
         };
@@ -198,11 +198,11 @@ fn open_truncated(
     let (file, [stored_item_size, stored_owner]) = StoredFile::open(disk, name, magic)?;
     if stored_item_size != item_size {
         let cause = format!("item size is {stored_item_size}, expected {item_size}");
-        return Err(file.report_corruption(0, cause));
+        return Err(file.create_corruption_error(0, cause));
     }
     let (actual, expected) = (file.get_length()?, HEADER_SIZE.saturating_add(length));
     if actual < expected {
-        return Err(file.report_corruption(actual, format!("expected {expected} bytes")));
+        return Err(file.create_corruption_error(actual, format!("expected {expected} bytes")));
     }
     // The truncation and the next append change a part of the last physical sector, which a device
     // refuses if that is unreadable.

@@ -108,7 +108,8 @@ impl RecordFile {
         if index <= first_index {
             return Ok(0);
         }
-        let [start, end] = [first_index, index].map(|it| read_start_offset(&self.end_offsets, it));
+        let [start, end] = [first_index, index]
+            .map(|record_index| read_start_offset(&self.end_offsets, record_index));
         let (start, end) = (start?, end?);
         self.first_index.fetch_max(index, Ordering::SeqCst);
         self.records.discard_before(end).map(|()| end - start)

@@ -1,14 +1,18 @@
 //! A [`Disk`] backed by a directory of the operating system.
 
+use std::collections::BTreeSet;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::{fmt, fs, io};
 
+use parking_lot::Mutex;
 use rustix::io::Errno;
 
 use super::direct::DirectWriter;
+use super::nonblocking::{check_may_wait, is_nonblocking};
+use super::reclaimer::{Reclaimer, open_locked};
 use super::{Disk, File, validate_name};
 use crate::error::{create_read_error, is_read_error};
 
@@ -19,7 +23,10 @@ pub struct FileSystemDisk {
     /// Holds the lock.
     directory: fs::File,
     are_files_writable: bool,
+    /// The names of all files, while the listing is cached.
+    cached_names: Mutex<Option<BTreeSet<String>>>,
     failure_handler: FailureHandler,
+    reclaimer: Reclaimer,
 }
 
 /// Is called with each error that shows that the device or the file system no longer stores data.
@@ -84,7 +91,15 @@ impl FileSystemDisk {
         let path = path.into();
         let directory = fs::File::open(&path).map_err(add_context("open", &path))?;
         let failure_handler = FailureHandler(Arc::new(|_| ()));
-        Ok(Self { path, directory, are_files_writable: true, failure_handler })
+        let (cached_names, reclaimer) = (Mutex::default(), Reclaimer::new(path.clone()));
+        Ok(Self {
+            path,
+            directory,
+            are_files_writable: true,
+            cached_names,
+            failure_handler,
+            reclaimer,
+        })
     }
 
     /// Returns whether writes to the file `name` can bypass the page cache.
@@ -126,9 +141,27 @@ impl FileSystemDisk {
         self.failure_handler.check_result("open", path, result)
     }
 
+    /// Passes on the `result` of a change of the directory. After a failure its effect is unknown.
+    fn record_change<T>(
+        &self,
+        (removed_name, added_name): (Option<&str>, Option<&str>),
+        result: io::Result<T>,
+    ) -> io::Result<T> {
+        let mut cached_names = self.cached_names.lock();
+        match (&mut *cached_names, &result) {
+            (Some(names), Ok(_)) => {
+                removed_name.inspect(|name| _ = names.remove(*name));
+                names.extend(added_name.map(str::to_owned));
+            }
+            (_, Err(error)) if error.kind() == io::ErrorKind::NotFound => {}
+            _ => *cached_names = None,
+        }
+        result
+    }
+
     fn open_with(&self, name: &str, options: &mut fs::OpenOptions) -> io::Result<Arc<dyn File>> {
         let path = self.resolve_name(name)?;
-        let result = options.read(true).write(self.are_files_writable).open(&path);
+        let result = open_locked(&path, options.read(true).write(self.are_files_writable));
         let file = self.check_open_result(&path, result)?;
         Ok(Arc::new(FileSystemFile {
             path,
@@ -151,15 +184,23 @@ impl Disk for FileSystemDisk {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         match self.remove(name) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
-            _ => self.open_with(name, fs::OpenOptions::new().create_new(true)),
+            _ => {
+                let result = self.open_with(name, fs::OpenOptions::new().create_new(true));
+                self.record_change((None, Some(name)), result)
+            }
         }
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
+        check_may_wait()?;
         self.open_with(name, &mut fs::OpenOptions::new())
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
+        check_may_wait()?;
+        if let Some(names) = &*self.cached_names.lock() {
+            return Ok(names.iter().cloned().collect());
+        }
         let mut names = Vec::new();
         for entry in fs::read_dir(&self.path).map_err(add_context("list", &self.path))? {
             let entry = entry.map_err(add_context("list", &self.path))?;
@@ -171,15 +212,24 @@ impl Disk for FileSystemDisk {
         Ok(names)
     }
 
+    fn set_listing_cached(&self, is_cached: bool) {
+        let names = is_cached.then(|| self.list().ok()).flatten();
+        *self.cached_names.lock() = names.map(BTreeSet::from_iter);
+    }
+
     fn rename(&self, old_name: &str, new_name: &str) -> io::Result<()> {
         let old_path = self.resolve_name(old_name)?;
-        let result = fs::rename(&old_path, self.resolve_name(new_name)?);
+        let new_path = self.resolve_name(new_name)?;
+        let result = self.reclaimer.unlink_file(&new_path, || fs::rename(&old_path, &new_path));
+        let result = self.record_change((Some(old_name), Some(new_name)), result);
         self.failure_handler.check_result("rename", &old_path, result)
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
         let path = self.resolve_name(name)?;
-        self.failure_handler.check_result("remove", &path, fs::remove_file(&path))
+        let result = self.reclaimer.unlink_file(&path, || fs::remove_file(&path));
+        let result = self.record_change((Some(name), None), result);
+        self.failure_handler.check_result("remove", &path, result)
     }
 
     fn sync_directory(&self) -> io::Result<()> {
@@ -187,10 +237,14 @@ impl Disk for FileSystemDisk {
     }
 
     fn get_available_bytes(&self) -> io::Result<u64> {
-        let statistics = rustix::fs::fstatvfs(&self.directory)
-            .map_err(|errno| add_context("stat", &self.path)(errno.into()))?;
-        Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
+        measure_available_bytes(&self.directory).map_err(add_context("stat", &self.path))
     }
+}
+
+/// Returns the free space of the file system that holds `file`.
+pub(super) fn measure_available_bytes(file: &fs::File) -> io::Result<u64> {
+    let statistics = rustix::fs::fstatvfs(file)?;
+    Ok(statistics.f_bavail.saturating_mul(statistics.f_frsize))
 }
 
 #[derive(Debug)]
@@ -208,10 +262,21 @@ impl FileSystemFile {
         let open = || self.direct.get_or_init(|| DirectWriter::open(&self.file)).as_ref();
         self.bypasses_cache.load(Ordering::Relaxed).then(open)?
     }
+
+    /// Returns whether the page cache had all of the range. Any failure, such as a file system
+    /// without `RWF_NOWAIT`, is left to the blocking read that follows.
+    fn read_cached(&self, offset: u64, buffer: &mut [u8]) -> bool {
+        let (size, flags) = (buffer.len(), rustix::io::ReadWriteFlags::NOWAIT);
+        rustix::io::preadv2(&self.file, &mut [io::IoSliceMut::new(buffer)], offset, flags)
+            == Ok(size)
+    }
 }
 
 impl File for FileSystemFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if is_nonblocking() {
+            return if self.read_cached(offset, buffer) { Ok(()) } else { check_may_wait() };
+        }
         self.file
             .read_exact_at(buffer, offset)
             .map_err(classify_read_error)

@@ -9,6 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
+use super::nonblocking::{check_may_wait, is_nonblocking};
 use super::{Disk, File, PHYSICAL_SECTOR_SIZE, SECTOR_SIZE, validate_name};
 use crate::error::create_read_error;
 
@@ -115,6 +116,17 @@ impl MemoryDisk {
         self.state.lock().sync_count
     }
 
+    /// Returns the number of reads since the last crash that were allowed to wait for the device.
+    pub fn get_blocking_read_count(&self) -> u64 {
+        self.state.lock().blocking_read_count
+    }
+
+    /// Sets whether every read in [`run_without_waiting`](super::run_without_waiting) fails, as
+    /// with an empty page cache. It lasts until the next crash.
+    pub fn set_cold(&self, is_cold: bool) {
+        self.state.lock().is_cold = is_cold;
+    }
+
     fn create_handle(&self, state: &DiskState, name: &str) -> io::Result<Arc<dyn File>> {
         Ok(Arc::new(MemoryFile {
             disk: self.clone(),
@@ -141,10 +153,12 @@ impl Disk for MemoryDisk {
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         validate_name(name)?;
+        check_may_wait()?;
         self.create_handle(&self.state.lock(), name)
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
+        check_may_wait()?;
         Ok(self.state.lock().names.keys().cloned().collect())
     }
 
@@ -182,6 +196,8 @@ type Directory = BTreeMap<String, SharedInode>;
 struct DiskState {
     read_bytes: u64,
     sync_count: u64,
+    blocking_read_count: u64,
+    is_cold: bool,
     names: Directory,
     durable_names: Directory,
     unsynced_operations: Vec<DirectoryOperation>,
@@ -354,6 +370,10 @@ impl fmt::Debug for MemoryFile {
 impl File for MemoryFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.lock_disk()?;
+        if state.is_cold {
+            check_may_wait()?;
+        }
+        state.blocking_read_count += u64::from(!is_nonblocking());
         state.read_bytes += buffer.len() as u64;
         let inode = &mut *self.inode.lock();
         let source = inode.data.get(offset as usize..).and_then(|data| data.get(..buffer.len()));

@@ -63,6 +63,12 @@ impl FilterPage {
         words.zip(probe.masks).fold(0, |missing, (word, mask)| missing | (mask & !word)) == 0
     }
 
+    /// Returns the data page at which a search in `partition` starts, unless the filter excludes
+    /// the key of `probe`.
+    pub fn find_data_page(&self, partition: u64, probe: &Probe) -> Option<u64> {
+        self.may_contain(probe).then(|| self.get_first_data_page(partition))
+    }
+
     /// Returns the first data page that can hold a key of `partition`.
     pub fn get_first_data_page(&self, partition: u64) -> u64 {
         u32::from_le_bytes(get_array(&self.0, get_directory_offset(partition))).into()

@@ -1,22 +1,26 @@
 //! Flushes and merges, in bounded steps.
 //!
 //! Runs are grouped into tiers by size, and `merge_fanout` runs of a tier are merged into one. A
-//! flush preempts every merge, and a merge preempts those of higher tiers, so a merge of billions
-//! of entries delays neither flushes nor the merges that keep the number of runs low.
+//! flush preempts every merge, and a merge preempts those of higher tiers, and the summary, so
+//! no long job delays the flushes or the merges that keep the number of runs low.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::{fmt, io};
+use std::{fmt, io, mem};
 
 use super::manifest::Manifest;
 use super::memtable::Memtable;
 use super::merge::Merge;
-use super::run::{Run, RunDescriptor};
+use super::run::{Run, RunDescriptor, RunScanner};
 use super::run_writer::RunWriter;
-use super::version::Version;
-use super::{Flush, Pair, Shared, mix_key};
+use super::summary::ShardRewrite;
+use super::version::{RunSet, Version};
+use super::{Flush, Pair, Shared, compute_fingerprint};
 use crate::format::remove_obsolete_file;
+
+/// An entry of the summary has a fifth of the size of a pair.
+const SUMMARY_STEP_FACTOR: usize = 5;
 
 /// Does the background work of an [`Index`](super::Index).
 #[derive(Clone)]
@@ -28,6 +32,10 @@ pub struct IndexMaintainer {
 pub(super) struct Jobs {
     next_run_id: u64,
     started: BTreeMap<Priority, Job>,
+    rewrite: Option<ShardRewrite>,
+    /// Kept until no lookup uses them, because the last close of a removed file frees its blocks,
+    /// which blocks the thread.
+    retired_runs: Vec<Arc<RunSet>>,
 }
 
 /// Identifies a job. The least one runs first.
@@ -54,7 +62,7 @@ struct Job {
 
 impl Jobs {
     pub fn new(next_run_id: u64) -> Self {
-        Self { next_run_id, started: BTreeMap::new() }
+        Self { next_run_id, started: BTreeMap::new(), rewrite: None, retired_runs: Vec::new() }
     }
 }
 
@@ -64,7 +72,8 @@ impl IndexMaintainer {
     }
 
     /// Writes and syncs at most [`step_entries`](super::IndexOptions::step_entries) entries of the
-    /// most urgent job. Returns whether more work remains. After a failure, every later call fails.
+    /// most urgent job, or about as many bytes of the summary. Returns whether more work remains.
+    /// After a failure, every later call fails.
     ///
     /// `get_fingerprint` returns a value that identifies all entries up to a height. While their
     /// source is not durable it returns `None`, and the flush of that height waits.
@@ -74,28 +83,68 @@ impl IndexMaintainer {
     ) -> io::Result<bool> {
         let mut jobs = self.shared.jobs.lock();
         self.shared.failure.run_guarded(|| {
-            self.prepare_spare_memtable();
-            let Some((priority, input)) = self.select_input(&get_fingerprint)? else {
-                return Ok(false);
-            };
-            let mut job = match jobs.started.remove(&priority) {
-                Some(job) => job,
-                None => self.start_job(&mut jobs, input)?,
-            };
-            if job.write_pairs(self.shared.options.step_entries)? {
-                jobs.started.insert(priority, job);
-            } else {
-                let output = job.writer.map(RunWriter::finish).transpose()?;
-                self.install_output(&job.input, output, jobs.next_run_id)?;
+            self.preallocate_memtable();
+            match self.select_input(&get_fingerprint)? {
+                Some((priority, input)) => self.step_run(&mut jobs, priority, input)?,
+                None => self.step_summary(&mut jobs)?,
             }
-            Ok(self.select_input(&get_fingerprint)?.is_some())
+            jobs.retired_runs.retain(|runs| Arc::strong_count(runs) > 1);
+            Ok(self.select_input(&get_fingerprint)?.is_some()
+                || jobs.rewrite.is_some()
+                || self.select_shard().is_some())
         })
     }
 
-    fn prepare_spare_memtable(&self) {
-        if self.shared.ingest.lock().spare_memtable.is_none() {
+    /// Returns whether the next step merges runs.
+    pub fn is_merging(&self) -> bool {
+        self.shared.ingest.lock().pending_flushes.is_empty() && self.select_merge().is_some()
+    }
+
+    fn step_run(&self, jobs: &mut Jobs, priority: Priority, input: Input) -> io::Result<()> {
+        let mut job = match jobs.started.remove(&priority) {
+            Some(job) => job,
+            None => self.start_job(jobs, input)?,
+        };
+        if job.write_pairs(self.shared.options.step_entries)? {
+            jobs.started.insert(priority, job);
+            return Ok(());
+        }
+        let output = job.writer.map(RunWriter::finish).transpose()?;
+        self.install_output(jobs, &job.input, output)
+    }
+
+    fn step_summary(&self, jobs: &mut Jobs) -> io::Result<()> {
+        let (shared, previous) = (&*self.shared, self.shared.version.load().runs.clone());
+        let mut rewrite = match (jobs.rewrite.take(), self.select_shard()) {
+            (Some(rewrite), _) => rewrite,
+            (None, None) => return Ok(()),
+            (None, Some((shard_index, is_repair))) => {
+                let new_runs = previous.list_new_final_runs(&shared.options);
+                ShardRewrite::start(shared, &previous.summary, new_runs, shard_index, is_repair)?
+            }
+        };
+        let max_count = shared.options.step_entries.saturating_mul(SUMMARY_STEP_FACTOR);
+        match rewrite.write_entries(shared, max_count)? {
+            None => {}
+            Some(true) => jobs.rewrite = Some(rewrite),
+            Some(false) => rewrite.finish(shared, |summary| {
+                let (runs, summary) = (previous.list_open_runs(), Arc::new(summary));
+                let runs = RunSet::load(runs, summary, &previous.filtered, &shared.options)?;
+                self.publish_runs(jobs, runs, None);
+                Ok(())
+            })?,
+        }
+        Ok(())
+    }
+
+    fn select_shard(&self) -> Option<(usize, bool)> {
+        self.shared.select_shard(self.shared.options.filter_cache_bytes)
+    }
+
+    fn preallocate_memtable(&self) {
+        if self.shared.ingest.lock().preallocated_memtable.is_none() {
             let memtable = Memtable::new(self.shared.options.memtable_entries);
-            self.shared.ingest.lock().spare_memtable = Some(memtable);
+            self.shared.ingest.lock().preallocated_memtable = Some(memtable);
         }
     }
 
@@ -116,10 +165,10 @@ impl IndexMaintainer {
 
     fn select_merge(&self) -> Option<(Priority, Input)> {
         let (options, version) = (&self.shared.options, self.shared.version.load());
-        let (tier, runs) = (version.list_tiers(options))
-            .find_map(|(tier, runs)| Some((tier, runs.get(..options.merge_fanout)?)))?;
-        let priority = Priority::Merge { tier };
-        Some((priority, Input::Runs(runs.iter().map(|cached| cached.run.clone()).collect())))
+        let (tier, runs) = (version.runs.list_tiers(options).into_iter())
+            .find(|(_, runs)| runs.len() >= options.merge_fanout)?;
+        let runs = runs.into_iter().take(options.merge_fanout).cloned().collect();
+        Some((Priority::Merge { tier }, Input::Runs(runs)))
     }
 
     fn start_job(&self, jobs: &mut Jobs, input: Input) -> io::Result<Job> {
@@ -130,7 +179,8 @@ impl IndexMaintainer {
                 (pairs.len() as u64, Box::new(pairs.into_iter().map(Ok)))
             }
             Input::Runs(runs) => {
-                (runs.iter().map(|run| run.pair_count).sum(), Box::new(Merge::new(runs)?))
+                let merge = Merge::new(runs.iter().cloned().map(RunScanner::new).collect())?;
+                (runs.iter().map(|run| run.pair_count).sum(), Box::new(merge))
             }
         };
         let (disk, name, id) = (&*self.shared.disk, &self.shared.name, jobs.next_run_id);
@@ -152,15 +202,15 @@ impl IndexMaintainer {
             Input::Flush(_, end) => vec![self.shared.ingest.lock().durable_fingerprint, *end],
             Input::Runs(runs) => runs.iter().map(|run| run.descriptor.fingerprint).collect(),
         };
-        parts.iter().fold(parts.len() as u64, |hash, part| mix_key(hash ^ part))
+        compute_fingerprint(&parts)
     }
 
     /// Replaces `input` with `output`: in the manifest, then for lookups, then in the directory.
     fn install_output(
         &self,
+        jobs: &mut Jobs,
         input: &Input,
         output: Option<Run>,
-        next_run_id: u64,
     ) -> io::Result<()> {
         let shared = &*self.shared;
         let (durable_height, fingerprint, merged_runs) = match input {
@@ -170,29 +220,34 @@ impl IndexMaintainer {
                 (ingest.durable_height, ingest.durable_fingerprint, &runs[..])
             }
         };
-        let previous = shared.version.load_full();
-        let mut runs: Vec<_> = previous.runs.iter().map(|cached| cached.run.clone()).collect();
+        let previous = shared.version.load().runs.clone();
+        let mut runs = previous.list_open_runs();
         runs.retain(|run| merged_runs.iter().all(|merged| !Arc::ptr_eq(merged, run)));
         runs.extend(output.map(Arc::new));
-        let listed_runs = runs.iter().map(|run| run.descriptor).collect();
-        let discarded_height = shared.discarded_height;
+        let runs =
+            RunSet::load(runs, previous.summary.clone(), &previous.filtered, &shared.options)?;
+        let listed_runs = runs.list_runs().map(|run| run.descriptor).collect();
+        let (discarded_height, next_run_id) = (shared.discarded_height, jobs.next_run_id);
         let stored_height = shared.ingest.lock().durable_height;
         Manifest { durable_height, fingerprint, discarded_height, next_run_id, runs: listed_runs }
             .store(&*shared.disk, &shared.name, stored_height)?;
-        let runs = previous.allocate_filter_cache(runs, shared.options.filter_cache_bytes);
-
-        let mut ingest = shared.ingest.lock();
-        let mut memtables = shared.version.load().memtables.clone();
-        if let Input::Flush(flush, _) = input {
-            memtables.drain(..usize::from(flush.memtable.is_some()));
-            ingest.pending_flushes.pop_front();
-            (ingest.durable_height, ingest.durable_fingerprint) = (durable_height, fingerprint);
-        }
-        shared.version.store(Arc::new(Version { memtables, runs }));
-        drop(ingest);
+        self.publish_runs(jobs, runs, Some(input));
         merged_runs
             .iter()
             .try_for_each(|run| remove_obsolete_file(&*shared.disk, run.file.get_name()))
+    }
+
+    /// Makes lookups use `runs`, which include the output of `input`.
+    fn publish_runs(&self, jobs: &mut Jobs, runs: RunSet, input: Option<&Input>) {
+        let mut ingest = self.shared.ingest.lock();
+        let mut version = Version::clone(&self.shared.version.load());
+        if let Some(Input::Flush(flush, fingerprint)) = input {
+            version.memtables.drain(..usize::from(flush.memtable.is_some()));
+            ingest.pending_flushes.pop_front();
+            (ingest.durable_height, ingest.durable_fingerprint) = (flush.height, *fingerprint);
+        }
+        jobs.retired_runs.push(mem::replace(&mut version.runs, Arc::new(runs)));
+        self.shared.version.store(Arc::new(version));
     }
 }
 

@@ -9,7 +9,9 @@ use std::io;
 use serde::{Deserialize, Serialize};
 
 use super::run::{RunDescriptor, format_run_name, parse_run_name};
+use super::summary::is_summary_file_name;
 use crate::Disk;
+use crate::error::create_corruption_error;
 use crate::format::{
     CHECKSUM_SIZE, HEADER_SIZE, Magic, StoredFile, compute_checksum, decode_value, encode_value,
     remove_obsolete_file,
@@ -73,7 +75,13 @@ impl Manifest {
                 }
             }
         }
-        let is_unlisted = |id| !run_ids.contains(&id);
+        // A start does not open the runs that the summary covers.
+        let mut run_names = manifest.runs.iter().map(|run| format_run_name(index_name, run.id));
+        if let Some(name) = run_names.find(|name| names.binary_search(name).is_err()) {
+            return Err(create_corruption_error(&name, 0, "the file is missing"));
+        }
+        run_ids.sort_unstable();
+        let is_unlisted = |id| run_ids.binary_search(&id).is_err();
         for name in
             names.iter().filter(|it| parse_run_name(index_name, it).is_some_and(is_unlisted))
         {
@@ -130,7 +138,7 @@ impl Manifest {
     /// that the file lists.
     fn read(disk: &dyn Disk, name: &str) -> io::Result<(Self, Vec<u64>)> {
         let (file, [size, key_version]) = StoredFile::open(disk, name, MAGIC)?;
-        let report_malformed = || file.report_corruption(HEADER_SIZE, "malformed manifest");
+        let report_malformed = || file.create_corruption_error(HEADER_SIZE, "malformed manifest");
         let size = (size as usize).saturating_add(CHECKSUM_SIZE);
         let body = file.read_block(HEADER_SIZE, size, [0, HEADER_SIZE])?;
         let Body { durable_height, next_run_id, runs } =
@@ -165,6 +173,7 @@ pub fn is_index_file_name(index_name: &str, name: &str) -> bool {
     name.strip_suffix(TEMPORARY_SUFFIX).unwrap_or(name) == format_manifest_name(index_name)
         || name == format_rebuild_name(index_name)
         || parse_run_name(index_name, name).is_some()
+        || is_summary_file_name(index_name, name)
 }
 
 /// Has the prefix of a run, so that releases 0.1 and 0.2 remove it with the runs that it lists.

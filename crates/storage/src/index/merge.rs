@@ -4,10 +4,9 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 use std::io;
-use std::sync::Arc;
 
 use super::Pair;
-use super::run::{Run, RunScanner};
+use super::run::RunScanner;
 
 /// Yields the pairs of several runs in ascending order of their keys.
 pub(super) struct Merge {
@@ -17,13 +16,27 @@ pub(super) struct Merge {
 }
 
 impl Merge {
-    pub fn new(runs: &[Arc<Run>]) -> io::Result<Self> {
-        let mut scanners: Vec<_> = runs.iter().cloned().map(RunScanner::new).collect();
+    pub fn new(mut scanners: Vec<RunScanner>) -> io::Result<Self> {
         let mut heads = BinaryHeap::new();
         for (index, scanner) in scanners.iter_mut().enumerate() {
             heads.extend(scanner.read_pair()?.map(|pair| Reverse((pair, index))));
         }
         Ok(Self { scanners, heads })
+    }
+
+    pub fn peek_key(&self) -> Option<u64> {
+        self.heads.peek().map(|&Reverse(((key, _), _))| key)
+    }
+
+    /// Returns the next pair, and the index of its scanner.
+    pub fn read_pair(&mut self) -> io::Result<Option<(Pair, usize)>> {
+        let Some(mut head) = self.heads.peek_mut() else { return Ok(None) };
+        let Reverse((pair, index)) = *head;
+        match self.scanners[index].read_pair()? {
+            Some(next_pair) => *head = Reverse((next_pair, index)),
+            None => _ = PeekMut::pop(head),
+        }
+        Ok(Some((pair, index)))
     }
 }
 
@@ -31,13 +44,6 @@ impl Iterator for Merge {
     type Item = io::Result<Pair>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let mut head = self.heads.peek_mut()?;
-        let Reverse((pair, index)) = *head;
-        match self.scanners[index].read_pair() {
-            Ok(Some(next_pair)) => *head = Reverse((next_pair, index)),
-            Ok(None) => _ = PeekMut::pop(head),
-            Err(error) => return Some(Err(error)),
-        }
-        Some(Ok(pair))
+        self.read_pair().map(|next| next.map(|(pair, _)| pair)).transpose()
     }
 }

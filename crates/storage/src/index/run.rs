@@ -1,27 +1,37 @@
 //! An immutable file of sorted pairs: a header page, the filter pages, then the data pages.
 
-use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
+use std::{io, slice};
+
+use serde::{Deserialize, Serialize};
 
 use super::data_page::DataPage;
 use super::filter_page::{FilterPage, KEYS_PER_PAGE, PARTITIONS_PER_PAGE, Probe, get_partition};
-use super::{PAGE_SIZE, Pair};
+use super::paged_file::{PAGE_DATA_SIZE, Page, PagedFile};
+use super::{Lookup, PAGE_SIZE, Pair};
 use crate::Disk;
-use crate::format::{HEADER_SIZE, Magic, StoredFile, strip_checksum};
+use crate::format::{HEADER_SIZE, Magic};
 
 pub(super) const MAGIC: Magic = *b"ZLIDXRUN";
-/// Pages per read of a sequential scan.
-const SCAN_PAGE_COUNT: u64 = 16;
+/// The most pages per read of a sequential scan.
+pub(super) const SCAN_PAGE_COUNT: u64 = 16;
 
 pub(super) struct Run {
-    pub file: StoredFile,
+    pub file: PagedFile,
+    pub descriptor: RunDescriptor,
+    pub pair_count: u64,
+}
+
+/// All that a lookup needs to know about a run that is not open.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct RunInfo {
     pub descriptor: RunDescriptor,
     pub pair_count: u64,
 }
 
 /// What the manifest records about a run.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct RunDescriptor {
     pub id: u64,
     /// The index of the last page plus 1. Page 0 is the header.
@@ -48,29 +58,45 @@ pub(super) fn format_run_name(index_name: &str, id: u64) -> String {
     format!("{index_name}.run-{id:010}")
 }
 
+impl RunInfo {
+    /// Opens the run. Its header is read only if its pages do not prove its fingerprint.
+    pub fn open(self, disk: &dyn Disk, index_name: &str) -> io::Result<Run> {
+        let Self { descriptor, pair_count } = self;
+        if !descriptor.has_bound_pages {
+            return Run::open(disk, index_name, descriptor);
+        }
+        let name = format_run_name(index_name, descriptor.id);
+        let file = PagedFile::open_unverified(disk, &name, descriptor.get_checksum_id())?;
+        Run { file, descriptor, pair_count }.validate()
+    }
+}
+
 impl Run {
     /// Opens the run that the manifest recorded as `descriptor`.
     pub fn open(disk: &dyn Disk, index_name: &str, descriptor: RunDescriptor) -> io::Result<Self> {
         let RunDescriptor { id, page_count, fingerprint, .. } = descriptor;
         let name = format_run_name(index_name, id);
-        let (file, [stored_id, pair_count]) = StoredFile::open(disk, &name, MAGIC)?;
-        let (length, expected_length) =
-            (file.get_length()?, page_count.saturating_mul(PAGE_SIZE as u64));
-        if (stored_id, length) != (id, expected_length) {
-            let cause =
-                format!("id {stored_id} and {length} bytes, expected {id} and {expected_length}");
-            return Err(file.report_corruption(0, cause));
-        }
+        let checksum_id = descriptor.get_checksum_id();
+        let (file, pair_count) =
+            PagedFile::open(disk, &name, MAGIC, (id, page_count), checksum_id)?;
         if file.read_bytes(HEADER_SIZE, size_of::<u64>())? != fingerprint.to_le_bytes() {
             let cause = "its fingerprint is not the one in the manifest";
-            return Err(file.report_corruption(HEADER_SIZE, cause));
+            return Err(file.create_corruption_error(HEADER_SIZE, cause));
         }
-        let run = Self { file, descriptor, pair_count };
-        if pair_count == 0 || run.get_data_start() >= page_count {
+        Self { file, descriptor, pair_count }.validate()
+    }
+
+    fn validate(self) -> io::Result<Self> {
+        let (pair_count, page_count) = (self.pair_count, self.descriptor.page_count);
+        if pair_count == 0 || self.get_data_start() >= page_count {
             let cause = format!("{pair_count} pairs do not fit in {page_count} pages");
-            return Err(run.file.report_corruption(0, cause));
+            return Err(self.file.create_corruption_error(0, cause));
         }
-        Ok(run)
+        Ok(self)
+    }
+
+    pub fn get_info(&self) -> RunInfo {
+        RunInfo { descriptor: self.descriptor, pair_count: self.pair_count }
     }
 
     pub fn get_filter_page_count(&self) -> u64 {
@@ -82,26 +108,41 @@ impl Run {
         1 + self.get_filter_page_count()
     }
 
-    pub fn read_filter_page(&self, filter_page_index: u64) -> io::Result<FilterPage> {
-        let (mut page, page_index) = (FilterPage::default(), 1 + filter_page_index);
-        self.file.read_exact(page_index * PAGE_SIZE as u64, &mut page.0)?;
-        self.verify_page(page_index, &page.0)?;
-        Ok(page)
+    pub fn read_filter_pages(&self, indexes: Range<u64>) -> io::Result<Arc<[FilterPage]>> {
+        let pages = self.file.read_pages(1 + indexes.start..1 + indexes.end)?;
+        Ok(pages.into_iter().map(FilterPage).collect())
     }
 
-    /// Reports the values of `key`, which is in no data page before `first_data_page`, while
-    /// `on_value` returns true.
-    pub fn lookup_key(
+    /// Returns the partition of `key` and its filter page.
+    fn read_filter_page(&self, key: u64) -> io::Result<(u64, FilterPage)> {
+        let partition = get_partition(key, self.get_filter_page_count());
+        let mut page = FilterPage::default();
+        self.file.read_into(1 + partition / PARTITIONS_PER_PAGE, slice::from_mut(&mut page.0))?;
+        Ok((partition, page))
+    }
+
+    /// Reports the values of `key`, with the stored filter.
+    #[cold]
+    pub fn lookup_key(&self, key: u64, lookup: &mut Lookup) -> io::Result<()> {
+        let (partition, page) = self.read_filter_page(key)?;
+        lookup.read_count += 1;
+        let first_data_page = page.find_data_page(partition, &Probe::new(key));
+        first_data_page.map_or(Ok(()), |index| self.search_data_pages(key, index, lookup))
+    }
+
+    /// Reports the values of `key`, which is in no data page before `first_data_page`.
+    pub fn search_data_pages(
         &self,
         key: u64,
         first_data_page: u64,
-        mut on_value: impl FnMut(u64) -> bool,
+        lookup: &mut Lookup,
     ) -> io::Result<()> {
-        let mut bytes = [0; PAGE_SIZE];
+        let mut page = [0; PAGE_SIZE];
         for page_index in self.get_data_start() + first_data_page..self.descriptor.page_count {
-            self.file.read_exact(page_index * PAGE_SIZE as u64, &mut bytes)?;
-            for (stored_key, value) in self.parse_data_page(page_index, &bytes)?.iterate_from(key) {
-                if stored_key > key || !on_value(value) {
+            self.file.read_into(page_index, slice::from_mut(&mut page))?;
+            lookup.read_count += 1;
+            for (stored_key, value) in self.parse_data_page(page_index, &page)?.iterate_from(key) {
+                if stored_key > key || !lookup.add_value(value) {
                     return Ok(());
                 }
             }
@@ -119,16 +160,16 @@ impl Run {
         let get_partition = |key| get_partition(key, self.get_filter_page_count());
         let first_partition = get_partition(*keys.start());
         let mut filter_index = first_partition / PARTITIONS_PER_PAGE;
-        let mut filter = self.read_filter_page(filter_index)?;
+        let mut filter = self.read_filter_page(*keys.start())?.1;
         let first_page = filter.get_first_data_page(first_partition);
         let (mut bytes, mut previous_key, mut read_count) = ([0; PAGE_SIZE], 0, 1);
         for data_page in first_page..self.descriptor.page_count - self.get_data_start() {
             let page_index = self.get_data_start() + data_page;
-            self.file.read_exact(page_index * PAGE_SIZE as u64, &mut bytes)?;
+            self.file.read_into(page_index, slice::from_mut(&mut bytes))?;
             read_count += 1;
             for (key, value) in self.parse_data_page(page_index, &bytes)?.iterate_from(0) {
                 if std::mem::replace(&mut previous_key, key) > key {
-                    return Err(self.report_corruption(page_index, "unsorted keys"));
+                    return Err(self.file.create_page_error(page_index, "unsorted keys"));
                 }
                 if !keys.contains(&key) {
                     continue;
@@ -136,13 +177,15 @@ impl Run {
                 let partition = get_partition(key);
                 if partition / PARTITIONS_PER_PAGE != filter_index {
                     filter_index = partition / PARTITIONS_PER_PAGE;
-                    filter = self.read_filter_page(filter_index)?;
+                    filter = self.read_filter_page(key)?.1;
                     read_count += 1;
                 }
                 if !filter.may_contain(&Probe::new(key))
                     || !(first_page..=data_page).contains(&filter.get_first_data_page(partition))
                 {
-                    return Err(self.report_corruption(1 + filter_index, "it hides a stored key"));
+                    return Err(self
+                        .file
+                        .create_page_error(1 + filter_index, "it hides a stored key"));
                 }
                 on_pair(key, value);
             }
@@ -153,33 +196,17 @@ impl Run {
         Ok(read_count)
     }
 
-    pub fn verify_pages(&self, page_indexes: std::ops::Range<u64>) -> io::Result<()> {
-        let mut bytes = [0; PAGE_SIZE];
-        for page_index in page_indexes {
-            self.file.read_exact(page_index * PAGE_SIZE as u64, &mut bytes)?;
-            self.verify_page(page_index, &bytes)?;
-        }
-        Ok(())
-    }
-
-    fn parse_data_page<'a>(&self, page_index: u64, bytes: &'a [u8]) -> io::Result<DataPage<'a>> {
-        DataPage::parse(self.verify_page(page_index, bytes)?)
-            .ok_or_else(|| self.report_corruption(page_index, "malformed data page"))
-    }
-
-    fn verify_page<'a>(&self, page_index: u64, bytes: &'a [u8]) -> io::Result<&'a [u8]> {
-        strip_checksum([self.descriptor.get_checksum_id(), page_index], bytes)
-            .ok_or_else(|| self.report_corruption(page_index, "checksum mismatch"))
-    }
-
-    fn report_corruption(&self, page_index: u64, cause: &str) -> io::Error {
-        self.file.report_corruption(page_index * PAGE_SIZE as u64, cause)
+    fn parse_data_page<'a>(&self, page_index: u64, page: &'a Page) -> io::Result<DataPage<'a>> {
+        DataPage::parse(&page[..PAGE_DATA_SIZE])
+            .ok_or_else(|| self.file.create_page_error(page_index, "malformed data page"))
     }
 }
 
-/// Reads all pairs of a run in order.
+/// Reads the pairs of a run in order.
 pub(super) struct RunScanner {
     run: Arc<Run>,
+    keys: RangeInclusive<u64>,
+    pages_per_read: u64,
     next_page_index: u64,
     pairs: std::vec::IntoIter<Pair>,
     /// The greatest key that was read.
@@ -188,11 +215,32 @@ pub(super) struct RunScanner {
 
 impl RunScanner {
     pub fn new(run: Arc<Run>) -> Self {
-        Self { next_page_index: run.get_data_start(), run, pairs: Default::default(), last_key: 0 }
+        Self {
+            next_page_index: run.get_data_start(),
+            run,
+            keys: 0..=u64::MAX,
+            pages_per_read: SCAN_PAGE_COUNT,
+            pairs: Default::default(),
+            last_key: 0,
+        }
+    }
+
+    /// Returns a scanner of the pairs with `keys`.
+    pub fn with_range(
+        run: Arc<Run>,
+        keys: RangeInclusive<u64>,
+        pages_per_read: u64,
+    ) -> io::Result<Self> {
+        let (partition, page) = run.read_filter_page(*keys.start())?;
+        let next_page_index = run.get_data_start() + page.get_first_data_page(partition);
+        Ok(Self { keys, pages_per_read, next_page_index, ..Self::new(run) })
     }
 
     pub fn read_pair(&mut self) -> io::Result<Option<Pair>> {
-        if self.pairs.len() == 0 && self.next_page_index < self.run.descriptor.page_count {
+        while self.pairs.len() == 0
+            && self.next_page_index < self.run.descriptor.page_count
+            && self.last_key <= *self.keys.end()
+        {
             self.read_pages()?;
         }
         Ok(self.pairs.next())
@@ -200,19 +248,19 @@ impl RunScanner {
 
     #[cold]
     fn read_pages(&mut self) -> io::Result<()> {
-        let page_count = SCAN_PAGE_COUNT.min(self.run.descriptor.page_count - self.next_page_index);
-        let mut pages = vec![0; page_count as usize * PAGE_SIZE];
-        self.run.file.read_exact(self.next_page_index * PAGE_SIZE as u64, &mut pages)?;
+        let end_index =
+            self.run.descriptor.page_count.min(self.next_page_index + self.pages_per_read);
         let mut pairs = Vec::new();
-        for bytes in pages.chunks_exact(PAGE_SIZE) {
-            pairs.extend(self.run.parse_data_page(self.next_page_index, bytes)?.iterate_from(0));
+        for page in &self.run.file.read_pages(self.next_page_index..end_index)? {
+            pairs.extend(self.run.parse_data_page(self.next_page_index, page)?.iterate_from(0));
             self.next_page_index += 1;
         }
         let keys = [self.last_key].into_iter().chain(pairs.iter().map(|pair| pair.0));
         if !keys.is_sorted() {
-            return Err(self.run.report_corruption(self.next_page_index - 1, "unsorted keys"));
+            return Err(self.run.file.create_page_error(end_index - 1, "unsorted keys"));
         }
         self.last_key = pairs.last().map_or(self.last_key, |pair| pair.0);
+        pairs.retain(|pair| self.keys.contains(&pair.0));
         self.pairs = pairs.into_iter();
         Ok(())
     }

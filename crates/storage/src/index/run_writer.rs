@@ -2,12 +2,13 @@
 
 use std::{io, mem};
 
+use super::Pair;
 use super::data_page::DataPageBuilder;
 use super::filter_page::{FilterPage, PARTITIONS_PER_PAGE, Probe, get_partition};
+use super::paged_file::{PageOutput, PagedFile};
 use super::run::{MAGIC, Run, RunDescriptor, format_run_name};
-use super::{PAGE_SIZE, Pair};
 use crate::Disk;
-use crate::format::{HEADER_SIZE, StoredFile, store_checksum};
+use crate::format::HEADER_SIZE;
 
 pub(super) struct RunWriter {
     run: Run,
@@ -22,13 +23,6 @@ pub(super) struct RunWriter {
     data_output: PageOutput,
 }
 
-/// Completed pages that wait to be written to consecutive positions.
-struct PageOutput {
-    checksum_id: u64,
-    next_page_index: u64,
-    pages: Vec<[u8; PAGE_SIZE]>,
-}
-
 impl RunWriter {
     /// Starts a run that will get exactly `pair_count` pairs, at least one.
     pub fn create(
@@ -39,19 +33,17 @@ impl RunWriter {
     ) -> io::Result<Self> {
         let (id, checksum_id) = (descriptor.id, descriptor.get_checksum_id());
         let name = format_run_name(index_name, id);
-        let file = StoredFile::create(disk, &name, MAGIC, [id, pair_count])?;
+        let file = PagedFile::create(disk, &name, MAGIC, [id, pair_count], checksum_id)?;
         file.write_at(HEADER_SIZE, &descriptor.fingerprint.to_le_bytes())?;
         let run = Run { file, descriptor, pair_count };
-        let create_output =
-            |next_page_index| PageOutput { checksum_id, next_page_index, pages: Vec::new() };
         Ok(Self {
             filter_page_count: run.get_filter_page_count(),
             filter_page: Box::default(),
             next_partition: 0,
             data_page: DataPageBuilder::default(),
             data_page_count: 0,
-            filter_output: create_output(1),
-            data_output: create_output(run.get_data_start()),
+            filter_output: PageOutput::new(checksum_id, 1),
+            data_output: PageOutput::new(checksum_id, run.get_data_start()),
             run,
         })
     }
@@ -80,7 +72,8 @@ impl RunWriter {
         self.advance_to_partition(self.filter_page_count * PARTITIONS_PER_PAGE - 1);
         self.filter_output.add_page(self.filter_page.0);
         self.sync_pages()?;
-        self.run.descriptor.page_count = self.data_output.next_page_index;
+        self.run.file.bypass_cache();
+        self.run.descriptor.page_count = self.data_output.get_next_index();
         Ok(self.run)
     }
 
@@ -98,22 +91,5 @@ impl RunWriter {
             self.filter_page.set_first_data_page(self.next_partition, self.data_page_count);
             self.next_partition += 1;
         }
-    }
-}
-
-impl PageOutput {
-    fn add_page(&mut self, mut page: [u8; PAGE_SIZE]) {
-        store_checksum([self.checksum_id, self.next_page_index], &mut page);
-        self.pages.push(page);
-        self.next_page_index += 1;
-    }
-
-    fn write_pages(&mut self, file: &StoredFile) -> io::Result<()> {
-        if !self.pages.is_empty() {
-            let first_page_index = self.next_page_index - self.pages.len() as u64;
-            file.write_at(first_page_index * PAGE_SIZE as u64, self.pages.as_flattened())?;
-            self.pages.clear();
-        }
-        Ok(())
     }
 }

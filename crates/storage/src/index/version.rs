@@ -1,118 +1,149 @@
-//! An immutable set of memtables and runs, with the filter cache.
-//!
-//! Every lookup probes one random filter page of every run, so a page of a small run is used more
-//! often than a page of a large one, and recency predicts nothing. The optimal cache is therefore
-//! static: the budget goes to the smallest runs first. That needs no eviction and no lock.
+//! An immutable set of memtables and runs.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
-use super::filter_page::{FilterPage, PARTITIONS_PER_PAGE, Probe, get_partition};
+use super::filter_cache::{FilterCacheBuilder, FilteredRun};
+use super::filter_page::Probe;
 use super::memtable::Memtable;
-use super::run::Run;
-use super::{IndexOptions, PAGE_SIZE};
+use super::run::{Run, RunInfo};
+use super::summary::Summary;
+use super::{IndexOptions, Lookup, PAGE_SIZE, Shared};
+use crate::run_without_waiting;
 
-#[derive(Clone, Default)]
+/// The most page reads of one batch that are in flight at once.
+const MAX_PREFETCH_COUNT: usize = 128;
+
+#[derive(Clone)]
 pub(super) struct Version {
     /// Oldest first.
     pub memtables: Vec<Arc<Memtable>>,
-    /// Smallest first.
-    pub runs: Vec<CachedRun>,
+    pub runs: Arc<RunSet>,
 }
 
-#[derive(Clone)]
-pub(super) struct CachedRun {
-    pub run: Arc<Run>,
-    /// A prefix of the run's filter pages, each loaded on its first use.
-    filter_pages: Arc<[OnceLock<Arc<FilterPage>>]>,
+/// All runs. Those that every shard of the summary covers take neither memory nor a file handle.
+pub(super) struct RunSet {
+    /// The other runs, smallest first.
+    pub filtered: Vec<FilteredRun>,
+    pub summary: Arc<Summary>,
+    /// The size of the filters that lookups probe, whether they are cached or not.
+    pub needed_filter_bytes: u64,
 }
 
 impl Version {
+    /// Looks up the keys whose pages are cached first, while the device reads the others' pages.
     pub fn lookup_keys(
         &self,
+        shared: &Shared,
         keys: &[u64],
         limit: usize,
         on_match: &mut impl FnMut(usize, u64),
     ) -> io::Result<()> {
+        let mut postponed = Vec::new();
+        let mut look_up = |key_index: usize| {
+            let mut lookup = Lookup { values: Vec::new(), limit, read_count: 0 };
+            self.lookup_key(shared, keys[key_index], &mut lookup)?;
+            if lookup.read_count > 0 {
+                shared.read_count.fetch_add(lookup.read_count, Ordering::Relaxed);
+            }
+            lookup.values.into_iter().for_each(|value| on_match(key_index, value));
+            io::Result::Ok(())
+        };
+        if keys.len() == 1 {
+            return look_up(0);
+        }
         for (key_index, &key) in keys.iter().enumerate() {
-            let mut count = 0;
-            let mut on_value = |value| {
-                count += 1;
-                if count <= limit {
-                    on_match(key_index, value);
+            match run_without_waiting(|| look_up(key_index)) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    self.runs.summary.prefetch_key(key);
+                    postponed.push(key_index);
                 }
-                count < limit
-            };
-            for memtable in &self.memtables {
-                memtable.lookup_key(key, &mut on_value);
+                result => result?,
             }
-            let probe = Probe::new(key);
-            for cached in &self.runs {
-                if let Some(first_data_page) = cached.probe_filter(key, &probe)? {
-                    cached.run.lookup_key(key, first_data_page, &mut on_value)?;
-                }
+            if postponed.len() == MAX_PREFETCH_COUNT {
+                postponed.drain(..).try_for_each(&mut look_up)?;
             }
         }
-        Ok(())
+        postponed.into_iter().try_for_each(look_up)
     }
 
-    /// Groups the runs by size, smallest first. Tier 1 starts at half a memtable, so that nearly
-    /// full memtables share a tier.
-    pub fn list_tiers(&self, options: &IndexOptions) -> impl Iterator<Item = (u32, &[CachedRun])> {
-        let (unit, fanout) = (options.memtable_entries.div_ceil(2), options.merge_fanout);
-        let get_tier = move |cached: &CachedRun| {
-            let relative_size = cached.run.pair_count / unit as u64;
-            relative_size.checked_ilog(fanout as u64).map_or(0, |tier| tier + 1)
-        };
-        (self.runs.chunk_by(move |a, b| get_tier(a) == get_tier(b)))
-            .map(move |runs| (get_tier(&runs[0]), runs))
+    fn lookup_key(&self, shared: &Shared, key: u64, lookup: &mut Lookup) -> io::Result<()> {
+        for memtable in &self.memtables {
+            memtable.lookup_key(key, |value| lookup.add_value(value));
+        }
+        let (RunSet { filtered, summary, .. }, probe) = (&*self.runs, Probe::new(key));
+        summary.lookup_key(shared, key, lookup)?;
+        let covered_count = summary.shards[summary.find_shard_index(key)].get_run_count();
+        (filtered.iter().filter(|run| run.number.is_none_or(|number| number >= covered_count)))
+            .try_for_each(|run| run.lookup_key(key, &probe, lookup))
     }
+}
 
-    /// Divides `cache_bytes` among `runs`, and keeps the pages that this version has loaded.
-    pub fn allocate_filter_cache(
-        &self,
+impl RunSet {
+    /// Keeps those of `runs` that `summary` does not cover, and loads their filters unless
+    /// `previous` has them.
+    pub fn load(
         mut runs: Vec<Arc<Run>>,
-        cache_bytes: u64,
-    ) -> Vec<CachedRun> {
+        summary: Arc<Summary>,
+        previous: &[FilteredRun],
+        options: &IndexOptions,
+    ) -> io::Result<Self> {
+        let numbers: BTreeMap<_, _> =
+            summary.runs.iter().map(|run| run.descriptor.id).zip(0..).collect();
+        let (_, covered_count) = summary.find_oldest_shard();
+        runs.retain(|run| {
+            numbers.get(&run.descriptor.id).is_none_or(|&number| number >= covered_count)
+        });
         runs.sort_by_key(|run| (run.pair_count, run.descriptor.id));
-        let mut remaining_page_count = cache_bytes / PAGE_SIZE as u64;
-        let allocate_pages = |run: Arc<Run>| {
-            let page_count = run.get_filter_page_count().min(remaining_page_count);
-            remaining_page_count -= page_count;
-            let previous =
-                self.runs.iter().find(|cached| cached.run.descriptor.id == run.descriptor.id);
-            let mut pages = previous.map_or(Vec::new(), |cached| cached.filter_pages.to_vec());
-            pages.resize_with(page_count as usize, OnceLock::new);
-            CachedRun { run, filter_pages: pages.into() }
-        };
-        runs.into_iter().map(allocate_pages).collect()
+        let max_page_count = options.get_max_filter_bytes() / PAGE_SIZE as u64;
+        let mut cache = FilterCacheBuilder::new(&summary, previous, max_page_count);
+        let filtered = runs.into_iter().map(|run| {
+            let number = numbers.get(&run.descriptor.id).copied();
+            cache.add_run(run, number)
+        });
+        let filtered = filtered.collect::<io::Result<_>>()?;
+        let needed_filter_bytes = cache.needed_page_count * PAGE_SIZE as u64;
+        Ok(Self { filtered, summary, needed_filter_bytes })
     }
-}
 
-impl CachedRun {
-    /// Returns the data page at which a search for `key` starts, unless the filter excludes it.
-    #[inline]
-    fn probe_filter(&self, key: u64, probe: &Probe) -> io::Result<Option<u64>> {
-        let partition = get_partition(key, self.run.get_filter_page_count());
-        let slot = self.filter_pages.get((partition / PARTITIONS_PER_PAGE) as usize);
-        match slot.and_then(OnceLock::get) {
-            Some(page) => Ok(probe_page(page, partition, probe)),
-            None => self.probe_stored_page(partition, probe),
+    pub fn list_open_runs(&self) -> Vec<Arc<Run>> {
+        self.filtered.iter().map(|filtered| filtered.run.clone()).collect()
+    }
+
+    fn list_unnumbered_runs(&self) -> impl Iterator<Item = &Arc<Run>> {
+        self.filtered.iter().filter(|run| run.number.is_none()).map(|filtered| &filtered.run)
+    }
+
+    pub fn list_runs(&self) -> impl Iterator<Item = RunInfo> {
+        let unnumbered = self.list_unnumbered_runs().map(|run| run.get_info());
+        self.summary.runs.iter().copied().chain(unnumbered)
+    }
+
+    /// Returns the runs that have their final size, but no number in the summary yet.
+    pub fn list_new_final_runs(&self, options: &IndexOptions) -> impl Iterator<Item = RunInfo> {
+        let runs = self.list_unnumbered_runs().map(|run| run.get_info());
+        runs.filter(|run| options.is_final_size(run.pair_count))
+    }
+
+    /// Groups the runs that may still be merged by their tiers.
+    pub fn list_tiers(&self, options: &IndexOptions) -> BTreeMap<u32, Vec<&Arc<Run>>> {
+        let mut tiers = BTreeMap::<_, Vec<_>>::new();
+        for run in self.list_unnumbered_runs().filter(|run| !options.is_final_size(run.pair_count))
+        {
+            tiers.entry(options.get_tier(run.pair_count)).or_default().push(run);
         }
+        tiers
     }
 
-    #[cold]
-    fn probe_stored_page(&self, partition: u64, probe: &Probe) -> io::Result<Option<u64>> {
-        let page_index = partition / PARTITIONS_PER_PAGE;
-        let page = self.run.read_filter_page(page_index)?;
-        let first_data_page = probe_page(&page, partition, probe);
-        if let Some(slot) = self.filter_pages.get(page_index as usize) {
-            slot.get_or_init(|| Arc::new(page));
+    /// Returns the shard to rewrite next, if the filters exceed `max_bytes` and that would help.
+    pub fn find_outdated_shard(&self, max_bytes: u64, options: &IndexOptions) -> Option<usize> {
+        if self.needed_filter_bytes <= max_bytes {
+            return None;
         }
-        Ok(first_data_page)
+        let (shard_index, covered_count) = self.summary.find_oldest_shard();
+        let final_count = self.summary.runs.len() + self.list_new_final_runs(options).count();
+        ((covered_count as usize) < final_count).then_some(shard_index)
     }
-}
-
-fn probe_page(page: &FilterPage, partition: u64, probe: &Probe) -> Option<u64> {
-    page.may_contain(probe).then(|| page.get_first_data_page(partition))
 }

@@ -78,6 +78,15 @@ impl Catalog {
         self.segments.push((first_index, sequence));
     }
 
+    /// Returns the first index and the sequence number of the second segment.
+    pub fn get_second_segment(&self) -> Option<(u64, u64)> {
+        self.segments.get(1).copied()
+    }
+
+    pub fn remove_before(&mut self, sequence: u64) {
+        self.segments.retain(|segment| segment.1 >= sequence);
+    }
+
     pub fn find_first_index(&self, sequence: u64) -> Option<u64> {
         let position = self.segments.binary_search_by_key(&sequence, |segment| segment.1).ok()?;
         Some(self.segments[position].0)

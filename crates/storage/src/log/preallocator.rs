@@ -36,7 +36,7 @@ struct Shared {
     disk: Arc<dyn Disk>,
     options: LogOptions,
     /// Locked while zeros are written, so that they cannot overwrite the writer's data.
-    spares: Mutex<Spares>,
+    preallocated_segments: Mutex<PreallocatedSegments>,
     /// Bytes that the writer has used of the active segment.
     used_bytes: AtomicU64,
     failure: FailureLatch,
@@ -44,13 +44,13 @@ struct Shared {
 
 /// The segments after the active one. All but the last are filled completely.
 #[derive(Debug)]
-struct Spares {
+struct PreallocatedSegments {
     first_sequence: u64,
-    segments: VecDeque<Spare>,
+    segments: VecDeque<PreallocatedSegment>,
 }
 
 #[derive(Debug)]
-struct Spare {
+struct PreallocatedSegment {
     segment: Arc<Segment>,
     size: u64,
     /// File offset up to which zeros were written.
@@ -59,9 +59,13 @@ struct Spare {
 
 impl Preallocator {
     pub(super) fn new(disk: Arc<dyn Disk>, options: LogOptions, next_sequence: u64) -> Self {
-        let spares = Spares { first_sequence: next_sequence, segments: VecDeque::new() }.into();
+        let preallocated_segments =
+            PreallocatedSegments { first_sequence: next_sequence, segments: VecDeque::new() }
+                .into();
         let (used_bytes, failure) = Default::default();
-        Self { shared: Arc::new(Shared { disk, options, spares, used_bytes, failure }) }
+        Self {
+            shared: Arc::new(Shared { disk, options, preallocated_segments, used_bytes, failure }),
+        }
     }
 
     /// Writes and syncs at most 256 KiB, to stay a segment and `reserve_bytes` ahead of the writer.
@@ -70,23 +74,27 @@ impl Preallocator {
     /// Work becomes due as the log grows, so call this every few milliseconds.
     pub fn run_step(&self, reserve_bytes: u64) -> io::Result<bool> {
         self.shared.failure.run_guarded(|| {
-            let mut spares = self.shared.spares.lock();
-            if spares.segments.is_empty() {
-                self.create_spare(&mut spares)?;
+            let mut preallocated_segments = self.shared.preallocated_segments.lock();
+            if preallocated_segments.segments.is_empty() {
+                self.create_segment(&mut preallocated_segments)?;
             }
-            if !self.is_step_due(&spares, reserve_bytes) {
+            if !self.is_step_due(&preallocated_segments, reserve_bytes) {
                 return Ok(false);
             }
-            if spares.segments.back().is_some_and(|last| last.filled_offset == last.size) {
-                self.create_spare(&mut spares)?;
+            if preallocated_segments
+                .segments
+                .back()
+                .is_some_and(|last| last.filled_offset == last.size)
+            {
+                self.create_segment(&mut preallocated_segments)?;
             }
-            let last = spares.segments.back_mut().expect("a spare was created");
+            let last = preallocated_segments.segments.back_mut().expect("a segment was created");
             let end = (last.filled_offset + 1).next_multiple_of(STEP_BYTES).min(last.size);
             last.segment.write_zeros(last.filled_offset..end)?;
             last.filled_offset = end;
             let segment = last.segment.clone();
-            let is_more_due = self.is_step_due(&spares, reserve_bytes);
-            drop(spares);
+            let is_more_due = self.is_step_due(&preallocated_segments, reserve_bytes);
+            drop(preallocated_segments);
             segment.file.sync()?;
             Ok(is_more_due)
         })
@@ -98,35 +106,49 @@ impl Preallocator {
 
     /// Returns the next segment, which exists durably.
     pub(super) fn take_segment(&self) -> io::Result<Segment> {
-        let mut spares = self.shared.spares.lock();
-        if spares.segments.is_empty() {
-            self.create_spare(&mut spares)?;
+        let mut preallocated_segments = self.shared.preallocated_segments.lock();
+        if preallocated_segments.segments.is_empty() {
+            self.create_segment(&mut preallocated_segments)?;
         }
-        let sequence = spares.first_sequence;
-        spares.segments.pop_front();
-        spares.first_sequence += 1;
+        let sequence = preallocated_segments.first_sequence;
+        preallocated_segments.segments.pop_front();
+        preallocated_segments.first_sequence += 1;
         self.record_progress(0);
         // Linux reports a writeback error once per handle. With a shared handle, a concurrent
         // `run_step` could consume an error that the writer must see.
         Segment::open(&*self.shared.disk, SegmentName { sequence, first_index: None })
     }
 
-    fn is_step_due(&self, spares: &Spares, reserve_bytes: u64) -> bool {
+    fn is_step_due(
+        &self,
+        preallocated_segments: &PreallocatedSegments,
+        reserve_bytes: u64,
+    ) -> bool {
         let options = &self.shared.options;
-        let next_size = options.get_segment_size(spares.first_sequence);
-        let completion_bytes =
-            options.get_segment_size(spares.first_sequence - 1) * COMPLETION_PERCENT / 100;
+        let next_size = options.get_segment_size(preallocated_segments.first_sequence);
+        let completion_bytes = options.get_segment_size(preallocated_segments.first_sequence - 1)
+            * COMPLETION_PERCENT
+            / 100;
         let used_bytes = self.shared.used_bytes.load(Ordering::Relaxed).min(completion_bytes);
         let due_bytes = next_size * used_bytes / completion_bytes + reserve_bytes;
-        let filled_bytes: u64 = spares.segments.iter().map(|spare| spare.filled_offset).sum();
+        let filled_bytes: u64 = preallocated_segments
+            .segments
+            .iter()
+            .map(|preallocated| preallocated.filled_offset)
+            .sum();
         (filled_bytes + 1).next_multiple_of(STEP_BYTES.min(next_size)) <= due_bytes
     }
 
-    fn create_spare(&self, spares: &mut Spares) -> io::Result<()> {
-        let sequence = spares.first_sequence + spares.segments.len() as u64;
+    fn create_segment(&self, preallocated_segments: &mut PreallocatedSegments) -> io::Result<()> {
+        let sequence =
+            preallocated_segments.first_sequence + preallocated_segments.segments.len() as u64;
         let size = self.shared.options.get_segment_size(sequence);
         let segment = Arc::new(Segment::create(&*self.shared.disk, sequence, size)?);
-        spares.segments.push_back(Spare { segment, size, filled_offset: SECTOR_SIZE as u64 });
+        preallocated_segments.segments.push_back(PreallocatedSegment {
+            segment,
+            size,
+            filled_offset: SECTOR_SIZE as u64,
+        });
         Ok(())
     }
 }

@@ -1,7 +1,8 @@
 //! Concurrent reads of the durable entries.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::fmt::Debug;
+use std::sync::{Arc, OnceLock};
 use std::{io, mem};
 
 use bytes::Bytes;
@@ -10,14 +11,18 @@ use zledger_consensus::{Entry, LogSource};
 
 use super::layout::{Catalog, Layout, Span};
 use super::record::{Record, decode_record};
+use super::recovery::remove_segments_before;
 use super::sector::{PAYLOAD_SIZE, get_sector_index};
 use super::segment::{Segment, SegmentName};
-use super::{LogOptions, Preallocator};
+use super::{LogOptions, LogStart, Preallocator};
 use crate::disk::SECTOR_SIZE;
 use crate::error::{create_corruption_error, create_input_error};
 use crate::{Disk, ScrubCursor};
 
 const SCRUB_SECTOR_COUNT: u64 = 128;
+/// Fewer entries are either few reads, or large ones.
+const MIN_PREFETCH_ENTRY_COUNT: u64 = 256;
+const MAX_PREFETCH_BYTES: u64 = 1 << 20;
 
 /// A handle for reading the entries that [`LogWriter::sync`](super::LogWriter::sync) made durable.
 #[derive(Clone, Debug)]
@@ -28,7 +33,8 @@ pub struct LogReader {
 #[derive(Debug)]
 struct Shared {
     disk: Arc<dyn Disk>,
-    max_open_segments: usize,
+    options: LogOptions,
+    archive: OnceLock<ArchivedEntries>,
     /// Never locked during I/O.
     state: RwLock<DurableState>,
     /// Most recently used first.
@@ -36,9 +42,18 @@ struct Shared {
     preallocator: Preallocator,
 }
 
+struct ArchivedEntries(Arc<dyn LogSource + Send + Sync>);
+
+impl Debug for ArchivedEntries {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("ArchivedEntries")
+    }
+}
+
 /// What the writer has published.
 #[derive(Debug)]
 pub(super) struct DurableState {
+    pub start: Arc<LogStart>,
     pub catalog: Catalog,
     /// The segment that receives appends. The other fields describe it.
     pub segment: Arc<Segment>,
@@ -74,7 +89,8 @@ impl LogReader {
         let shared = Shared {
             preallocator: Preallocator::new(disk.clone(), options, state.segment.sequence + 1),
             disk,
-            max_open_segments: options.max_open_segments,
+            options,
+            archive: OnceLock::new(),
             state: RwLock::new(state),
             open_segments: Mutex::default(),
         };
@@ -86,6 +102,53 @@ impl LogReader {
         self.shared.state.read().layout.last_index
     }
 
+    /// Returns the size of the local segments, if all have the current maximum size.
+    pub fn estimate_stored_bytes(&self) -> u64 {
+        let state = self.shared.state.read();
+        (state.segment.sequence + 1 - state.start.sequence) * self.shared.options.max_segment_bytes
+    }
+
+    /// Returns the first index that is not only in the archive.
+    pub fn get_first_index(&self) -> u64 {
+        self.shared.state.read().start.previous_index + 1
+    }
+
+    /// Sets the source of the entries before the first index. Only the first call has an effect.
+    pub fn set_archive(&self, archive: Arc<dyn LogSource + Send + Sync>) {
+        _ = self.shared.archive.set(ArchivedEntries(archive));
+    }
+
+    /// Returns the first index after the removal of the oldest segment, if sealed segments with
+    /// `retained_bytes`, and at least one, would remain.
+    pub fn find_next_start(&self, retained_bytes: u64) -> Option<u64> {
+        let state = self.shared.state.read();
+        let (first_index, sequence) = state.catalog.get_second_segment()?;
+        let byte_count =
+            (state.segment.sequence - sequence) * self.shared.options.max_segment_bytes;
+        (byte_count >= retained_bytes).then_some(first_index)
+    }
+
+    /// Removes the segments before `first_index`, a result of [`Self::find_next_start`]. The entries
+    /// up to it must be committed and in the archive. Only one thread may call this.
+    pub fn discard_before(&self, first_index: u64, configuration_index: u64) -> io::Result<()> {
+        let (start, segment) = {
+            let state = self.shared.state.read();
+            (state.start.clone(), state.catalog.get_second_segment())
+        };
+        let Some((_, sequence)) = segment.filter(|segment| segment.0 == first_index) else {
+            return Err(create_input_error(format!("no second segment starts at {first_index}")));
+        };
+        let mut start = start.advance(self, first_index, configuration_index)?;
+        start.sequence = sequence;
+        start.store(&*self.shared.disk)?;
+        let mut state = self.shared.state.write();
+        state.start = Arc::new(start);
+        state.catalog.remove_before(sequence);
+        drop(state);
+        self.shared.open_segments.lock().retain(|sealed| sealed.segment.sequence >= sequence);
+        remove_segments_before(&*self.shared.disk, sequence)
+    }
+
     /// Returns the handle for the log's background work.
     pub fn get_preallocator(&self) -> Preallocator {
         self.shared.preallocator.clone()
@@ -94,6 +157,10 @@ impl LogReader {
     /// Verifies the next 64 KiB of durable sectors, including those of replaced entries. Returns
     /// the number of bytes read, or `None` at the end of the log.
     pub fn verify_next(&self, cursor: &mut ScrubCursor) -> io::Result<Option<u64>> {
+        let first_sequence = self.shared.state.read().start.sequence;
+        if cursor.file_id < first_sequence {
+            *cursor = ScrubCursor { file_id: first_sequence, block_index: 0 };
+        }
         let ScrubCursor { file_id: sequence, block_index: start } = *cursor;
         let (active_sequence, active_length) = {
             let state = self.shared.state.read();
@@ -113,7 +180,7 @@ impl LogReader {
         let start = start.min(sector_count);
         let end = sector_count.min(start + SCRUB_SECTOR_COUNT);
         if sequence < active_sequence && end == sector_count {
-            segment.read_seal()?;
+            segment.read_footer()?;
         }
         // One byte of the last sector is enough, because that sector may be partly filled.
         let [start_offset, end_offset] = [start, end].map(|index| index * PAYLOAD_SIZE as u64);
@@ -138,7 +205,7 @@ impl LogReader {
         &self.shared.state
     }
 
-    /// Publishes the seal of the active segment, whose final index is `layout`.
+    /// Publishes the footer of the active segment, whose final index is `layout`.
     pub(super) fn rotate_segment(&self, layout: Layout, next_segment: Arc<Segment>) {
         let mut state = self.shared.state.write();
         let segment = mem::replace(&mut state.segment, next_segment);
@@ -186,7 +253,7 @@ impl LogReader {
         }
         drop(cache);
         let segment = Arc::new(Segment::open(&*self.shared.disk, name)?);
-        let sealed = Arc::new(SealedSegment { layout: segment.read_seal()?.1, segment });
+        let sealed = Arc::new(SealedSegment { layout: segment.read_footer()?.1, segment });
         self.cache_segment(sealed.clone());
         Ok(sealed)
     }
@@ -194,7 +261,7 @@ impl LogReader {
     fn cache_segment(&self, sealed: Arc<SealedSegment>) {
         let mut cache = self.shared.open_segments.lock();
         cache.push_front(sealed);
-        cache.truncate(self.shared.max_open_segments);
+        cache.truncate(self.shared.options.max_open_segments);
     }
 }
 
@@ -220,21 +287,29 @@ impl Location {
             }
         }
         let cause = format!("entry {index} is missing");
-        Err(self.segment.report_corruption(self.span.bytes.start, cause))
+        Err(self.segment.create_corruption_error(self.span.bytes.start, cause))
     }
 }
 
-impl LogSource for LogReader {
-    /// An entry counts toward `max_bytes` with the sizes of its context and payload.
-    fn read_entries(
+impl LogReader {
+    fn read_local_entries(
         &self,
         first_index: u64,
         end_index: u64,
         max_bytes: u64,
     ) -> io::Result<Vec<Entry>> {
         let (mut entries, mut total_bytes, mut index) = (Vec::new(), 0, first_index);
+        let mut is_prefetched = false;
         while index < end_index {
             let location = self.locate_entry(index)?;
+            // The log bypasses the page cache, so each further span would wait for the device.
+            if end_index - index >= MIN_PREFETCH_ENTRY_COUNT
+                && location.end_index < end_index
+                && !mem::replace(&mut is_prefetched, true)
+            {
+                let start = location.span.bytes.start;
+                location.segment.prefetch_stream(start..start + max_bytes.min(MAX_PREFETCH_BYTES));
+            }
             let mut stream = location.read_span()?;
             while index < end_index.min(location.end_index) {
                 let entry = location.take_entry(&mut stream, index)?;
@@ -251,8 +326,45 @@ impl LogSource for LogReader {
         Ok(entries)
     }
 
-    /// Needs no I/O if the segment's sparse index is cached. Index 0 has term 0.
+    /// Returns the start if `index` is before it. A local read that has failed asks again, because
+    /// its segment may have been removed meanwhile.
+    fn find_start_after(&self, index: u64) -> Option<Arc<LogStart>> {
+        let start = &self.shared.state.read().start;
+        (1..=start.previous_index).contains(&index).then(|| start.clone())
+    }
+}
+
+impl LogSource for LogReader {
+    /// An entry counts toward `max_bytes` with the sizes of its context and payload. A read from the
+    /// archive can return fewer entries than fit.
+    fn read_entries(
+        &self,
+        first_index: u64,
+        end_index: u64,
+        max_bytes: u64,
+    ) -> io::Result<Vec<Entry>> {
+        let local = self.read_local_entries(first_index, end_index, max_bytes);
+        let Some(start) = local.as_ref().err().and_then(|_| self.find_start_after(first_index))
+        else {
+            return local;
+        };
+        match (&start.configuration, self.shared.archive.get()) {
+            (Some(entry), _) if (entry.index, entry.index + 1) == (first_index, end_index) => {
+                Ok(vec![entry.clone()])
+            }
+            (_, Some(archive)) => archive.0.read_entries(first_index, end_index, max_bytes),
+            (_, None) => {
+                Err(io::Error::other(format!("entry {first_index} is only in the archive")))
+            }
+        }
+    }
+
+    /// Needs no I/O if the segment's sparse index is cached or it is archived. Index 0 has term 0.
     fn get_term(&self, index: u64) -> io::Result<u64> {
-        if index == 0 { Ok(0) } else { Ok(self.locate_entry(index)?.span.term) }
+        if index == 0 {
+            return Ok(0);
+        }
+        let local = self.locate_entry(index).map(|location| location.span.term);
+        local.or_else(|error| Ok(self.find_start_after(index).ok_or(error)?.get_term(index)))
     }
 }

@@ -8,17 +8,17 @@ use crate::format::{decode_value, encode_value, get_array};
 
 const ENTRY_TAG: u8 = 1;
 const COMMIT_TAG: u8 = 2;
-const SEAL_TAG: u8 = 3;
+const FOOTER_TAG: u8 = 3;
 const PREFIX_SIZE: usize = 5;
-/// A seal ends with its own size, so that it can be found from the end of the file.
-pub(super) const SEAL_TRAILER_SIZE: usize = 4;
+/// A footer ends with its own size, so that it can be found from the end of the file.
+pub(super) const FOOTER_TRAILER_SIZE: usize = 4;
 
 pub(super) enum Record {
     Entry(Entry),
     /// Ends a batch.
     Commit(HardState),
     /// Ends a segment. It follows a commit record and repeats its hard state.
-    Seal(HardState, Layout),
+    Footer(HardState, Layout),
 }
 
 /// Why [`decode_record`] returned no record.
@@ -48,10 +48,10 @@ pub(super) fn encode_commit(hard_state: &HardState, stream: &mut Vec<u8>) {
     encode_record(COMMIT_TAG, &[&encode_value(&pack_hard_state(hard_state))], stream);
 }
 
-pub(super) fn encode_seal(hard_state: &HardState, layout: &Layout, stream: &mut Vec<u8>) {
+pub(super) fn encode_footer(hard_state: &HardState, layout: &Layout, stream: &mut Vec<u8>) {
     let value = encode_value(&(pack_hard_state(hard_state), layout));
-    let record_size = (PREFIX_SIZE + value.len() + SEAL_TRAILER_SIZE) as u32;
-    encode_record(SEAL_TAG, &[&value, &record_size.to_le_bytes()], stream);
+    let record_size = (PREFIX_SIZE + value.len() + FOOTER_TRAILER_SIZE) as u32;
+    encode_record(FOOTER_TAG, &[&value, &record_size.to_le_bytes()], stream);
 }
 
 fn encode_record(tag: u8, parts: &[&[u8]], stream: &mut Vec<u8>) {
@@ -87,10 +87,10 @@ fn decode_body(tag: u8, body: &Bytes) -> Option<Record> {
             Some(Record::Entry(Entry { index, term, context, payload }))
         }
         COMMIT_TAG => Some(Record::Commit(unpack_hard_state(decode_value(body)?))),
-        SEAL_TAG => {
+        FOOTER_TAG => {
             let (hard_state, layout) =
-                decode_value(body.split_last_chunk::<SEAL_TRAILER_SIZE>()?.0)?;
-            Some(Record::Seal(unpack_hard_state(hard_state), layout))
+                decode_value(body.split_last_chunk::<FOOTER_TRAILER_SIZE>()?.0)?;
+            Some(Record::Footer(unpack_hard_state(hard_state), layout))
         }
         _ => None,
     }

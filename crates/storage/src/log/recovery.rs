@@ -11,7 +11,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zledger_consensus::HardState;
 
-use super::LogOptions;
 use super::layout::{Catalog, Layout, Span};
 use super::reader::{DurableState, Tail};
 use super::record::{DecodeError, Record, decode_record};
@@ -21,6 +20,7 @@ use super::sector::{
 use super::segment::{Segment, SegmentName};
 use super::tail_copy::{RestoredTail, StreamTail, TailSlots, get_tail_offset, restore_tail};
 use super::writer::WriterState;
+use super::{LogOptions, LogStart};
 use crate::Disk;
 use crate::disk::{PHYSICAL_SECTOR_SIZE, SECTOR_SIZE};
 use crate::error::create_corruption_error;
@@ -34,10 +34,12 @@ pub(super) fn recover_log(
 ) -> io::Result<(DurableState, WriterState)> {
     // After a process crash, the directory that is listed here may not be durable yet.
     disk.sync_directory()?;
-    let names = list_contiguous_segments(disk)?;
+    let start = LogStart::recover(disk)?;
+    remove_segments_before(disk, start.sequence)?;
+    let names = list_contiguous_segments(disk, start.sequence)?;
     let mut catalog = Catalog::default();
     // The result of the previous segment, if that was scanned.
-    let mut previous = Some((HardState::default(), Layout::default()));
+    let mut previous = Some((start.get_hard_state(), Layout::new(start.previous_index)));
     let mut restored_damage = None;
     for (position, &name) in names.iter().enumerate() {
         if let Some(first_index) = name.first_index {
@@ -47,19 +49,19 @@ pub(super) fn recover_log(
         }
         let (hard_state, layout) = match previous {
             Some(previous) => previous,
-            None => Segment::open(disk, names[position - 1])?.read_seal()?,
+            None => Segment::open(disk, names[position - 1])?.read_footer()?,
         };
-        let RestoredTail { damage, patch, .. } = restore_tail(disk, name)?;
+        let RestoredTail { corruption, patch, .. } = restore_tail(disk, name)?;
         if patch.is_some() {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, damage.unwrap_or_default()));
+            return Err(io::Error::new(io::ErrorKind::InvalidData, corruption.unwrap_or_default()));
         }
-        restored_damage = restored_damage.or(damage);
+        restored_damage = restored_damage.or(corruption);
         let mut scan = SectorScan::run(Segment::open(disk, name)?)?;
         let replay = Replay::run(&scan, hard_state, layout.last_index)?;
         if !replay.is_sealed {
-            let spare_names = &names[position + 1..];
+            let preallocated_names = &names[position + 1..];
             let (state, writer_state) =
-                resume_segment(disk, options, scan, replay, spare_names, catalog)?;
+                resume_segment(disk, options, scan, replay, preallocated_names, catalog, start)?;
             return Ok((state, WriterState { restored_damage, ..writer_state }));
         }
         let length = get_file_length(replay.end_offset);
@@ -70,23 +72,33 @@ pub(super) fn recover_log(
         catalog.add_segment(replay.layout.get_first_index(), name.sequence);
         previous = Some((replay.hard_state, replay.layout));
     }
-    Err(report_missing_segment(names.len() as u64))
+    Err(create_missing_segment_error(start.sequence + names.len() as u64))
 }
 
-fn list_contiguous_segments(disk: &dyn Disk) -> io::Result<Vec<SegmentName>> {
+/// Also finishes a removal that a crash interrupted.
+pub(super) fn remove_segments_before(disk: &dyn Disk, sequence: u64) -> io::Result<()> {
+    let names = SegmentName::list_all(disk)?.into_iter();
+    names
+        .take_while(|name| name.sequence < sequence)
+        .try_for_each(|name| disk.remove(&name.to_string()))
+}
+
+fn list_contiguous_segments(disk: &dyn Disk, first_sequence: u64) -> io::Result<Vec<SegmentName>> {
     let names = SegmentName::list_all(disk)?;
     if names.is_empty() {
         let message = "the data directory has no log segment: it is not formatted";
         return Err(io::Error::new(io::ErrorKind::NotFound, message));
     }
-    match names.iter().zip(0..).find(|(name, sequence)| name.sequence != *sequence) {
+    match names.iter().zip(first_sequence..).find(|(name, sequence)| name.sequence != *sequence) {
         None => Ok(names),
-        Some((name, sequence)) if name.sequence > sequence => Err(report_missing_segment(sequence)),
+        Some((name, sequence)) if name.sequence > sequence => {
+            Err(create_missing_segment_error(sequence))
+        }
         Some((name, _)) => Err(create_corruption_error(&name.to_string(), 0, "duplicate segment")),
     }
 }
 
-fn report_missing_segment(sequence: u64) -> io::Error {
+fn create_missing_segment_error(sequence: u64) -> io::Error {
     let name = SegmentName { sequence, first_index: None };
     create_corruption_error(&name.to_string(), 0, "the segment is missing")
 }
@@ -97,14 +109,15 @@ fn resume_segment(
     options: &LogOptions,
     mut scan: SectorScan,
     replay: Replay,
-    spare_names: &[SegmentName],
+    preallocated_names: &[SegmentName],
     catalog: Catalog,
+    start: LogStart,
 ) -> io::Result<(DurableState, WriterState)> {
-    for &name in spare_names {
+    for &name in preallocated_names {
         let spare = SectorScan::run(Segment::open(disk, name)?)?;
         if spare.written_length > get_file_length(0) || spare.slots_offset.is_some() {
             let cause = format!("the seal is missing, but {name} has data");
-            return Err(scan.segment.report_corruption(replay.end_offset, cause));
+            return Err(scan.segment.create_corruption_error(replay.end_offset, cause));
         }
     }
     // A formatted segment has only its header. That shares a physical sector with the start of the
@@ -117,7 +130,7 @@ fn resume_segment(
     let (tail, slots) = scan.rewrite_tail(replay.end_offset, size, new_min_length)?;
     let hard_state = replay.hard_state;
     let writer_state = WriterState { hard_state, tail, slots, restored_damage: None };
-    for name in spare_names.iter().rev() {
+    for name in preallocated_names.iter().rev() {
         disk.remove(&name.to_string())?;
         disk.sync_directory()?;
     }
@@ -125,7 +138,10 @@ fn resume_segment(
     let bytes = &scan.stream[stream_offset as usize..replay.end_offset as usize];
     let tail = Tail { stream_offset, bytes: Bytes::copy_from_slice(bytes) };
     let segment = Arc::new(scan.segment);
-    Ok((DurableState { catalog, segment, layout: replay.layout, tail }, writer_state))
+    Ok((
+        DurableState { start: Arc::new(start), catalog, segment, layout: replay.layout, tail },
+        writer_state,
+    ))
 }
 
 /// What all sectors of a segment say.
@@ -153,8 +169,9 @@ impl SectorScan {
             let sectors = buffer.chunks_exact(SECTOR_SIZE).zip(first_index..);
             for (bytes, index) in sectors.filter(|(bytes, _)| **bytes != [0; SECTOR_SIZE]) {
                 let stream_offset = index * PAYLOAD_SIZE as u64;
-                let sector = decode_sector(segment.sequence, index, bytes)
-                    .ok_or_else(|| segment.report_corruption(stream_offset, "invalid sector"))?;
+                let sector = decode_sector(segment.sequence, index, bytes).ok_or_else(|| {
+                    segment.create_corruption_error(stream_offset, "invalid sector")
+                })?;
                 if stream.len() as u64 == stream_offset {
                     stream.extend_from_slice(sector.payload);
                 }
@@ -211,7 +228,7 @@ impl SectorScan {
 struct Replay {
     hard_state: HardState,
     layout: Layout,
-    /// The stream offset after the last complete batch or the seal.
+    /// The stream offset after the last complete batch or the footer.
     end_offset: u64,
     is_sealed: bool,
 }
@@ -234,17 +251,17 @@ impl Replay {
                     replay.hard_state = hard_state;
                     spans.drain(..).for_each(|span| replay.layout.add_entry(span));
                 }
-                Ok(Record::Seal(..)) => replay.is_sealed = true,
+                Ok(Record::Footer(..)) => replay.is_sealed = true,
                 Err(DecodeError::Incomplete) => break,
                 Err(DecodeError::Malformed) => {
-                    return Err(scan.segment.report_corruption(start, "malformed record"));
+                    return Err(scan.segment.create_corruption_error(start, "malformed record"));
                 }
             }
             replay.end_offset = get_offset(&remainder);
         }
         if replay.end_offset < scan.durable_offset {
             let cause = "synced data is missing before a later batch";
-            return Err(scan.segment.report_corruption(scan.stream.len() as u64, cause));
+            return Err(scan.segment.create_corruption_error(scan.stream.len() as u64, cause));
         }
         Ok(replay)
     }

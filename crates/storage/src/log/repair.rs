@@ -1,4 +1,4 @@
-//! Rewrites a damaged log from its intact entries and from entries that the caller supplies.
+//! Rewrites a corrupted log from its intact entries and from entries that the caller supplies.
 //!
 //! The segments from the first damaged one on are renamed to `damaged-log-*`, and new segments
 //! take their sequence numbers. The damaged ones are removed only when the new ones are complete,
@@ -7,7 +7,7 @@
 //!
 //! | File | A restart |
 //! |---|---|
-//! | `repair-renaming` | Renames the damaged segments back |
+//! | `repair-renaming` | Renames the corrupted segments back |
 //! | `repair-copying-SEQUENCE` | First removes the new segments, from that sequence number on |
 //! | Neither | Removes or retains any damaged segment |
 
@@ -24,7 +24,7 @@ use crate::Disk;
 use crate::disk::SECTOR_SIZE;
 use crate::error::{create_corruption_error, create_input_error};
 
-const DAMAGED_PREFIX: &str = "damaged-";
+const CORRUPTED_PREFIX: &str = "damaged-";
 const RENAMING_NAME: &str = "repair-renaming";
 const COPYING_PREFIX: &str = "repair-copying-";
 const COPY_STEP_BYTES: u64 = 4 << 20;
@@ -55,24 +55,25 @@ pub enum RepairStep {
 }
 
 impl LogRepair {
-    /// Starts to rewrite the log from its first damaged or unsealed segment.
+    /// Starts to rewrite the log from its first corrupted or unsealed segment.
     pub fn begin(mut salvage: Salvage, options: LogOptions) -> io::Result<Self> {
-        let (disk, sequence) = (salvage.disk.clone(), salvage.intact_count);
+        let (disk, intact_count) = (salvage.disk.clone(), salvage.intact_count);
+        let sequence = salvage.start.sequence + intact_count as u64;
         disk.create(RENAMING_NAME)?;
         disk.sync_directory()?;
-        for (_, name) in &mut salvage.segments[sequence..] {
-            let new_name = format!("{DAMAGED_PREFIX}{name}");
+        for (_, name) in &mut salvage.segments[intact_count..] {
+            let new_name = format!("{CORRUPTED_PREFIX}{name}");
             disk.rename(name, &new_name)?;
             *name = new_name;
         }
         let phase_name = format!("{COPYING_PREFIX}{sequence}");
         change_phase(&*disk, RENAMING_NAME, Some(&phase_name))?;
-        Segment::create(&*disk, sequence as u64, SECTOR_SIZE as u64)?;
+        Segment::create(&*disk, sequence, SECTOR_SIZE as u64)?;
         let (writer, _) = Log::open_segments(disk, options)?;
         Ok(Self { next_index: salvage.first_copied_index, salvage, writer, phase_name })
     }
 
-    /// Returns the intact entries of the damaged log.
+    /// Returns the intact entries of the corrupted log.
     pub fn get_salvage(&self) -> &Salvage {
         &self.salvage
     }
@@ -121,7 +122,7 @@ impl LogRepair {
         self.append_entries(&[])?;
         let salvage = &self.salvage;
         let must_retain = salvage.has_lost_tail() || self.next_index <= salvage.get_last_index();
-        let sequence = salvage.intact_count as u64;
+        let sequence = salvage.start.sequence + salvage.intact_count as u64;
         retention::commit_repair(&*salvage.disk, &self.phase_name, sequence, must_retain)
     }
 
@@ -182,7 +183,7 @@ pub(super) fn undo_unfinished_repair(disk: &dyn Disk) -> io::Result<()> {
 }
 
 pub(super) fn parse_damaged_name(name: &str) -> Option<SegmentName> {
-    SegmentName::parse(name.strip_prefix(DAMAGED_PREFIX)?)
+    SegmentName::parse(name.strip_prefix(CORRUPTED_PREFIX)?)
 }
 
 fn parse_copying_name(name: &str) -> Option<u64> {

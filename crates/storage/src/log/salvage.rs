@@ -1,4 +1,4 @@
-//! Finds every entry that is still intact in a damaged log.
+//! Finds every entry that is still intact in a corrupted log.
 //!
 //! Bytes that cannot be read or corrected are a *gap* in a segment's stream. Parsing resumes at the
 //! next offset that is known to start a record: the durable offset of a later sector, a span of the
@@ -9,7 +9,7 @@
 //! the term of the first entry after the gap, so that one leader's log contains both. The others
 //! are [unconfirmed](super::unconfirmed).
 //!
-//! Valid checksums do not make a segment intact. Its name and its seal must also describe its
+//! Valid checksums do not make a segment intact. Its name and its footer must also describe its
 //! records, or else reads would fail again after every recovery.
 
 use std::io;
@@ -19,13 +19,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use zledger_consensus::{Entry, HardState};
 
-use super::TermEnds;
-use super::damaged_stream::DamagedStream;
+use super::corrupted_stream::CorruptedStream;
 use super::layout::{Layout, MAX_SPAN_SIZE, Span};
 use super::patch::Patch;
 use super::record::{Record, decode_record, get_record_size};
+use super::recovery::remove_segments_before;
 use super::segment::{Segment, SegmentName};
 use super::tail_copy::{RestoredTail, restore_tail};
+use super::{LogStart, TermEnds};
 use crate::Disk;
 use crate::format::StoredFile;
 
@@ -33,6 +34,7 @@ use crate::format::StoredFile;
 #[derive(Debug)]
 pub struct Salvage {
     pub(super) disk: Arc<dyn Disk>,
+    pub(super) start: LogStart,
     /// The sequence number and the current file name of each segment.
     pub(super) segments: Vec<(u64, String)>,
     /// The number of leading segments that are sealed and intact.
@@ -47,7 +49,7 @@ pub struct Salvage {
     pub(super) earlier_states: Vec<TermEnds>,
     hard_state: HardState,
     position: StreamPosition,
-    is_damaged: bool,
+    is_corrupted: bool,
     /// One for each of `segments`.
     patches: Vec<Patch>,
     /// The index in `segments` and the file range of each read that the device failed.
@@ -77,7 +79,7 @@ enum StreamPosition {
 /// How a segment's stream ends.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum StreamEnd {
-    Seal,
+    Footer,
     /// Nothing was written after it.
     Unwritten,
     Gap,
@@ -87,46 +89,49 @@ impl Salvage {
     /// Reads every sector of the log in `disk`, after undoing any unfinished repair.
     pub fn scan(disk: Arc<dyn Disk>) -> io::Result<Self> {
         super::repair::undo_unfinished_repair(&*disk)?;
+        let start = LogStart::recover(&*disk)?;
+        remove_segments_before(&*disk, start.sequence)?;
         let names = SegmentName::list_all(&*disk)?;
         let mut salvage = Self {
             disk,
             segments: Vec::new(),
             intact_count: 0,
-            first_copied_index: 1,
+            first_copied_index: start.previous_index + 1,
             runs: Vec::new(),
             unconfirmed_runs: Vec::new(),
             earlier_states: Vec::new(),
-            hard_state: HardState::default(),
+            hard_state: start.get_hard_state(),
             position: StreamPosition::Complete,
-            is_damaged: false,
+            is_corrupted: false,
             patches: Vec::new(),
             failed_reads: Vec::new(),
+            start,
         };
-        let (mut end, mut next_sequence) = (StreamEnd::Seal, 0);
+        let (mut end, mut next_sequence) = (StreamEnd::Footer, salvage.start.sequence);
         for name in names {
             let tail = match name.first_index {
                 None => restore_tail(&*salvage.disk, name)?,
                 Some(_) => RestoredTail::default(),
             };
-            salvage.is_damaged |= tail.damage.is_some();
+            salvage.is_corrupted |= tail.corruption.is_some();
             let patch = tail.patch.unwrap_or_default();
-            let stream = DamagedStream::read(&*salvage.disk, name, &patch)?;
+            let stream = CorruptedStream::read(&*salvage.disk, name, &patch)?;
             let is_successor = name.sequence == next_sequence;
-            let is_spare = end == StreamEnd::Unwritten && stream.boundaries.is_empty();
+            let is_preallocated = end == StreamEnd::Unwritten && stream.boundaries.is_empty();
             next_sequence = name.sequence + 1;
             let ranges = tail.unreadable_ranges.iter().chain(&stream.unreadable_ranges);
             salvage.failed_reads.extend(ranges.map(|it| (salvage.segments.len(), it.clone())));
             salvage.patches.push(patch);
             salvage.segments.push((name.sequence, name.to_string()));
-            salvage.is_damaged |= stream.has_damage || !is_successor;
-            if is_spare {
+            salvage.is_corrupted |= stream.has_corruption || !is_successor;
+            if is_preallocated {
                 continue;
             }
-            if end != StreamEnd::Seal || !is_successor {
+            if end != StreamEnd::Footer || !is_successor {
                 salvage.record_gap();
             }
             end = salvage.parse_stream(&stream, name);
-            if !salvage.is_damaged && end == StreamEnd::Seal && name.first_index.is_some() {
+            if !salvage.is_corrupted && end == StreamEnd::Footer && name.first_index.is_some() {
                 salvage.intact_count = salvage.segments.len();
                 salvage.first_copied_index = salvage.get_last_index() + 1;
             }
@@ -140,8 +145,8 @@ impl Salvage {
     }
 
     /// Returns whether any file of the log is corrupt or missing.
-    pub fn is_damaged(&self) -> bool {
-        self.is_damaged
+    pub fn is_corrupted(&self) -> bool {
+        self.is_corrupted
     }
 
     /// Returns whether the last entries or the last vote may be lost. Otherwise, filling in the
@@ -176,9 +181,14 @@ impl Salvage {
         self.hard_state
     }
 
-    /// Returns the index of the last intact entry, or 0.
+    /// Returns the index of the last intact entry, or else of the last archived one.
     pub fn get_last_index(&self) -> u64 {
-        self.runs.last().map_or(0, |run| run.indexes.end - 1)
+        self.runs.last().map_or(self.start.previous_index, |run| run.indexes.end - 1)
+    }
+
+    /// Returns the index after the entries that were discarded for the archive.
+    pub fn get_first_index(&self) -> u64 {
+        self.start.previous_index + 1
     }
 
     /// Returns the index and the term of the first intact entry at or after `index`.
@@ -216,7 +226,7 @@ impl Salvage {
         &self.runs[self.runs.partition_point(|run| run.indexes.end <= index)..]
     }
 
-    fn parse_stream(&mut self, stream: &DamagedStream, name: SegmentName) -> StreamEnd {
+    fn parse_stream(&mut self, stream: &CorruptedStream, name: SegmentName) -> StreamEnd {
         let is_sealed = name.first_index.is_some();
         let durable_offset = stream.boundaries.last().copied().unwrap_or(0);
         let (mut start, mut layout) = (0, Layout::new(self.get_last_index()));
@@ -232,12 +242,12 @@ impl Salvage {
                         self.add_entry(&entry, start..start + size);
                     }
                     Ok(Record::Commit(hard_state)) => self.set_hard_state(hard_state),
-                    Ok(Record::Seal(hard_state, _)) => {
+                    Ok(Record::Footer(hard_state, _)) => {
                         self.set_hard_state(hard_state);
-                        self.is_damaged |= is_sealed
+                        self.is_corrupted |= is_sealed
                             && (name.first_index != Some(layout.get_first_index())
                                 || stream.sealed_layout != Some(layout));
-                        return StreamEnd::Seal;
+                        return StreamEnd::Footer;
                     }
                     Ok(Record::Entry(_)) | Err(_) => {
                         record_end = Some(start + size);
@@ -263,11 +273,11 @@ impl Salvage {
             StreamPosition::AfterGap(_) => u64::MAX - 1,
             _ => self.get_last_index() + 1,
         };
-        (1..=max_index).contains(&index)
+        (self.start.previous_index + 1..=max_index).contains(&index)
     }
 
     fn record_gap(&mut self) {
-        self.is_damaged = true;
+        self.is_corrupted = true;
         if !matches!(self.position, StreamPosition::AfterGap(_)) {
             self.position = StreamPosition::AfterGap(self.hard_state.commit_index);
         }

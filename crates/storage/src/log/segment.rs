@@ -8,7 +8,7 @@ use bytes::Bytes;
 use zledger_consensus::HardState;
 
 use super::layout::Layout;
-use super::record::{Record, SEAL_TRAILER_SIZE, decode_record};
+use super::record::{FOOTER_TRAILER_SIZE, Record, decode_record};
 use super::sector::{
     PAYLOAD_SIZE, decode_sector, encode_sectors, get_file_length, get_file_offset, get_sector_index,
 };
@@ -19,7 +19,7 @@ use crate::format::{Magic, StoredFile, encode_header, get_array};
 const MAGIC: Magic = *b"ZLLOGSEG";
 const TEMPORARY_NAME: &str = "log.tmp";
 
-/// `log-SEQUENCE`, renamed to `log-SEQUENCE-FIRST_INDEX` after its seal is durable. The directory
+/// `log-SEQUENCE`, renamed to `log-SEQUENCE-FIRST_INDEX` after its footer is durable. The directory
 /// is thereby the catalog of the log, and recovery need not open the sealed segments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct SegmentName {
@@ -81,12 +81,12 @@ impl Segment {
         let [sequence, size] = file.read_header(MAGIC)?;
         file.bypass_cache();
         if sequence != name.sequence {
-            return Err(file.report_corruption(0, format!("header has sequence {sequence}")));
+            return Err(file.create_corruption_error(0, format!("header has sequence {sequence}")));
         }
         let length = file.get_length()?;
         if length < size || length % SECTOR_SIZE as u64 != 0 {
             let cause = format!("the length is not a multiple of {SECTOR_SIZE} of at least {size}");
-            return Err(file.report_corruption(length, cause));
+            return Err(file.create_corruption_error(length, cause));
         }
         Ok(Self { sequence, min_length: size, file })
     }
@@ -121,6 +121,11 @@ impl Segment {
         self.file.write_at(file_range.start, &vec![0; size as usize])
     }
 
+    pub fn prefetch_stream(&self, range: Range<u64>) {
+        let start = get_file_offset(get_sector_index(range.start));
+        self.file.prefetch_range(start..get_file_length(range.end));
+    }
+
     /// Reads and verifies `range` of the stream with one system call.
     pub fn read_stream(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
         if range.is_empty() {
@@ -138,33 +143,34 @@ impl Segment {
             let sector = decode_sector(self.sequence, index, bytes);
             let payload = sector.and_then(|sector| sector.payload.get(start..end));
             let payload =
-                payload.ok_or_else(|| self.report_corruption(offset, "invalid sector"))?;
+                payload.ok_or_else(|| self.create_corruption_error(offset, "invalid sector"))?;
             stream.extend_from_slice(payload);
         }
         Ok(stream)
     }
 
-    /// Reads the seal of a sealed segment, whose stream ends in the last sector of the file.
-    pub fn read_seal(&self) -> io::Result<(HardState, Layout)> {
+    /// Reads the footer of a sealed segment, whose stream ends in the last sector of the file.
+    pub fn read_footer(&self) -> io::Result<(HardState, Layout)> {
         let sector_index = (self.file.get_length()? / SECTOR_SIZE as u64).saturating_sub(2);
         let sector_start = sector_index * PAYLOAD_SIZE as u64;
-        let report_invalid = || self.report_corruption(sector_start, "invalid seal");
+        let create_invalid_error = || self.create_corruption_error(sector_start, "invalid seal");
         let mut bytes = [0; SECTOR_SIZE];
         self.file.read_exact(get_file_offset(sector_index), &mut bytes)?;
         let sector =
-            decode_sector(self.sequence, sector_index, &bytes).ok_or_else(report_invalid)?;
+            decode_sector(self.sequence, sector_index, &bytes).ok_or_else(create_invalid_error)?;
         let end = sector_start + sector.payload.len() as u64;
-        let read_suffix =
-            |size: u64| self.read_stream(end.checked_sub(size).ok_or_else(report_invalid)?..end);
-        let size = u32::from_le_bytes(get_array(&read_suffix(SEAL_TRAILER_SIZE as u64)?, 0));
+        let read_suffix = |size: u64| {
+            self.read_stream(end.checked_sub(size).ok_or_else(create_invalid_error)?..end)
+        };
+        let size = u32::from_le_bytes(get_array(&read_suffix(FOOTER_TRAILER_SIZE as u64)?, 0));
         match decode_record(&mut Bytes::from(read_suffix(size.into())?)) {
-            Ok(Record::Seal(hard_state, layout)) => Ok((hard_state, layout)),
-            _ => Err(report_invalid()),
+            Ok(Record::Footer(hard_state, layout)) => Ok((hard_state, layout)),
+            _ => Err(create_invalid_error()),
         }
     }
 
     /// Returns a corruption error for the sector that holds `stream_offset`.
-    pub fn report_corruption(&self, stream_offset: u64, cause: impl Display) -> io::Error {
-        self.file.report_corruption(get_file_offset(get_sector_index(stream_offset)), cause)
+    pub fn create_corruption_error(&self, stream_offset: u64, cause: impl Display) -> io::Error {
+        self.file.create_corruption_error(get_file_offset(get_sector_index(stream_offset)), cause)
     }
 }

@@ -18,7 +18,7 @@ use std::cmp::max_by_key;
 use std::io;
 use std::ops::Range;
 
-use super::damaged_stream::{UNREADABLE_SECTOR, accept_corruption, read_sectors};
+use super::corrupted_stream::{UNREADABLE_SECTOR, accept_corruption, read_sectors};
 use super::patch::Patch;
 use super::sector::{
     PAYLOAD_SIZE, decode_sector, encode_padding, encode_sector, encode_sectors, get_file_offset,
@@ -315,7 +315,7 @@ impl Region {
 #[derive(Default)]
 pub(super) struct RestoredTail {
     /// A description of the first damage, if there was more than a tear.
-    pub damage: Option<String>,
+    pub corruption: Option<String>,
     /// Present if an acknowledged batch may follow the latest copy. The file is then unchanged.
     pub patch: Option<Patch>,
     /// The file ranges whose reads failed, and that were not written.
@@ -357,12 +357,16 @@ pub(super) fn restore_tail(disk: &dyn Disk, name: SegmentName) -> io::Result<Res
         let sector = encode_sector([sequence, end_index], LOST_END_OFFSET, length, last_payload);
         restored.set_sector(end_index, &sector);
     }
-    let describe_damage = |offset, cause: &str| file.report_corruption(offset, cause).to_string();
+    let describe_damage =
+        |offset, cause: &str| file.create_corruption_error(offset, cause).to_string();
     let corrupt_index = restored.list_indexes().find(|&index| restored.is_corrupt(index));
     if corrupt_index.is_some() || restored.find_durable_offset() == LOST_END_OFFSET {
         let offset = get_file_offset(corrupt_index.unwrap_or(end_index).min(end_index));
         return Ok(RestoredTail {
-            damage: Some(describe_damage(offset, "the end of the log and its copy are damaged")),
+            corruption: Some(describe_damage(
+                offset,
+                "the end of the log and its copy are damaged",
+            )),
             patch: Some(restored.create_patch(&stored)),
             unreadable_ranges: [stored_slots.unreadable_ranges, stored.unreadable_ranges].concat(),
         });
@@ -377,8 +381,8 @@ pub(super) fn restore_tail(disk: &dyn Disk, name: SegmentName) -> io::Result<Res
         damage_offset.get_or_insert(offset);
     }
     let cause = "the end of the log was restored from its other copy";
-    let damage = damage_offset.map(|offset| describe_damage(offset, cause));
-    Ok(RestoredTail { damage, ..RestoredTail::default() })
+    let corruption = damage_offset.map(|offset| describe_damage(offset, cause));
+    Ok(RestoredTail { corruption, ..RestoredTail::default() })
 }
 
 /// Replaces the sectors of `region` that have less than `copy`. Returns the file offset of the

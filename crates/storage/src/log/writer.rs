@@ -9,7 +9,7 @@ use zledger_consensus::{Entry, HardState};
 use super::LogReader;
 use super::layout::{Layout, Span};
 use super::reader::Tail;
-use super::record::{encode_commit, encode_entry, encode_seal};
+use super::record::{encode_commit, encode_entry, encode_footer};
 use super::sector::{align_to_sector, get_file_length};
 use super::segment::Segment;
 use super::tail_copy::{StreamTail, TailSlots};
@@ -179,7 +179,7 @@ impl Batch {
         state.tail = Tail { stream_offset, bytes };
     }
 
-    /// Writes the batch together with the seal, and truncates the file after that. The batch needs
+    /// Writes the batch together with the footer, and truncates the file after that. The batch needs
     /// no copy, because the truncation removes the slots before it is acknowledged.
     fn seal_segment(&mut self) -> io::Result<()> {
         let next_segment = Arc::new(self.reader.get_preallocator().take_segment()?);
@@ -206,12 +206,12 @@ impl Batch {
     /// Returns the file length that the sealed stream occupies. Repeated commit records make that a
     /// multiple of the physical sector size, because a truncation rewrites a partial one.
     fn append_seal(&mut self, layout: &Layout) -> u64 {
-        let mut seal = Vec::new();
-        encode_seal(&self.hard_state, layout, &mut seal);
+        let mut signing_point = Vec::new();
+        encode_footer(&self.hard_state, layout, &mut signing_point);
         loop {
-            let length = get_file_length(self.tail.get_end_offset() + seal.len() as u64);
+            let length = get_file_length(self.tail.get_end_offset() + signing_point.len() as u64);
             if length.is_multiple_of(PHYSICAL_SECTOR_SIZE as u64) {
-                self.tail.bytes.extend(seal);
+                self.tail.bytes.extend(signing_point);
                 return length;
             }
             encode_commit(&self.hard_state, &mut self.tail.bytes);

@@ -154,7 +154,7 @@ fn later_damage_to_a_batch_and_its_copy_is_never_taken_for_a_destroyed_write() {
                 let salvage = Salvage::scan(share_disk(&disk)).unwrap();
                 let end = (salvage.get_hard_state().term, salvage.get_last_index());
                 let is_complete = end == (log.term, log.entries.len() as u64);
-                assert!(salvage.is_damaged(), "seed {seed}");
+                assert!(salvage.is_corrupted(), "seed {seed}");
                 assert!(is_complete || salvage.has_lost_tail(), "seed {seed}");
                 lost_tail_count += usize::from(salvage.has_lost_tail());
             }

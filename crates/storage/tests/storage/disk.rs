@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 
-use zledger_storage::{Disk, Fault, FileSystemDisk, MemoryDisk};
+use zledger_storage::{Disk, Fault, FileSystemDisk, MemoryDisk, run_without_waiting};
 
 use crate::support::read_file;
 
@@ -86,4 +86,38 @@ fn file_that_cannot_be_opened_or_read_is_corrupt() {
     assert_eq!(error.kind(), ErrorKind::InvalidData, "{error}");
     assert_eq!(disk.open("loop").unwrap_err().kind(), ErrorKind::InvalidData);
     assert_eq!(disk.open("missing").unwrap_err().kind(), ErrorKind::NotFound);
+}
+
+#[test]
+fn cached_listing_follows_the_own_changes_and_ends_on_request() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = FileSystemDisk::new(directory.path()).unwrap();
+    disk.set_listing_cached(true);
+    std::fs::write(directory.path().join("foreign"), b"").unwrap();
+    check_disk_contract(&disk);
+    disk.set_listing_cached(false);
+    assert_eq!(disk.list().unwrap(), ["foreign"]);
+}
+
+#[test]
+fn nonblocking_read_returns_the_data_or_would_block() {
+    // The default temporary directory may be in memory.
+    let directory = tempfile::tempdir_in("/var/tmp").unwrap();
+    let disk = FileSystemDisk::new(directory.path()).unwrap();
+    let (file, mut buffer) = (disk.create("file").unwrap(), [0; 8192]);
+    file.write_at(0, &[7; 8192]).unwrap();
+    match run_without_waiting(|| file.read_at(0, &mut buffer)) {
+        Ok(()) => assert_eq!(buffer, [7; 8192]),
+        // The file system lacks `RWF_NOWAIT`.
+        Err(error) => assert_eq!(error.kind(), ErrorKind::WouldBlock),
+    }
+    // A partial result must be taken neither for the data nor for a truncated file.
+    let partial_read = run_without_waiting(|| file.read_at(4096, &mut buffer));
+    assert_eq!(partial_read.unwrap_err().kind(), ErrorKind::WouldBlock);
+    assert_eq!(
+        run_without_waiting(|| disk.open("file")).unwrap_err().kind(),
+        ErrorKind::WouldBlock
+    );
+    disk.open("file").unwrap().read_at(0, &mut buffer).unwrap();
+    assert_eq!(buffer, [7; 8192]);
 }

@@ -9,15 +9,24 @@ use zledger_storage::{Disk, Index, IndexOptions, MemoryDisk};
 
 use crate::support::*;
 
-const OPTIONS: IndexOptions = IndexOptions {
+/// All filters fit in the cache, so there is no summary.
+pub const OPTIONS: IndexOptions = IndexOptions {
     memtable_entries: 200,
     merge_fanout: 3,
-    filter_cache_bytes: 3 * 4096,
+    filter_cache_bytes: 1 << 30,
     step_entries: 500,
+    summary_shard_count: 4,
+    max_single_layer_factor: 1000,
 };
+/// The cache holds three filter pages, so lookups evict filters.
+const SMALL_CACHE_OPTIONS: IndexOptions = IndexOptions { filter_cache_bytes: 3 * 4096, ..OPTIONS };
+pub const ONE_LAYER_OPTIONS: IndexOptions =
+    IndexOptions { filter_cache_bytes: 4 * 4096, step_entries: 200, ..OPTIONS };
+pub const TWO_LAYER_OPTIONS: IndexOptions =
+    IndexOptions { max_single_layer_factor: 0, ..ONE_LAYER_OPTIONS };
 
 /// Returns mostly uniform pairs, with repeated and extreme keys and values of every width.
-fn generate_pairs(height: u64) -> Vec<(u64, u64)> {
+pub fn generate_pairs(height: u64) -> Vec<(u64, u64)> {
     let mut rng = SmallRng::seed_from_u64(height);
     let max_count = if rng.random_bool(0.05) { 500 } else { 60 };
     let count = rng.random_range(0..max_count);
@@ -33,7 +42,7 @@ fn generate_pairs(height: u64) -> Vec<(u64, u64)> {
 }
 
 /// Checks that `index` has exactly the pairs up to `height`, and none of the next height.
-fn check_contents(index: &Index, height: u64) -> io::Result<()> {
+pub fn check_contents(index: &Index, height: u64) -> io::Result<()> {
     let mut expected: BTreeMap<u64, Vec<u64>> = BTreeMap::new();
     expected.extend(generate_pairs(height + 1).iter().map(|pair| (pair.0, Vec::new())));
     for (key, value) in (1..=height).flat_map(generate_pairs) {
@@ -50,13 +59,13 @@ fn check_contents(index: &Index, height: u64) -> io::Result<()> {
     Ok(())
 }
 
-fn flush_index(index: &Index, height: u64) {
+pub fn flush_index(index: &Index, height: u64) {
     index.request_flush(height);
     while index.get_maintainer().run_step(|height| Ok(Some(height))).unwrap() {}
     assert_eq!(index.get_durable_height(), height);
 }
 
-fn create_filled_index(height: u64) -> MemoryDisk {
+pub fn create_filled_index(height: u64) -> MemoryDisk {
     let disk = MemoryDisk::new();
     let index = Index::open(share_disk(&disk), "ids", OPTIONS).unwrap();
     (1..=height).for_each(|height| index.insert(height, &generate_pairs(height)));
@@ -64,9 +73,9 @@ fn create_filled_index(height: u64) -> MemoryDisk {
     disk
 }
 
-/// Recovers, replays from an earlier height, and inserts until the disk fails.
+/// Recovers, drains from an earlier height, and inserts until the disk fails.
 fn run_until_failure(disk: &MemoryDisk, durable: &mut u64, rng: &mut SmallRng) -> io::Result<()> {
-    let index = Index::open(share_disk(disk), "ids", OPTIONS)?;
+    let index = Index::open(share_disk(disk), "ids", SMALL_CACHE_OPTIONS)?;
     assert!(index.get_durable_height() >= *durable);
     *durable = index.get_durable_height();
     check_contents(&index, *durable)?;
@@ -100,7 +109,12 @@ fn crash_keeps_exactly_the_entries_up_to_the_durable_height() {
 
 #[test]
 fn lookup_with_a_limit_reports_that_many_values_of_each_key() {
-    let index = Index::open(share_disk(&MemoryDisk::new()), "ids", OPTIONS).unwrap();
+    check_lookup_limit(OPTIONS);
+    check_lookup_limit(SMALL_CACHE_OPTIONS);
+}
+
+fn check_lookup_limit(options: IndexOptions) {
+    let index = Index::open(share_disk(&MemoryDisk::new()), "ids", options).unwrap();
     let insert_pairs = |height: u64| index.insert(height, &[(1, height), (1, height << 32)]);
     (1..=1000).for_each(insert_pairs);
     flush_index(&index, 1000);
@@ -125,8 +139,13 @@ fn merges_bound_the_run_count_and_keep_all_entries() {
 
 #[test]
 fn identical_keys_span_many_pages() {
+    check_identical_keys(OPTIONS);
+    check_identical_keys(SMALL_CACHE_OPTIONS);
+}
+
+fn check_identical_keys(options: IndexOptions) {
     let disk = MemoryDisk::new();
-    let index = Index::open(share_disk(&disk), "ids", OPTIONS).unwrap();
+    let index = Index::open(share_disk(&disk), "ids", options).unwrap();
     index.insert(1, &(0..10_000).map(|value| (1 << 63, value)).collect::<Vec<_>>());
     flush_index(&index, 1);
     let mut values = index.lookup(1 << 63).unwrap();
@@ -136,10 +155,15 @@ fn identical_keys_span_many_pages() {
 }
 
 #[test]
-fn damaged_page_gives_an_error_and_no_false_negative() {
+fn corrupted_page_gives_an_error_and_no_false_negative() {
+    check_corrupted_pages(OPTIONS);
+    check_corrupted_pages(SMALL_CACHE_OPTIONS);
+}
+
+fn check_corrupted_pages(options: IndexOptions) {
     let original = create_filled_index(120);
     let reopen_and_check = |disk: &MemoryDisk| {
-        Index::open(share_disk(disk), "ids", OPTIONS).and_then(|index| check_contents(&index, 120))
+        Index::open(share_disk(disk), "ids", options).and_then(|index| check_contents(&index, 120))
     };
     for name in original.list().unwrap() {
         let length = read_file(&original, &name).len();
@@ -172,8 +196,13 @@ fn backlog_is_reported_until_maintenance() {
 
 #[test]
 fn runs_stay_bounded_if_only_flushes_and_a_backlog_get_steps() {
+    check_run_count_bound(OPTIONS);
+    check_run_count_bound(SMALL_CACHE_OPTIONS);
+}
+
+fn check_run_count_bound(options: IndexOptions) {
     let disk = MemoryDisk::new();
-    let index = Index::open(share_disk(&disk), "ids", OPTIONS).unwrap();
+    let index = Index::open(share_disk(&disk), "ids", options).unwrap();
     let maintainer = index.get_maintainer();
     for height in 1..=200 {
         index.insert(height, &generate_pairs(height));
@@ -183,7 +212,7 @@ fn runs_stay_bounded_if_only_flushes_and_a_backlog_get_steps() {
         }
     }
     let file_count = disk.list().unwrap().len();
-    assert!(file_count < 20 * OPTIONS.merge_fanout, "{file_count}");
+    assert!(file_count < 20 * options.merge_fanout, "{file_count}");
     check_contents(&index, 200).unwrap();
 }
 
@@ -196,8 +225,14 @@ fn invalid_options_are_rejected() {
 
 #[test]
 fn lookup_sees_each_insert_once_during_flushes_and_merges() {
+    check_concurrent_lookups(OPTIONS);
+    check_concurrent_lookups(SMALL_CACHE_OPTIONS);
+    check_concurrent_lookups(TWO_LAYER_OPTIONS);
+}
+
+fn check_concurrent_lookups(options: IndexOptions) {
     let get_key = |height: u64| height.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-    let index = Index::open(share_disk(&MemoryDisk::new()), "ids", OPTIONS).unwrap();
+    let index = Index::open(share_disk(&MemoryDisk::new()), "ids", options).unwrap();
     index.insert(1, &[(get_key(1), 1)]);
     let inserted_height = AtomicU64::new(1);
     thread::scope(|scope| {
@@ -227,8 +262,13 @@ fn lookup_sees_each_insert_once_during_flushes_and_merges() {
 
 #[test]
 fn scan_reports_each_pair_once_while_runs_are_merged() {
+    check_scan_during_merges(OPTIONS);
+    check_scan_during_merges(SMALL_CACHE_OPTIONS);
+}
+
+fn check_scan_during_merges(options: IndexOptions) {
     const HEIGHT: u64 = 2000;
-    let index = Index::open(share_disk(&create_filled_index(HEIGHT)), "ids", OPTIONS).unwrap();
+    let index = Index::open(share_disk(&create_filled_index(HEIGHT)), "ids", options).unwrap();
     let (mut next_key, mut height, mut actual) = (Some(0), HEIGHT, Vec::new());
     let mut expected = Vec::from_iter((1..=HEIGHT).flat_map(generate_pairs));
     while let Some(first_key) = next_key {

@@ -9,8 +9,13 @@ use zledger_storage::{Disk, Index, IndexOptions, MemoryDisk};
 
 use crate::support::*;
 
-const OPTIONS: IndexOptions =
-    IndexOptions { memtable_entries: 8, merge_fanout: 3, filter_cache_bytes: 0, step_entries: 16 };
+/// Earlier releases have no summary.
+const OPTIONS: IndexOptions = IndexOptions {
+    memtable_entries: 8,
+    merge_fanout: 3,
+    step_entries: 16,
+    ..crate::index::OPTIONS
+};
 const MANIFEST_NAME: &str = "ids.manifest";
 const EARLIER_HEIGHT: u64 = 100;
 const FINAL_HEIGHT: u64 = 130;
@@ -21,7 +26,15 @@ fn compute_key(height: u64) -> u64 {
 
 /// Opens the index, checks its contents, and extends it up to `end_height`.
 fn extend_index(disk: &MemoryDisk, end_height: u64) -> io::Result<RangeInclusive<u64>> {
-    let index = Index::open(share_disk(disk), "ids", OPTIONS)?;
+    extend_index_with(disk, end_height, OPTIONS)
+}
+
+fn extend_index_with(
+    disk: &MemoryDisk,
+    end_height: u64,
+    options: IndexOptions,
+) -> io::Result<RangeInclusive<u64>> {
+    let index = Index::open(share_disk(disk), "ids", options)?;
     let durable_height = index.get_durable_height();
     for height in 1..=FINAL_HEIGHT {
         let expected = Vec::from_iter((height <= durable_height).then_some(height));
@@ -59,12 +72,15 @@ fn has_files_of(disk: &MemoryDisk, earlier: &MemoryDisk) -> bool {
 #[test]
 fn crash_leaves_the_earlier_index_or_one_that_is_as_high() {
     let earlier = create_earlier_index();
-    for seed in 0..40 {
+    for seed in 0..80 {
+        // Without a cache, the new index gets a summary.
+        let options =
+            if seed < 40 { OPTIONS } else { IndexOptions { filter_cache_bytes: 0, ..OPTIONS } };
         let (disk, rng) = (earlier.deep_copy(), &mut SmallRng::seed_from_u64(seed));
         let mut previous_height = 0;
         while previous_height < FINAL_HEIGHT {
             schedule_failure(&disk, rng, 120);
-            _ = extend_index(&disk, FINAL_HEIGHT).inspect_err(assert_injected);
+            _ = extend_index_with(&disk, FINAL_HEIGHT, options).inspect_err(assert_injected);
             crash_randomly(&disk, rng);
             let height = *extend_index(&disk, 0).unwrap().end();
             assert!(height >= previous_height, "seed {seed}: the rebuild started over");

@@ -87,23 +87,23 @@ fn reopen_and_read(disk: &MemoryDisk) -> io::Result<Model> {
 /// after the end of the active segment was restored to `expected`.
 #[track_caller]
 fn assert_damage_reported(disk: &MemoryDisk, name: &str, offset: usize, expected: &Model) {
-    let damaged_bytes = read_file(disk, name);
+    let corrupted_bytes = read_file(disk, name);
     let is_active = disk.list().unwrap().last().is_some_and(|last| last == name);
     let result = Log::open(share_disk(disk), OPTIONS).and_then(|(writer, reader)| {
         let entries = read_all(&reader)?;
         assert!(Model { hard_state: writer.get_hard_state(), entries } == *expected);
         // Only the scrub reads the commit records that pad a seal to a physical sector.
-        if !is_active && offset + PHYSICAL_SECTOR_SIZE >= damaged_bytes.len() {
+        if !is_active && offset + PHYSICAL_SECTOR_SIZE >= corrupted_bytes.len() {
             let mut cursor = ScrubCursor::default();
             while reader.verify_next(&mut cursor)?.is_some() {}
         }
-        Ok(writer.get_restored_damage().is_some_and(|damage| damage.starts_with(name)))
+        Ok(writer.get_restored_damage().is_some_and(|corruption| corruption.starts_with(name)))
     });
     if is_active && matches!(result, Ok(true)) {
         assert!(reopen_and_read(disk).unwrap() == *expected);
     } else {
         assert_corruption(result, name);
-        assert!(read_file(disk, name) == damaged_bytes);
+        assert!(read_file(disk, name) == corrupted_bytes);
     }
 }
 

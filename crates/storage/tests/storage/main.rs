@@ -4,6 +4,7 @@ mod derived;
 mod destroyed_sectors;
 mod disk;
 mod index;
+mod index_summary;
 mod index_upgrade;
 mod log;
 mod repair;

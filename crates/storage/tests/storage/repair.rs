@@ -49,7 +49,7 @@ impl WrittenLog {
         Self { disk, hard_state, states }
     }
 
-    fn damage_randomly(&self, rng: &mut SmallRng) {
+    fn corrupt_randomly(&self, rng: &mut SmallRng) {
         let names = self.disk.list().unwrap();
         let Some(name) = names.get(rng.random_range(0..names.len().max(1))) else { return };
         let length = read_file(&self.disk, name).len();
@@ -81,8 +81,9 @@ impl WrittenLog {
                 RepairStep::Complete => return repair.finish().map(|()| has_lost_tail),
                 RepairStep::Missing { indexes, next_term } => {
                     let (start, end) = (indexes.start as usize - 1, indexes.end as usize - 1);
-                    let has_next =
-                        |state: &&Vec<Entry>| state.get(end).is_some_and(|it| it.term == next_term);
+                    let has_next = |state: &&Vec<Entry>| {
+                        state.get(end).is_some_and(|entry| entry.term == next_term)
+                    };
                     let state = self.states.iter().find(has_next).unwrap();
                     repair.append_missing(&state[start..end.min(start + 3)])?;
                 }
@@ -104,11 +105,11 @@ fn repair_restores_the_log_or_reports_a_lost_tail_despite_crashes() {
     for seed in 0..3000 {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let log = WrittenLog::generate(rng);
-        assert!(!Salvage::scan(share_disk(&log.disk)).unwrap().is_damaged(), "seed {seed}");
-        (0..rng.random_range(1..4)).for_each(|_| log.damage_randomly(rng));
+        assert!(!Salvage::scan(share_disk(&log.disk)).unwrap().is_corrupted(), "seed {seed}");
+        (0..rng.random_range(1..4)).for_each(|_| log.corrupt_randomly(rng));
         let disk = log.disk.deep_copy();
         let salvage = Salvage::scan(share_disk(&disk)).unwrap();
-        assert!(salvage.is_damaged() || read_log(&disk.deep_copy()).is_ok(), "seed {seed}");
+        assert!(salvage.is_corrupted() || read_log(&disk.deep_copy()).is_ok(), "seed {seed}");
 
         for _ in 0..rng.random_range(0..3) {
             schedule_failure(&disk, rng, 60);
@@ -221,7 +222,53 @@ fn transient_read_errors_in_a_batch_that_exceeds_its_slot_lose_nothing() {
 }
 
 #[test]
-fn torn_tail_is_not_damage() {
+fn archived_segments_are_removed_despite_crashes_and_corruption() {
+    let mut discard_count = 0;
+    for seed in 0..1000 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let log = WrittenLog::generate(rng);
+        let (disk, expected) = (&log.disk, log.states.last().unwrap());
+        let (_, archive) = Log::open(share_disk(&disk.deep_copy()), OPTIONS).unwrap();
+        let open_log = || {
+            let (_, reader) = Log::open(share_disk(disk), OPTIONS)?;
+            reader.set_archive(std::sync::Arc::new(archive.clone()));
+            io::Result::Ok(reader)
+        };
+        let discard_all = || {
+            let reader = open_log()?;
+            while let Some(index) = reader
+                .find_next_start(0)
+                .filter(|&next_start| next_start <= log.hard_state.commit_index)
+            {
+                reader.discard_before(index, 0)?;
+            }
+            io::Result::Ok(reader.get_first_index())
+        };
+        schedule_failure(disk, rng, 40);
+        _ = discard_all().inspect_err(assert_injected);
+        crash_randomly(disk, rng);
+        let first_index = discard_all().unwrap();
+        discard_count += usize::from(first_index > 1);
+
+        log.corrupt_randomly(rng);
+        let has_lost_tail = log.repair(disk).unwrap();
+        disk.crash(seed);
+        let reader = open_log().unwrap();
+        assert_eq!(reader.get_first_index(), first_index, "seed {seed}");
+        let entries =
+            reader.read_entries(first_index, reader.get_last_index() + 1, u64::MAX).unwrap();
+        let (archived, local) = expected.split_at(first_index as usize - 1);
+        assert!(has_lost_tail || entries == local, "seed {seed}");
+        for entry in archived {
+            assert_eq!(reader.get_term(entry.index).unwrap(), entry.term, "seed {seed}");
+            assert_eq!(reader.read_entries(entry.index, entry.index + 1, 0).unwrap()[0], *entry);
+        }
+    }
+    assert!(discard_count > 300, "{discard_count}");
+}
+
+#[test]
+fn torn_tail_is_not_corruption() {
     for seed in 0..500 {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let WrittenLog { disk, hard_state, .. } = WrittenLog::generate(rng);
@@ -232,7 +279,7 @@ fn torn_tail_is_not_damage() {
         schedule_failure(&disk, rng, 9);
         _ = writer.sync();
         disk.crash(seed);
-        assert!(!Salvage::scan(share_disk(&disk)).unwrap().is_damaged(), "seed {seed}");
+        assert!(!Salvage::scan(share_disk(&disk)).unwrap().is_corrupted(), "seed {seed}");
     }
 }
 
@@ -277,7 +324,7 @@ fn segment_whose_name_has_a_wrong_first_index_is_repaired() {
         for name in log.disk.list().unwrap().iter().filter(|name| name.matches('-').count() == 2) {
             let disk = log.disk.deep_copy();
             disk.rename(name, &format!("{name}0")).unwrap();
-            assert!(Salvage::scan(share_disk(&disk)).unwrap().is_damaged(), "seed {seed}");
+            assert!(Salvage::scan(share_disk(&disk)).unwrap().is_corrupted(), "seed {seed}");
             assert!(!log.repair(&disk).unwrap(), "seed {seed}");
             assert_eq!(read_log(&disk).unwrap(), expected, "seed {seed}");
         }

@@ -28,13 +28,14 @@ impl DrainLimit {
 /// A [`DrainLimit`] from protocol version 4 on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DrainCountdown {
-    transfers_per_second: u32,
+    /// 0 if the drain is paused.
+    pub transfers_per_second: u32,
     /// At least 1.
-    remaining_ms: u64,
+    pub remaining_ms: u64,
     /// The number of decided holds at the last count.
-    decided_count: u64,
+    pub decided_count: u64,
     /// The counted time since `decided_count` last changed.
-    idle_ms: u64,
+    pub idle_ms: u64,
 }
 
 impl Administration {
@@ -69,14 +70,15 @@ impl Administration {
         });
     }
 
-    pub(super) fn remove_drain_limits(&mut self, is_removed: impl Fn(&RegionId) -> bool) {
+    /// Removes the limits of the sources for which `is_removed` holds.
+    pub fn remove_drain_limits(&mut self, is_removed: impl Fn(&RegionId) -> bool) {
         self.drain_limits.retain(|source, _| !is_removed(source));
         self.drain_countdowns.retain(|source, _| !is_removed(source));
     }
 
     /// From protocol version 4 on, replaces each of `drain_limits` by a countdown of the duration that
     /// it has left at the Unix time `time_ms`.
-    pub(super) fn start_drain_countdowns(&mut self, time_ms: u64) {
+    pub fn start_drain_countdowns(&mut self, time_ms: u64) {
         if self.protocol_version < ProtocolVersion::V4 {
             return;
         }

@@ -11,7 +11,7 @@ use std::path::Path;
 use serde::de::DeserializeOwned;
 
 use super::Format;
-use super::sample::{SampleSource, Variant};
+use super::sample::{SampleSource, Variant, list_variant_indexes};
 use crate::ProtocolVersion;
 
 /// The version of the latest release.
@@ -98,7 +98,7 @@ impl FormatSamples {
         for enum_type in source.nested_enums {
             // A recursive enum is entered once more, and no further.
             if source.path.iter().filter(|(it, _)| *it == enum_type).count() < 2 {
-                for index in 0..enum_type.1.len() {
+                for index in list_variant_indexes(enum_type) {
                     let path = [&source.path[..], &[(enum_type, index)]].concat();
                     self.insert_samples::<T>(path, is_shared);
                 }

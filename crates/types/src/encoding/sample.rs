@@ -11,6 +11,11 @@ pub(super) type EnumType = (&'static str, &'static [&'static str]);
 /// An enum and the index of a variant.
 pub(super) type Variant = (EnumType, usize);
 
+/// Iterates over the variants that have an encoding. The names of the others start with `Excluded`.
+pub(super) fn list_variant_indexes((_, names): EnumType) -> impl Iterator<Item = usize> {
+    (0..names.len()).filter(|&index| !names[index].starts_with("Excluded"))
+}
+
 /// Gives each option a value and each collection one item, so that every nested type is reached.
 #[derive(Default)]
 pub(super) struct SampleSource {
@@ -136,7 +141,7 @@ impl<'de> de::Deserializer<'de> for &mut SampleSource {
         visitor: V,
     ) -> Result<V::Value, Error> {
         let (enum_type, outer_depths) = ((name, variants), (self.depth, self.chosen_depth));
-        let mut index = 0;
+        let mut index = list_variant_indexes(enum_type).next().unwrap_or(0);
         if outer_depths == (self.chosen_count, self.chosen_count) {
             match self.path.get(self.chosen_count) {
                 Some(&(expected_type, chosen_index)) if expected_type == enum_type => {

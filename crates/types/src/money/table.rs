@@ -59,7 +59,7 @@ mod tests {
     fn released_rows_are_unchanged() {
         let released: String = TEXT.split_inclusive('\n').take(171).collect();
         let digest: String =
-            Sha256::digest(released).iter().map(|it| format!("{it:02x}")).collect();
+            Sha256::digest(released).iter().map(|byte| format!("{byte:02x}")).collect();
         assert_eq!(digest, "ab35e67c1d8bcf2d4e334b402bbcffac5fa28b68405d331493d60d58591d57be");
     }
 

@@ -1,4 +1,4 @@
-//! Two regions joined by the relay, for the tests and the benchmark.
+//! Regions joined by the relay, for the tests and the benchmark.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use tokio::sync::mpsc;
 use zledger_testbed::relay::{LinkConditions, Relay, Route};
-use zledger_wan::{Lane, PeerRegion, PeerReplica, Wan, WanConfig, WanEvent};
+use zledger_wan::{PeerRegion, PeerReplica, PriorityClass, Wan, WanConfig, WanEvent};
 
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -21,35 +21,50 @@ pub type ReplicaId = (u8, u8);
 pub struct Network {
     pub relay: Relay,
     authority: CertifiedIssuer<'static, KeyPair>,
-    /// The certificate and key of each route's target.
+    region_count: u8,
+    /// The address of each replica in `credentials`.
+    addresses: Vec<SocketAddr>,
     credentials: Vec<(ReplicaId, CertificateDer<'static>, PrivateKeyDer<'static>)>,
 }
 
 impl Network {
     pub fn new(replica_count: u8, conditions: LinkConditions) -> Self {
+        Self::with_regions(2, replica_count, conditions)
+    }
+
+    pub fn with_regions(region_count: u8, replica_count: u8, conditions: LinkConditions) -> Self {
         let mut parameters = CertificateParams::default();
         parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
         let authority = CertifiedIssuer::self_signed(parameters, KeyPair::generate().unwrap());
         let authority = authority.unwrap();
         // A private loopback address gives each network its own ports.
         let ip = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), rand::random());
-        let (mut routes, mut credentials) = (Vec::new(), Vec::new());
-        for id in (0..2).flat_map(|region| (0..replica_count).map(move |index| (region, index))) {
-            let port = 20_000 + 2 * routes.len() as u16;
-            routes.push(Route {
-                source_region: 1 - id.0,
-                destination_region: id.0,
-                listen: SocketAddr::from((ip, port)),
-                target: SocketAddr::from((ip, port + 1)),
-            });
+        let (mut routes, mut addresses, mut credentials) = (Vec::new(), Vec::new(), Vec::new());
+        let mut unused_addresses = (20_000..).map(|port| SocketAddr::from((ip, port)));
+        for id in (0..region_count)
+            .flat_map(|region| (0..replica_count).map(move |index| (region, index)))
+        {
+            let target = unused_addresses.next().unwrap();
+            addresses.push(target);
+            routes.extend((0..region_count).filter(|&source| source != id.0).map(
+                |source_region| Route {
+                    source_region,
+                    destination_region: id.0,
+                    listen: unused_addresses.next().unwrap(),
+                    target,
+                },
+            ));
             let key = KeyPair::generate().unwrap();
             let parameters = CertificateParams::new([format_server_name(id)]).unwrap();
             let certificate = parameters.signed_by(&key, &authority).unwrap();
             credentials.push((id, certificate.into(), key.into()));
         }
         let relay = Relay::start(routes, rand::random()).unwrap();
-        relay.set_conditions(0, 1, conditions).unwrap();
-        Self { relay, authority, credentials }
+        for (low, high) in (0..region_count).flat_map(|high| (0..high).map(move |low| (low, high)))
+        {
+            relay.set_conditions(low, high, conditions).unwrap();
+        }
+        Self { relay, authority, region_count, addresses, credentials }
     }
 
     pub fn create_config(&self, id: ReplicaId) -> WanConfig {
@@ -61,30 +76,31 @@ impl Network {
             WebPkiClientVerifier::builder_with_provider(roots.clone().into(), provider.clone())
                 .build()
                 .unwrap();
-        let replicas = self.credentials.iter().zip(self.relay.get_routes());
-        let ((_, certificate, key), route) =
-            replicas.clone().find(|((other, ..), _)| *other == id).unwrap();
-        let remote_replicas =
-            replicas.filter(|((other, ..), _)| other.0 != id.0).map(|((other, ..), route)| {
-                PeerReplica { address: route.listen, server_name: format_server_name(*other) }
+        let index = self.credentials.iter().position(|(other, ..)| *other == id).unwrap();
+        let (_, certificate, key) = &self.credentials[index];
+        let peers = (0..self.region_count).filter(|&region| region != id.0).map(|region| {
+            let routes = self.relay.get_routes().iter();
+            let routes = routes
+                .filter(|route| (route.source_region, route.destination_region) == (id.0, region));
+            let replicas = (0..).zip(routes).map(|(index, route)| PeerReplica {
+                address: route.listen,
+                server_name: format_server_name((region, index)),
             });
+            PeerRegion { region, bandwidth_mbit: 100, replicas: replicas.collect() }
+        });
         let identities: Vec<_> = self
             .credentials
             .iter()
             .map(|(id, certificate, _)| (*id, certificate.clone()))
             .collect();
         WanConfig {
-            listen: route.target,
+            listen: self.addresses[index],
             region: id.0,
             replica: id.1,
             min_version: 1,
-            max_version: 2,
+            max_version: 4,
             authenticator: None,
-            peers: vec![PeerRegion {
-                region: 1 - id.0,
-                bandwidth_mbit: 100,
-                replicas: remote_replicas.collect(),
-            }],
+            peers: peers.collect(),
             client_tls: rustls::ClientConfig::builder_with_provider(provider.clone())
                 .with_safe_default_protocol_versions()
                 .unwrap()
@@ -103,6 +119,7 @@ impl Network {
         }
     }
 
+    /// Cuts or heals the link between regions 0 and 1.
     pub fn set_cut(&self, is_cut: bool) {
         self.relay.set_cut(0, 1, is_cut);
         self.relay.set_cut(1, 0, is_cut);
@@ -117,7 +134,8 @@ fn format_server_name((region, replica): ReplicaId) -> String {
 pub struct Leader {
     pub wan: Wan,
     pub events: mpsc::UnboundedReceiver<(Instant, WanEvent)>,
-    remote_region: u8,
+    /// The lowest other region. The methods ignore the rest.
+    pub remote_region: u8,
 }
 
 impl Leader {
@@ -130,8 +148,8 @@ impl Leader {
         Self { wan, events, remote_region }
     }
 
-    pub fn send(&self, lane: Lane, payload: impl Into<Bytes>) {
-        self.wan.send(self.remote_region, lane, payload.into());
+    pub fn send(&self, priority_class: PriorityClass, payload: impl Into<Bytes>) {
+        self.wan.send(self.remote_region, priority_class, 1, payload.into());
     }
 
     /// Returns the next event that is not a probe reply.
@@ -139,7 +157,9 @@ impl Leader {
         let receive = async {
             loop {
                 match self.events.recv().await.unwrap().1 {
-                    WanEvent::ProbeReply { .. } => {}
+                    WanEvent::ProbeReply { .. } | WanEvent::DetourReply { .. } => {}
+                    WanEvent::Connected { region } | WanEvent::Disconnected { region }
+                        if region != self.remote_region => {}
                     event => return event,
                 }
             }

@@ -10,37 +10,51 @@ from .errors import (
     UnavailableError,
     ZledgerError,
 )
+from .feed import FeedEvent
 from .iso20022 import StatusReport
+from .listings import AuditRecord, Bank, ListedAccount, ListPage, ListQuery
 from .models import (
     Account,
     FailedItem,
     Iso20022Payment,
     OpenAccountRequest,
     Outcome,
+    ReturnLink,
+    ReturnList,
+    ReturnRequest,
     Status,
     SupplyRequest,
     Transfer,
     TransferRequest,
 )
 from .receipts import Receipt, verify_receipt
-from .reports import FeedEvent, Reconciliation, StatementPage
+from .reports import FlowReport, Reconciliation, StatementPage
 from .trust_root import TrustRoot
 
 __all__ = [
     "Account",
+    "AuditRecord",
+    "Bank",
     "Client",
     "Config",
     "FailedItem",
     "FeedEvent",
+    "FlowReport",
     "InvalidReceiptError",
     "InvalidReplyError",
     "Iso20022Payment",
+    "ListPage",
+    "ListQuery",
+    "ListedAccount",
     "OpenAccountRequest",
     "Outcome",
     "OutcomeUnknownError",
     "Receipt",
     "Reconciliation",
     "RefusedError",
+    "ReturnLink",
+    "ReturnList",
+    "ReturnRequest",
     "StatementPage",
     "Status",
     "StatusReport",

@@ -2,7 +2,7 @@
 
 import base64
 import hashlib
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from enum import IntEnum
 from typing import TypeVar
@@ -65,11 +65,13 @@ class Reader:
                 break
         raise InvalidReceiptError(f"the integer before offset {self._offset} is not canonical")
 
-    def read_variant(self, variants: Sequence[Item]) -> Item:
+    def read_variant(self, variants: Sequence[Item] | Mapping[int, Item]) -> Item:
         index = self.read_integer(32)
-        if index >= len(variants):
-            raise InvalidReceiptError(f"unsupported variant {index} before offset {self._offset}")
-        return variants[index]
+        try:
+            return variants[index]
+        except LookupError:
+            message = f"unsupported variant {index} before offset {self._offset}"
+            raise InvalidReceiptError(message) from None
 
     def read_boolean(self) -> bool:
         return self.read_variant((False, True))

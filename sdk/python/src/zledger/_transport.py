@@ -4,7 +4,7 @@ import queue
 import random
 import threading
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, field
 from http import HTTPStatus
@@ -13,6 +13,8 @@ import httpx
 from pydantic import ValidationError
 
 from ._process_local import ProcessLocal
+from ._region import LEADER_HEADER, Region
+from ._watched_socket import WatchedSocket, Watcher, watch_sockets
 from .config import Config
 from .errors import OutcomeUnknownError, RefusedError, UnavailableError, ZledgerError
 from .models import Problem
@@ -21,6 +23,8 @@ from .models import Problem
 INITIAL_SILENCE_SECONDS = 2.0
 # After one such silence, a body gets the time that it takes on a link of 256 kbit/s.
 MIN_UPLOAD_BYTES_PER_SECOND = 32_000
+# A larger body is too costly to resend only because a follower is slow to forward it.
+MAX_SMALL_BODY_BYTES = 4096
 MIN_BACKOFF_SECONDS = 0.002
 MAX_BACKOFF_SECONDS = 0.5
 DEFAULT_RETRY_AFTER_SECONDS = 1
@@ -49,32 +53,16 @@ class Call:
     """How long the server may deliberately wait before it replies."""
 
 
-@dataclass
-class _Region:
-    """The threads of a client share it. A lost update only costs one forwarded request."""
-
-    urls: Sequence[str]
-    preferred_index: int
-
-    def report_failure(self, index: int) -> None:
-        if self.preferred_index == index:
-            self.preferred_index = (index + 1) % len(self.urls)
-
-    def report_leader(self, url: str | None) -> None:
-        if url in self.urls:
-            self.preferred_index = self.urls.index(url)
-
-
 class Transport:
     """Keeps connections for each process, and prefers each region's leader."""
 
     def __init__(self, config: Config) -> None:
         self._regions = {
-            name: _Region(urls, random.randrange(len(urls)))
-            for name, urls in config.regions.items()
+            name: Region(urls, random.randrange(len(urls))) for name, urls in config.regions.items()
         }
         limits = httpx.Limits(max_connections=None, max_keepalive_connections=64)
         context = config.create_ssl_context()
+        context.sslsocket_class = WatchedSocket
         self._http = ProcessLocal(
             lambda: httpx.Client(verify=context, limits=limits, trust_env=False)
         )
@@ -91,7 +79,7 @@ class Transport:
 
 
 class _Attempts:
-    def __init__(self, http: httpx.Client, region: _Region, call: Call, timeout: float) -> None:
+    def __init__(self, http: httpx.Client, region: Region, call: Call, timeout: float) -> None:
         self._http, self._region, self._call, self._timeout = http, region, call, timeout
         self._start_time = self._attempt_time = time.monotonic()
         self._silence_seconds = INITIAL_SILENCE_SECONDS + call.wait_seconds
@@ -99,6 +87,7 @@ class _Attempts:
         self._may_have_applied = False
         self._failure_count = 0
         self._refusal_seconds: float | None = None
+        self._timed_out_indexes: set[int] = set()
         self._last_failure = "no attempt was made"
 
     def run_until_final(self) -> bytes:
@@ -125,17 +114,20 @@ class _Attempts:
 
     def _run_attempt(self, index: int) -> bytes | float:
         """Return the reply's body, or the seconds to wait before the next attempt."""
-        url = self._region.urls[index]
+        url, attempt_time = self._region.urls[index], time.monotonic()
         try:
-            response, body = self._send_request(url)
+            with watch_sockets(self._create_watcher(index)):
+                response, body = self._send_request(url)
         except httpx.TransportError as error:
             if isinstance(error, httpx.TimeoutException):
+                self._timed_out_indexes.add(index)
                 upload_seconds = len(self._call.body or b"") / MIN_UPLOAD_BYTES_PER_SECOND
                 self._silence_seconds = 2 * self._silence_seconds + upload_seconds
             return self._record_failure(index, repr(error), may_have_applied=self._is_sent)
         if not response.is_server_error:
-            self._region.report_leader(response.headers.get("zledger-leader"))
+            self._region.report_leader(response.headers.get(LEADER_HEADER))
         if response.status_code == HTTPStatus.OK:
+            self._region.report_success(time.monotonic() - attempt_time)
             return body
         try:
             problem = Problem.model_validate_json(body)
@@ -143,6 +135,23 @@ class _Attempts:
             cause = f"HTTP {response.status_code} without a problem document"
             return self._record_failure(index, cause, may_have_applied=True)
         return self._handle_problem(index, problem, response.headers.get("retry-after", ""))
+
+    def _create_watcher(self, index: int) -> Watcher | None:
+        """Return a callback that ends an attempt at `index` once another replica leads."""
+
+        def check_leader(blocked_seconds: float) -> None:
+            leader_index = self._region.find_other_leader(
+                self._http,
+                index,
+                blocked_seconds - self._call.wait_seconds,
+                self._get_remaining_seconds(),
+            )
+            # A leader that has timed out in this call may be unreachable from this client.
+            if leader_index is not None and leader_index not in self._timed_out_indexes:
+                raise ConnectionAbortedError(f"silent while replica {leader_index} leads")
+
+        is_small = len(self._call.body or b"") <= MAX_SMALL_BODY_BYTES
+        return check_leader if is_small or self._region.leader_index == index else None
 
     def _handle_problem(self, index: int, problem: Problem, retry_after: str) -> float:
         if problem.code in NO_EFFECT_CODES:

@@ -28,11 +28,11 @@ REFERENCE = re.compile(r"&(?:#0*([0-9]{1,7})|#x([0-9A-Fa-f]+)|(amp|apos|gt|lt|qu
 
 
 def parse_message(message: bytes) -> Element | None:
-    """Return the element of `message` that has the `GrpHdr`. Each tag in it is a local name."""
+    """Return the element of `message` with the `GrpHdr` or `Assgnmt`. Its tags are local names."""
     pending = [_parse_document(decode_document(message))]
     while pending:
         element = pending.pop()
-        if element.find("GrpHdr") is not None:
+        if any(child.tag in ("GrpHdr", "Assgnmt") for child in element):
             return element
         # A header can only quote a message.
         if element.tag != "AppHdr":

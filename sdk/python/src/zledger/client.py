@@ -5,9 +5,9 @@ import json
 import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
-from datetime import datetime
+from datetime import date, datetime
 from os import PathLike
-from typing import Self, TypeVar
+from typing import Literal, Self, TypeVar
 from urllib.parse import quote
 from uuid import UUID
 
@@ -17,12 +17,16 @@ from ._checkpoint_file import CheckpointFile
 from ._replies import (
     AccountRead,
     ProofSummary,
+    SupplyProofSummary,
     TransferRead,
-    check_feed_page,
+    check_feed_events,
     check_field,
+    check_flows,
+    check_listed_item,
     check_reconciliation,
     check_statement_page,
     check_status_report,
+    check_supply_record,
     get_region,
 )
 from ._transport import Call, Transport
@@ -36,23 +40,28 @@ from .errors import (
     UnknownKeyError,
     ZledgerError,
 )
+from .feed import FeedEvent, parse_feed_page
 from .iso20022 import StatusReport, check_proven_statuses, parse_status_report
+from .listings import AuditRecord, Bank, Directory, Item, ListedAccount, ListPage, ListQuery
 from .models import (
     Account,
     AccountAction,
     BatchReply,
+    CancellationRequest,
     FailedItem,
     MemberSets,
     OpenAccountRequest,
     Outcome,
     Reply,
     Request,
+    ReturnList,
+    ReturnRequest,
     SupplyRequest,
     Transfer,
     TransferRequest,
 )
 from .receipts import ProvenEvents, ReceiptFile
-from .reports import FeedEvent, FeedPage, Reconciliation, StatementPage
+from .reports import FlowReport, Reconciliation, StatementPage
 from .trust_root import TrustRoot
 
 MAX_BATCH_ITEMS = 8192
@@ -66,6 +75,7 @@ MEMBER_SET_REFRESH_SECONDS = 60
 MEMBER_SET_REFRESH_TIMEOUT_SECONDS = 1
 
 Document = TypeVar("Document", bound=Reply)
+SupplyKind = Literal["issuance", "redemption"]
 
 
 class Client:
@@ -127,6 +137,65 @@ class Client:
         accounts = [request.debit_account for request in requests]
         return self._send_batch(accounts, "/v1/transfers/batch", "transfer", requests)
 
+    def cancel_transfer(self, region: str, transfer_id: UUID) -> Outcome:
+        """Refund a transfer from `region` that is held and never left it.
+
+        For any other, raise `RefusedError` with the code `too_late` or `not_found`.
+        """
+        call = Call(region, f"/v1/transfers/{transfer_id}/cancel", body=b"{}", is_write=True)
+        return self._execute_write(call, "cancellation", transfer_id, {"id": transfer_id})
+
+    def cancel_transfers(
+        self, region: str, transfer_ids: Sequence[UUID]
+    ) -> list[Outcome | FailedItem]:
+        """Cancel up to 8,192 transfers from `region` independently."""
+        requests = [CancellationRequest(id=transfer_id) for transfer_id in transfer_ids]
+        regions = [region] * len(requests)
+        return self._send_batch(regions, "/v1/cancellations/batch", "cancellation", requests)
+
+    def return_transfer(
+        self,
+        region: str,
+        original_id: UUID,
+        request: ReturnRequest,
+        *,
+        bank: int,
+        source_region: str | None = None,
+    ) -> Outcome:
+        """Pay back part or all of a transfer that `bank` sent to the caller's account in `region`.
+
+        The outcome has the return's own transfer id. A resend returns its current status.
+        """
+        original = TransferRead(original_id, bank, source_region)
+        path, query = f"/v1/transfers/{original_id}/returns", original.build_query()
+        call = Call(region, path, query, _encode_request(request)[0], is_write=True)
+        deadline = time.monotonic() + self._timeout
+        body = self._transport.execute_call(call, self._timeout)
+        with _report_unknown_outcome():
+            outcome = _parse_document(body, Outcome)
+            events = self._verify_receipts([outcome.receipt], region, deadline)
+            event = events.get_event(outcome.position)
+            check_field("id", outcome.id, event.fields["id"])
+            original.check_return(event, request)
+            events.check_result(outcome, "transfer", event.fields)
+            self._keep_reply(body)
+        return outcome
+
+    def list_returns(
+        self,
+        region: str,
+        original_id: UUID,
+        *,
+        bank: int | None = None,
+        source_region: str | None = None,
+    ) -> ReturnList:
+        """Read the returns of a transfer that `bank`, by default the caller, sent to `region`."""
+        original = TransferRead(original_id, bank, source_region)
+        call = Call(region, f"/v1/transfers/{original_id}/returns", original.build_query())
+        reply = self._read_document(call, ReturnList)
+        original.check_returns(reply)
+        return reply
+
     def open_account(self, account: str, currency: str) -> Outcome:
         """Open `account`, unless it is open already."""
         request = OpenAccountRequest(id=account, currency=currency)
@@ -152,8 +221,39 @@ class Client:
         """Redeem money from an account, as the treasury."""
         return self._send_request(request.account, "/v1/redemptions", "redemption", request)
 
+    def suspend_bank(self, region: str, bank: int, command_id: UUID) -> Outcome:
+        """Suspend `bank` in `region`, as the operator. `command_id` is the idempotency key."""
+        return self._send_command(region, command_id, "suspend_bank", {"bank": bank})
+
+    def resume_bank(self, region: str, bank: int, command_id: UUID) -> Outcome:
+        """End the suspension of `bank` in `region`, as the operator."""
+        return self._send_command(region, command_id, "resume_bank", {"bank": bank})
+
+    def set_settlement_account(
+        self,
+        region: str,
+        account: str,
+        currency: str,
+        command_id: UUID,
+        *,
+        skip_account_check: bool = False,
+    ) -> Outcome:
+        """Make `account` its bank's default for `currency` in `region`, as the treasury.
+
+        A missing or closed account, or one in another currency, raises `RefusedError`. Any region
+        but the account's judges that as of a checkpoint.
+        """
+        entry: dict[str, object] = {"account": account, "currency": currency}
+        sent = entry | {"skip_account_check": True} if skip_account_check else entry
+        fields, recorded = ({"changes": [{"set_settlement_account": it}]} for it in (sent, entry))
+        return self._send_command(region, command_id, "change_directory", fields, recorded)
+
+    def list_banks(self, region: str) -> list[Bank]:
+        """Read the copy of the bank directory that `region` has."""
+        return self._read_document(Call(region, "/v1/directory"), Directory).banks
+
     def submit_iso20022(self, region: str, message: bytes) -> StatusReport:
-        """Send a pacs.008, pacs.009 or pacs.028 to the payer's `region`, and return its pacs.002.
+        """Send a pacs.004, pacs.008, pacs.009, pacs.028 or camt.056 to the payer's `region`.
 
         The ledger derives the ids from the message, so resending the same message is safe. Each
         status is verified against its receipt. A message that Python cannot decode is not sent,
@@ -214,8 +314,9 @@ class Client:
         fields = {name: getattr(transfer, name) for name in TransferRequest.model_fields}
         events = self._verify_receipts([transfer.receipt], region, deadline)
         events.check_result(transfer, "transfer", fields)
-        if payment := events.get_event(transfer.position).payment:
-            check_field("iso20022", transfer.iso20022, payment)
+        event = events.get_event(transfer.position)
+        check_field("iso20022", transfer.iso20022, event.payment)
+        check_field("return_of", transfer.return_of, str(event.return_of))
         return transfer
 
     def fetch_proof(
@@ -236,6 +337,44 @@ class Client:
         read.check_proof(_parse_document(body, ProofSummary), checkpoint)
         return body
 
+    def get_supply_record(self, region: str, kind: SupplyKind, request_id: UUID) -> AuditRecord:
+        """Read an issuance or a redemption with its sender, verified against its receipt."""
+        deadline = time.monotonic() + self._timeout
+        record = self._read_document(Call(region, f"/v1/{kind}s/{request_id}"), AuditRecord)
+        check_supply_record(record, region, kind, request_id)
+        self._verify_receipts([record.receipt], region, deadline).check_supply_record(record)
+        return record
+
+    def fetch_supply_proof(
+        self, region: str, kind: SupplyKind, request_id: UUID, *, checkpoint: int | None = None
+    ) -> bytes:
+        """Return the proof of an issuance or a redemption, for `zledger audit verify-proof`."""
+        path, query = f"/v1/{kind}s/{request_id}/proof", {"checkpoint": checkpoint}
+        call = Call(region, path, query, wait_seconds=SERVER_WAIT_SECONDS)
+        body = self._transport.execute_call(call, self._timeout)
+        proof = _parse_document(body, SupplyProofSummary)
+        check_supply_record(proof.record, region, kind, request_id)
+        check_field("checkpoint", proof.checkpoint, checkpoint)
+        return body
+
+    def iterate_transfers(
+        self, region: str, query: ListQuery | None = None
+    ) -> Iterator[ListPage[Transfer]]:
+        """Yield pages of the transfers that `region` sent or received, without receipts."""
+        return self._iterate_pages(region, "/v1/transfers", query, ListPage[Transfer])
+
+    def iterate_accounts(
+        self, region: str, query: ListQuery | None = None
+    ) -> Iterator[ListPage[ListedAccount]]:
+        """Yield pages of the accounts of `region`, in the order of their opening."""
+        return self._iterate_pages(region, "/v1/accounts", query, ListPage[ListedAccount])
+
+    def iterate_audit_trail(
+        self, region: str, query: ListQuery | None = None
+    ) -> Iterator[ListPage[AuditRecord]]:
+        """Yield pages of the issuances, redemptions, status changes and commands of `region`."""
+        return self._iterate_pages(region, "/v1/audit-trail", query, ListPage[AuditRecord])
+
     def iterate_events(
         self,
         region: str,
@@ -251,10 +390,12 @@ class Client:
         next_sequence = None if cursor else 1
         while True:
             query = {"cursor": cursor, "bank": bank, "limit": MAX_PAGE_ITEMS}
-            page = self._read_document(Call(region, "/v1/events", query), FeedPage)
-            check_feed_page(page, region, bank, next_sequence)
-            next_sequence = page.events[-1].sequence + 1 if page.events else next_sequence
-            yield from page.events
+            call = Call(region, "/v1/events", query)
+            page = parse_feed_page(self._transport.execute_call(call, self._timeout))
+            for events in page.decode_events():
+                check_feed_events(events, region, bank, next_sequence)
+                next_sequence = events[-1].sequence + 1
+                yield from events
             cursor = page.next_cursor
             if not page.has_more:
                 if not follow:
@@ -276,6 +417,25 @@ class Client:
                 return
             query = {"cursor": page.next_cursor}
 
+    def fetch_camt053(
+        self,
+        account: str,
+        business_date: date | None = None,
+        *,
+        start: datetime | None = None,
+        end: datetime | None = None,
+        time_zone: str | None = None,
+    ) -> bytes:
+        """Return the camt.053 of `business_date`, or of a period, dated in the IANA `time_zone`."""
+        period = {"from": _format_time(start), "to": _format_time(end)}
+        day = business_date.isoformat() if business_date else None
+        query = {**period, "date": day, "time_zone": time_zone, "format": "camt053"}
+        call = Call(get_region(account), f"{_format_account_path(account)}/statement", query)
+        body = self._transport.execute_call(call, self._timeout)
+        if not body.rstrip().endswith(b"</Document>"):
+            raise InvalidReplyError("the statement ends before </Document>")
+        return body
+
     def get_reconciliation(
         self, region: str, *, bank: int | None = None, wait_for_checkpoint: bool = True
     ) -> Reconciliation:
@@ -287,8 +447,53 @@ class Client:
         check_reconciliation(report, region, bank)
         return report
 
+    def get_flows(
+        self,
+        region: str,
+        start: datetime | None = None,
+        end: datetime | None = None,
+        *,
+        bank: int | None = None,
+        wait_for_checkpoint: bool = True,
+    ) -> FlowReport:
+        """Report the transfers to and from `region` that were held from `start` until `end`."""
+        period = {"from": _format_time(start), "to": _format_time(end)}
+        query = {**period, "bank": bank, "wait_for_checkpoint": wait_for_checkpoint}
+        wait_seconds = SERVER_WAIT_SECONDS if wait_for_checkpoint else 0
+        call = Call(region, "/v1/reconciliation/flows", query, wait_seconds=wait_seconds)
+        report = self._read_document(call, FlowReport)
+        check_flows(report, region, bank, start, end)
+        return report
+
     def _read_document(self, call: Call, model: type[Document]) -> Document:
         return _parse_document(self._transport.execute_call(call, self._timeout), model)
+
+    def _iterate_pages(
+        self, region: str, path: str, query: ListQuery | None, model: type[ListPage[Item]]
+    ) -> Iterator[ListPage[Item]]:
+        query = query or ListQuery()
+        parameters = query.model_dump(mode="json", by_alias=True)
+        while True:
+            page = self._read_document(Call(region, path, parameters), model)
+            for item in page.items:
+                check_listed_item(item, region, query)
+            yield page
+            if page.next_cursor is None:
+                return
+            parameters["cursor"] = page.next_cursor
+
+    def _send_command(
+        self,
+        region: str,
+        command_id: UUID,
+        action: str,
+        fields: Mapping[str, object],
+        recorded_fields: Mapping[str, object] | None = None,
+    ) -> Outcome:
+        body = json.dumps({"id": str(command_id), "action": {action: fields}}).encode()
+        call = Call(region, "/v1/admin/commands", body=body, is_write=True)
+        expected = {"id": command_id, **(recorded_fields or fields)}
+        return self._execute_write(call, action, command_id, expected)
 
     def _send_request(self, account: str, path: str, operation: str, request: Request) -> Outcome:
         body, fields = _encode_request(request)

@@ -10,34 +10,44 @@ from uuid import UUID
 from ._currencies import CURRENCIES
 from ._encoding import Reader
 from .errors import InvalidReceiptError
-from .models import Iso20022Payment, Status
+from .models import Iso20022Payment, ReturnLink, Status
 
 MAX_MINOR_UNITS = 10**18
 ACCOUNT_NUMBER_LIMIT = 10**14
 REGION_LIMIT = 8
 EPOCH = datetime.fromtimestamp(0, UTC)
-REASONS = (
-    "insufficient_funds",
-    "account_not_found",
-    "account_closed",
-    "account_frozen",
-    "currency_mismatch",
-    "deadline_expired",
-    "account_not_empty",
-    "supply_cap_exceeded",
-)
-MESSAGE_TYPES = ("pacs.008", "pacs.009")
+# The other reasons occur in no client's receipt.
+REASONS = {
+    0: "insufficient_funds",
+    1: "account_not_found",
+    2: "account_closed",
+    3: "account_frozen",
+    4: "currency_mismatch",
+    5: "deadline_expired",
+    6: "account_not_empty",
+    7: "supply_cap_exceeded",
+    8: "invalid_command",
+    9: "credential_revoked",
+    12: "bank_not_found",
+    14: "home_region_mismatch",
+    16: "cancelled",
+    18: "bank_suspended",
+    19: "exceeds_original",
+}
+MESSAGE_TYPES = ("pacs.008", "pacs.009", "pacs.004")
+COMMAND_OPERATIONS = ("change_directory", "suspend_bank", "resume_bank")
 
 Fields = dict[str, object]
+RequestReaders = Mapping[int, Callable[[], tuple[str, Fields]]]
 
 
 @dataclass(frozen=True)
 class Event:
-    """A request with its result, or another region's transfer with this region's decision."""
+    """A request with its result, a decision on another region's transfer, or a cancellation."""
 
     operation: str
-    """`transfer`, `open`, `freeze`, `unfreeze`, `close`, `issuance`, `redemption` or
-    `bulk_issuance`."""
+    """`transfer`, `open`, `freeze`, `unfreeze`, `close`, `issuance`, `redemption`,
+    `bulk_issuance`, `cancellation`, `suspend_bank`, `resume_bank` or `change_directory`."""
     fields: Mapping[str, object]
     """The request's fields, with the names and types of its model."""
     status: Status
@@ -46,15 +56,20 @@ class Event:
     """The ids of an ISO 20022 payment, from protocol version 2."""
     is_decision: bool = False
     """Whether the transfer's destination recorded this, and not its source."""
+    return_of: ReturnLink | None = None
+    credential: str | None = None
+    """The id of the sender's credential, if the request records it."""
 
     def is_foreign_to(self, region: str) -> bool:
         """Return whether the event is about an account that `region` does not hold."""
+        if self.operation in COMMAND_OPERATIONS:
+            return False
         if self.operation == "bulk_issuance":
             accounts = [it for it, _ in cast("list[tuple[str, Decimal]]", self.fields["items"])]
         else:
             side = "credit_account" if self.is_decision else "debit_account"
-            name = {"transfer": side, "open": "id"}.get(self.operation, "account")
-            accounts = [str(self.fields[name])]
+            names = {"transfer": side, "cancellation": side, "open": "id"}
+            accounts = [str(self.fields[names.get(self.operation, "account")])]
         return any(not account.startswith(f"{region}:") for account in accounts)
 
 
@@ -66,34 +81,77 @@ class EventDecoder:
         self._reader = reader
         self._region_names = region_names
         self._payment: Iso20022Payment | None = None
+        self._return_link: ReturnLink | None = None
+        self._credential: str | None = None
 
     def read_event(self) -> Event:
-        """Read a `Request` or a `Decision`. No reply has a receipt for any other event."""
-        self._payment = None
-        event = self._reader.read_variant((self._read_request_event, self._read_decision))()
-        return replace(event, payment=self._payment) if self._payment else event
+        """Read a `Request`, `Decision` or `Cancellation`. No reply has a receipt for another."""
+        self._payment = self._return_link = self._credential = None
+        readers = {0: self._read_request_event, 1: self._read_decision, 5: self._read_cancellation}
+        event = self._reader.read_variant(readers)()
+        if self._payment or self._return_link:
+            return replace(event, payment=self._payment, return_of=self._return_link)
+        return event
 
     def _read_request_event(self) -> Event:
-        readers: Sequence[Callable[[], tuple[str, Fields]]] = (
-            lambda: ("transfer", self._read_transfer()),
-            lambda: ("open", {"id": self._read_account(), "currency": self._read_currency()[0]}),
-            self._read_status_change,
-            lambda: ("issuance", self._read_supply_change()),
-            lambda: ("redemption", self._read_supply_change()),
-            lambda: ("bulk_issuance", self._read_bulk_issuance()),
-        )
+        readers: RequestReaders = {
+            0: lambda: ("transfer", self._read_transfer()),
+            1: lambda: ("open", {"id": self._read_account(), "currency": self._read_currency()[0]}),
+            **self._list_operation_readers(None),
+            6: self._read_command,
+            8: self._read_attributed_request,
+        }
         operation, fields = self._reader.read_variant(readers)()
         status = self._reader.read_variant((Status.SETTLED, Status.HELD, Status.REJECTED))
         if status is Status.HELD:
             self._reader.read_integer()
         reason = self._read_reason() if status is Status.REJECTED else None
-        return Event(operation, fields, status, reason)
+        return Event(operation, fields, status, reason, credential=self._credential)
+
+    def _read_command(self) -> tuple[str, Fields]:
+        """Read an administration command of a type that the client sends."""
+        command_id, self._credential = self._read_id(), self._reader.read_bytes(32).hex()
+        readers: RequestReaders = {5: self._read_directory_changes, 14: self._read_suspension}
+        operation, fields = self._reader.read_variant(readers)()
+        return operation, {"id": command_id, **fields}
+
+    def _read_directory_changes(self) -> tuple[str, Fields]:
+        def read_change() -> Fields:
+            name = self._reader.read_variant({3: "set_settlement_account"})
+            return {name: {"account": self._read_account(), "currency": self._read_currency()[0]}}
+
+        return "change_directory", {"changes": self._reader.read_list(read_change)}
+
+    def _read_suspension(self) -> tuple[str, Fields]:
+        self._reader.raise_version(4)
+        fields: Fields = {"bank": self._reader.read_integer(16)}
+        return "suspend_bank" if self._reader.read_boolean() else "resume_bank", fields
+
+    def _read_attributed_request(self) -> tuple[str, Fields]:
+        self._reader.raise_version(4)
+        self._credential = self._reader.read_bytes(32).hex()
+        reference = self._reader.read_optional(self._reader.read_text)
+        return self._reader.read_variant(self._list_operation_readers(reference))()
+
+    def _list_operation_readers(self, reference: str | None) -> RequestReaders:
+        fields: Fields = {"reference": reference}
+        return {
+            2: self._read_status_change,
+            3: lambda: ("issuance", self._read_supply_change() | fields),
+            4: lambda: ("redemption", self._read_supply_change() | fields),
+            5: lambda: ("bulk_issuance", self._read_bulk_issuance() | fields),
+        }
 
     def _read_decision(self) -> Event:
         self._reader.read_integer()
         fields, refusal = self._read_transfer(), self._reader.read_optional(self._read_reason)
         status = Status.REFUNDED if refusal else Status.SETTLED
         return Event("transfer", fields, status, refusal, is_decision=True)
+
+    def _read_cancellation(self) -> Event:
+        self._reader.raise_version(4)
+        self._reader.read_integer()
+        return Event("cancellation", self._read_transfer(), Status.REFUNDED, self._read_reason())
 
     def _read_transfer(self) -> Fields:
         return {
@@ -107,13 +165,40 @@ class EventDecoder:
 
     def _read_reference(self) -> str | None:
         """Return the text of a reference, which for a payment is its `EndToEndId`."""
+        read_text = self._reader.read_text
+        variants: Sequence[tuple[int, Callable[[], str | None]]] = (
+            (1, lambda: None),
+            (1, read_text),
+            (2, self._read_payment),
+            (2, read_text),
+            (3, self._read_payment_with_origin),
+            (4, self._read_return),
+        )
+        version, read_variant = self._reader.read_variant(variants)
+        self._reader.raise_version(version)
+        return read_variant()
+
+    def _read_return(self) -> str | None:
         reader = self._reader
-        kind = reader.read_variant((None, "text", "payment", "literal", "payment_with_origin"))
-        if kind in ("payment", "literal"):
-            reader.raise_version(2)
-        if kind in (None, "text", "literal"):
-            return reader.read_text() if kind else None
+        original_id = self._read_id()
+        _height, _index = reader.read_integer(), reader.read_integer(32)
+        number, _returnable_amount = reader.read_byte(), reader.read_integer()
+        self._return_link = ReturnLink(
+            original_id=original_id,
+            number=number,
+            return_id=reader.read_text(),
+            reason_code=reader.read_optional(reader.read_text),
+        )
+        text = reader.read_optional(reader.read_text)
+        reader.read_optional(self._read_payment)
+        _is_flagged = reader.read_boolean()
+        return text
+
+    def _read_payment(self) -> str:
+        reader = self._reader
         message_type, end_to_end_id = reader.read_variant(MESSAGE_TYPES), reader.read_text()
+        if message_type == "pacs.004":
+            reader.raise_version(4)
         self._payment = Iso20022Payment(
             message_type=message_type,
             end_to_end_id=end_to_end_id,
@@ -122,13 +207,15 @@ class EventDecoder:
             uetr=reader.read_optional(self._read_id),
             rejection_code=self._read_rejection_code(),
         )
-        if kind == "payment_with_origin":
-            reader.raise_version(3)
-            _message_digest = reader.read_bytes(8)
-            _content_digest = reader.read_bytes(8)
-            _settlement_day = reader.read_optional(reader.read_integer)
-            _is_flagged = reader.read_boolean()
-            _sibling_count = reader.read_integer()
+        return end_to_end_id
+
+    def _read_payment_with_origin(self) -> str:
+        reader, end_to_end_id = self._reader, self._read_payment()
+        _message_digest = reader.read_bytes(8)
+        _content_digest = reader.read_bytes(8)
+        _settlement_day = reader.read_optional(reader.read_integer)
+        _is_flagged = reader.read_boolean()
+        _sibling_count = reader.read_integer()
         return end_to_end_id
 
     def _read_rejection_code(self) -> str | None:
@@ -177,7 +264,10 @@ class EventDecoder:
         return UUID(bytes=self._reader.read_bytes(16))
 
     def _read_reason(self) -> str:
-        return self._reader.read_variant(REASONS)
+        reason = self._reader.read_variant(REASONS)
+        if reason in ("cancelled", "bank_suspended", "exceeds_original"):
+            self._reader.raise_version(4)
+        return reason
 
 
 def read_time(reader: Reader) -> datetime:

@@ -59,6 +59,12 @@ class OpenAccountRequest(Request):
     currency: str
 
 
+class CancellationRequest(Request):
+    """A request to cancel the transfer `id`."""
+
+    id: UUID
+
+
 class TransferRequest(Request):
     """A request to move money. Store `id` before sending: it is the idempotency key."""
 
@@ -72,6 +78,17 @@ class TransferRequest(Request):
     """The time after which the credit account's region refuses the credit, in milliseconds."""
 
 
+class ReturnRequest(Request):
+    """A request to pay a transfer back. `return_id` is its key among that transfer's returns."""
+
+    return_id: str
+    amount: RequestAmount
+    currency: str
+    reason_code: str | None = None
+    """An ISO 20022 return reason, such as `AC04`."""
+    reference: str | None = None
+
+
 class SupplyRequest(Request):
     """The treasury's request to issue or redeem money."""
 
@@ -79,6 +96,7 @@ class SupplyRequest(Request):
     account: AccountId
     amount: RequestAmount
     currency: str
+    reference: str | None = None
 
 
 class Status(StrEnum):
@@ -153,6 +171,15 @@ class Iso20022Payment(Reply):
     rejection_code: str | None = None
 
 
+class ReturnLink(Reply):
+    """What links a return to its original."""
+
+    original_id: UUID
+    number: int
+    return_id: str
+    reason_code: str | None = None
+
+
 class Transfer(Reply):
     """A recorded transfer with its current status."""
 
@@ -163,11 +190,22 @@ class Transfer(Reply):
     currency: str
     reference: str | None = None
     iso20022: Iso20022Payment | None = None
+    return_of: ReturnLink | None = None
     deadline: AwareDatetime | None = None
     status: Status
     reason: str | None = None
     position: Position
+    time: AwareDatetime | None = None
+    """The time of the block at `position`. Only a replica of release 0.1 omits it."""
     receipt: str | None = Field(default=None, repr=False)
+
+
+class ReturnList(Reply):
+    """The returns of one original, without receipts."""
+
+    returnable_amount: Amount
+    currency: str
+    returns: list[Transfer]
 
 
 class Account(Reply):

@@ -17,6 +17,7 @@ from typing import BinaryIO
 from ._encoding import Reader, Tag, compute_range_root, decode_base64
 from .errors import InvalidReceiptError
 from .events import Event, EventDecoder, read_block_time
+from .listings import AuditRecord
 from .models import MemberSets, Outcome, Position, Status, Transfer
 from .trust_root import Signature, TrustRoot
 
@@ -88,21 +89,36 @@ class ProvenEvents:
                 self._events[receipt.region, receipt.height, index] = event
 
     def check_result(
-        self, result: Outcome | Transfer, operation: str, fields: Mapping[str, object]
+        self, result: Outcome | Transfer | AuditRecord, operation: str, fields: Mapping[str, object]
     ) -> None:
         """Check that the event at the position of `result` has its status and this request.
 
         A receipt covers only a transfer's first event. The end of a hold needs an inclusion proof.
         """
         event = self.get_event(result.position)
-        if (event.operation, event.fields) != (operation, fields):
+        # A cancellation names only the id of the transfer that its event repeats.
+        actual = {"id": event.fields["id"]} if operation == "cancellation" else event.fields
+        if (event.operation, actual) != (operation, fields):
             raise InvalidReceiptError(f"the receipt of {result.id} is of another request: {event}")
         is_equal = (result.status, result.reason) == (event.status, event.reason)
         # A hold can have ended since, and a refusal is `held` until its refund is known.
         is_later = event.status is Status.HELD and result.status is not Status.REJECTED
-        is_earlier = event.status is Status.REFUNDED and result.status is Status.HELD
+        is_refusal = (event.operation, event.status) == ("transfer", Status.REFUNDED)
+        is_earlier = is_refusal and result.status is Status.HELD
         if not (is_equal or is_later or is_earlier):
             raise InvalidReceiptError(f"{result.id} is {result.status}; its receipt has {event}")
+
+    def check_supply_record(self, record: AuditRecord) -> None:
+        """Check the request, status and credential of an issuance or a redemption."""
+        names = ["id", "currency", "reference"]
+        fields = {name: getattr(record, name) for name in names}
+        if record.operation == "bulk_issuance":
+            fields["items"] = [(item.account, item.amount) for item in record.items]
+        else:
+            fields |= {"account": record.account, "amount": record.amount}
+        self.check_result(record, record.operation, fields)
+        if record.credential != (event := self.get_event(record.position)).credential:
+            raise InvalidReceiptError(f"the receipt of {record.id} has another sender: {event}")
 
     def get_event(self, position: Position) -> Event:
         """Return the event at `position`, or raise `InvalidReceiptError`."""

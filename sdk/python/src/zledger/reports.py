@@ -1,11 +1,11 @@
-"""The documents of the event feed, statements and the reconciliation report."""
+"""The documents of statements and the reconciliation report."""
 
-from typing import Literal
+from typing import Generic, Literal, TypeVar
 from uuid import UUID
 
 from pydantic import AwareDatetime, Field
 
-from .models import Amount, Iso20022Payment, Position, Reply
+from .models import Amount, Iso20022Payment, Position, Reply, ReturnLink
 
 
 class Tally(Reply):
@@ -13,33 +13,6 @@ class Tally(Reply):
 
     count: int
     amount: Amount
-
-
-class FeedEvent(Reply):
-    """Something that happened to one of a bank's accounts. `cursor` resumes the feed after it."""
-
-    sequence: int
-    cursor: str
-    kind: str
-    time: AwareDatetime
-    original_time: AwareDatetime | None = None
-    position: Position
-    id: UUID
-    account: str
-    counterparty: str | None = None
-    amount: Amount | None = None
-    currency: str | None = None
-    reference: str | None = None
-    iso20022: Iso20022Payment | None = None
-    reason: str | None = None
-
-
-class FeedPage(Reply):
-    """Consecutive events of one bank in one region."""
-
-    events: list[FeedEvent]
-    next_cursor: str
-    has_more: bool
 
 
 class StatementEntry(Reply):
@@ -57,6 +30,7 @@ class StatementEntry(Reply):
     balance: Amount
     reference: str | None = None
     iso20022: Iso20022Payment | None = None
+    return_of: ReturnLink | None = None
     reason: str | None = None
 
 
@@ -70,6 +44,7 @@ class OpenHold(Reply):
     amount: Amount
     reference: str | None = None
     iso20022: Iso20022Payment | None = None
+    return_of: ReturnLink | None = None
 
 
 class StatementTotals(Reply):
@@ -149,6 +124,8 @@ class Totals(Reply):
     available: Amount
     held: Amount
     in_flight: Amount
+    shortfall: Amount | None = None
+    """The part of `issued` that a readmission created, and that is not cleared."""
 
 
 class Reconciliation(Reply):
@@ -163,3 +140,52 @@ class Reconciliation(Reply):
     stopped_regions: list[str]
     """The regions that an alarm has stopped. Unless it is empty, the ledger does not reconcile,
     although the equations hold."""
+
+
+class Flow(Reply):
+    """The transfers of one currency between two banks. The receiving bank gets only `credited`."""
+
+    sending_bank: int
+    receiving_bank: int
+    currency: str
+    credited: Tally
+
+
+class OutgoingFlow(Flow):
+    """A flow as its source knows it: `sent = credited + refunded + open`."""
+
+    sent: Tally | None = None
+    refunded: Tally | None = None
+    open: Tally | None = None
+    refunds: list[RefundTally] = Field(default_factory=list)
+
+
+class IncomingFlow(Flow):
+    """A flow as its destination has decided it."""
+
+    refused: Tally | None = None
+
+
+Row = TypeVar("Row", bound=Flow)
+
+
+class ChannelFlows(Reply, Generic[Row]):
+    """One side of the channel between two regions. Its rows no longer change once it `is_final`."""
+
+    source: str
+    destination: str
+    is_final: bool
+    rows: list[Row]
+
+
+class FlowReport(Reply):
+    """The transfers to and from one region that were held in a period of whole seconds."""
+
+    start: AwareDatetime | None = Field(default=None, alias="from")
+    end: AwareDatetime | None = Field(default=None, alias="to")
+    checkpoint: int
+    root: str
+    is_covered: bool
+    outgoing: list[ChannelFlows[OutgoingFlow]]
+    incoming: list[ChannelFlows[IncomingFlow]]
+    stopped_regions: list[str]

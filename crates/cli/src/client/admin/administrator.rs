@@ -65,7 +65,7 @@ impl Administrator {
     ) -> BTreeMap<&str, RegionResult<T>> {
         let results = join_all(self.regions.iter().map(|region| call(region))).await;
         let results = results.into_iter().map(|result| match result {
-            Ok(answer) => RegionResult::Answered(answer),
+            Ok(response) => RegionResult::Answered(response),
             Err(error) => RegionResult::Failed {
                 is_outcome_unknown: error.is_outcome_unknown(),
                 error: error.to_string(),
@@ -85,12 +85,20 @@ impl Administrator {
         &self,
         build_action: impl AsyncFn(&str) -> Result<AdminAction, Error>,
     ) -> Result<()> {
-        let id = resolve_request_id(self.id);
-        let send = async |region: &str| {
+        self.apply_command(async |region, id| {
             let request = AdminRequest { id, action: build_action(region).await? };
             self.session.client.send_admin_command(region, &request).await
-        };
-        let regions = &self.call_regions(send).await;
+        })
+        .await
+    }
+
+    /// Like [`Self::apply_action`], where `send` sends the command with its id to one region.
+    pub async fn apply_command(
+        &self,
+        send: impl AsyncFn(&str, Uuid) -> Result<Outcome<Uuid>, Error>,
+    ) -> Result<()> {
+        let id = resolve_request_id(self.id);
+        let regions = &self.call_regions(async |region| send(region, id).await).await;
         let rows = regions.iter().map(|(&region, result)| [region.into(), format_result(result)]);
         let text = format!("command {id}\n{}", format_table(["REGION", "RESULT"], rows));
         print_document(self.json, &CommandReport { id, regions }, &text)?;
@@ -114,7 +122,7 @@ impl Administrator {
 }
 
 /// Fails if a region did not answer a read.
-pub fn require_answers<T>(results: &BTreeMap<&str, RegionResult<T>>) -> Result<()> {
+pub fn require_responses<T>(results: &BTreeMap<&str, RegionResult<T>>) -> Result<()> {
     for (region, result) in results {
         if let RegionResult::Failed { error, .. } = result {
             bail!("cannot read from {region}: {error}");

@@ -2,12 +2,13 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
+use zledger_client::Error;
 use zledger_client::api::{
     Account, AccountId, AccountStatus, AdminAction, AdminRequest, Bank, Currency, DebitScope,
     DirectoryChange, OutcomeStatus, ProblemCode,
 };
 
-use super::administrator::{Administrator, RegionResult, require_answers};
+use super::administrator::{Administrator, RegionResult, require_responses};
 use crate::client::output::{format_status, format_table, print_document, resolve_request_id};
 
 #[derive(Subcommand)]
@@ -37,9 +38,19 @@ pub enum Command {
         #[arg(long, value_name = "SCOPE", value_parser = parse_debit_scope)]
         debit_scope: Option<DebitScope>,
     },
+    /// Stop a bank from opening accounts, and from sending or receiving new transfers
+    Suspend {
+        /// The bank's number
+        bank: u16,
+    },
+    /// End a bank's suspension
+    Resume {
+        /// The bank's number
+        bank: u16,
+    },
 }
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub struct Entries {
     /// The bank's number
     bank: u16,
@@ -56,7 +67,7 @@ impl Command {
     /// Returns whether the command needs the treasury's credential.
     pub fn affects_routing(&self) -> bool {
         match self {
-            Self::List => false,
+            Self::List | Self::Suspend { .. } | Self::Resume { .. } => false,
             Self::Add { entries: Entries { identifiers, settlement_accounts, .. }, .. } => {
                 !identifiers.is_empty() || !settlement_accounts.is_empty()
             }
@@ -69,6 +80,12 @@ pub async fn run(mut administrator: Administrator, command: Command) -> Result<(
     let mut is_new_bank = false;
     let (mut changes, entries): (Vec<_>, _) = match command {
         Command::List => return list_banks(&administrator).await,
+        Command::Suspend { bank } => {
+            return administrator.apply_action(AdminAction::SuspendBank { bank }).await;
+        }
+        Command::Resume { bank } => {
+            return administrator.apply_action(AdminAction::ResumeBank { bank }).await;
+        }
         Command::Add { entries, home } => {
             is_new_bank = !check_home_region(&administrator, entries.bank, &home).await?;
             (
@@ -87,9 +104,11 @@ pub async fn run(mut administrator: Administrator, command: Command) -> Result<(
         }
     };
     let (bank, settlement_accounts) = (entries.bank, entries.settlement_accounts.clone());
-    changes.extend(entries.list_changes()?);
+    let is_addition = matches!(changes.first(), Some(DirectoryChange::AddBank { .. }));
+    let confirmed_changes = [changes.clone(), entries.list_changes(true)?].concat();
+    changes.extend(entries.list_changes(false)?);
     // A new bank has no account yet.
-    if !matches!(changes.first(), Some(DirectoryChange::AddBank { .. })) {
+    if !is_addition {
         for (currency, id) in &settlement_accounts {
             check_settlement_account(&administrator, bank, currency, id).await?;
         }
@@ -103,7 +122,25 @@ pub async fn run(mut administrator: Administrator, command: Command) -> Result<(
         let id = *administrator.id.insert(resolve_request_id(administrator.id));
         apply_in_first_region(&administrator, AdminRequest { id, action: action.clone() }).await?;
     }
-    administrator.apply_action(action).await
+    if is_addition {
+        return administrator.apply_action(action).await;
+    }
+    // The accounts are checked above. Another region may not see them yet, or be cut off from theirs.
+    let confirmed_action = AdminAction::ChangeDirectory { changes: confirmed_changes };
+    let send_command = async |region: &str, id| {
+        let send_action = async |action: &AdminAction| {
+            let request = AdminRequest { id, action: action.clone() };
+            administrator.session.client.send_admin_command(region, &request).await
+        };
+        match send_action(&confirmed_action).await {
+            // A replica of release 0.3 has neither the check nor the field.
+            Err(Error::Refused(problem)) if problem.detail.contains("skip_account_check") => {
+                send_action(&action).await
+            }
+            result => result,
+        }
+    };
+    administrator.apply_command(send_command).await
 }
 
 /// Every new bank is added first in the region with the lowest name. Its chain orders concurrent
@@ -126,14 +163,18 @@ async fn apply_in_first_region(administrator: &Administrator, request: AdminRequ
 }
 
 impl Entries {
-    fn list_changes(self) -> Result<Vec<DirectoryChange>> {
-        let Self { bank, identifiers, settlement_accounts } = self;
+    fn list_changes(&self, skip_account_check: bool) -> Result<Vec<DirectoryChange>> {
+        let Self { bank, identifiers, settlement_accounts } = self.clone();
         let add_identifier = |identifier| DirectoryChange::AddIdentifier { bank, identifier };
         let mut changes: Vec<_> = identifiers.into_iter().map(add_identifier).collect();
         for (currency, account) in settlement_accounts {
             let is_own = account.split(':').nth(1) == Some(&bank.to_string());
             ensure!(is_own, "{account:?} is not an account of bank {bank}");
-            changes.push(DirectoryChange::SetSettlementAccount { account, currency });
+            changes.push(DirectoryChange::SetSettlementAccount {
+                account,
+                currency,
+                skip_account_check,
+            });
         }
         Ok(changes)
     }
@@ -191,7 +232,9 @@ async fn check_home_region(administrator: &Administrator, bank: u16, home: &str)
     let reads = session.cluster.regions.keys().map(|region| session.client.get_directory(region));
     let results = futures_util::future::join_all(reads).await;
     let entries = results.iter().flatten().flat_map(|directory| &directory.banks);
-    if let Some(entry) = entries.clone().find(|it| it.bank == bank && it.home_region != home) {
+    if let Some(entry) =
+        entries.clone().find(|entry| entry.bank == bank && entry.home_region != home)
+    {
         bail!("bank {bank} already has the home region {}, not {home}", entry.home_region);
     }
     // The command that first added the bank has made this check in every region.
@@ -222,7 +265,7 @@ async fn list_banks(administrator: &Administrator) -> Result<()> {
     entries.sort_by_key(|(bank, _)| bank.bank);
     let rows = entries.iter().map(|(bank, regions)| format_row(bank, regions));
     let mut text = format_table(
-        ["BANK", "HOME", "RECORDED IN", "BICS", "SETTLEMENT ACCOUNTS", "DEBIT SCOPE"],
+        ["BANK", "HOME", "RECORDED IN", "BICS", "SETTLEMENT ACCOUNTS", "DEBIT SCOPE", "STATUS"],
         rows,
     );
     for result in results.values() {
@@ -234,10 +277,10 @@ async fn list_banks(administrator: &Administrator) -> Result<()> {
         }
     }
     print_document(administrator.json, &results, &text)?;
-    require_answers(&results)
+    require_responses(&results)
 }
 
-fn format_row(bank: &Bank, regions: &[&str]) -> [String; 6] {
+fn format_row(bank: &Bank, regions: &[&str]) -> [String; 7] {
     let accounts = bank.settlement_accounts.iter().map(|(currency, id)| format!("{currency}={id}"));
     [
         bank.bank.to_string(),
@@ -246,5 +289,6 @@ fn format_row(bank: &Bank, regions: &[&str]) -> [String; 6] {
         bank.identifiers.join(","),
         accounts.collect::<Vec<_>>().join(","),
         serde_json::json!(bank.debit_scope).as_str().unwrap_or_default().to_owned(),
+        if bank.is_suspended { "suspended" } else { "active" }.to_owned(),
     ]
 }

@@ -14,7 +14,7 @@ use zledger_types::CredentialId;
 
 use self::initial::record_initial_credentials;
 use self::rotation::rotate_credential;
-use super::administrator::{Administrator, RegionResult, require_answers};
+use super::administrator::{Administrator, RegionResult, require_responses};
 use crate::client::output::{format_table, print_document};
 
 #[derive(Subcommand)]
@@ -98,12 +98,13 @@ async fn resolve_id(administrator: &Administrator, target: &str) -> Result<Strin
             .to_string());
     };
     let client = &administrator.session.client;
-    let results = administrator.call_regions(async |it| client.list_credentials(it).await).await;
+    let results =
+        administrator.call_regions(async |region| client.list_credentials(region).await).await;
     let is_listed = results.values().any(|result| {
-        matches!(result, RegionResult::Answered(list) if list.iter().any(|it| it.id == id))
+        matches!(result, RegionResult::Answered(list) if list.iter().any(|credential| credential.id == id))
     });
     if !is_listed {
-        require_answers(&results)?;
+        require_responses(&results)?;
     }
     ensure!(is_listed, "no region lists credential {id}; pass its certificate file instead");
     Ok(id)
@@ -111,7 +112,8 @@ async fn resolve_id(administrator: &Administrator, target: &str) -> Result<Strin
 
 async fn print_list(administrator: &Administrator) -> Result<()> {
     let client = &administrator.session.client;
-    let results = administrator.call_regions(async |it| client.list_credentials(it).await).await;
+    let results =
+        administrator.call_regions(async |region| client.list_credentials(region).await).await;
     let mut rows = Vec::new();
     for (&region, result) in &results {
         if let RegionResult::Answered(list) = result {
@@ -121,7 +123,7 @@ async fn print_list(administrator: &Administrator) -> Result<()> {
     rows.sort();
     let text = format_table(["ROLE", "ID", "REGION", "STATUS", "EXPIRES", "HOLDER"], rows);
     print_document(administrator.json, &results, &text)?;
-    require_answers(&results)
+    require_responses(&results)
 }
 
 fn format_row(region: &str, credential: &Credential) -> [String; 6] {
@@ -129,6 +131,6 @@ fn format_row(region: &str, credential: &Credential) -> [String; 6] {
     let status = if revoked_height.is_some() { "revoked" } else { "active" };
     let expiry = expires_at.map(|time| time.strftime("%F").to_string());
     let [principal, expiry, holder] =
-        [principal, expiry, holder].map(|it| it.unwrap_or("-".into()));
+        [principal, expiry, holder].map(|field| field.unwrap_or("-".into()));
     [principal, id, region.to_owned(), status.to_owned(), expiry, holder]
 }

@@ -5,7 +5,7 @@ use clap::{Args, Subcommand};
 use zledger_client::api::{AdminAction, LimitSettings, LimitStatus};
 use zledger_types::Limit;
 
-use super::administrator::{Administrator, RegionResult, require_answers};
+use super::administrator::{Administrator, RegionResult, require_responses};
 use crate::client::output::{format_table, print_document};
 
 #[derive(Subcommand)]
@@ -61,7 +61,7 @@ pub async fn run(administrator: &Administrator, command: Command) -> Result<()> 
     let (Target { bank }, values) = match command {
         Command::Set { target, values } => (target, values.list_values()),
         Command::Reset(target) => {
-            (target, Limit::ADJUSTABLE.map(|it| (it.get_name(), None)).into())
+            (target, Limit::ADJUSTABLE.map(|limit| (limit.get_name(), None)).into())
         }
         Command::Usage => return show_usage(administrator).await,
     };
@@ -92,7 +92,9 @@ async fn show_usage(administrator: &Administrator) -> Result<()> {
         banks.sort_by_key(|(number, _)| number.len());
         for (bank, usage) in banks {
             let format_usage = |name| {
-                usage.get(name).map_or("-".into(), |it| format!("{}/{}", it.used, it.capacity))
+                usage
+                    .get(name)
+                    .map_or("-".into(), |usage| format!("{}/{}", usage.used, usage.capacity))
             };
             let [writes, rejections, accounts, disk, memory] = NAMES.map(format_usage);
             rows.push([
@@ -116,5 +118,5 @@ async fn show_usage(administrator: &Administrator) -> Result<()> {
         "MEMORY",
     ];
     print_document(administrator.json, &results, &format_table(header, rows))?;
-    require_answers(&results)
+    require_responses(&results)
 }

@@ -14,7 +14,8 @@ use zledger_client::api::{
     AdminAction, AdminRequest, Member, MemberSets, OutcomeStatus, ProblemCode, Status, Uuid,
 };
 use zledger_client::{Client, ClientConfig};
-use zledger_types::{MAX_REPLICA_COUNT, MemberChangeError};
+use zledger_state::rules::{MemberChangeError, derive_successor};
+use zledger_types::MAX_REPLICA_COUNT;
 
 use super::Administrator;
 use crate::client::output::{format_table, print_document};
@@ -24,7 +25,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_LEARNER_DELAY: Duration = Duration::from_secs(1);
 /// A learner whose height stays the same for this long is given up on. Its rejoin may take longer.
 const STALL_TIMEOUT: Duration = Duration::from_secs(60);
-const HANDOVER_TIMEOUT: Duration = Duration::from_secs(10);
+const LEADERSHIP_TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -245,10 +246,10 @@ impl<'a> Region<'a> {
             .with_context(|| format!("cannot add replica {index}"))
     }
 
-    /// Waits until the learner is proven and executes blocks as they are committed. As a voter, its
-    /// signature of each head may be needed.
+    /// Waits until the learner is recovered and executes blocks as they are committed. As a voter,
+    /// its signature of each head may be needed.
     async fn wait_for_learner(&self, index: u8, replica_client: &Client) -> Result<()> {
-        let (mut height, mut progressed_at) = (0, Instant::now());
+        let (mut height, mut installation, mut progressed_at) = (0, None, Instant::now());
         loop {
             let target_height = self.read_current_status().await?.height;
             let target_time = Instant::now();
@@ -257,7 +258,10 @@ impl<'a> Region<'a> {
                 if status.height >= target_height {
                     return Ok(());
                 }
-                if std::mem::replace(&mut height, status.height) != status.height {
+                // The height stays 0 while the learner installs a snapshot.
+                let part = status.waiting_for.filter(|reason| reason.contains("installation"));
+                if (status.height, &part) != (height, &installation) {
+                    (height, installation) = (status.height, part);
                     progressed_at = Instant::now();
                 }
                 ensure!(
@@ -268,7 +272,10 @@ impl<'a> Region<'a> {
                 );
                 tokio::time::sleep(POLL_INTERVAL).await;
             }
-            eprintln!("learner {index} is at height {height} of {target_height}");
+            match &installation {
+                Some(reason) => eprintln!("learner {index} is waiting for {reason}"),
+                None => eprintln!("learner {index} is at height {height} of {target_height}"),
+            }
         }
     }
 
@@ -308,11 +315,16 @@ impl<'a> Region<'a> {
         let start_time = Instant::now();
         loop {
             match self.get_leader().await? {
-                Some(leader) if successor.map_or(previous != Some(leader), |it| it == leader) => {
+                Some(leader)
+                    if successor.map_or(previous != Some(leader), |chosen| chosen == leader) =>
+                {
                     return Ok(());
                 }
-                leader if start_time.elapsed() >= HANDOVER_TIMEOUT => {
-                    bail!("after {HANDOVER_TIMEOUT:?}, the leader of {} is {leader:?}", self.name)
+                leader if start_time.elapsed() >= LEADERSHIP_TRANSFER_TIMEOUT => {
+                    bail!(
+                        "after {LEADERSHIP_TRANSFER_TIMEOUT:?}, the leader of {} is {leader:?}",
+                        self.name
+                    )
                 }
                 _ => tokio::time::sleep(POLL_INTERVAL).await,
             }
@@ -378,7 +390,7 @@ impl<'a> Region<'a> {
         let region = genesis.find_region(self.name).context("the trust root lacks the region")?;
         let history = genesis.get_member_history().as_ref().clone();
         let membership = Membership { region, history, pending: None };
-        Ok(membership.derive_successor(&change, LATEST_HEIGHT).map(drop)?)
+        Ok(derive_successor(&membership, &change, LATEST_HEIGHT).map(drop)?)
     }
 
     async fn get_leader(&self) -> Result<Option<u8>> {

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use zledger_client::api::Settings;
 
-use super::administrator::{Administrator, RegionResult, require_answers};
+use super::administrator::{Administrator, RegionResult, require_responses};
 use crate::client::output::{format_table, print_document};
 
 pub async fn run(administrator: &Administrator) -> Result<()> {
@@ -19,7 +19,7 @@ pub async fn run(administrator: &Administrator) -> Result<()> {
     }
     let text = format_table(["REGION", "SETTING", "VALUE"], rows);
     print_document(administrator.json, &results, &text)?;
-    require_answers(&results)
+    require_responses(&results)
 }
 
 fn list_settings(settings: &Settings) -> Result<Vec<(String, String)>> {
@@ -28,8 +28,12 @@ fn list_settings(settings: &Settings) -> Result<Vec<(String, String)>> {
     let thresholds = thresholds.map(|(name, value)| (format!("link.{name}"), value.to_string()));
     let limits = (settings.drain_limits.iter())
         .map(|(source, limit)| (format!("drain from {source}"), limit.to_string()));
+    let detours = settings.detours.iter().map(|(peer, &is_allowed)| {
+        (format!("detour to {peer}"), if is_allowed { "on" } else { "off" }.to_owned())
+    });
     let version = ("protocol_version".to_owned(), settings.protocol_version.to_string());
     Ok(thresholds
+        .chain(detours)
         .chain(limits)
         .chain(super::limits::list_settings(&settings.limits))
         .chain([version])

@@ -19,7 +19,7 @@ use zledger_client::{
     },
 };
 
-use super::sender::Lane;
+use super::sender::PriorityClass;
 
 /// With more payers in a lane, the bank's feed replaces one request for each payer's statement.
 const MAX_STATEMENT_COUNT: usize = 256;
@@ -62,11 +62,11 @@ pub struct Debit {
 /// Calls `find_match` with non-empty pages of debits, and returns one of its matches. Each of
 /// `lanes` has the last block height to search.
 pub async fn search_debits<T>(
-    lanes: impl Iterator<Item = (&Lane, u64)>,
+    lanes: impl Iterator<Item = (&PriorityClass, u64)>,
     transfers: &[TransferRequest],
     arguments: &SearchArguments,
     scope: SearchScope,
-    find_match: impl AsyncFn(&Lane, &[Debit]) -> Result<Option<T>>,
+    find_match: impl AsyncFn(&PriorityClass, &[Debit]) -> Result<Option<T>>,
 ) -> Result<Option<T>> {
     let from = match arguments.search_days.map(i64::from) {
         Some(0) => return Ok(None),
@@ -76,7 +76,7 @@ pub async fn search_debits<T>(
     let progress = ProgressBar::no_length().with_style(style.expect("a constant"));
     let progress = progress.with_finish(ProgressFinish::AndClear);
     let searches = lanes.map(async |(lane, max_height)| {
-        let search = LaneSearch {
+        let search = PartitionSearch {
             lane,
             max_height,
             find_match: &find_match,
@@ -98,8 +98,8 @@ pub async fn search_debits<T>(
     Ok(try_join_all(searches).await?.into_iter().flatten().next())
 }
 
-struct LaneSearch<'a, F> {
-    lane: &'a Lane,
+struct PartitionSearch<'a, F> {
+    lane: &'a PriorityClass,
     max_height: u64,
     find_match: &'a F,
     progress: &'a ProgressBar,
@@ -109,7 +109,7 @@ struct LaneSearch<'a, F> {
     link_lock: RwLock<()>,
 }
 
-impl<T, F: AsyncFn(&Lane, &[Debit]) -> Result<Option<T>>> LaneSearch<'_, F> {
+impl<T, F: AsyncFn(&PriorityClass, &[Debit]) -> Result<Option<T>>> PartitionSearch<'_, F> {
     async fn search_feed(&self) -> Result<Option<T>> {
         let mut query = FeedQuery { limit: Some(MAX_PAGE_ITEMS), ..FeedQuery::default() };
         loop {

@@ -30,7 +30,7 @@ use super::{
         build_marker, compute_digest, compute_file_digest, compute_marker_id, get_note,
         record_marker,
     },
-    sender::{Lane, Sender, lookup_sent_transfers},
+    sender::{PriorityClass, Sender, lookup_sent_transfers},
     transfers::Arguments,
 };
 
@@ -46,7 +46,7 @@ pub struct LabeledImport<'a> {
     sender: &'a Sender<'a, TransferRequest>,
     rows: &'a Rows<TransferRequest>,
     /// The file's banks in the regions where they have no row, unless those are skipped.
-    other_lanes: Vec<Lane>,
+    other_lanes: Vec<PriorityClass>,
     /// Release 0.1.0 sent no marker. It cannot read a later trust root.
     may_have_unmarked_imports: bool,
     /// The two parts of the note of this file's markers.
@@ -67,7 +67,7 @@ struct Markers {
 /// The markers that must be recorded before the first row is sent.
 #[derive(Default)]
 pub struct NewMarkers<'a> {
-    markers: Vec<(&'a Lane, TransferRequest)>,
+    markers: Vec<(&'a PriorityClass, TransferRequest)>,
     /// Whether the rows may be sent only if no other file has the label.
     requires_new_label: bool,
 }
@@ -80,13 +80,13 @@ impl<'a> LabeledImport<'a> {
         sender: &'a Sender<'a, TransferRequest>,
         rows: &'a Rows<TransferRequest>,
     ) -> Self {
-        let lanes = sender.list_lanes();
+        let lanes = sender.list_partitions();
         let mut visited: HashSet<_> = lanes.iter().map(|it| (it.bank, &*it.region)).collect();
         let regions =
             genesis.regions().iter().filter(|it| !arguments.skip_region.contains(&it.name));
         let pairs = regions.flat_map(|it| lanes.iter().map(move |lane| (lane, it.name.as_str())));
         let pairs = pairs.filter(|&(lane, region)| visited.insert((lane.bank, region)));
-        let other_lanes = pairs.map(|(lane, region)| Lane {
+        let other_lanes = pairs.map(|(lane, region)| PriorityClass {
             client: lane.client.clone(),
             region: region.to_owned(),
             bank: lane.bank,
@@ -107,11 +107,11 @@ impl<'a> LabeledImport<'a> {
     /// Returns the positions of the rows that are recorded, by their indexes, and the markers that the
     /// others need. Fails if the label is bound to other rows, or if it cannot find out.
     pub async fn check_rows(&self) -> Result<(BTreeMap<usize, Position>, NewMarkers<'a>)> {
-        let lanes = self.sender.list_lanes();
+        let lanes = self.sender.list_partitions();
         let reads = lanes.iter().map(|lane| self.read_markers(&lane.client, &lane.region));
         let markers = try_join_all(reads).await?;
-        let has_marker = markers.iter().any(|it| it.count > 0);
-        let recorded = match has_marker || self.may_have_unmarked_imports {
+        let has_watermark = markers.iter().any(|it| it.count > 0);
+        let recorded = match has_watermark || self.may_have_unmarked_imports {
             true => self.sender.find_recorded_rows().await?,
             false => BTreeMap::new(),
         };
@@ -128,11 +128,11 @@ impl<'a> LabeledImport<'a> {
             ensure!(
                 !recorded.is_empty()
                     && other_notes.iter().all(|&note| *note == recorded_note)
-                    && (has_marker || !self.has_unmarked_row_of_other_file().await?),
+                    && (has_watermark || !self.has_unmarked_row_of_other_file().await?),
                 self.describe_missing_rows(recorded.len())
             );
         } else if !other_notes.is_empty()
-            || !(has_marker || requires_new_label)
+            || !(has_watermark || requires_new_label)
             || (requires_new_label && self.has_marker_in_other_region().await?)
             || (requires_new_label && self.has_unmarked_row_of_other_file().await?)
         {
@@ -258,7 +258,7 @@ impl<'a> LabeledImport<'a> {
         let file_credits: HashSet<_> =
             self.rows.items.iter().map(|row| (&row.credit_account, &row.amount)).collect();
         let spellings = LazyCell::new(|| list_likely_spellings(self.label));
-        let find_row = async |lane: &Lane, debits: &[Debit]| {
+        let find_row = async |lane: &PriorityClass, debits: &[Debit]| {
             let ids = debits.iter().map(|debit| debit.id);
             let ids = ids
                 .filter(|id| id.get_version_num() == DERIVED_ID_VERSION && !file_ids.contains(id));
@@ -283,7 +283,7 @@ impl<'a> LabeledImport<'a> {
             }
             Ok(None)
         };
-        let lanes = self.sender.list_lanes().iter().chain(&self.other_lanes);
+        let lanes = self.sender.list_partitions().iter().chain(&self.other_lanes);
         let (lanes, search) = (lanes.map(|lane| (lane, u64::MAX)), &self.arguments.search);
         let found = search_debits(lanes, &self.rows.items, search, SearchScope::Banks, find_row);
         Ok(found.await?.is_some())
@@ -305,7 +305,7 @@ fn compute_label_marker_id(label: &str, number: u64) -> Uuid {
 /// Returns whether the last marker of `label` in any of `lanes` is that of the file with `rows`.
 pub async fn is_label_bound_to(
     label: &str,
-    lanes: &[Lane],
+    lanes: &[PriorityClass],
     rows: &[TransferRequest],
 ) -> Result<bool> {
     let file_note = Some(format_file_note(rows.iter().map(|row| row.id)));

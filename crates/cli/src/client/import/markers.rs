@@ -11,7 +11,7 @@ use zledger_client::{
 };
 use zledger_types::IMPORT_MARKER_PREFIX;
 
-use super::sender::Lane;
+use super::sender::PriorityClass;
 
 /// The two highest account numbers. If they exist, the marker's deadline still rejects it.
 const MARKER_ACCOUNT_NUMBERS: [u64; 2] = [99_999_999_999_998, 99_999_999_999_999];
@@ -35,7 +35,7 @@ pub fn compute_file_digest(ids: impl IntoIterator<Item = Uuid>) -> u128 {
     compute_digest(ids.as_flattened())
 }
 
-pub fn build_marker(lane: &Lane, id: Uuid, note: &str) -> TransferRequest {
+pub fn build_marker(lane: &PriorityClass, id: Uuid, note: &str) -> TransferRequest {
     let [debit_account, credit_account] =
         MARKER_ACCOUNT_NUMBERS.map(|number| AccountId::new(&lane.region, lane.bank, number));
     TransferRequest {
@@ -54,7 +54,7 @@ pub fn get_note(marker: &Transfer) -> &str {
 }
 
 /// Returns false if another marker has the id.
-pub async fn record_marker(lane: &Lane, marker: &TransferRequest) -> Result<bool, Error> {
+pub async fn record_marker(lane: &PriorityClass, marker: &TransferRequest) -> Result<bool, Error> {
     match lane.client.send_transfer(marker).await {
         Err(error) if error.has_code(ProblemCode::IdConflict) => Ok(false),
         result => result.map(|_| true),

@@ -22,7 +22,7 @@ use super::{
         build_marker, compute_digest, compute_file_digest, compute_marker_id, get_note,
         record_marker,
     },
-    sender::{Lane, Sender, lookup_sent_transfers},
+    sender::{PriorityClass, Sender, lookup_sent_transfers},
     untrimmed::UnlabeledIds,
 };
 
@@ -41,7 +41,7 @@ pub struct RepetitionCheck<'a> {
     unlabeled_ids: &'a UnlabeledIds,
     /// The rows that are recorded under the label, by their indexes.
     recorded: BTreeMap<usize, Position>,
-    new_markers: Vec<(&'a Lane, TransferRequest)>,
+    new_markers: Vec<(&'a PriorityClass, TransferRequest)>,
 }
 
 /// The rows of a file of which some were paid without a label.
@@ -87,7 +87,7 @@ impl<'a> RepetitionCheck<'a> {
 
     /// Finds the markers that are missing. Unless `is_repeat`, fails if another label has the rows.
     pub async fn check_labels(&mut self, search: &SearchArguments, is_repeat: bool) -> Result<()> {
-        let lanes = self.sender.list_lanes().iter();
+        let lanes = self.sender.list_partitions().iter();
         let lanes = lanes.filter(|lane| lane.row_indexes.iter().any(|&index| self.is_new(index)));
         let start_id = compute_marker_id(START_DOMAIN, 0, "");
         let reads = lanes.map(async |lane| {
@@ -144,7 +144,7 @@ impl<'a> RepetitionCheck<'a> {
         !self.recorded.contains_key(&row_index)
     }
 
-    fn compute_content_id(&self, lane: &Lane) -> Uuid {
+    fn compute_content_id(&self, lane: &PriorityClass) -> Uuid {
         let ids = lane.row_indexes.iter().map(|&index| self.unlabeled_ids.trimmed[index]);
         compute_marker_id(CONTENT_DOMAIN, 0, &format!("{:032x}", compute_file_digest(ids)))
     }
@@ -153,7 +153,7 @@ impl<'a> RepetitionCheck<'a> {
     /// reference of a new row. Each of `lanes` has the last height to search.
     async fn check_earlier_debits(
         &self,
-        lanes: Vec<(&Lane, u64)>,
+        lanes: Vec<(&PriorityClass, u64)>,
         search: &SearchArguments,
     ) -> Result<()> {
         let Rows { lines, items } = self.rows;
@@ -165,7 +165,7 @@ impl<'a> RepetitionCheck<'a> {
                 ((&it.debit_account, &it.credit_account, &it.amount, reference), index)
             })
             .collect();
-        let find_row = async |_: &Lane, debits: &[Debit]| {
+        let find_row = async |_: &PriorityClass, debits: &[Debit]| {
             let mut debits = debits.iter().filter(|it| {
                 it.id.get_version_num() == DERIVED_ID_VERSION && !file_ids.contains(&it.id)
             });

@@ -46,7 +46,7 @@ pub enum RowResult {
 }
 
 /// The rows of one bank and region, which keep their order.
-pub struct Lane {
+pub struct PriorityClass {
     pub client: Client,
     pub region: String,
     pub bank: u16,
@@ -55,7 +55,7 @@ pub struct Lane {
 
 pub struct Sender<'a, T> {
     items: &'a [T],
-    lanes: Vec<Lane>,
+    lanes: Vec<PriorityClass>,
 }
 
 impl<'a, T: Item + Clone> Sender<'a, T> {
@@ -74,7 +74,7 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
                     let client = client.with_timeout_restart(accept_rate_limit_wait);
                     let (region, bank) = prefix.split_once(':').expect("it was validated");
                     let (region, bank) = (region.to_owned(), bank.parse()?);
-                    entry.insert(Lane { client, region, bank, row_indexes: Vec::new() })
+                    entry.insert(PriorityClass { client, region, bank, row_indexes: Vec::new() })
                 }
             };
             lane.row_indexes.push(index);
@@ -82,7 +82,7 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
         Ok(Self { items: &rows.items, lanes: lanes.into_values().collect() })
     }
 
-    pub fn list_lanes(&self) -> &[Lane] {
+    pub fn list_partitions(&self) -> &[PriorityClass] {
         &self.lanes
     }
 
@@ -90,9 +90,9 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
     pub async fn send_rows(&self, receipts: Option<&ReceiptFile>) -> Result<Vec<RowResult>> {
         let mut results = vec![RowResult::Valid; self.items.len()];
         let progress = self.create_progress_bar("Sending");
-        let sends = self.lanes.iter().map(|lane| self.send_lane(lane, receipts, &progress));
-        for (lane, lane_results) in self.lanes.iter().zip(try_join_all(sends).await?) {
-            for (&index, result) in lane.row_indexes.iter().zip(lane_results) {
+        let sends = self.lanes.iter().map(|lane| self.send_partition(lane, receipts, &progress));
+        for (lane, partition_results) in self.lanes.iter().zip(try_join_all(sends).await?) {
+            for (&index, result) in lane.row_indexes.iter().zip(partition_results) {
                 results[index] = result;
             }
         }
@@ -100,9 +100,9 @@ impl<'a, T: Item + Clone> Sender<'a, T> {
     }
 
     /// Stops at the first batch that fails, because later rows can depend on its money.
-    async fn send_lane(
+    async fn send_partition(
         &self,
-        lane: &Lane,
+        lane: &PriorityClass,
         receipts: Option<&ReceiptFile>,
         progress: &ProgressBar,
     ) -> Result<Vec<RowResult>> {
@@ -203,7 +203,10 @@ impl Sender<'_, TransferRequest> {
 
 /// Keeps each batch within half of the bank's share of an empty outbox. The replica refuses a batch
 /// beyond that share however long its sender waits.
-async fn split_into_batches<'a, 'b, T: Item>(lane: &Lane, items: &'a [&'b T]) -> Vec<&'a [&'b T]> {
+async fn split_into_batches<'a, 'b, T: Item>(
+    lane: &PriorityClass,
+    items: &'a [&'b T],
+) -> Vec<&'a [&'b T]> {
     let mut max_hold_count = MAX_BATCH_ITEMS;
     // A region that does not answer also fails the first batch, which reports the cause.
     if items.iter().filter(|item| item.is_cross_region()).nth(1).is_some()

@@ -55,7 +55,7 @@ impl UntrimmedReferences {
         let recorded = sender.find_transfers(get_id, is_untrimmed).await?;
         if let Some(label) = label
             && (!recorded.is_empty()
-                || is_label_bound_to(label, sender.list_lanes(), &untrimmed).await?)
+                || is_label_bound_to(label, sender.list_partitions(), &untrimmed).await?)
         {
             rows.items = untrimmed;
         } else {

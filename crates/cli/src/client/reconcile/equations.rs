@@ -31,8 +31,11 @@ fn have_equal_checkpoints(first: &Reconciliation, second: &Reconciliation) -> bo
 /// Returns the equation that `row` violates.
 fn check_bank_row(row: &BankReport) -> Result<Option<String>> {
     let BankReport { source, destination, bank, currency, .. } = row;
-    let refunds: Vec<_> =
-        row.refunds.iter().map(|it| Tally { count: it.count, amount: it.amount.clone() }).collect();
+    let refunds: Vec<_> = row
+        .refunds
+        .iter()
+        .map(|refund| Tally { count: refund.count, amount: refund.amount.clone() })
+        .collect();
     let equation = if !is_sum(&row.sent, &[&row.credited, &row.refunded, &row.open])? {
         "sent = credited + refunded + open"
     } else if !is_sum(&row.refunded, &Vec::from_iter(&refunds))? {
@@ -50,7 +53,7 @@ fn check_bank_row(row: &BankReport) -> Result<Option<String>> {
 fn compare_views(report: &Reconciliation) -> Result<Vec<String>> {
     let mut tallies = BTreeMap::<_, Vec<_>>::new();
     let is_covered =
-        |row: &&BankReport| report.sources.get(&row.source).is_some_and(|it| it.is_covered);
+        |row: &&BankReport| report.sources.get(&row.source).is_some_and(|source| source.is_covered);
     // A report for one bank has no figures of the checkpoint.
     for row in report.banks.iter().filter(is_covered).filter(|_| !report.channels.is_empty()) {
         tallies.entry((&row.source, &row.destination, &row.currency)).or_default().push(&row.sent);
@@ -58,7 +61,8 @@ fn compare_views(report: &Reconciliation) -> Result<Vec<String>> {
     let mut violations = Vec::new();
     for (key @ (source, destination, currency), parts) in tallies {
         let mut channels = report.channels.iter();
-        let channel = channels.find(|it| (&it.source, &it.destination, &it.currency) == key);
+        let channel = channels
+            .find(|channel| (&channel.source, &channel.destination, &channel.currency) == key);
         let count: u128 = parts.iter().map(|part| u128::from(part.count)).sum();
         let is_consistent = match channel {
             Some(channel) => count < channel.sent.count.into() || is_sum(&channel.sent, &parts)?,
@@ -74,7 +78,7 @@ fn compare_views(report: &Reconciliation) -> Result<Vec<String>> {
 }
 
 /// Returns whether `parts` add up to `total`, in count and amount.
-fn is_sum(total: &Tally, parts: &[&Tally]) -> Result<bool> {
+pub(super) fn is_sum(total: &Tally, parts: &[&Tally]) -> Result<bool> {
     Ok(u128::from(total.count) == parts.iter().map(|part| u128::from(part.count)).sum()
         && sum_amounts([&total.amount])? == sum_amounts(parts.iter().map(|part| &part.amount))?)
 }

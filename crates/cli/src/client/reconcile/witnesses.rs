@@ -31,7 +31,10 @@ pub(super) async fn fetch_checkpoints(
 /// A report is read linearizably, so it is not below a head of a checkpoint that was read earlier.
 pub(super) fn find_rollbacks(report: &Reconciliation, earlier: &[Checkpoint]) -> BTreeSet<String> {
     let find_rollback = |(region, source): (&RegionName, &ReportSource)| {
-        let height = earlier.iter().filter_map(|it| Some(it.heads.get(region)?.height)).max()?;
+        let height = earlier
+            .iter()
+            .filter_map(|checkpoint| Some(checkpoint.heads.get(region)?.height))
+            .max()?;
         (source.height < height).then(|| {
             format!("rollback: {region} is at height {}, but has signed {height}", source.height)
         })
@@ -55,7 +58,7 @@ pub(super) async fn wait_for_witnesses(
         for checkpoint in fetch_checkpoints(client, &regions).await.0 {
             pending.retain(|region, source| !is_witnessed(&checkpoint, region, source));
             for (region, head) in
-                checkpoint.heads.into_iter().filter(|it| pending.contains_key(&it.0))
+                checkpoint.heads.into_iter().filter(|head| pending.contains_key(&head.0))
             {
                 if heights.get(&region).is_none_or(|&height| height < head.height) {
                     heights.insert(region, head.height);
@@ -73,5 +76,16 @@ pub(super) async fn wait_for_witnesses(
 /// The time excludes a higher head of a history that the region has since abandoned.
 fn is_witnessed(checkpoint: &Checkpoint, region: &str, source: &ReportSource) -> bool {
     let head = checkpoint.heads.get(region);
-    head.map_or(source.height == 0, |it| it.height >= source.height && it.time >= source.time)
+    head.map_or(source.height == 0, |head| head.height >= source.height && head.time >= source.time)
+}
+
+/// Waits, up to the client's timeout, while any of `regions` has no checkpoint and so no report.
+pub(super) async fn wait_for_first_checkpoint(client: &Client, regions: &[String]) {
+    let is_missing = |error: zledger_client::Error| error.has_code(ProblemCode::NotFound);
+    let waits = regions.iter().map(async |region| {
+        while client.get_checkpoint(region, None).await.is_err_and(is_missing) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    });
+    _ = tokio::time::timeout(client.get_timeout(), join_all(waits)).await;
 }

@@ -62,7 +62,7 @@ async fn resumed_writes_stop_after_each_possible_loss() {
 
     // After a reboot, nothing shows that the disk is not an old copy.
     cluster.kill_replicas(&replicas).await;
-    cluster.remove_marker(&replicas[0]);
+    cluster.remove_watermark(&replicas[0]);
     cluster.restart_replicas(&replicas).await;
     assert_stopped(&cluster, OPENING).await;
 }

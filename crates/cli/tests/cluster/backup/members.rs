@@ -271,7 +271,7 @@ async fn host_that_missed_a_restore_drops_the_member_sets_that_it_gave_up() {
     })
     .await;
     cluster.kill_replicas(&replicas).await;
-    replicas.iter().for_each(|replica| cluster.remove_marker(replica));
+    replicas.iter().for_each(|replica| cluster.remove_watermark(replica));
     cluster.restart_replicas(&replicas).await;
     assert_eq!(cluster.get_balances("sg:1:1").await, (7, 0));
 }
@@ -288,7 +288,7 @@ async fn host_whose_key_rotation_a_restore_gave_up_votes_after_a_power_cut() {
     cluster.kill_replicas(&replicas[..1]).await;
     cluster.open_account("sg:1:2", 8).await;
     cluster.kill_replicas(&replicas).await;
-    replicas.iter().for_each(|replica| cluster.remove_marker(replica));
+    replicas.iter().for_each(|replica| cluster.remove_watermark(replica));
     cluster.controller.restart(&replicas[0]).await.unwrap();
     cluster.restart_replicas(&replicas[1..]).await;
     assert_eq!(cluster.get_balances("sg:1:2").await, (8, 0));
@@ -311,7 +311,7 @@ async fn host_whose_key_rotation_a_restore_gave_up_votes_after_another_member_ch
     cluster.open_account("sg:1:2", 8).await;
     cluster.kill_replicas(&replicas).await;
     for replica in &replicas {
-        cluster.remove_marker(replica);
+        cluster.remove_watermark(replica);
         cluster.controller.restart(replica).await.unwrap();
     }
     assert_eq!(cluster.get_balances("sg:1:2").await, (8, 0));
@@ -354,7 +354,7 @@ async fn host_with_an_empty_disk_votes_after_a_restore_lost_its_second_rotation(
     start_and_catch_up(&cluster, &replicas[0]).await;
     cluster.kill_replicas(&replicas).await;
     for replica in &replicas {
-        cluster.remove_marker(replica);
+        cluster.remove_watermark(replica);
         cluster.controller.restart(replica).await.unwrap();
     }
     assert_eq!(cluster.get_balances("sg:1:2").await, (8, 0));

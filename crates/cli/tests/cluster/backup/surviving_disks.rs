@@ -163,7 +163,7 @@ async fn restored_minority_catches_up_with_a_majority_that_was_not_restored() {
     erase_disk(&cluster, &replicas[4]);
     cluster.run_json(CHECK).await;
     cluster.run_json(&format_region_restore(&replicas[4])).await;
-    replicas[..4].iter().for_each(|replica| cluster.remove_marker(replica));
+    replicas[..4].iter().for_each(|replica| cluster.remove_watermark(replica));
     cluster.restart_replicas(&replicas).await;
     assert_eq!(cluster.get_balances("sg:2:1").await, (7, 0));
 }

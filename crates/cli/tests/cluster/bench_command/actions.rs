@@ -44,7 +44,7 @@ async fn run_steps(directory: &std::path::Path, header: &str, steps: &str) -> Va
 }
 
 #[track_caller]
-fn get_figure(report: &Value, label: &str, region: &str, key: &str) -> f64 {
+fn get_metric(report: &Value, label: &str, region: &str, key: &str) -> f64 {
     let pointer = format!("/phases/{label}/regions/{region}/{key}");
     report.pointer(&pointer).and_then(Value::as_f64).unwrap_or_else(|| panic!("no {pointer}"))
 }
@@ -61,9 +61,9 @@ async fn oscillation_changes_the_mode_of_its_link_and_set_link_delays_finality()
     "#;
     let report = run_steps(tempfile::tempdir().unwrap().path(), THREE_REGIONS, steps).await;
     for (region, other) in [("sg", "fra"), ("fra", "sg")] {
-        assert!(get_figure(&report, "slow", region, "cross_region_final_p50_ms") >= 290.0);
+        assert!(get_metric(&report, "slow", region, "cross_region_final_p50_ms") >= 290.0);
         let entries = format!("autonomous_entries_by_link/{other}");
-        assert!(get_figure(&report, "hover", region, &entries) >= 1.0);
+        assert!(get_metric(&report, "hover", region, &entries) >= 1.0);
     }
 }
 
@@ -71,6 +71,7 @@ async fn oscillation_changes_the_mode_of_its_link_and_set_link_delays_finality()
 async fn cuts_backlogs_and_drains_apply_to_the_selected_links() {
     let steps = r#"
         { action = "set_load", region = "va", transfers_per_second = 0 },
+        { action = "set_link", between = ["sg", "va"], detour = false },
         { action = "cut", between = ["sg", "fra"], one_way = true },
         { action = "cut", between = ["sg", "va"] },
         { action = "backlog", transfers = 4000, regions = ["sg"] },
@@ -83,11 +84,36 @@ async fn cuts_backlogs_and_drains_apply_to_the_selected_links() {
     "#;
     let header = THREE_REGIONS.replace("{ sg = 1, fra = 1 }", "[1, 1, 1]");
     let report = run_steps(tempfile::tempdir().unwrap().path(), &header, steps).await;
-    assert_eq!(get_figure(&report, "outage", "va", "acknowledged_count"), 0.0);
-    assert!(get_figure(&report, "outage", "sg", "acknowledged_count") > 0.0);
+    assert_eq!(get_metric(&report, "outage", "va", "acknowledged_count"), 0.0);
+    assert!(get_metric(&report, "outage", "sg", "acknowledged_count") > 0.0);
     // The backlog for `va` is still held after the other link has drained.
-    assert!(get_figure(&report, "one_link", "sg", "max_held_age_seconds") >= 0.5);
+    assert!(get_metric(&report, "one_link", "sg", "max_held_age_seconds") >= 0.5);
     assert!((4000..8000).contains(&report["buffered_count"].as_u64().unwrap()));
+}
+
+#[tokio::test]
+async fn backlog_drains_over_a_detour_that_flaps_and_loses_its_leaders() {
+    let steps = r#"
+        { action = "cut", between = ["sg", "fra"] },
+        { action = "backlog", transfers = 30_000 },
+        { action = "run", seconds = 7, label = "off" },
+        { action = "set_link", between = ["sg", "va"], bandwidth_mbit = 4 },
+        { action = "set_link", between = ["sg", "fra"], detour = true },
+        { action = "drain", until_percent = 10, timeout_seconds = 90 },
+        { action = "kill", region = "va", target = "leader" },
+        { action = "restart", region = "va", target = "all" },
+        { action = "drain", until_percent = 30, timeout_seconds = 90 },
+        { action = "kill", region = "sg", target = "leader" },
+        { action = "restart", region = "sg", target = "all" },
+        { action = "drain", until_percent = 60, timeout_seconds = 90 },
+        { action = "set_link", between = ["sg", "fra"], detour = false },
+        { action = "set_link", between = ["sg", "fra"], detour = true },
+        { action = "drain", timeout_seconds = 90 },
+    "#;
+    let header = THREE_REGIONS.replace("bandwidth_mbit = 100 }", "detour = false }");
+    let report = run_steps(tempfile::tempdir().unwrap().path(), &header, steps).await;
+    assert!(get_metric(&report, "off", "sg", "max_held_age_seconds") >= 6.0);
+    assert!(report["buffered_count"].as_u64().unwrap() >= 60_000);
 }
 
 #[tokio::test]

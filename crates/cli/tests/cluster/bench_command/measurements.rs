@@ -30,17 +30,17 @@ async fn report_has_the_state_of_the_backlog_and_the_usage_of_each_phase() {
     let child = spawn_bench(directory.path(), &format!("{}{steps}", build_two_regions(3)), &[]);
     let (status, report) = finish_bench(child, directory.path()).await;
     assert!(status.success());
-    let get_figure = |pointer: &str| {
+    let get_metric = |pointer: &str| {
         report.pointer(pointer).and_then(Value::as_f64).unwrap_or_else(|| panic!("no {pointer}"))
     };
-    assert_eq!(get_figure("/backlog_at_heal/evicted_replica_count"), 6.0);
-    assert!((40.0..40_000.0).contains(&get_figure("/backlog_at_heal/parcel_count")));
-    assert!(get_figure("/deferred_work/observed_seconds") >= 0.0);
-    assert!(get_figure("/phases/outage/steal_percent") >= 0.0);
+    assert_eq!(get_metric("/backlog_at_heal/evicted_replica_count"), 6.0);
+    assert!((40.0..40_000.0).contains(&get_metric("/backlog_at_heal/parcel_count")));
+    assert!(get_metric("/deferred_work/observed_seconds") >= 0.0);
+    assert!(get_metric("/phases/outage/steal_percent") >= 0.0);
     let region = "/phases/outage/regions/sg";
-    assert!(get_figure(&format!("{region}/pacer_rate/min")) > 0.0);
+    assert!(get_metric(&format!("{region}/pacer_rate/min")) > 0.0);
     for name in ["cpu_us", "disk_written_bytes", "write_calls"] {
-        assert!(get_figure(&format!("{region}/follower/{name}_per_transfer")) > 0.0, "{name}");
+        assert!(get_metric(&format!("{region}/follower/{name}_per_transfer")) > 0.0, "{name}");
     }
     assert_eq!(report.pointer(&format!("{region}/local_p99_ratio")), Some(&Value::Null));
 }
@@ -83,4 +83,28 @@ async fn alarm_ends_a_drain_and_the_next_run_on_that_cluster() {
         let message = report[key][0].as_str().unwrap();
         assert!(!status.success() && message.ends_with("has stopped region sg"), "{message}");
     }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn aged_ledger_with_a_cold_index_reads_one_page_per_transfer() {
+    let _permit = reserve_processes(1).await;
+    // The index is evicted only from a disk, and the build directory may be in memory.
+    let directory = tempfile::tempdir_in("/var/tmp").unwrap();
+    let scenario = r#"
+        regions = ["sg"]
+        replica_count = 1
+        bank_count = 2
+        account_count = 50
+        currencies = ["EUR"]
+        age = { transfer_count = 300000, scaled_to_transfer_count = 30000000000, evicts_index = true }
+        load = { transfers_per_second = 300 }
+        step = [{ action = "run", seconds = 3, label = "aged" }]
+    "#;
+    let child = spawn_bench(directory.path(), scenario, &[]);
+    let (status, report) = finish_bench(child, directory.path()).await;
+    assert!(status.success());
+    let usage = &report["phases"]["aged"]["regions"]["sg"]["leader"];
+    let read_count = usage["index_reads_per_transfer"].as_f64().unwrap();
+    assert!((0.5..2.0).contains(&read_count), "{read_count} reads per transfer");
 }

@@ -25,7 +25,7 @@ impl SteppedCluster {
     async fn reboot_with_offset(&self, offset_seconds: i64) {
         let replica = ReplicaName::new("sg", 0);
         self.controller.kill(&replica).await.unwrap();
-        self.remove_marker(&replica);
+        self.remove_watermark(&replica);
         self.set_clock_offset(&replica, offset_seconds);
         self.restart_replicas(&[replica]).await;
     }
@@ -202,7 +202,7 @@ async fn paused_ledger_time_in_the_future_expires_no_deadline_and_closes_no_stat
     let (replicas, end) = (cluster.topology.list_replicas(), Timestamp::now() + HOUR);
     for offset_seconds in [STEP_SECONDS, 0] {
         cluster.kill_replicas(&replicas).await;
-        replicas.iter().for_each(|it| cluster.remove_marker(it));
+        replicas.iter().for_each(|it| cluster.remove_watermark(it));
         cluster.set_region_offset("sg", offset_seconds);
         cluster.restart_replicas(&replicas).await;
         wait_until("the period is closed only by clocks that are ahead", async || {

@@ -47,10 +47,10 @@ pub async fn compare_replies(cluster: &TestCluster) {
 fn is_extension(actual: &Value, expected: &Value) -> bool {
     match (actual, expected) {
         (Value::Object(actual), Value::Object(expected)) => (expected.iter())
-            .all(|(key, value)| actual.get(key).is_some_and(|it| is_extension(it, value))),
+            .all(|(key, value)| actual.get(key).is_some_and(|field| is_extension(field, value))),
         (Value::Array(actual), Value::Array(expected)) => {
             actual.len() == expected.len()
-                && actual.iter().zip(expected).all(|(it, value)| is_extension(it, value))
+                && actual.iter().zip(expected).all(|(item, value)| is_extension(item, value))
         }
         _ => actual == expected,
     }

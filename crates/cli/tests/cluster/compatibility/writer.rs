@@ -4,13 +4,13 @@ use std::fs;
 
 use serde_json::{Value, json};
 use zledger_client::Method;
-use zledger_client::api::{AccountId, MAX_BATCH_ITEMS, Uuid};
+use zledger_client::api::{AccountId, LinkMode, MAX_BATCH_ITEMS, Uuid};
 use zledger_config::write_json;
 use zledger_testbed::{ReplicaAction, ReplicaName};
 
 use super::replies::{SavedReply, get_replies_path};
 use super::*;
-use crate::iso20022::payment::Payment as IsoPayment;
+use crate::iso20022::payment::{self, Payment as IsoPayment};
 
 /// An idle replica takes a snapshot after an eighth of this.
 const SNAPSHOT_INTERVAL: u64 = 16_000;
@@ -19,6 +19,10 @@ const FILLER_ACCOUNT_COUNT: usize = 400;
 /// Each bulk issuance ends one segment of the activity index, and a leaf has 32.
 const SEGMENT_ITEM_COUNT: usize = 1024;
 const SEGMENT_COUNT: usize = 33;
+
+/// Transfers between accounts whose balances only the saved replies state.
+const RETURNED: Payment = Payment(8, "sg:4:1002", "sg:4:1003", 70);
+const CANCELLED: Payment = Payment(9, "sg:4:1002", REMOTE_PAYEE, 80);
 
 #[tokio::test]
 #[ignore = "adds a file to the repository"]
@@ -65,7 +69,7 @@ async fn write_base(cluster: &TestCluster) {
 
 fn has_sealed_segment(cluster: &TestCluster) -> bool {
     let mut entries = fs::read_dir(get_data_directory(cluster.get_directory(), "sg")).unwrap();
-    entries.any(|it| it.unwrap().file_name().to_str().unwrap().starts_with("log-0000000000-"))
+    entries.any(|entry| entry.unwrap().file_name().to_str().unwrap().starts_with("log-0000000000-"))
 }
 
 /// The items repeat, so that they fill the log but compress well.
@@ -115,14 +119,18 @@ async fn write_history(cluster: &TestCluster) -> u64 {
         "account close sg:4:1101",
         "account redeem sg:4:1000 1 JPY",
         "admin limits set --bank 4 --max-accounts 30000",
-        "admin credential revoke credentials/bank-4.pem",
+        "admin bank suspend 5",
+        "admin detour off",
     ] {
         cluster.run_text(command).await;
     }
+    write_linked_transfers(cluster).await;
     send_payments(&[RELEASED, REFUNDED]).await;
     cluster.wait_until_final(&REFUNDED.build_request()).await;
     let height = cluster.get_newest_status("sg").await.height;
-    let checkpoint = cluster.wait_for_checkpoint("sg", |it| it.heads["sg"].height >= height).await;
+    let checkpoint = cluster
+        .wait_for_checkpoint("sg", |checkpoint| checkpoint.heads["sg"].height >= height)
+        .await;
     for region in REGIONS {
         wait_until(
             &format!("{region} has mirrored checkpoint {}", checkpoint.number),
@@ -134,10 +142,35 @@ async fn write_history(cluster: &TestCluster) -> u64 {
     }
     cluster.controller.cut(None, false).await.unwrap();
     send_payments(&[HELD, HELD_INBOUND]).await;
+    cancel_hold(cluster).await;
+    cluster.run_text("admin credential revoke credentials/bank-4.pem").await;
     force_snapshots(cluster, 2, 1).await;
     send_payments(&[HELD_AFTER_SNAPSHOT]).await;
     fs::write(cluster.get_directory().join("saved/receipts.jsonl"), receipts).unwrap();
     checkpoint.number
+}
+
+/// Records a return, and an ISO 20022 payment.
+async fn write_linked_transfers(cluster: &TestCluster) {
+    let original = RETURNED.build_request();
+    assert_outcome(&cluster.send_transfer(&original).await, OutcomeStatus::Settled, None);
+    let options = "--region sg --sender 4 --bank 4 --return-id case-1 --reason-code AC04";
+    cluster.run_text(&format!("transfer return {} 30 JPY {options}", original.id)).await;
+    let message = payment::format_message(&[&IsoPayment::new(RETURNED.1, RETURNED.2, 60)]);
+    assert_eq!(
+        payment::send_message(cluster.get_client("bank-4"), message).await.unwrap(),
+        ["ACSC"]
+    );
+}
+
+/// Leaves a cancellation whose hold is not resolved.
+async fn cancel_hold(cluster: &TestCluster) {
+    let is_autonomous = async || cluster.get_link("sg", "fra").await.mode == LinkMode::Autonomous;
+    wait_until("the link is autonomous", is_autonomous).await;
+    let hold = CANCELLED.build_request();
+    assert_outcome(&cluster.send_transfer(&hold).await, OutcomeStatus::Held, None);
+    let outcome = cluster.get_client("bank-4").cancel_transfer("sg", hold.id).await.unwrap();
+    assert_outcome(&outcome, OutcomeStatus::Refunded, Some(Reason::Cancelled));
 }
 
 /// Saves the reads whose replies do not change while the link is cut, and the proofs among them.
@@ -170,6 +203,16 @@ async fn save_replies(cluster: &TestCluster, checkpoint: u64) {
         for path in ["directory", "admin/settings", "admin/credentials", "events?bank=3"] {
             record_reply(region, &format!("/v1/{path}")).await;
         }
+    }
+    let [returned, cancelled] = [RETURNED.0, CANCELLED.0].map(Uuid::from_u128);
+    for path in [
+        format!("transfers/{returned}/returns?bank=4"),
+        format!("transfers/{cancelled}?bank=4"),
+        format!("accounts/{}", RETURNED.1),
+        format!("transfers?account={}", RETURNED.1),
+        "audit-trail?kind=account_status".to_owned(),
+    ] {
+        record_reply("sg", &format!("/v1/{path}")).await;
     }
     let end = jiff::Timestamp::now();
     let statement = format!("/v1/accounts/{PAYER}/statement");

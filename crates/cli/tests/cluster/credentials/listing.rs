@@ -40,7 +40,7 @@ fn forge_initial_treasury(cluster: &TestCluster) -> Client {
 async fn assert_treasury_is_refused(cluster: &TestCluster, treasury: &Client) {
     let balances = cluster.get_balances("sg:1:1").await;
     let (account, amount, currency) = ("sg:1:1".into(), "7".into(), CURRENCY.into());
-    let request = SupplyRequest { id: Uuid::new_v4(), account, amount, currency };
+    let request = SupplyRequest { reference: None, id: Uuid::new_v4(), account, amount, currency };
     assert_forbidden(treasury.issue_money(&request).await, "is not recorded");
     assert_forbidden(treasury.get_status("sg").await, "is not recorded");
     assert_eq!(cluster.get_balances("sg:1:1").await, balances);
@@ -98,10 +98,13 @@ pub async fn send_proof(stream: &mut TlsStream<TcpStream>, proof: Vec<u8>) {
 
 /// Returns whether the peer port of replica 0 answers a dialler with the certificate of `config`.
 async fn is_dialler_accepted(config: &ServerConfig, proof: Vec<u8>) -> bool {
-    let mut stream =
-        dial_peer_port(config, (0, config.peers[0].peer_address), ProtocolVersion::LATEST)
-            .await
-            .unwrap();
+    let mut stream = dial_peer_port(
+        config,
+        (0, config.peers[0].peer_address.get_socket_address().unwrap()),
+        ProtocolVersion::LATEST,
+    )
+    .await
+    .unwrap();
     send_proof(&mut stream, proof).await;
     tokio::time::timeout(TIMEOUT, stream.read_u8()).await.expect("the connection is kept").is_ok()
 }
@@ -171,8 +174,8 @@ async fn wiped_replica_with_a_rotated_key_catches_up_from_added_replicas() {
         TestCluster::start_with_options(&["sg"], 1, |options| options.topology.spare_count = 2)
             .await;
     cluster.open_account("sg:1:1", 100).await;
-    for spare in &cluster.controller.get_status().await.unwrap().replicas[1..] {
-        cluster.run_text(&format!("admin add-replica sg {}", spare.url)).await;
+    for standby in &cluster.controller.get_status().await.unwrap().replicas[1..] {
+        cluster.run_text(&format!("admin add-replica sg {}", standby.url)).await;
     }
     cluster.run_text("admin rotate-key sg").await;
     let replicas = cluster.topology.list_replicas();
@@ -204,7 +207,7 @@ async fn released_ledger_starts_the_enforcement_with_one_command() {
     let without_sender = cluster.run_failing(&format!("{record} credentials/bank-1.pem")).await;
     assert!(without_sender.contains("self_revocation"), "{without_sender}");
     let [path, moved_path] =
-        ["credentials/bank-2.pem", "moved.pem"].map(|it| cluster.get_directory().join(it));
+        ["credentials/bank-2.pem", "moved.pem"].map(|name| cluster.get_directory().join(name));
     fs::rename(&path, &moved_path).unwrap();
     assert!(cluster.run_failing(record).await.contains("bank-2 would stop working"));
     fs::rename(&moved_path, &path).unwrap();

@@ -31,7 +31,7 @@ fn edit_config(host: &Machine, edit: impl FnOnce(&mut ServerConfig)) {
 }
 
 /// Kills replica 2 or 1 of the region with `region_index`, and prepares `replica` 3 or 4 in its place
-/// as `docs/membership.md` says. Returns its URL. `sg-4` and `fra-3` have the same ports.
+/// as `docs/operators/membership.md` says. Returns its URL. `sg-4` and `fra-3` have the same ports.
 async fn prepare_replacement(
     deployment: &mut Deployment,
     region_index: usize,
@@ -54,7 +54,7 @@ async fn prepare_replacement(
 
     let port = port_claim.local_addr().unwrap().port() + 13 + 2 * (region_index + offset) as u16;
     let [api, peer] = [port, port + 1].map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
-    let url = format!("https://{api}");
+    let url = format!("https://{}:{port}", ["127.0.0.1", "localhost"][region_index]);
     edit_config(&host, |config| {
         config.replica = replica;
         config.data_directory.set_file_name(&name);
@@ -188,7 +188,7 @@ async fn configured_wan_address_overrides_a_wrongly_recorded_one() {
     let Deployment { hosts, clients, services, .. } = &mut deployment;
     let address = ServerConfig::load(&hosts[5].0.join("etc/server.toml")).unwrap().wan_address;
     for (service, host) in services.iter_mut().zip(&hosts[..3]) {
-        edit_config(host, |config| config.remote_regions[0].wan_addresses.push(address));
+        edit_config(host, |config| config.remote_regions[0].wan_addresses.push(address.into()));
         stop_service(service).await;
         *service = host.start_service();
         wait_until_ready(&clients[0]).await;

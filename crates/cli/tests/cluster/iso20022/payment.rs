@@ -62,12 +62,16 @@ pub fn format_message(payments: &[&Payment]) -> String {
 
 /// Sends `message` to `sg`, and returns each transaction's codes, such as `RJCT AM04`.
 pub async fn send_message(client: &Client, message: String) -> Result<Vec<String>, Error> {
-    let summary = ReportSummary::parse(&client.send_iso20022("sg", message).await?).unwrap();
-    let statuses = summary.transactions.into_iter().map(|it| match it.reason {
-        Some(reason) => format!("{} {reason}", it.status),
-        None => it.status,
+    Ok(list_statuses(&client.send_iso20022("sg", message).await?))
+}
+
+pub fn list_statuses(report: &[u8]) -> Vec<String> {
+    let summary = ReportSummary::parse(report).unwrap();
+    let statuses = summary.transactions.into_iter().map(|summary| match summary.reason {
+        Some(reason) => format!("{} {reason}", summary.status),
+        None => summary.status,
     });
-    Ok(statuses.collect())
+    statuses.collect()
 }
 
 impl TestCluster {

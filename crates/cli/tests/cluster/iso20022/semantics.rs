@@ -1,7 +1,9 @@
 //! A report says what moved: with repeated ids, duplicate flags, dates and settlement accounts.
 
 use jiff::{SignedDuration, Timestamp};
-use zledger_client::api::{TransferRequest, Uuid};
+use zledger_client::api::{
+    AdminAction, AdminRequest, DirectoryChange, OutcomeStatus, ProblemCode, TransferRequest, Uuid,
+};
 use zledger_iso20022::ReportSummary;
 
 use super::payment::{Payment, format_message, send_message};
@@ -42,6 +44,22 @@ async fn flagged_resend_that_gains_a_uetr_is_not_paid_again() {
         let message = replace_uetr(&payment, 1, &ids).replace(">E<", end_to_end_id);
         let flagged = format!("<E><AppHdr><PssblDplct>true</PssblDplct></AppHdr>{message}</E>");
         for message in [flagged, message] {
+            assert_eq!(send_text(&cluster, &message).await, [expected]);
+        }
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, (1020, 0));
+}
+
+#[tokio::test]
+async fn flagged_resend_that_drops_its_uetr_is_not_paid_again() {
+    let (cluster, payment) = (start_cluster(1).await, Payment::new(BICS[0], BICS[1], 10));
+    let uetr = format!("<UETR>{}</UETR>", payment.uetr);
+    for (transaction_id, uetr, expected) in [("T-1", &*uetr, "RJCT AM05"), ("T-2", "", "ACSC")] {
+        let [original, resend] = [uetr, ""]
+            .map(|uetr| replace_uetr(&payment, 1, &format!("<TxId>{transaction_id}</TxId>{uetr}")));
+        assert_eq!(send_text(&cluster, &original).await, ["ACSC"]);
+        let flagged = format!("<E><AppHdr><PssblDplct>true</PssblDplct></AppHdr>{resend}</E>");
+        for message in [flagged, resend] {
             assert_eq!(send_text(&cluster, &message).await, [expected]);
         }
     }
@@ -174,7 +192,7 @@ async fn saved_report_verifies_only_with_its_own_statuses_and_receipts() {
     let rejected = report.replace("ACSC", "RJCT");
     for (forgery, expected) in [
         (rejected.replace("<Status>settled", "<Status>rejected"), "status"),
-        (rejected, "TxSts contradicts"),
+        (rejected, "the status contradicts"),
         (report.replace("Receipts", "Other"), "receipt"),
         (report.replace("Outcome", "Other"), "no receipt"),
     ] {
@@ -194,4 +212,72 @@ async fn message_is_not_sent_with_the_credential_of_another_bank() {
     assert!(output.contains("--bank is 1") && output.contains("belongs to bank-2"), "{output}");
     assert_eq!(cluster.get_balances("sg:2:1").await, (1000, 0));
     cluster.run_text("iso20022 submit message.xml --bank 2 --credential bank-2").await;
+}
+
+#[tokio::test]
+async fn settlement_time_of_a_held_payment_follows_the_outage() {
+    let (cluster, payment) = (start_cluster(1).await, Payment::new(BICS[0], BICS[2], 10));
+    let query_time = async |bank, region| {
+        let report =
+            cluster.get_client(bank).send_iso20022(region, payment.format_status_request());
+        ReportSummary::parse(&report.await.unwrap()).unwrap().transactions[0].settlement_time
+    };
+    cluster.controller.cut(Some(REGIONS), false).await.unwrap();
+    assert_eq!(cluster.send_payments(&[&payment]).await, ["PDNG"]);
+    assert_eq!(query_time("bank-1", "sg").await, None);
+    let heal_time = jiff::Timestamp::now();
+    cluster.controller.heal(Some(REGIONS), false).await.unwrap();
+    let release_time =
+        crate::support::wait_for_value("it settles", async || query_time("bank-1", "sg").await)
+            .await;
+    let credit_time = query_time("bank-3", "fra").await.unwrap();
+    assert!([heal_time, credit_time, release_time].map(|time| time.as_millisecond()).is_sorted());
+    assert_eq!(query_time("bank-1", "sg").await, Some(release_time));
+}
+
+#[tokio::test]
+async fn api_refuses_an_unusable_default_account_in_every_region() {
+    let cluster = start_cluster(1).await;
+    let treasury = cluster.get_client("treasury");
+    let build_command = |account: &str, currency: &str, skip_account_check| {
+        let (account, currency) = (account.into(), currency.into());
+        let changes =
+            vec![DirectoryChange::SetSettlementAccount { account, currency, skip_account_check }];
+        AdminRequest { id: Uuid::new_v4(), action: AdminAction::ChangeDirectory { changes } }
+    };
+    cluster.open_account("sg:2:2", 0).await;
+    let first = build_command("sg:2:2", "JPY", false);
+    let outcome = treasury.send_admin_command("sg", &first).await.unwrap();
+    cluster.run_text("admin bank set 2 --settlement-account JPY=sg:2:1").await;
+    cluster.run_text("account close sg:2:2").await;
+    let resent = treasury.send_admin_command("sg", &first).await.unwrap();
+    assert_eq!((resent.status, resent.position), (OutcomeStatus::Settled, outcome.position));
+
+    let height = cluster.get_newest_status("sg").await.height;
+    let checkpoint = cluster
+        .wait_for_checkpoint("fra", |checkpoint| {
+            checkpoint.heads.get("sg").is_some_and(|head| head.height >= height)
+        })
+        .await;
+    wait_until("fra has mirrored the closed account", async || {
+        cluster.get_newest_status("fra").await.readable_checkpoint >= checkpoint.number
+    })
+    .await;
+    for region in REGIONS {
+        let directory = treasury.get_directory(region).await.unwrap();
+        for (account, currency, expected) in [
+            ("sg:2:404", "JPY", "does not exist"),
+            ("sg:2:1", "EUR", "is in JPY, not EUR"),
+            ("sg:2:2", "JPY", "is closed"),
+        ] {
+            let command = build_command(account, currency, false);
+            let error = treasury.send_admin_command(region, &command).await.unwrap_err();
+            let is_expected = error.to_string().contains(expected);
+            assert!(is_expected && error.has_code(ProblemCode::InvalidRequest), "{error}");
+        }
+        assert_eq!(treasury.get_directory(region).await.unwrap(), directory);
+        let command = build_command("sg:2:404", "JPY", true);
+        treasury.send_admin_command(region, &command).await.unwrap();
+        assert_ne!(treasury.get_directory(region).await.unwrap(), directory);
+    }
 }

@@ -36,6 +36,12 @@ impl TestCluster {
         Self::start_with_options(regions, replica_count, |_| {}).await
     }
 
+    /// Starts a cluster in which one cut link holds its transfers.
+    pub async fn start_without_detours(regions: &[&str], replica_count: u8) -> Self {
+        Self::start_with_options(regions, replica_count, |options| options.allows_detours = false)
+            .await
+    }
+
     pub async fn start_with_options(
         regions: &[&str],
         replica_count: u8,

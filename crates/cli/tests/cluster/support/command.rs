@@ -19,7 +19,7 @@ impl TestCluster {
     pub async fn run_text(&self, arguments: &str) -> String {
         let output = run_command(self.controller.get_directory(), arguments).await;
         let [stdout, stderr] =
-            [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+            [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
         assert!(output.status.success(), "{arguments}: {stdout}{stderr}");
         stdout
     }

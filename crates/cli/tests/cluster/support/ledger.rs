@@ -137,6 +137,7 @@ impl Ledger {
     /// Issues `amount` into each of `accounts`, which are in one region.
     pub async fn fund_accounts(&self, accounts: &[AccountId], amount: u64) {
         let build_request = |account: &AccountId| SupplyRequest {
+            reference: None,
             id: Uuid::new_v4(),
             account: account.clone(),
             amount: amount.to_string().into(),

@@ -95,6 +95,7 @@ impl TestCluster {
         }));
         let cluster_file = self.controller.get_directory().join(ClusterFile::FILE_NAME);
         let options = RunOptions {
+            hook: None,
             binary: BINARY.into(),
             location: ClusterLocation::Existing(cluster_file),
             progress: Progress::to_captured_output(),
@@ -164,7 +165,7 @@ impl TestCluster {
     }
 
     /// Empties the runtime directory of a killed replica, as a reboot does.
-    pub fn remove_marker(&self, replica: &ReplicaName) {
+    pub fn remove_watermark(&self, replica: &ReplicaName) {
         let config = self.load_config(replica);
         let entries: Vec<_> = std::fs::read_dir(config.runtime_directory).unwrap().collect();
         assert!(!entries.is_empty(), "replica {replica} has no marker");

@@ -100,9 +100,12 @@ impl<L: LogSource> Consensus<L> {
             return;
         }
         let Some(grants) = self.get_votes() else { return };
-        let get_trust =
-            |member| Some(self.get_counted_trust(member, self.find_grant(grants, member)?));
-        if self.count_missing(get_trust) == 0 && self.get_leader().is_none() && !self.is_given_up()
+        let get_recovery_state = |member| {
+            Some(self.get_counted_recovery_state(member, self.find_grant(grants, member)?))
+        };
+        if self.count_missing(get_recovery_state) == 0
+            && self.get_leader().is_none()
+            && !self.is_given_up()
         {
             self.election.ballot = None;
             self.run_raft(|raft| {

@@ -96,7 +96,9 @@ impl Checker {
         let block = region.log.last().unwrap();
         execution.results.visit_events(block, |event| self.check_event(index, &event));
         // After an alarm, a recorded head can depend on another fork of the faulty region.
-        if execution.seal.is_some() && region.view.peers.iter().all(|peer| peer.alarm.is_none()) {
+        if execution.signing_point.is_some()
+            && region.view.peers.iter().all(|peer| peer.alarm.is_none())
+        {
             region.cut.reconcile().expect("recorded heads are closed under dependencies");
         }
         for checkpoint in &execution.checkpoints {

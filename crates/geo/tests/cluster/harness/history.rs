@@ -12,11 +12,11 @@ use zledger_merkle::{MemoryTree, prove_range};
 use zledger_state::{Execution, Ledger, Outbox};
 use zledger_types::encoding::Format;
 use zledger_types::{
-    Block, BlockHeader, Checkpoint, Event, EventRangeProof, Hash, HoldParcel, MAX_PARCEL_SIZE,
-    PrefixProof, RegionId, RequestKey, Stream, Tree, TreeHead,
+    Block, BlockHeader, Checkpoint, Event, EventRangeProof, Hash, HoldBatch,
+    MAX_CHANNEL_BATCH_SIZE, PrefixProof, RegionId, RequestKey, Stream, Tree, TreeHead,
 };
 
-pub type ParcelEdit = fn(&mut [HoldParcel]);
+pub type ChannelBatchEdit = fn(&mut [HoldBatch]);
 
 #[derive(Clone, Default)]
 pub struct History(Rc<RefCell<Files>>);
@@ -27,14 +27,15 @@ struct Files {
     /// The blocks that have a decision.
     deciding_blocks: Vec<(BlockHeader, Vec<Event<'static>>)>,
     streams: BTreeMap<(RegionId, Stream), (Vec<Bytes>, MemoryTree)>,
-    /// For each peer, the hold parcels below this index are discarded.
+    /// For each peer, the hold batches below this index are discarded.
     first_hold_indexes: Vec<u64>,
     checkpoints: Vec<Checkpoint>,
     checkpoint_tree: MemoryTree,
+    is_outbox_cold: bool,
 }
 
 impl History {
-    /// Discards resolved parcels at once, which is the earliest that a replica may.
+    /// Discards resolved channel batches at once, which is the earliest that a replica may.
     pub fn append_block(&self, ledger: &Ledger, block: &Block, execution: &Execution) {
         let files = &mut *self.0.borrow_mut();
         files.headers.push(execution.header_hash);
@@ -43,20 +44,33 @@ impl History {
         if events.iter().any(|event| matches!(event, Event::Decision { .. })) {
             files.deciding_blocks.push((execution.header, events));
         }
-        files.checkpoints.extend(execution.checkpoints.iter().map(|it| Checkpoint::clone(it)));
-        execution.checkpoints.iter().for_each(|it| files.checkpoint_tree.push(it.compute_hash()));
-        files.first_hold_indexes = ledger.get_first_unresolved_parcels();
+        files
+            .checkpoints
+            .extend(execution.checkpoints.iter().map(|checkpoint| Checkpoint::clone(checkpoint)));
+        execution
+            .checkpoints
+            .iter()
+            .for_each(|checkpoint| files.checkpoint_tree.push(checkpoint.compute_hash()));
+        files.first_hold_indexes = ledger.get_first_unresolved_channel_batches();
     }
 
-    /// Edits the hold parcels for `peer`, and rebuilds their tree.
-    pub fn rewrite_holds(&self, peer: RegionId, edit_parcels: ParcelEdit) {
+    /// Edits the hold batches for `peer`, and rebuilds their tree.
+    pub fn rewrite_holds(&self, peer: RegionId, edit_channel_batches: ChannelBatchEdit) {
         let streams = &mut self.0.borrow_mut().streams;
-        let (parcels, tree) = streams.get_mut(&(peer, Stream::Holds)).unwrap();
-        let mut decoded: Vec<_> =
-            parcels.iter().map(|it| HoldParcel::decode(it).unwrap()).collect();
-        edit_parcels(&mut decoded);
-        *parcels = decoded.iter().map(|parcel| parcel.encode().into()).collect();
+        let (channel_batches, tree) = streams.get_mut(&(peer, Stream::Holds)).unwrap();
+        let mut decoded: Vec<_> = channel_batches
+            .iter()
+            .map(|channel_batch| HoldBatch::decode(channel_batch).unwrap())
+            .collect();
+        edit_channel_batches(&mut decoded);
+        *channel_batches =
+            decoded.iter().map(|channel_batch| channel_batch.encode().into()).collect();
         *tree = MemoryTree::from_leaves(decoded.iter().map(Format::compute_hash).collect());
+    }
+
+    /// Makes each read of a hold batch that may not wait for the disk fail with `WouldBlock`.
+    pub fn evict_outbox(&self) {
+        self.0.borrow_mut().is_outbox_cold = true;
     }
 
     pub fn get_hold_tree(&self, peer: RegionId) -> TreeHead {
@@ -66,27 +80,41 @@ impl History {
 }
 
 impl Outbox for History {
-    fn append_parcel(
+    fn append_channel_batch(
         &mut self,
         peer: RegionId,
         stream: Stream,
-        parcel: &[u8],
-        leaf: Hash,
+        channel_batch: &[u8],
     ) -> io::Result<()> {
         let streams = &mut self.0.borrow_mut().streams;
-        let (parcels, tree) = streams.entry((peer, stream)).or_default();
-        parcels.push(Bytes::copy_from_slice(parcel));
-        tree.push(leaf);
+        streams.entry((peer, stream)).or_default().0.push(Bytes::copy_from_slice(channel_batch));
         Ok(())
     }
 
-    fn read_parcel(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
-        GatewayStore::read_parcel(self, peer, stream, index)
+    fn append_leaf(&mut self, peer: RegionId, stream: Stream, leaf: Hash) -> io::Result<()> {
+        self.0.borrow_mut().streams.entry((peer, stream)).or_default().1.push(leaf);
+        Ok(())
+    }
+
+    fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+        self.read_channel_batch_blocking(peer, stream, index)
     }
 }
 
 impl GatewayStore for History {
-    fn read_parcel(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+    fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+        if stream == Stream::Holds && self.0.borrow().is_outbox_cold {
+            return Err(io::ErrorKind::WouldBlock.into());
+        }
+        self.read_channel_batch_blocking(peer, stream, index)
+    }
+
+    fn read_channel_batch_blocking(
+        &self,
+        peer: RegionId,
+        stream: Stream,
+        index: u64,
+    ) -> io::Result<Bytes> {
         let files = self.0.borrow();
         if stream == Stream::Holds && index < files.first_hold_indexes[peer.index()] {
             return Err(io::ErrorKind::NotFound.into());
@@ -94,7 +122,7 @@ impl GatewayStore for History {
         Ok(files.streams[&(peer, stream)].0[index as usize].clone())
     }
 
-    fn prove_parcels(
+    fn prove_channel_batches(
         &self,
         peer: RegionId,
         stream: Stream,
@@ -131,7 +159,8 @@ impl GatewayStore for History {
         let mut blocks = files.deciding_blocks.iter().filter(|(header, _)| header.height <= height);
         Ok(blocks.find_map(|&(header, ref events)| {
             let start = events.iter().position(|event| is_decision(event, key))?;
-            let next_events = events[start + 1..].iter().zip(next_keys).take(MAX_PARCEL_SIZE - 1);
+            let next_events =
+                events[start + 1..].iter().zip(next_keys).take(MAX_CHANNEL_BATCH_SIZE - 1);
             let end = start + 1 + next_events.take_while(|it| is_decision(it.0, *it.1)).count();
             let tree = MemoryTree::from_leaves(events.iter().map(Format::compute_hash).collect());
             let Ok(event_hashes) = prove_range(&tree, start as u64..end as u64, header.events.size);

@@ -6,18 +6,19 @@ use rand::RngExt;
 use zledger_geo::{Gateway, GatewayConfig, GatewayOutput, GatewayStore};
 use zledger_state::{Execution, Ledger};
 use zledger_types::encoding::Format;
+use zledger_types::view::RegionView;
 use zledger_types::{
     AccountId, Amount, BankId, Block, CertifiedHead, Checkpoint, Command, Control, Currency, Cut,
-    Genesis, Head, Lane, LinkSettings, Now, PrefixProof, RegionId, RegionView, Request, Signer,
+    Genesis, Head, LinkSettings, Now, PrefixProof, PriorityClass, RegionId, Request, Signer,
     SupplyChange, Transfer, TransferId, Tree,
 };
 
-use super::history::{History, ParcelEdit};
+use super::history::{ChannelBatchEdit, History};
 use super::{NetworkEvent, Random};
 
 pub const OPENING_BALANCE: u64 = 1_000_000_000;
-const BUSY_SEAL_INTERVAL_MS: u64 = 15;
-const IDLE_SEAL_INTERVAL_MS: u64 = 250;
+const BUSY_SIGNING_POINT_INTERVAL_MS: u64 = 15;
+const IDLE_SIGNING_POINT_INTERVAL_MS: u64 = 250;
 /// A deposed leader keeps receiving and sending for this long.
 const DEPOSED_LIFETIME_MS: u64 = 1500;
 
@@ -36,13 +37,14 @@ pub struct Region {
     pub gateway: Gateway<History>,
     pub config: GatewayConfig,
     pub log: Vec<Block>,
-    /// The head of the last seal, with its dependencies.
+    /// The head of the last signing point, with its dependencies.
     pub cut: Cut,
     /// While set, blocks include no deliveries, as under a pacer without budget.
-    pub is_replay_paused: bool,
+    pub is_drain_paused: bool,
     pub pending: Block,
-    /// Applied to the holds for region 0 at the next seal. Heads then commit to the result.
-    pub parcel_edit: Option<ParcelEdit>,
+    /// Applied to the holds for region 0 at the next signing point. Heads then commit to the
+    /// result.
+    pub channel_batch_edit: Option<ChannelBatchEdit>,
     /// Applied to every head before it is certified.
     pub head_edit: fn(&mut Head),
     /// The region whose leader the transport reports as a removed replica.
@@ -51,11 +53,11 @@ pub struct Region {
     pub has_keys: bool,
     /// Blocks commit only at multiples of this, as on slow disks.
     pub commit_interval_ms: u64,
-    history: History,
+    pub history: History,
     /// The previous leader, and the time at which it stops.
     deposed: Option<(Gateway<History>, u64)>,
-    sealed_at_ms: u64,
-    has_open_parcels: bool,
+    signing_point_at_ms: u64,
+    has_open_channel_batches: bool,
 }
 
 impl Region {
@@ -65,11 +67,13 @@ impl Region {
         let issuance = SupplyChange { id: TransferId([0; 16]), account, amount, currency };
         let requests = vec![Request::OpenAccount(account, currency), Request::Issue(issuance)];
         let settings = LinkSettings::default();
-        let config = GatewayConfig { genesis, signer, settings, seed, restore_height: 0 };
-        Self::replay_log(config, vec![Block { requests, ..Block::default() }], now)
+        let disabled_detours = Default::default();
+        let config =
+            GatewayConfig { genesis, signer, settings, disabled_detours, seed, restore_height: 0 };
+        Self::drain_log(config, vec![Block { requests, ..Block::default() }], now)
     }
 
-    fn replay_log(config: GatewayConfig, log: Vec<Block>, now: Now) -> Self {
+    fn drain_log(config: GatewayConfig, log: Vec<Block>, now: Now) -> Self {
         let mut ledger = Ledger::new(config.genesis.clone(), config.signer.region);
         let mut history = History::default();
         for block in &log {
@@ -80,16 +84,16 @@ impl Region {
         Self {
             gateway: Gateway::new(config.clone(), history.clone(), view.clone(), now).unwrap(),
             cut: Cut::new(view.peers.len()),
-            is_replay_paused: false,
+            is_drain_paused: false,
             pending: Block::default(),
-            parcel_edit: None,
+            channel_batch_edit: None,
             head_edit: |_| {},
             retired_peer: None,
             has_keys: true,
             commit_interval_ms: 1,
             deposed: None,
-            sealed_at_ms: 0,
-            has_open_parcels: true,
+            signing_point_at_ms: 0,
+            has_open_channel_batches: true,
             ledger,
             view,
             config,
@@ -104,7 +108,7 @@ impl Region {
     }
 
     pub fn restore_backup(&mut self, height: u64, now: Now) {
-        *self = Self::replay_log(self.config.clone(), self.log[..height as usize].to_vec(), now);
+        *self = Self::drain_log(self.config.clone(), self.log[..height as usize].to_vec(), now);
     }
 
     pub fn submit_transfer(&mut self, transfer: Transfer) {
@@ -141,7 +145,7 @@ impl Region {
                 NetworkEvent::Connected if self.retired_peer == Some(peer) => {
                     gateway.handle_retired_connected(peer);
                 }
-                NetworkEvent::Connected => gateway.handle_connected(now, peer),
+                NetworkEvent::Connected => gateway.handle_connected(now, peer, None),
                 NetworkEvent::Disconnected => gateway.handle_disconnected(peer),
                 NetworkEvent::ProbeReply(rtt) => gateway.handle_probe_reply(now, peer, *rtt),
                 NetworkEvent::Message(bytes) => gateway.handle_message(now, peer, bytes.clone()),
@@ -149,39 +153,45 @@ impl Region {
         }
     }
 
-    /// Commits what is pending, and seals when it is time.
+    /// Commits what is pending, and adds a signing point when it is due.
     pub fn commit_block(&mut self, now: Now) -> Option<Execution> {
         if !now.monotonic_ms().is_multiple_of(self.commit_interval_ms) {
             return None;
         }
-        let is_included = |command: &mut Command| {
-            !self.is_replay_paused || matches!(command, Command::Control(_))
-        };
+        let is_included =
+            |command: &mut Command| !self.is_drain_paused || matches!(command, Command::Control(_));
         let commands: Vec<_> = self.pending.commands.extract_if(.., is_included).collect();
         let requests = std::mem::take(&mut self.pending.requests);
-        self.has_open_parcels |= !requests.is_empty()
+        self.has_open_channel_batches |= !requests.is_empty()
             || commands.iter().any(|command| {
                 matches!(
                     command,
                     Command::DeliverHolds(..) | Command::Control(Control::SetLinkState(..))
                 )
             });
-        let interval_ms =
-            if self.has_open_parcels { BUSY_SEAL_INTERVAL_MS } else { IDLE_SEAL_INTERVAL_MS };
-        let is_sealed = now.monotonic_ms() - self.sealed_at_ms >= interval_ms;
-        if !is_sealed && requests.is_empty() && commands.is_empty() {
+        let interval_ms = if self.has_open_channel_batches {
+            BUSY_SIGNING_POINT_INTERVAL_MS
+        } else {
+            IDLE_SIGNING_POINT_INTERVAL_MS
+        };
+        let is_signing_point = now.monotonic_ms() - self.signing_point_at_ms >= interval_ms;
+        if !is_signing_point && requests.is_empty() && commands.is_empty() {
             return None;
         }
-        let execution =
-            self.execute_block(Block { time_ms: now.unix_ms, is_sealed, requests, commands });
+        let execution = self.execute_block(Block {
+            time_ms: now.unix_ms,
+            is_signing_point,
+            requests,
+            commands,
+        });
         self.gateway.handle_view(self.view.clone());
-        if let Some(seal) = &execution.seal {
-            (self.sealed_at_ms, self.has_open_parcels) = (now.monotonic_ms(), false);
+        if let Some(signing_point) = &execution.signing_point {
+            (self.signing_point_at_ms, self.has_open_channel_batches) = (now.monotonic_ms(), false);
             self.cut = self.view.foreign_heads.clone();
-            if let Some(edit_parcels) = self.parcel_edit.take() {
-                self.history.rewrite_holds(RegionId(0), edit_parcels);
+            if let Some(edit_channel_batches) = self.channel_batch_edit.take() {
+                self.history.rewrite_holds(RegionId(0), edit_channel_batches);
             }
-            let mut head = seal.head.clone();
+            let mut head = signing_point.head.clone();
             head.channels[0].holds = self.history.get_hold_tree(RegionId(0));
             (self.head_edit)(&mut head);
             self.cut.raise_head(&self.certify_head(head));
@@ -224,8 +234,8 @@ impl Region {
         }
         // The session of a removed replica has only the control lane.
         outputs.retain(|output| {
-            !matches!(*output, GatewayOutput::Send(peer, lane, _)
-                if self.retired_peer == Some(peer) && lane != Lane::Control)
+            !matches!(*output, GatewayOutput::Send(peer, priority_class, _)
+                if self.retired_peer == Some(peer) && priority_class != PriorityClass::Control)
         });
         outputs
     }

@@ -1,16 +1,17 @@
 //! Submits the payments of a pacs.008 or pacs.009 like a batch of JSON transfers.
 
-use std::collections::HashMap;
-
 use zledger_api::ProblemCode;
 use zledger_iso20022::{
     IdentityContext, Instruction, Payment, Route, Router, RoutingContext, apply_remote_lookup,
     create_lookup, list_previous_release_keys, needs_remote_lookup, resolve_payments,
 };
+use zledger_types::service::{
+    Acknowledgement, ClockStatus, RegionSettings, RequestResult, ServiceError, TimeSource,
+    TransferRecord,
+};
 use zledger_types::{
-    Acknowledgement, BankId, ClockStatus, CredentialId, PaymentKey, Precondition, Principal,
-    ProtocolVersion, Receipt, RegionSettings, Request, RequestResult, ServiceError, TimeBounds,
-    TimeSource, Transfer, TransferId, TransferRecord, get_unix_ms,
+    BankId, CredentialId, PaymentKey, Precondition, Principal, ProtocolVersion, Receipt, Request,
+    TimeBounds, Transfer, get_unix_ms,
 };
 
 use super::Answer;
@@ -150,10 +151,7 @@ async fn route_payments<B: Backend>(
             validator.check_region(route.debit_account().region(), "EndToEndId", id)?;
             // The result is final, so one machine's clock must not decide it.
             if !instruction.has_same_schedule_at([time_ms, ledger_time_ms]) {
-                return Err(Error::from(ServiceError::Unavailable(format!(
-                    "a date or time of payment {id:?} lies between the region's clocks and the \
-                     ledger's time; nothing was submitted, so resend the message"
-                ))));
+                return Err(create_unclear_schedule_error(id));
             }
             Ok(route)
         };
@@ -163,8 +161,15 @@ async fn route_payments<B: Backend>(
     service.run_job(item_count, route).await
 }
 
+pub(super) fn create_unclear_schedule_error(id: &str) -> Error {
+    Error::from(ServiceError::Unavailable(format!(
+        "a date or time of payment {id:?} lies between the region's clocks and the ledger's time; \
+         nothing was submitted, so resend the message"
+    )))
+}
+
 /// Returns the region's Unix time, and a second one that the result of a payment must agree with.
-async fn read_times(backend: &impl Backend) -> Result<[u64; 2]> {
+pub(super) async fn read_times(backend: &impl Backend) -> Result<[u64; 2]> {
     let ClockStatus { unix_ms, source, ledger_lead_ms, bounds, .. } = backend.get_status().clock;
     if bounds.is_none() && matches!(source, TimeSource::Majority | TimeSource::OtherRegions) {
         return Ok([unix_ms, unix_ms + ledger_lead_ms]);
@@ -198,10 +203,10 @@ async fn record_transfers<B: Backend>(
     let Acknowledgement { results, mut receipts, .. } =
         submission.await.inspect(exempt_new_writes)?;
     let conflicts =
-        transfers.iter().zip(&results).filter(|(_, it)| **it == RequestResult::Conflict);
+        transfers.iter().zip(&results).filter(|(_, result)| **result == RequestResult::Conflict);
     let conflict_ids = conflicts.map(|(transfer, _)| transfer.id).collect();
     let read_originals = async {
-        let originals = read_sent_transfers(service, bank, conflict_ids).await?;
+        let originals = service.read_sent_transfers(bank, conflict_ids).await?;
         let positions = originals.values().map(|record| record.position).collect();
         receipts.extend(service.backend.create_receipts(bank, positions).await?);
         Ok(originals)
@@ -210,25 +215,11 @@ async fn record_transfers<B: Backend>(
     let mut originals = (read_originals.await)
         .map_err(|error: ServiceError| ServiceError::UnknownOutcome(error.to_string()))?;
     let select_record = |(transfer, result): (Transfer, _)| match result {
-        RequestResult::Recorded { status, position, .. } => {
-            Some(TransferRecord { transfer, status, position })
+        RequestResult::Recorded { status, position, receipt_index } => {
+            let time_ms = receipts[receipt_index].header.time_ms;
+            Some(TransferRecord { transfer, status, position, time_ms })
         }
-        RequestResult::Conflict => originals.remove(&transfer.id),
+        _ => originals.remove(&transfer.id),
     };
     Ok((transfers.into_iter().zip(results).map(select_record).collect(), receipts))
-}
-
-/// Returns those of `ids` under which `bank` has sent a transfer from this region.
-async fn read_sent_transfers<B: Backend>(
-    service: &Service<B>,
-    bank: BankId,
-    ids: Vec<TransferId>,
-) -> std::result::Result<HashMap<TransferId, TransferRecord>, ServiceError> {
-    if ids.is_empty() {
-        return Ok(HashMap::new());
-    }
-    // One call reads each old block once, however many ids there are.
-    let records = service.backend.read_transfers(bank, ids).await?.into_iter().flatten();
-    let records = records.filter(|it| it.transfer.debit_account.region() == service.region);
-    Ok(records.map(|record| (record.transfer.id, record)).collect())
 }

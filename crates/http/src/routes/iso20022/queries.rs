@@ -5,9 +5,8 @@ use std::collections::BTreeSet;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use zledger_api::ProblemCode;
 use zledger_iso20022::{QueryContext, StatusQuery};
-use zledger_types::{
-    BankId, Directory, PaymentKey, PaymentLookup, PaymentRecords, Principal, TransferRecord,
-};
+use zledger_types::service::TransferRecord;
+use zledger_types::{BankId, Directory, PaymentKey, PaymentLookup, PaymentRecords, Principal};
 
 use super::Answer;
 use crate::{
@@ -24,7 +23,7 @@ const CONCURRENT_SENDER_COUNT: usize = 64;
 /// The number of a sender's newest payments with a quoted id that are compared with the query.
 const SIMILAR_RECORD_COUNT: usize = 16;
 
-pub(super) async fn answer_queries<B: Backend>(
+pub(super) async fn respond_to_queries<B: Backend>(
     service: &Service<B>,
     bank: BankId,
     queries: Vec<StatusQuery>,
@@ -32,7 +31,7 @@ pub(super) async fn answer_queries<B: Backend>(
     let (genesis, item_count) = (service.renderer.genesis.clone(), queries.len());
     // This read makes the later lookups linearizable.
     let directory = service.read_directory().await?;
-    let (queries, sent) = read_sent_records(service, bank, queries).await?;
+    let (queries, sent) = read_sent_records(service, bank, queries, |query| query).await?;
     // A bank that passes a payment on has sent and received its UETR. Its own leg comes first.
     let context = QueryContext { genesis: &genesis, directory: &directory, bank };
     let is_sent: Vec<_> = (queries.iter())
@@ -42,11 +41,9 @@ pub(super) async fn answer_queries<B: Backend>(
         })
         .collect();
     let other_queries = queries.iter().zip(&is_sent).filter(|it| !*it.1).map(|it| it.0);
-    let sender_count = directory.list_banks().filter(|&(it, _)| it != bank).count();
     let lookup = create_lookup(other_queries);
-    check_lookup_count(sender_count * lookup.ids.len())?;
     let received = read_received_records(service, bank, &directory, lookup).await?;
-    let answer_query = move |(mut query, is_sent): (StatusQuery, bool)| {
+    let respond_to_query = move |(mut query, is_sent): (StatusQuery, bool)| {
         let mut records = list_records(&sent, &mut query);
         records.extend(if is_sent { Vec::new() } else { list_records(&received, &mut query) });
         query.create_report(
@@ -55,23 +52,25 @@ pub(super) async fn answer_queries<B: Backend>(
         )
     };
     let create_reports =
-        move || Ok(Vec::from_iter(queries.into_iter().zip(is_sent).map(answer_query)));
+        move || Ok(Vec::from_iter(queries.into_iter().zip(is_sent).map(respond_to_query)));
     let reports = service.run_job(item_count, create_reports).await?;
-    let positions = reports.iter().filter_map(|it| Some(it.record.as_ref()?.position)).collect();
+    let positions =
+        reports.iter().filter_map(|report| Some(report.record.as_ref()?.position)).collect();
     let receipts = service.backend.create_receipts(bank, positions).await?;
     Ok((reports, receipts))
 }
 
-/// Returns `queries` with the records of the bank's own ids and keys.
-async fn read_sent_records<B: Backend>(
+/// Returns `items` with the records of the bank's own ids and keys that their queries have.
+pub(super) async fn read_sent_records<B: Backend, Item: Send + 'static>(
     service: &Service<B>,
     bank: BankId,
-    queries: Vec<StatusQuery>,
-) -> Result<(Vec<StatusQuery>, PaymentRecords)> {
-    let item_count = queries.len();
-    let create = move || Ok((create_lookup(queries.iter()), queries));
-    let (lookup, queries) = service.run_job(item_count, create).await?;
-    Ok((queries, service.backend.find_payments(bank, lookup).await?))
+    items: Vec<Item>,
+    get_query: fn(&Item) -> &StatusQuery,
+) -> Result<(Vec<Item>, PaymentRecords)> {
+    let item_count = items.len();
+    let create = move || Ok((create_lookup(items.iter().map(get_query)), items));
+    let (lookup, items) = service.run_job(item_count, create).await?;
+    Ok((items, service.backend.find_payments(bank, lookup).await?))
 }
 
 fn check_lookup_count(lookup_count: usize) -> Result<()> {
@@ -85,14 +84,16 @@ fn check_lookup_count(lookup_count: usize) -> Result<()> {
     Err(Error::new(ProblemCode::TooLarge, detail))
 }
 
-fn create_lookup<'a>(queries: impl Iterator<Item = &'a StatusQuery> + Clone) -> PaymentLookup {
+pub(super) fn create_lookup<'a>(
+    queries: impl Iterator<Item = &'a StatusQuery> + Clone,
+) -> PaymentLookup {
     let ids = BTreeSet::from_iter(queries.clone().flat_map(StatusQuery::list_transfer_ids));
     let keys = queries.flat_map(StatusQuery::list_keys).map(|key| (key, SIMILAR_RECORD_COUNT));
     PaymentLookup { ids: Vec::from_iter(ids), keys: keys.collect() }
 }
 
 /// Returns the records of `query`, and marks it if the lookup may have omitted some.
-fn list_records<'a>(
+pub(super) fn list_records<'a>(
     records: &'a PaymentRecords,
     query: &mut StatusQuery,
 ) -> Vec<&'a TransferRecord> {
@@ -109,7 +110,7 @@ fn list_records<'a>(
 }
 
 /// Reads the transfers of `lookup` that any other bank has sent to `bank`.
-async fn read_received_records<B: Backend>(
+pub(super) async fn read_received_records<B: Backend>(
     service: &Service<B>,
     bank: BankId,
     directory: &Directory,
@@ -121,6 +122,7 @@ async fn read_received_records<B: Backend>(
     }
     let senders: Vec<_> =
         directory.list_banks().map(|(it, _)| it).filter(|&it| it != bank).collect();
+    check_lookup_count(senders.len() * lookup.ids.len())?;
     let is_readable = |record: &TransferRecord| can_read_transfer(Principal::Bank(bank), record);
     // Another region can have a member that this region's directory still lacks.
     let keys = lookup.ids.iter().map(|&id| PaymentKey::from_unlisted_sender(id));

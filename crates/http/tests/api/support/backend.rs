@@ -9,10 +9,17 @@ use std::{
 
 use tokio::sync::watch;
 use zledger_http::Backend;
-use zledger_types::{
-    CredentialId, FeedPage, StatementCursor, StatementPage, StatementQuery, Transfer,
-    encoding::Format, *,
+use zledger_types::service::{
+    Acknowledgement, BankReport, FlowReport, HoldPeriod, LinkStatus, PublishedCheckpoint,
+    PublishedProof, ReceiptMode, RegionSettings, RemoteAccount, ReplicaStatus, RequestResult,
+    ServiceError, Status, TransferRecord,
 };
+use zledger_types::service::{
+    AuditRecord, FeedPage, ListItem, ListPage, ListQuery, StatementCursor, StatementPage,
+    StatementQuery,
+};
+use zledger_types::*;
+use zledger_types::{CredentialId, encoding::Format};
 
 /// The state that a region's replicas share. Tests read and set it directly.
 #[derive(Default)]
@@ -43,6 +50,8 @@ pub struct RegionState {
     pub ignores_min_checkpoint: bool,
     pub membership_read_count: usize,
     pub recovery_operator: Option<CredentialId>,
+    /// The root of every prefix of the chain.
+    pub block_root: Hash,
     log_indexes: BTreeMap<RequestKey, usize>,
 }
 
@@ -97,7 +106,7 @@ impl MemoryBackend {
             height,
             previous: Hash::default(),
             time_ms: 0,
-            is_sealed: false,
+            is_signing_point: false,
             events: TreeHead { size: 1, root: event.compute_hash() },
         };
         let digest = if state.forges_signatures { Hash::default() } else { header.compute_hash() };
@@ -122,7 +131,7 @@ impl RegionState {
         let index = self.log_indexes.get(&RequestKey { bank, id }).copied();
         let index = if self.answers_with_first_event { 0 } else { index? };
         let (Request::Transfer(transfer), status) = self.log[index].clone() else { return None };
-        Some(TransferRecord { transfer, status, position: get_position(index) })
+        Some(TransferRecord { time_ms: 0, transfer, status, position: get_position(index) })
     }
 }
 
@@ -137,8 +146,10 @@ impl Backend for MemoryBackend {
             region: RegionId(1 - self.signer.region.0),
             state: LinkState { mode: LinkMode::Autonomous, ..LinkState::default() },
             rtt_ms: Some(160),
+            detour: None,
             sent_count: 12,
             resolved_count: 5,
+            cancelled_count: 0,
             refunded_count: 1,
             received_count: 3,
             buffered_parcel_count: 2,
@@ -190,6 +201,21 @@ impl Backend for MemoryBackend {
 
     async fn read_log(&self, _: RangeInclusive<u64>) -> Result<Vec<u8>, ServiceError> {
         Ok(Vec::new())
+    }
+
+    async fn read_retained_state(
+        &self,
+        _: zledger_types::service::StateQuery,
+    ) -> Result<Vec<u8>, ServiceError> {
+        Ok(Vec::new())
+    }
+
+    async fn read_channel_evidence(
+        &self,
+        _: RegionId,
+        _: zledger_types::service::EvidenceQuery,
+    ) -> Result<zledger_types::service::EvidencePage, ServiceError> {
+        Ok(zledger_types::service::EvidencePage::Outcomes(Vec::new()))
     }
 
     async fn read_recorded_heads(&self) -> Result<Cut, ServiceError> {
@@ -248,6 +274,32 @@ impl Backend for MemoryBackend {
         Ok(Vec::new())
     }
 
+    /// No hold here is released.
+    async fn read_release_times(
+        &self,
+        _: BankId,
+        positions: Vec<Position>,
+    ) -> Result<Vec<Option<u64>>, ServiceError> {
+        Ok(vec![None; positions.len()])
+    }
+
+    /// No hold here can be cancelled.
+    async fn cancel_transfers(
+        &self,
+        _: CredentialId,
+        bank: BankId,
+        ids: Vec<TransferId>,
+        _: ReceiptMode,
+    ) -> Result<Acknowledgement, ServiceError> {
+        let records = self.read_transfers(bank, ids).await?;
+        let results = records.iter().map(|records| {
+            records
+                .first()
+                .map_or(RequestResult::NotFound, |record| RequestResult::TooLate(record.status))
+        });
+        Ok(Acknowledgement { results: results.collect(), receipts: Vec::new(), has_resends: false })
+    }
+
     async fn read_accounts(
         &self,
         ids: Vec<AccountId>,
@@ -267,6 +319,38 @@ impl Backend for MemoryBackend {
         }
         let account = state.accounts.get(&id).copied();
         Ok(RemoteAccount { account, checkpoint: state.checkpoint, as_of_ms: 1000 })
+    }
+
+    async fn list_items(
+        &self,
+        query: ListQuery,
+        start: Option<Position>,
+        limit: usize,
+    ) -> std::result::Result<ListPage, ServiceError> {
+        let state = self.lock_state();
+        let keys = state.log.iter().filter_map(|(request, _)| request.get_key());
+        let records = keys.filter_map(|key| state.find_transfer(key.bank, key.id));
+        let is_listed = |record: &TransferRecord| {
+            query.subject == service::ListSubject::Transfers && Some(record.position) >= start
+        };
+        let mut records = records.filter(is_listed);
+        let items = records.by_ref().take(limit).map(ListItem::Transfer).collect();
+        Ok(ListPage { items, next_position: records.next().map(|record| record.position) })
+    }
+
+    async fn read_audit_record(
+        &self,
+        _: TransferId,
+    ) -> std::result::Result<Option<AuditRecord>, ServiceError> {
+        Err(ServiceError::NotFound("this backend has no index".to_owned()))
+    }
+
+    async fn prove_audit_record(
+        &self,
+        _: Position,
+        _: Option<u64>,
+    ) -> std::result::Result<PublishedProof, ServiceError> {
+        Err(ServiceError::NotFound("this backend has no index".to_owned()))
     }
 
     async fn read_transfers(
@@ -314,6 +398,10 @@ impl Backend for MemoryBackend {
         Ok(BankReport::default())
     }
 
+    async fn read_flows(&self, _: HoldPeriod) -> Result<FlowReport, ServiceError> {
+        Ok(FlowReport::default())
+    }
+
     async fn read_checkpoint(
         &self,
         number: Option<u64>,
@@ -349,10 +437,10 @@ impl Backend for MemoryBackend {
         Err(ServiceError::NotFound("no certified head".into()))
     }
 
-    async fn sign_statement(&self, nonce: Hash) -> Result<SignedStatement, ServiceError> {
+    async fn sign_statement(&self, nonce: Hash) -> Result<SignedTreeHead, ServiceError> {
         let (blocks, checkpoints) = Default::default();
-        let statement = Statement { region: self.signer.region, nonce, blocks, checkpoints };
-        Ok(SignedStatement { statement, signature: self.signer.sign(statement.compute_hash()) })
+        let statement = TreeHeadClaim { region: self.signer.region, nonce, blocks, checkpoints };
+        Ok(SignedTreeHead { statement, signature: self.signer.sign(statement.compute_hash()) })
     }
 
     async fn prove_headers(&self, _: Vec<u64>, _: u64) -> Result<Vec<HeaderProof>, ServiceError> {
@@ -365,7 +453,7 @@ impl Backend for MemoryBackend {
         _: Vec<u64>,
         _: u64,
     ) -> Result<Vec<PrefixProof>, ServiceError> {
-        Ok(Vec::new())
+        Ok(vec![PrefixProof { root: self.lock_state().block_root, hashes: Vec::new() }])
     }
 
     async fn read_page(

@@ -58,8 +58,12 @@ impl Cluster {
         cluster
     }
 
+    pub fn create_client_config(&self, credential: &str) -> ClientConfig {
+        ClientConfig::from_cluster_file(&self.file, credential).unwrap()
+    }
+
     pub fn create_client(&self, credential: &str) -> Client {
-        let config = ClientConfig::from_cluster_file(&self.file, credential).unwrap();
+        let config = self.create_client_config(credential);
         // Long timeouts keep tests that count attempts exact on a busy machine.
         let (timeout, liveness_timeout) = (Duration::from_secs(60), Duration::from_secs(3));
         Client::new(&ClientConfig { timeout, liveness_timeout, ..config }).unwrap()
@@ -111,7 +115,8 @@ impl Cluster {
                 genesis: genesis.clone(),
                 api_urls: api_urls.clone(),
             };
-            let server = start_server(listener, options, MemoryBackend { genesis, signer, state });
+            let backend = MemoryBackend { genesis, signer, state };
+            let server = start_server(listener, options, backend);
             self.servers.insert((name, replica), server);
         }
         let replicas = api_urls.into_iter().map(|url| ReplicaEntry { url, data_directory: None });

@@ -3,15 +3,15 @@
 use std::pin::pin;
 use std::task::{Context, Poll, Waker};
 
-use zledger_replica::{NodeInput, Ports, decode_block};
+use zledger_replica::{ConsensusInput, Ports, decode_block};
+use zledger_types::service::{ReceiptMode, RequestResult, ServiceError, StatementQuery, Status};
 use zledger_types::{
     AccountId, AdminAction, Alarm, AlarmKind, BankId, CLOCK_TOLERANCE_MS, Command, Control,
-    CredentialId, HoldParcel, Limit, LimitChange, Position, Reason, ReceiptMode, RegionId, Request,
-    RequestResult, ServiceError, StatementQuery, Status, Transfer,
+    CredentialId, HoldBatch, Limit, LimitChange, Position, Reason, RegionId, Request, Transfer,
 };
 
 use super::read_log;
-use crate::damage::remove_files;
+use crate::corruption::remove_files;
 use crate::members::build_command;
 use crate::region::{Region, build_transfer, get_account};
 
@@ -75,7 +75,11 @@ fn stop_channels(region: &mut Region) {
     let ports = &region.machines[leader].ports;
     let alarm = Alarm { region: RegionId(1), kind: AlarmKind::Fork, evidence: vec![], proof: None };
     let command = Command::Control(Control::RaiseAlarm(alarm.into()));
-    ports.send(NodeInput::Propose(ports.leadership.get().unwrap(), command));
+    ports.send(ConsensusInput::create_proposal(
+        ports.leadership.get().unwrap(),
+        command,
+        usize::MAX,
+    ));
     region.run_for(1000);
 }
 
@@ -332,9 +336,13 @@ fn leader_whose_clocks_both_stopped_credits_no_expired_hold() {
         let debit_account = AccountId::new(RegionId(1), BankId(2), 1).unwrap();
         let transfers = vec![Transfer { debit_account, deadline_ms, ..transfer }];
         let first_sequence = first_sequence as u64;
-        let parcel = HoldParcel { first_sequence, transfers, ..HoldParcel::default() };
-        let command = Command::DeliverHolds(RegionId(1), parcel);
-        ports.send(NodeInput::Propose(ports.leadership.get().unwrap(), command));
+        let channel_batch = HoldBatch { first_sequence, transfers, ..HoldBatch::default() };
+        let command = Command::DeliverHolds(RegionId(1), channel_batch);
+        ports.send(ConsensusInput::create_proposal(
+            ports.leadership.get().unwrap(),
+            command,
+            usize::MAX,
+        ));
     }
     // Returns the sequence number of each ordered parcel, and whether its block is after the deadline.
     let list_deliveries = |region: &Region| {
@@ -342,8 +350,8 @@ fn leader_whose_clocks_both_stopped_credits_no_expired_hold() {
         for entry in read_log(&region.machines[leader].disk) {
             let block = decode_block(&entry).unwrap();
             for command in block.commands {
-                if let Command::DeliverHolds(_, parcel) = command {
-                    deliveries.push((parcel.first_sequence, block.time_ms > now_ms - 5000));
+                if let Command::DeliverHolds(_, channel_batch) = command {
+                    deliveries.push((channel_batch.first_sequence, block.time_ms > now_ms - 5000));
                 }
             }
         }

@@ -8,7 +8,7 @@ use zledger_client::api::{AdminAction, Credential, InitialCredential};
 use zledger_config::{read_client_identity, verify_certificate};
 use zledger_types::ClientIdentity;
 
-use crate::client::admin::administrator::{Administrator, RegionResult, require_answers};
+use crate::client::admin::administrator::{Administrator, RegionResult, require_responses};
 
 /// Records `certificates`, or else the initial ones of the cluster file.
 pub async fn record_initial_credentials(
@@ -17,9 +17,10 @@ pub async fn record_initial_credentials(
 ) -> Result<()> {
     let identities = match certificates.is_empty() {
         true => read_cluster_identities(administrator).await?,
-        false => {
-            certificates.iter().map(|it| read_identity(administrator, it)).collect::<Result<_>>()?
-        }
+        false => certificates
+            .iter()
+            .map(|path| read_identity(administrator, path))
+            .collect::<Result<_>>()?,
     };
     let convert_identity = |identity: &ClientIdentity| {
         Ok(InitialCredential {
@@ -35,14 +36,16 @@ pub async fn record_initial_credentials(
 /// Fails if a missing file could lock out its role, because a region lists no credential for it.
 async fn read_cluster_identities(administrator: &Administrator) -> Result<Vec<ClientIdentity>> {
     let client = &administrator.session.client;
-    let lists = administrator.call_regions(async |it| client.list_credentials(it).await).await;
-    require_answers(&lists)?;
+    let lists =
+        administrator.call_regions(async |region| client.list_credentials(region).await).await;
+    require_responses(&lists)?;
     let is_role_listed = |name: &str| {
-        let is_active =
-            |it: &Credential| it.principal.as_deref() == Some(name) && it.revoked_height.is_none();
-        lists
-            .values()
-            .all(|it| matches!(it, RegionResult::Answered(list) if list.iter().any(is_active)))
+        let is_active = |credential: &Credential| {
+            credential.principal.as_deref() == Some(name) && credential.revoked_height.is_none()
+        };
+        lists.values().all(
+            |result| matches!(result, RegionResult::Answered(list) if list.iter().any(is_active)),
+        )
     };
     let mut identities = Vec::new();
     for (name, files) in &administrator.session.cluster.credentials {

@@ -1,0 +1,212 @@
+//! Recomputes each recorded state root, and starts a replay at one.
+
+use std::collections::BTreeMap;
+
+use hashbrown::HashMap;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use zledger_merkle::Frontier;
+use zledger_types::encoding::Format;
+use zledger_types::{
+    AuditState, CHANNEL_BATCHES_PER_PAGE, ChannelBatchPage, Control, Event, ExportedBlock, Genesis,
+    Hash, Head, IdFingerprint, IdLink, RequestKey, StateRoot, TreeHead,
+};
+
+use super::Machine;
+use crate::checkpoints::CheckpointChain;
+use crate::record_file::RecordFile;
+use crate::replay::channel::Channel;
+use crate::replay::global_log::GlobalLog;
+use crate::replay::spill::Spill;
+use crate::replay::{Fault, require_rule};
+
+/// The parts of a [`StateRoot`] that follow from the rules.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Digests {
+    state: Hash,
+    accounts: TreeHead,
+    ids: Hash,
+}
+
+impl From<&StateRoot> for Digests {
+    fn from(root: &StateRoot) -> Self {
+        Self { state: root.state, accounts: root.accounts, ids: root.ids }
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct StateRoots {
+    /// The height of the state at which the replay started, or 0.
+    pub start_height: u64,
+    /// The tree of the headers up to that state.
+    pub start_headers: Frontier,
+    /// The checkpoints that the region knew then.
+    pub start_checkpoints: CheckpointChain,
+    /// The number of later roots that were recorded and recomputed, and the height of the last.
+    pub verified_count: u64,
+    pub verified_height: Option<u64>,
+    ids: Hash,
+    /// By the height of each capture.
+    captures: BTreeMap<u64, Digests>,
+}
+
+impl StateRoots {
+    pub fn check_record(&mut self, root: &StateRoot) -> Result<(), Fault> {
+        let (height, recorded) = (root.height, Digests::from(root));
+        let computed = self.captures.get(&height);
+        require_rule(height < self.start_height || computed == Some(&recorded), || {
+            format!("the state root of block {height} has {recorded:?}; expected {computed:?}")
+        })?;
+        if height > self.verified_height.unwrap_or(self.start_height) {
+            (self.verified_count, self.verified_height) = (self.verified_count + 1, Some(height));
+        }
+        Ok(())
+    }
+}
+
+impl Machine {
+    /// Returns the state in the pages of `file`, if it is that of `root` and is consistent.
+    pub fn load(
+        genesis: &Genesis,
+        root: &StateRoot,
+        file: &RecordFile,
+        spill: &mut Spill,
+    ) -> Result<Self, Fault> {
+        let (mut pages, mut machine) = (Pages { file, offset: 0 }, Self::new(genesis, root.region));
+        let state: AuditState = pages.read_next()?;
+        let reject = || {
+            Fault::Hash(format!("the exported state is not that of block {}'s root", root.height))
+        };
+        let AuditState { head, channels, .. } = &state;
+        let counts = [head.channels.len(), channels.len()];
+        if state.compute_hash() != root.state || counts != [genesis.regions().len(); 2] {
+            return Err(reject());
+        }
+        // The state lacks the alarm, which is a finding, and the holds that final heads have ended.
+        if head.channels.iter().any(|summary| summary.is_stopped) {
+            let message = format!(
+                "an alarm has stopped a channel in the state of block {}; export from the first block",
+                root.height
+            );
+            return Err(std::io::Error::other(message).into());
+        }
+        for _ in 0..root.accounts.size {
+            machine.accounts.add_page(pages.read_next()?);
+        }
+        let mut held_amounts = HashMap::new();
+        for (index, (summary, state)) in head.channels.iter().zip(channels).enumerate() {
+            let page_indexes =
+                0..state.open_channel_batches.size.div_ceil(CHANNEL_BATCHES_PER_PAGE);
+            let pages = page_indexes.map(|_| {
+                pages.read_next().map(|ChannelBatchPage(channel_batches)| channel_batches)
+            });
+            machine.channels[index] =
+                Channel::load((summary, state), pages, &mut spill.channels[index], |transfer| {
+                    *held_amounts
+                        .entry((transfer.debit_account, transfer.currency))
+                        .or_default() += u128::from(transfer.amount);
+                })?;
+        }
+        machine.accounts.totals = head.totals.clone();
+        (machine.time_ms, machine.accounts_height) = (head.time_ms, head.accounts_height);
+        (machine.headers, machine.last_hash) = (state.headers, state.last_header);
+        (machine.administration, machine.membership) = (state.administration, state.membership);
+        let start_checkpoints = CheckpointChain {
+            tree: state.checkpoints,
+            last: state.latest_checkpoint,
+            ..Default::default()
+        };
+        machine.global_log = GlobalLog {
+            tree: start_checkpoints.tree.clone(),
+            latest: start_checkpoints.last.clone(),
+            uncommitted: state.uncommitted,
+        };
+        machine.roots = StateRoots {
+            start_height: root.height,
+            start_headers: machine.headers.clone(),
+            start_checkpoints,
+            ids: root.ids,
+            captures: [(root.height, root.into())].into(),
+            ..StateRoots::default()
+        };
+        let head = machine.compute_head();
+        if head.height() != root.height || machine.compute_digests(head.clone()) != root.into() {
+            return Err(reject());
+        }
+        let is_consistent = head.is_valid(genesis.regions().len())
+            && machine.membership.history.ledger() == genesis.id()
+            && !machine.membership.history.get_chain(root.region).is_empty()
+            && machine.membership.region == root.region
+            && machine.accounts.has_correct_totals()
+            && machine.accounts.has_held_amounts(&held_amounts);
+        require_rule(is_consistent, || {
+            format!("the accounts, holds and totals of block {}'s state root disagree", root.height)
+        })?;
+        Ok(machine)
+    }
+
+    /// Adds the ids of the replayed `block`, and computes the root if it has a capture.
+    pub(super) fn extend_roots(
+        &mut self,
+        genesis: &Genesis,
+        block: &ExportedBlock,
+        head: Option<&Head>,
+    ) {
+        let (ledger, height) = (genesis.id(), block.header.height);
+        let ids = (0..).zip(&block.events).filter_map(|(index, event)| {
+            get_key(event).map(|(role, key)| (index, IdFingerprint::compute(&ledger, role, key)))
+        });
+        let link = IdLink { previous: self.roots.ids, height, ids: ids.collect() };
+        if !link.ids.is_empty() {
+            self.roots.ids = link.compute_hash();
+        }
+        let is_capture = |event: &Event| matches!(event, Event::Control(control) if matches!(**control, Control::CaptureState { .. }));
+        if let Some(head) = head.filter(|_| block.events.iter().any(is_capture)) {
+            let digests = self.compute_digests(head.clone());
+            self.roots.captures.insert(height, digests);
+        }
+    }
+
+    fn compute_digests(&self, head: Head) -> Digests {
+        let state = AuditState {
+            head,
+            last_header: self.last_hash,
+            headers: self.headers.clone(),
+            checkpoints: self.global_log.tree.clone(),
+            latest_checkpoint: self.global_log.latest.clone(),
+            uncommitted: self.global_log.uncommitted.clone(),
+            administration: self.administration.clone(),
+            membership: self.membership.clone(),
+            channels: self.channels.iter().map(Channel::describe_state).collect(),
+        };
+        let mut accounts = Frontier::default();
+        self.accounts.list_pages().for_each(|page| accounts.push(page.compute_hash()));
+        Digests { state: state.compute_hash(), accounts: accounts.head(), ids: self.roots.ids }
+    }
+}
+
+/// Returns the role and the key of an event that has one.
+fn get_key(event: &Event) -> Option<(u8, RequestKey)> {
+    match event {
+        Event::Request { request, .. } => Some((0, request.get_key()?)),
+        Event::Decision { transfer, .. } => Some((1, transfer.get_key())),
+        Event::Cancellation { transfer, .. } => Some((2, transfer.get_key())),
+        Event::Release { .. } | Event::Refund { .. } | Event::Skip { .. } | Event::Control(_) => {
+            None
+        }
+    }
+}
+
+struct Pages<'a> {
+    file: &'a RecordFile,
+    offset: u64,
+}
+
+impl Pages<'_> {
+    fn read_next<T: Format + DeserializeOwned>(&mut self) -> Result<T, Fault> {
+        let start = self.offset;
+        T::decode(&self.file.read_record(&mut self.offset)?).map_err(|cause| {
+            Fault::Hash(format!("the state's page at offset {start} is invalid: {cause}"))
+        })
+    }
+}

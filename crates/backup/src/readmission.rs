@@ -1,0 +1,375 @@
+//! The steps of a readmission that need the backup: the request, and the rebuild blocks.
+//!
+//! Like a clearance, the blocks are a file in the backup, so every host restores the same ones.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use futures_util::future::try_join_all;
+use jiff::Timestamp;
+use serde::Serialize;
+use zledger_client::{Client, api};
+use zledger_config::{read_json, write_json};
+use zledger_replica::readmission::{
+    EvidenceCollector, RebuildOptions, list_indeterminate_holds, list_lost_writes, plan_readmission,
+};
+use zledger_state::Ledger;
+use zledger_types::encoding::Format;
+use zledger_types::{
+    AdminAction, BankId, CredentialId, Event, Genesis, Hash, HoldVerdict, LostWrite,
+    MAX_JUSTIFICATION_BYTES, NumberedHold, Outcome, ProtocolVersion, ReadmissionRequest, Receipt,
+    RegionId, Request, is_approval_majority, is_valid_justification,
+};
+
+use crate::check::{compare_with_regions, require_no_answer};
+use crate::verify::{ExecutedBackup, execute_backup};
+use crate::{Archive, CheckOptions, Clearance, Progress};
+
+const REQUEST_FILE: &str = "readmission-request.json";
+const LOST_WRITES_FILE: &str = "lost-writes.json";
+const INDETERMINATE_FILE: &str = "indeterminate-holds.json";
+/// A region adopts a request within about two seconds of a majority's approval.
+const ADOPTION_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The operator's inputs to [`prepare_readmission`].
+#[derive(Clone, Debug)]
+pub struct ReadmissionOptions {
+    /// The client's credential.
+    pub operator: CredentialId,
+    /// See [`CheckOptions::stopped_replicas`].
+    pub stopped_replicas: Vec<u8>,
+    /// See [`RebuildOptions::decision`].
+    pub decision: Option<(HoldVerdict, String)>,
+    /// [`RebuildOptions::receipts`], in Base64.
+    pub receipts: Vec<String>,
+}
+
+/// What the restored region will have executed.
+#[derive(Clone, Debug, Serialize)]
+pub struct ReadmissionReport {
+    /// The new epoch.
+    pub epoch: u32,
+    /// The number of holds for other regions that the backup lacked.
+    pub rebuilt_hold_count: u64,
+    /// The number of decisions that the backup lacked, and that other regions' chains prove.
+    pub rebuilt_decision_count: u64,
+    /// The number of holds that a receipt or the verdict decided.
+    pub indeterminate_count: u64,
+    /// The file that lists them.
+    pub indeterminate_file: PathBuf,
+    /// The number of transfers with a new shortfall.
+    pub shortfall_count: usize,
+    /// What the evidence shows of the writes that are not repeated.
+    pub lost_writes: Vec<LostWrite>,
+    /// The file that lists them.
+    pub lost_writes_file: PathBuf,
+    /// The number of distinct receipts that are of no lost block, and so were not used.
+    pub unused_receipt_count: usize,
+    /// The clearance for the restore.
+    pub clearance: Clearance,
+}
+
+/// An item of [`INDETERMINATE_FILE`].
+#[derive(Serialize)]
+struct ListedHold {
+    sequence: u64,
+    id: String,
+    debit_account: String,
+    credit_account: String,
+    amount: String,
+    currency: &'static str,
+}
+
+impl ListedHold {
+    fn new(genesis: &Genesis, NumberedHold { sequence, transfer }: &NumberedHold) -> Self {
+        Self {
+            sequence: *sequence,
+            id: transfer.id.to_string(),
+            debit_account: genesis.format_account_id(transfer.debit_account),
+            credit_account: genesis.format_account_id(transfer.credit_account),
+            amount: transfer.currency.format_amount(transfer.amount),
+            currency: transfer.currency.code(),
+        }
+    }
+}
+
+/// Writes the request for a new epoch after the last block of `archive`. Returns it and its path.
+pub async fn request_readmission(
+    archive: &Archive,
+    genesis: &Arc<Genesis>,
+    client: &Client,
+    replica_urls: &BTreeMap<u8, String>,
+    attestation: String,
+    report_progress: Progress<'_>,
+) -> Result<(api::ReadmissionRequest, PathBuf)> {
+    ensure!(
+        is_valid_justification(&attestation),
+        "the attestation must not be blank or exceed {MAX_JUSTIFICATION_BYTES} bytes"
+    );
+    ensure!(
+        genesis.regions().len() > 1,
+        "a ledger of one region has no other region to approve; run `zledger backup check`"
+    );
+    let region = &archive.manifest.region;
+    require_no_answer(client, region, replica_urls).await?;
+    let ledger = execute_backup(archive, genesis, &[], report_progress)?.ledger;
+    ensure!(
+        ledger.administration().protocol_version >= ProtocolVersion::V4,
+        "a readmission needs protocol version 4, which the backup has not activated"
+    );
+    let mut epoch = ledger.administration().readmissions.get_epoch(archive.region);
+    for (_, request) in read_recorded_requests(archive, genesis, client).await? {
+        epoch = epoch.max(request.map_or(0, |request| request.epoch));
+    }
+    let base = ledger.get_block_tree();
+    let request = api::ReadmissionRequest {
+        region: region.as_str().into(),
+        epoch: epoch.checked_add(1).context("the highest epoch is already approved")?,
+        base_height: base.size,
+        base_root: base.root.to_string(),
+        attestation,
+    };
+    let path = archive.directory.join(REQUEST_FILE);
+    write_json(&path, &request)?;
+    Ok((request, path))
+}
+
+/// Returns each other region, and the latest request of the region of `archive` that it has recorded.
+async fn read_recorded_requests<'a>(
+    archive: &Archive,
+    genesis: &'a Genesis,
+    client: &Client,
+) -> Result<Vec<(&'a str, Option<api::ReadmissionRequest>)>> {
+    let region = &archive.manifest.region;
+    let read_request = async |name: &'a str| {
+        let reply = client.get_readmissions(name).await.with_context(|| {
+            format!("region {name} must answer, because only it knows what it has credited")
+        })?;
+        let mut requests = reply.records.into_iter().map(|record| record.request);
+        Ok((name, requests.rfind(|request| request.region.as_str() == region)))
+    };
+    let names = genesis.regions().iter().map(|region| region.name.as_str());
+    try_join_all(names.filter(|name| name != region).map(read_request)).await
+}
+
+/// Fails unless a majority has approved `request`, and waits until the rest have adopted it.
+async fn wait_until_recorded(
+    archive: &Archive,
+    genesis: &Genesis,
+    client: &Client,
+    request: &api::ReadmissionRequest,
+) -> Result<()> {
+    let deadline = Instant::now() + ADOPTION_TIMEOUT;
+    loop {
+        let (mut recorded, mut missing) = (Vec::new(), Vec::new());
+        for (name, latest) in read_recorded_requests(archive, genesis, client).await? {
+            let Some(latest) = latest.filter(|latest| latest.epoch >= request.epoch) else {
+                missing.push(name);
+                continue;
+            };
+            ensure!(
+                (latest.epoch, latest.base_height, &latest.base_root)
+                    == (request.epoch, request.base_height, &request.base_root),
+                "{name} has recorded another request, for epoch {} after height {}; run `zledger \
+                 backup request-readmission` again",
+                latest.epoch,
+                latest.base_height
+            );
+            recorded.push(name);
+        }
+        if missing.is_empty() {
+            return Ok(());
+        }
+        ensure!(
+            is_approval_majority(recorded.len(), genesis.regions().len()),
+            "a majority of the other regions must approve the request; {recorded:?} have, and \
+             {missing:?} have not"
+        );
+        ensure!(
+            Instant::now() < deadline,
+            "{missing:?} have not adopted the approval of {recorded:?} within {ADOPTION_TIMEOUT:?}; \
+             repair their links, or approve the request there too"
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Reads the evidence of every other region, a majority of which must have approved the request in
+/// `archive`. Stores the rebuild blocks, and a clearance that covers them.
+pub async fn prepare_readmission(
+    archive: &Archive,
+    genesis: &Arc<Genesis>,
+    client: &Client,
+    replica_urls: &BTreeMap<u8, String>,
+    ReadmissionOptions { operator, stopped_replicas, decision, receipts }: ReadmissionOptions,
+    report_progress: Progress<'_>,
+) -> Result<ReadmissionReport> {
+    let document: api::ReadmissionRequest = read_json(&archive.directory.join(REQUEST_FILE))
+        .context("the backup has no request; run `zledger backup request-readmission`")?;
+    let decode_receipt = |text| Ok(Receipt::decode_canonical(&BASE64_STANDARD.decode(text)?)?);
+    let receipts = BTreeSet::from_iter(receipts);
+    let receipts = receipts.iter().map(decode_receipt).collect::<Result<Vec<_>>>();
+    let (receipts, unused): (Vec<_>, Vec<_>) =
+        receipts.context("a receipt is malformed")?.into_iter().partition(|receipt| {
+            receipt.header.region == archive.region && receipt.header.height > document.base_height
+        });
+    wait_until_recorded(archive, genesis, client, &document).await?;
+    let check = CheckOptions {
+        operator,
+        skipped_regions: Vec::new(),
+        stopped_replicas,
+        accepts_rollback: true,
+    };
+    let (mut clearance, mut backup) =
+        compare_with_regions(archive, genesis, client, replica_urls, &check, report_progress)
+            .await?;
+    let (region, epoch, base) = (archive.region, document.epoch, backup.ledger.get_block_tree());
+    ensure!(
+        (document.base_height, document.base_root) == (base.size, base.root.to_string()),
+        "the backup changed after its request; run `zledger backup request-readmission` again"
+    );
+    let others = genesis.region_ids().filter(|&peer| peer != region);
+    let peers = try_join_all(
+        others.map(|peer| collect_evidence(archive, genesis, client, &backup.ledger, peer)),
+    )
+    .await?;
+    require_common_prefix(&backup, &peers)?;
+    let holds = list_indeterminate_holds(&peers);
+    let holds: Vec<_> = holds.map(|hold| ListedHold::new(genesis, hold)).collect();
+    let (indeterminate_file, indeterminate_count) =
+        (archive.directory.join(INDETERMINATE_FILE), holds.len() as u64);
+    write_json(&indeterminate_file, &holds)?;
+    drop(holds);
+    ensure!(
+        indeterminate_count == 0 || decision.is_some(),
+        "{indeterminate_file:?} lists {indeterminate_count} holds that the lost blocks may have \
+         decided; pass --indeterminate and --justification, and any --receipts"
+    );
+
+    let mut lost_writes = list_lost_writes(genesis, &backup.ledger, &peers, &receipts);
+    lost_writes.extend(list_missing_suspensions(archive, genesis, client, &backup.ledger).await?);
+    let credentials = &backup.ledger.administration().credentials;
+    let revoked = list_revocations(&receipts).filter(|id| !credentials.revoked.contains_key(id));
+    clearance.credential_changes.revoked.extend(revoked.map(|id| Hash(id.0)));
+
+    let count_items = |ledger: &Ledger| {
+        let peers = ledger.get_view().peers;
+        let sum = |get_count: fn(&zledger_types::view::PeerView) -> u64| {
+            peers.iter().map(get_count).sum::<u64>()
+        };
+        let shortfall_count = ledger.administration().readmissions.shortfalls.len();
+        (sum(|peer| peer.sent_count), sum(|peer| peer.decided_count), shortfall_count)
+    };
+    let before = count_items(&backup.ledger);
+    let options = RebuildOptions {
+        request: ReadmissionRequest { region, epoch, base, attestation: document.attestation },
+        operator,
+        decision,
+        receipts,
+        lost_writes,
+        time_ms: Timestamp::now().as_millisecond().try_into()?,
+        serial: clearance.get_serial(),
+    };
+    let last = archive.read_last_entry()?.context("the backup is empty")?;
+    let entries =
+        plan_readmission(genesis, &mut backup.ledger, &mut backup.outbox, &last, &peers, &options)?;
+    let after = count_items(&backup.ledger);
+    let lost_writes_file = archive.directory.join(LOST_WRITES_FILE);
+    write_json(&lost_writes_file, &options.lost_writes)?;
+    clearance.store_rebuild(archive, entries)?;
+    clearance.store(archive, &mut backup)?;
+    Ok(ReadmissionReport {
+        epoch,
+        rebuilt_hold_count: after.0 - before.0,
+        rebuilt_decision_count: after.1 - before.1 - indeterminate_count,
+        indeterminate_count,
+        indeterminate_file,
+        shortfall_count: after.2 - before.2,
+        lost_writes: options.lost_writes,
+        lost_writes_file,
+        unused_receipt_count: unused.len(),
+        clearance,
+    })
+}
+
+/// Fails if `backup` continues from a rollback or a fork. The approval would excuse only the blocks
+/// above it, so the other regions' records would contradict the new epoch for good.
+fn require_common_prefix(backup: &ExecutedBackup, peers: &[EvidenceCollector]) -> Result<()> {
+    let readmissions = &backup.ledger.administration().readmissions;
+    let heads = peers.iter().flat_map(EvidenceCollector::get_base_heads).filter(|(height, _)| {
+        *height > backup.checkpointed_height && !readmissions.is_lost_height(*height)
+    });
+    let mut common_height = backup.checkpointed_height;
+    for (height, hash) in BTreeSet::from_iter(heads) {
+        ensure!(
+            backup.recent_head_hashes.get(height) == Some(hash),
+            "another region has recorded a head at height {height} that the backup contradicts; \
+             request again from an earlier backup, or from a new one with `zledger backup create \
+             --from-disk CONFIG --last-height {common_height}`"
+        );
+        common_height = *height;
+    }
+    Ok(())
+}
+
+/// Iterates over the credentials that `receipts` show to be revoked, which is irreversible.
+fn list_revocations(receipts: &[Receipt]) -> impl Iterator<Item = CredentialId> {
+    receipts.iter().flat_map(|receipt| &receipt.events).filter_map(|event| {
+        let Event::Request { request, outcome: Outcome::Settled } = event else { return None };
+        match Request::find_sole_action(std::slice::from_ref(request))? {
+            AdminAction::RevokeCredential(credential) => Some(*credential),
+            AdminAction::IssueCredential { replaces, .. } => *replaces,
+            _ => None,
+        }
+    })
+}
+
+/// Lists the banks that other regions have suspended, and `backup` has not.
+async fn list_missing_suspensions(
+    archive: &Archive,
+    genesis: &Genesis,
+    client: &Client,
+    backup: &Ledger,
+) -> Result<Vec<LostWrite>> {
+    let mut regions_by_bank = BTreeMap::<_, Vec<_>>::new();
+    for peer in genesis.regions().iter().filter(|peer| peer.name != archive.manifest.region) {
+        for bank in client.get_directory(&peer.name).await?.banks {
+            if bank.is_suspended
+                && !backup.administration().suspended_banks.contains(&BankId(bank.bank))
+            {
+                regions_by_bank.entry(bank.bank).or_default().push(peer.name.as_str());
+            }
+        }
+    }
+    let writes = regions_by_bank.into_iter().map(|(bank, regions)| LostWrite {
+        kind: "suspend_bank".to_owned(),
+        detail: format!(
+            "bank {bank} is suspended in {}, and not in the backup",
+            regions.join(", ")
+        ),
+    });
+    Ok(writes.collect())
+}
+
+async fn collect_evidence(
+    archive: &Archive,
+    genesis: &Genesis,
+    client: &Client,
+    ledger: &Ledger,
+    peer: RegionId,
+) -> Result<EvidenceCollector> {
+    let (mut collector, name) =
+        (EvidenceCollector::new(ledger, peer), genesis.get_region_name(peer));
+    while let Some(query) = collector.get_next_query() {
+        let page = client.read_channel_evidence(name, &archive.manifest.region, query).await;
+        collector.add_page(
+            page.map_err(|error| anyhow!("cannot read the evidence of {name}: {error}"))?,
+        )?;
+    }
+    Ok(collector)
+}

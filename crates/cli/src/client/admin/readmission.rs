@@ -1,0 +1,141 @@
+//! `zledger admin approve-readmission`, `readmissions` and `clear-shortfalls`.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Subcommand;
+use futures_util::future::try_join_all;
+use zledger_client::api::{AdminAction, ReadmissionRequest, Readmissions, TransferKey};
+
+use super::administrator::{Administrator, RegionResult, require_responses};
+use crate::client::output::{format_section, format_table, print_document};
+
+/// A replica of the lost region that is silent for this long counts as stopped.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Approve a lost region's request in the other regions. Each then accepts nothing more from
+    /// that region's old chain, for good. Once a majority of them has approved, the rest adopt it
+    #[command(hide = true)]
+    ApproveReadmission {
+        /// The file that `backup request-readmission` wrote
+        file: PathBuf,
+    },
+    /// Show the recorded readmissions, their decisions on indeterminate holds, and the shortfalls
+    #[command(hide = true)]
+    Readmissions,
+    /// Record that shortfalls of the one --region are repaid or written off. It moves no money
+    #[command(hide = true)]
+    ClearShortfalls {
+        /// The transfers, as `readmissions` lists them
+        #[arg(required = true, value_name = "BANK/ID", value_parser = parse_key)]
+        transfers: Vec<TransferKey>,
+        /// The reason, such as the id of the redemption that repaid them
+        #[arg(long, value_name = "TEXT")]
+        justification: String,
+    },
+}
+
+pub async fn run(administrator: Administrator, command: Command) -> Result<()> {
+    crate::unfinished::require_unfinished_features("readmission")?;
+    match command {
+        Command::ApproveReadmission { file } => approve_request(administrator, &file).await,
+        Command::Readmissions => print_readmissions(&administrator).await,
+        Command::ClearShortfalls { transfers, justification } => {
+            ensure!(administrator.regions.len() == 1, "name one region with --region");
+            let action = AdminAction::ClearShortfalls { transfers, justification };
+            administrator.apply_action(action).await
+        }
+    }
+}
+
+fn parse_key(text: &str) -> Result<TransferKey> {
+    let (bank, id) = text.split_once('/').context("expected BANK/ID")?;
+    Ok(TransferKey { bank: bank.parse()?, id: id.parse()? })
+}
+
+async fn approve_request(mut administrator: Administrator, path: &Path) -> Result<()> {
+    let request: ReadmissionRequest = zledger_config::read_json(path)?;
+    let (lost_region, session) = (request.region.as_str(), &administrator.session);
+    let urls = (session.config.regions.get(lost_region))
+        .with_context(|| format!("the cluster file lacks the request's region {lost_region:?}"))?;
+    administrator.regions.retain(|region| region != lost_region);
+    ensure!(!administrator.regions.is_empty(), "{lost_region} cannot approve its own request");
+    // The approving region sees only a leader. This also finds a minority that is running.
+    let client = session.client.with_timeout(PROBE_TIMEOUT).with_retries(false);
+    let require_stopped = async |index| {
+        ensure!(
+            client.pin_replica(lost_region, index)?.get_status(lost_region).await.is_err(),
+            "{} of {lost_region} is running; stop every replica of that region first",
+            urls[index]
+        );
+        Ok(())
+    };
+    try_join_all((0..urls.len()).map(require_stopped)).await?;
+    administrator.apply_action(AdminAction::ApproveReadmission(request)).await
+}
+
+async fn print_readmissions(administrator: &Administrator) -> Result<()> {
+    let client = &administrator.session.client;
+    let results =
+        administrator.call_regions(async |region| client.get_readmissions(region).await).await;
+    let responses = results.values().filter_map(|result| match result {
+        RegionResult::Answered(response) => Some(response),
+        RegionResult::Failed { .. } => None,
+    });
+    print_document(administrator.json, &results, &format_responses(&Vec::from_iter(responses)))?;
+    require_responses(&results)
+}
+
+fn format_responses(responses: &[&Readmissions]) -> String {
+    let (mut requests, mut decisions, mut shortfalls) = (Vec::new(), Vec::new(), Vec::new());
+    for response in responses {
+        for record in &response.records {
+            let request = &record.request;
+            requests.push([
+                response.region.to_string(),
+                request.region.to_string(),
+                request.epoch.to_string(),
+                request.base_height.to_string(),
+                match record.start_height {
+                    Some(height) => format!("started at height {height}"),
+                    None if record.operator.is_none() => {
+                        format!("adopted at height {}", record.height)
+                    }
+                    None => format!("approved at height {}", record.height),
+                },
+                request.attestation.clone(),
+            ]);
+            decisions.extend(record.decisions.iter().map(|decision| {
+                [
+                    decision.source.to_string(),
+                    request.region.to_string(),
+                    request.epoch.to_string(),
+                    decision.first_sequence.to_string(),
+                    decision.count.to_string(),
+                    decision.verdict.to_string(),
+                    decision.justification.clone(),
+                ]
+            }));
+        }
+        shortfalls.extend(response.shortfalls.iter().map(|shortfall| {
+            let transfer = &shortfall.transfer;
+            [
+                format!("{}/{}", shortfall.bank, transfer.id),
+                transfer.debit_account.to_string(),
+                transfer.credit_account.to_string(),
+                transfer.currency.to_string(),
+                transfer.amount.to_string(),
+                shortfall.amount.to_string(),
+            ]
+        }));
+    }
+    let request_header = ["RECORDED IN", "REGION", "EPOCH", "BASE", "STATE", "ATTESTATION"];
+    let decision_header = ["FROM", "TO", "EPOCH", "FIRST", "COUNT", "VERDICT", "JUSTIFICATION"];
+    let shortfall_header = ["TRANSFER", "DEBIT", "CREDIT", "CURRENCY", "AMOUNT", "SHORTFALL"];
+    format_table(request_header, requests)
+        + &format_section("Indeterminate holds", format_table(decision_header, decisions))
+        + &format_section("Shortfalls", format_table(shortfall_header, shortfalls))
+}

@@ -1,0 +1,222 @@
+//! Compares the two sides of each channel for the holds of one period.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use jiff::{SignedDuration, Timestamp};
+use zledger_client::api::{ChannelFlows, Currency, FlowReport, IncomingFlow, OutgoingFlow, Tally};
+use zledger_client::{Client, Error, FlowQuery};
+
+use super::equations::is_sum;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Returns a time after every hold that `regions` have acknowledged, by their own clocks.
+pub(super) async fn fetch_period_end(client: &Client, regions: &[String]) -> Option<Timestamp> {
+    let reports = join_all(regions.iter().map(|region| client.get_reconciliation(region))).await;
+    let sources = reports.into_iter().flatten().flat_map(|report| report.sources.into_values());
+    sources.map(|source| source.time).max()?.checked_add(SignedDuration::from_millis(1)).ok()
+}
+
+pub(super) async fn fetch_flows(
+    client: &Client,
+    regions: &[String],
+    query: FlowQuery,
+) -> Vec<Result<FlowReport, Error>> {
+    join_all(regions.iter().map(|region| client.get_flows(region, query))).await
+}
+
+/// Returns once the period is final in all `regions`, or after the client's timeout.
+pub(super) async fn wait_until_final(client: &Client, regions: &[String], query: FlowQuery) {
+    let deadline = Instant::now() + client.get_timeout();
+    let is_pending = |result: &Result<FlowReport, Error>| {
+        result.as_ref().is_ok_and(|report| {
+            let is_recovered = report.is_covered && list_open_channels(report).is_empty();
+            report.stopped_regions.is_empty() && !is_recovered
+        })
+    };
+    while fetch_flows(client, regions, query).await.iter().any(is_pending)
+        && Instant::now() < deadline
+    {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns every region's channels with the newest checkpoint, which covers what any earlier does.
+pub(super) fn merge_flows(reports: Vec<FlowReport>) -> Option<FlowReport> {
+    reports.into_iter().reduce(|mut merged, report| {
+        if report.checkpoint > merged.checkpoint {
+            (merged.checkpoint, merged.root) = (report.checkpoint, report.root);
+        }
+        merged.is_covered &= report.is_covered;
+        merged.outgoing.extend(report.outgoing);
+        merged.incoming.extend(report.incoming);
+        merged.stopped_regions.extend(report.stopped_regions);
+        merged
+    })
+}
+
+/// Returns the channels that are not final on a side that `report` has.
+fn list_open_channels(report: &FlowReport) -> BTreeSet<String> {
+    let outgoing = report.outgoing.iter().filter(|flows| !flows.is_final).map(format_channel);
+    outgoing
+        .chain(report.incoming.iter().filter(|flows| !flows.is_final).map(format_channel))
+        .collect()
+}
+
+/// Iterates over the channels that are final on both sides, whose figures must therefore be equal.
+pub(super) fn pair_final_sides(
+    report: &FlowReport,
+) -> impl Iterator<Item = (&ChannelFlows<OutgoingFlow>, &ChannelFlows<IncomingFlow>)> {
+    report.outgoing.iter().filter(|flows| flows.is_final).filter_map(|outgoing| {
+        let mut finals = report.incoming.iter().filter(|flows| flows.is_final);
+        Some((outgoing, finals.find(|flows| format_channel(flows) == format_channel(outgoing))?))
+    })
+}
+
+/// Checks each row's equation, and that the two sides of each final channel agree.
+pub(super) fn find_flow_violations(report: &FlowReport) -> Result<Vec<String>> {
+    let mut violations = Vec::new();
+    for channel in &report.outgoing {
+        for row in &channel.rows {
+            if let (Some(sent), Some(refunded), Some(open)) = (&row.sent, &row.refunded, &row.open)
+                && !is_sum(sent, &[&row.credited, refunded, open])?
+            {
+                let name =
+                    format_row(channel, (row.sending_bank, row.receiving_bank, &row.currency));
+                violations.push(format!("{name} violates sent = credited + refunded + open"));
+            }
+        }
+    }
+    for (outgoing, incoming) in pair_final_sides(report) {
+        let mut sides = BTreeMap::<_, [_; 2]>::new();
+        for row in &outgoing.rows {
+            sides.entry((row.sending_bank, row.receiving_bank, &row.currency)).or_default()[0] =
+                Some((&row.credited, row.refunded.as_ref()));
+        }
+        for row in &incoming.rows {
+            sides.entry((row.sending_bank, row.receiving_bank, &row.currency)).or_default()[1] =
+                Some((&row.credited, row.refused.as_ref()));
+        }
+        for (key, sides) in sides.into_iter().filter(|(_, [first, second])| first != second) {
+            let ([source, destination], name) = (sides.map(format_side), format_row(outgoing, key));
+            violations
+                .push(format!("{name}: the source has {source}; the destination {destination}"));
+        }
+    }
+    Ok(violations)
+}
+
+/// Returns the statement that the period is final, or else why it cannot be made.
+pub(super) fn prove_finality(
+    report: Option<&FlowReport>,
+    unwitnessed_regions: &[String],
+) -> Result<String, String> {
+    let report = report.ok_or("a region gave no report of its flows")?;
+    let FlowReport { checkpoint, root, .. } = report;
+    let to = report.to.ok_or("no region gave its time")?;
+    let start = report.from.map(|from| format!("from {from} and ")).unwrap_or_default();
+    let subject = format!("transfer that was held {start}before {to}");
+    let channels = Vec::from_iter(list_open_channels(report)).join(", ");
+    if !channels.is_empty() {
+        let rows = report.outgoing.iter().flat_map(|channel| &channel.rows);
+        let open_count: u64 =
+            rows.filter_map(|row| row.open.as_ref()).map(|tally| tally.count).sum();
+        return Err(format!(
+            "a {subject} may be open in {channels}; the count of open holds is {open_count}"
+        ));
+    }
+    if !report.is_covered {
+        return Err(format!("checkpoint {checkpoint} does not cover the period"));
+    }
+    match unwitnessed_regions {
+        [] => Ok(format!("Every {subject} is final. Proof: checkpoint {checkpoint}, root {root}.")),
+        regions => Err(format!("no checkpoint has the current state of {}", regions.join(", "))),
+    }
+}
+
+fn format_channel<Row>(channel: &ChannelFlows<Row>) -> String {
+    format!("{} to {}", channel.source, channel.destination)
+}
+
+fn format_row<Row>(
+    channel: &ChannelFlows<Row>,
+    (sender, receiver, currency): (u16, u16, &Currency),
+) -> String {
+    format!("{currency} from bank {sender} to bank {receiver} ({})", format_channel(channel))
+}
+
+fn format_side(side: Option<(&Tally, Option<&Tally>)>) -> String {
+    let Some((credited, returned)) = side else { return "no transfer".into() };
+    let returned = returned
+        .map(|returned| format!(" and {} ({}) not credited", returned.amount, returned.count));
+    format!("{} ({}) credited{}", credited.amount, credited.count, returned.unwrap_or_default())
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn build_flows(edits: &[(&str, Value)]) -> FlowReport {
+        let (credited, returned) =
+            (json!({"count": 3, "amount": "3.25"}), json!({"count": 2, "amount": "2.00"}));
+        let mut document = json!({
+            "to": "2027-01-08T00:00:00Z", "checkpoint": 7, "root": "ab", "is_covered": true, "stopped_regions": [],
+            "outgoing": [{"source": "sg", "destination": "fra", "is_final": true, "rows": [{
+                "sending_bank": 1, "receiving_bank": 15, "currency": "EUR",
+                "sent": {"count": 5, "amount": "5.25"}, "credited": credited,
+                "refunded": returned, "open": {"count": 0, "amount": "0.00"},
+            }]}],
+            "incoming": [{"source": "sg", "destination": "fra", "is_final": true, "rows": [{
+                "sending_bank": 1, "receiving_bank": 15, "currency": "EUR",
+                "credited": credited, "refused": returned,
+            }]}],
+        });
+        for (pointer, value) in edits {
+            *document.pointer_mut(pointer).unwrap() = value.clone();
+        }
+        serde_json::from_value(document).unwrap()
+    }
+
+    #[test]
+    fn each_difference_between_final_sides_is_named() {
+        assert_eq!(find_flow_violations(&build_flows(&[])).unwrap(), [""; 0]);
+        for (pointer, value, expected) in [
+            ("/outgoing/0/rows/0/sent/amount", json!("5.26"), "violates sent = credited"),
+            ("/incoming/0/rows/0/credited/amount", json!("3.26"), "destination 3.26 (3) credited"),
+            ("/incoming/0/rows/0/refused/count", json!(1), "2.00 (1) not credited"),
+            ("/incoming/0/rows", json!([]), "the destination no transfer"),
+            ("/outgoing/0/rows", json!([]), "the source has no transfer"),
+        ] {
+            let violations = find_flow_violations(&build_flows(&[(pointer, value)])).unwrap();
+            assert!(matches!(&violations[..], [only] if only.contains(expected)), "{violations:?}");
+        }
+    }
+
+    #[test]
+    fn a_final_period_is_covered_and_witnessed_and_has_no_open_channel() {
+        let prove = |edits: &[_], regions: &[_]| prove_finality(Some(&build_flows(edits)), regions);
+        assert!(prove(&[], &[]).unwrap().contains("checkpoint 7, root ab"));
+        for (pointer, expected) in [
+            ("/outgoing/0/is_final", "open in sg to fra"),
+            ("/incoming/0/is_final", "open in sg to fra"),
+            ("/is_covered", "does not cover"),
+        ] {
+            assert!(prove(&[(pointer, json!(false))], &[]).unwrap_err().contains(expected));
+        }
+        assert!(prove(&[], &["sg".into()]).unwrap_err().contains("state of sg"));
+        assert!(prove_finality(None, &[]).is_err());
+    }
+
+    #[test]
+    fn sides_may_differ_until_both_are_final() {
+        let edits = [("/incoming/0/rows", json!([])), ("/incoming/0/is_final", json!(false))];
+        let report = build_flows(&edits);
+        assert_eq!(find_flow_violations(&report).unwrap(), [""; 0]);
+        assert_eq!(list_open_channels(&report), ["sg to fra".to_owned()].into());
+    }
+}

@@ -1,0 +1,274 @@
+//! Old blocks move to an archive, and every reader of history still finds them.
+
+use std::net::{TcpListener, TcpStream};
+use std::path::Path;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use rustix::process::{Pid, Signal, kill_process};
+use zledger_client::api::{ProblemCode, ReceiptMode, Storage, TransferRequest};
+use zledger_client::{Error, ListQuery, StatementQuery};
+use zledger_config::{ArchiveConfig, DestinationConfig, S3Config};
+use zledger_testbed::ReplicaName;
+
+use crate::installation::flip_bits;
+use crate::support::{TIMEOUT, TestCluster, build_transfer, wait_for_value, wait_until};
+
+const PAYER: &str = "sg:1:71";
+/// With long references, each batch is a section. A state root follows every 40,000 transfers, so
+/// the last one covers the 128 sections of an object.
+const BATCH_COUNT: u64 = 200;
+const BATCH_SIZE: u64 = 900;
+
+async fn get_storage(cluster: &TestCluster, replica: &ReplicaName) -> Option<Storage> {
+    Some(cluster.pin_client("operator", replica).get_status("sg").await.ok()?.storage)
+}
+
+/// Returns a region that has archived the returned transfer, although it was killed meanwhile.
+pub async fn archive_history(
+    cluster: &TestCluster,
+    destinations: Vec<DestinationConfig>,
+) -> TransferRequest {
+    let (first, height) = write_history(cluster, &destinations).await;
+    wait_until_removed(cluster, height).await;
+    first
+}
+
+async fn restart_with_archive(cluster: &TestCluster, destinations: &[DestinationConfig]) {
+    let replicas = cluster.topology.list_region_replicas("sg");
+    for replica in &replicas {
+        let mut config = cluster.load_config(replica);
+        config.archive =
+            Some(ArchiveConfig { local_log_bytes: Some(0), destinations: destinations.to_vec() });
+        config.snapshot_interval = Some(4000);
+        config.save(&cluster.get_replica_files(replica).config).unwrap();
+    }
+    cluster.restart_replicas(&replicas).await;
+}
+
+/// Writes enough for one object, and returns its first transfer with its height.
+async fn write_history(
+    cluster: &TestCluster,
+    destinations: &[DestinationConfig],
+) -> (TransferRequest, u64) {
+    let replicas = cluster.topology.list_region_replicas("sg");
+    cluster.open_account(PAYER, 1 << 30).await;
+    cluster.open_account("sg:2:71", 0).await;
+    cluster.open_account("sg:2:72", 0).await;
+    let first = build_transfer(PAYER, "sg:2:72", 7);
+    let height = cluster.send_transfer(&first).await.position.height;
+    restart_with_archive(cluster, destinations).await;
+    for index in 0..BATCH_COUNT {
+        let build_item = |_| TransferRequest {
+            reference: Some("r".repeat(128)),
+            ..build_transfer(PAYER, "sg:2:71", 1)
+        };
+        let items = Vec::from_iter((0..BATCH_SIZE).map(build_item));
+        cluster.get_owner(PAYER).send_transfers(&items, ReceiptMode::Shared).await.unwrap();
+        if index % 80 == 79 {
+            cluster.restart_replicas(&replicas[index as usize % replicas.len()..][..1]).await;
+        }
+    }
+    (first, height)
+}
+
+async fn wait_until_removed(cluster: &TestCluster, height: u64) {
+    let replicas = cluster.topology.list_region_replicas("sg");
+    for replica in &replicas {
+        wait_until("the first segment is removed", async || {
+            get_storage(cluster, replica)
+                .await
+                .is_some_and(|storage| storage.first_local_height > height)
+        })
+        .await;
+    }
+    // This also empties the caches.
+    cluster.restart_replicas(&replicas).await;
+}
+
+/// Reads the archived transfer `first` as a resend, a statement, a listing and a proof.
+async fn check_history(cluster: &TestCluster, first: &TransferRequest) {
+    cluster.send_transfer(first).await;
+    assert_eq!(cluster.get_balances("sg:2:72").await, (7, 0));
+    let statement = cluster
+        .get_client("bank-2")
+        .get_account_statement(&"sg:2:72".into(), &StatementQuery::default())
+        .await;
+    assert_eq!(Vec::from_iter(statement.unwrap().entries.iter().map(|entry| entry.id)), [first.id]);
+    let query = ListQuery { account: Some("sg:2:72".into()), ..ListQuery::default() };
+    let page = cluster.get_client("bank-2").list_transfers("sg", &query).await.unwrap();
+    assert_eq!(Vec::from_iter(page.items.iter().map(|item| item.id)), [first.id]);
+    let proof = wait_for_value("there is a proof", async || {
+        cluster.get_owner(PAYER).get_proof("sg", first.id, None, None).await.ok()
+    })
+    .await;
+    zledger_audit::verify_proof_document(
+        &proof,
+        serde_json::from_value(proof.root.clone().into()).unwrap(),
+    )
+    .unwrap();
+}
+
+/// The resend of `first` fails at `replica`, which still settles a new transfer.
+async fn check_unavailable(
+    cluster: &TestCluster,
+    replica: &ReplicaName,
+    first: &TransferRequest,
+    cause: &str,
+) {
+    let bank = cluster.pin_client("bank-1", replica).with_retries(false);
+    let error: Error = bank.send_transfer(first).await.unwrap_err();
+    assert!(
+        error.has_code(ProblemCode::Unavailable) || error.to_string().contains("archive"),
+        "{error}"
+    );
+    cluster.send_transfer(&build_transfer(PAYER, "sg:2:71", 1)).await;
+    let problems = get_storage(cluster, replica).await.unwrap().archive_problems;
+    assert!(problems.concat().contains(cause), "{problems:?}");
+}
+
+fn find_first_object(directory: &Path) -> std::path::PathBuf {
+    let ledger = std::fs::read_dir(directory).unwrap().next().unwrap().unwrap();
+    ledger.path().join("sg/blocks-00000000")
+}
+
+#[tokio::test]
+async fn history_in_a_directory_is_served_verified_and_audited() {
+    let cluster = TestCluster::start(&["sg"], 3).await;
+    let (archive, replicas) =
+        (cluster.get_directory().join("archive"), cluster.topology.list_replicas());
+    std::fs::create_dir(&archive).unwrap();
+    let destination =
+        DestinationConfig { directory: Some(archive.clone()), s3: None, replicated: true };
+    let first = archive_history(&cluster, vec![destination]).await;
+
+    let path = find_first_object(&archive);
+    let original = std::fs::read(&path).unwrap();
+    std::fs::write(&path, &original[..8200]).unwrap();
+    check_unavailable(&cluster, &replicas[0], &first, "was altered").await;
+    std::fs::remove_file(&path).unwrap();
+    check_unavailable(&cluster, &replicas[1], &first, "is missing").await;
+    std::fs::write(&path, original).unwrap();
+
+    cluster.controller.wipe(&replicas[2]).await.unwrap();
+    cluster.controller.wait_until_ready(&replicas[2], TIMEOUT).await.unwrap();
+    assert!(get_storage(&cluster, &replicas[2]).await.unwrap().first_local_height > 1);
+    cluster.kill_replicas(&replicas[..1]).await;
+    check_history(&cluster, &first).await;
+    cluster.restart_replicas(&replicas[..1]).await;
+    cluster.run_text("audit export --cluster cluster.json --output export").await;
+    cluster.run_text("audit replay export --trust-root trust-root.json").await;
+    assert_eq!(cluster.get_balances("sg:2:71").await.0, BATCH_COUNT * BATCH_SIZE + 2);
+    cluster.check_invariants().await;
+}
+
+/// Kills every replica as soon as `archive` has a file, which is at first a partial upload.
+async fn kill_during_upload(cluster: &TestCluster, archive: &Path) {
+    let find_child = |directory: &Path| Some(directory.read_dir().ok()?.next()?.ok()?.path());
+    let find_file = || find_child(&find_child(archive)?.join("sg"));
+    let deadline = Instant::now() + TIMEOUT;
+    while find_file().is_none() {
+        assert!(Instant::now() < deadline, "no upload to {} started", archive.display());
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    cluster.kill_replicas(&cluster.topology.list_replicas()).await;
+}
+
+#[tokio::test]
+async fn kills_and_corruption_during_archiving_lose_nothing() {
+    let cluster = TestCluster::start(&["sg"], 3).await;
+    let (archive, replicas) =
+        (cluster.get_directory().join("archive"), cluster.topology.list_replicas());
+    // Nothing is uploaded until the directory exists, or removed until it counts as replicated.
+    let mut destinations =
+        [DestinationConfig { directory: Some(archive.clone()), ..DestinationConfig::default() }];
+    let (first, height) = write_history(&cluster, &destinations).await;
+    std::fs::create_dir(&archive).unwrap();
+    kill_during_upload(&cluster, &archive).await;
+
+    // The first replica, which uploads first, now has corruption in the segment that it was
+    // archiving.
+    let files = cluster.load_config(&replicas[0]).data_directory.read_dir().unwrap();
+    let paths = files.map(|entry| entry.unwrap().path());
+    flip_bits(&paths.filter(|path| path.to_string_lossy().contains("/log-0")).min().unwrap());
+    cluster.restart_replicas(&replicas).await;
+    let object = find_first_object(&archive);
+    wait_until("the upload is complete", async || object.exists()).await;
+
+    // Corruption between the upload and the verification keeps the local segments.
+    flip_bits(&object);
+    destinations[0].replicated = true;
+    restart_with_archive(&cluster, &destinations).await;
+    for replica in &replicas {
+        let storage = wait_for_value("the object is reported as altered", async || {
+            let storage = get_storage(&cluster, replica).await;
+            storage.filter(|storage| storage.archive_problems.concat().contains("was altered"))
+        })
+        .await;
+        assert!(storage.first_local_height <= height, "{replica}: {storage:?}");
+    }
+    std::fs::remove_dir_all(object.parent().unwrap()).unwrap();
+    kill_during_upload(&cluster, &archive).await;
+    cluster.restart_replicas(&replicas).await;
+
+    wait_until_removed(&cluster, height).await;
+    check_history(&cluster, &first).await;
+    cluster.run_text("audit export --cluster cluster.json --output export").await;
+    cluster.run_text("audit replay export --trust-root trust-root.json").await;
+    assert_eq!(cluster.get_balances("sg:2:71").await.0, BATCH_COUNT * BATCH_SIZE);
+    cluster.check_invariants().await;
+}
+
+#[tokio::test]
+#[ignore = "checks/archive/run installs the MinIO server that ZLEDGER_MINIO names"]
+async fn history_in_an_s3_store_survives_its_outage() {
+    let cluster = TestCluster::start(&["sg"], 3).await;
+    let (directory, replicas) = (cluster.get_directory(), cluster.topology.list_replicas());
+    let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let [address, console_address] =
+        listeners.map(|listener| listener.local_addr().unwrap().to_string());
+    // MinIO takes each directory in its storage for a bucket.
+    for name in ["minio/ledger", "archive"] {
+        std::fs::create_dir_all(directory.join(name)).unwrap();
+    }
+    let minio = tokio::process::Command::new(std::env::var_os("ZLEDGER_MINIO").unwrap())
+        .args(["server", "minio", "--address", &address, "--console-address", &console_address])
+        .envs([("MINIO_ROOT_USER", "ledger"), ("MINIO_ROOT_PASSWORD", "test-secret")])
+        .envs([("MINIO_UPDATE", "off"), ("MINIO_BROWSER", "off"), ("MINIO_CI_CD", "on")])
+        .env("HOME", directory)
+        .current_dir(directory)
+        .stderr(Stdio::null())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    wait_until("MinIO listens", async || TcpStream::connect(&address).is_ok()).await;
+    let keys_file = directory.join("keys.toml");
+    let keys = b"access_key_id = 'ledger'\nsecret_access_key = 'test-secret'\n";
+    std::io::Write::write_all(&mut zledger_config::create_private_file(&keys_file).unwrap(), keys)
+        .unwrap();
+    let s3 = S3Config {
+        endpoint: format!("http://{address}"),
+        region: "us-east-1".into(),
+        bucket: "ledger".into(),
+        prefix: "test/archive".into(),
+        keys_file,
+        ca_certificate: None,
+        allow_http: true,
+    };
+    let destinations = vec![
+        DestinationConfig { s3: Some(s3), ..DestinationConfig::default() },
+        DestinationConfig {
+            directory: Some(directory.join("archive")),
+            ..DestinationConfig::default()
+        },
+    ];
+    let first = archive_history(&cluster, destinations).await;
+
+    std::fs::rename(directory.join("archive"), directory.join("unmounted")).unwrap();
+    let pid = Pid::from_raw(minio.id().unwrap() as i32).unwrap();
+    kill_process(pid, Signal::STOP).unwrap();
+    check_unavailable(&cluster, &replicas[0], &first, "no answer within").await;
+    kill_process(pid, Signal::CONT).unwrap();
+    check_history(&cluster, &first).await;
+    cluster.check_invariants().await;
+}

@@ -1,0 +1,147 @@
+//! Who must approve a readmission, and what the approving regions and the plan refuse.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use zledger_client::api::{AdminAction, AdminRequest, ReadmissionRequest, Uuid};
+use zledger_testbed::ReplicaName;
+
+use super::back_up;
+use super::drill::{APPROVE, READMIT, REQUEST, WATCH, audit_ledger, lose_disks, restore_region};
+use crate::support::{TestCluster, wait_until};
+
+async fn assert_refusal(cluster: &TestCluster, command: &str, expected: &str) {
+    let refusal = cluster.run_failing(command).await;
+    assert!(refusal.contains(expected), "{command}: {refusal}");
+}
+
+#[tokio::test]
+async fn majority_readmits_a_region_with_the_evidence_of_one_that_never_approved() {
+    let regions = ["sg", "fra", "va", "syd"];
+    let cluster = TestCluster::start(&regions, 1).await;
+    for region in regions {
+        cluster.open_account(&format!("{region}:1:1"), 1000).await;
+    }
+    back_up(&cluster).await;
+    cluster.settle_transfer("sg:1:1", "syd:1:1", 300).await;
+    cluster.settle_transfer("syd:1:1", "sg:1:1", 70).await;
+    cluster.run_json(&format!("{WATCH} before.json")).await;
+    lose_disks(&cluster).await;
+
+    cluster.run_json(REQUEST).await;
+    cluster.run_json(&format!("{APPROVE} --region fra")).await;
+    assert_refusal(&cluster, READMIT, r#"["fra"] have, and ["va", "syd"] have not"#).await;
+    let absent = [ReplicaName::new("syd", 0)];
+    cluster.kill_replicas(&absent).await;
+    cluster.run_json(&format!("{APPROVE} --region va")).await;
+    assert_refusal(&cluster, "backup readmit backup --timeout 3", "region syd must answer").await;
+    cluster.restart_replicas(&absent).await;
+    let report = cluster.run_json(READMIT).await;
+    assert_eq!([&report["rebuilt_hold_count"], &report["rebuilt_decision_count"]], [1, 1]);
+    restore_region(&cluster).await;
+
+    cluster.settle_transfer("sg:1:1", "syd:1:1", 5).await;
+    assert_eq!(cluster.get_balances("sg:1:1").await, (765, 0));
+    let read_record =
+        async || cluster.run_json("admin readmissions").await["syd"]["records"].take();
+    assert_eq!(read_record().await[0]["operator"], Value::Null);
+    let incident = audit_ledger(&cluster).await["incidents"][0].take();
+    assert_eq!(
+        [&incident["approved_by"], &incident["adopted_by"]],
+        [&json!(["fra", "va"]), &json!(["syd"])]
+    );
+
+    // A late approval is recorded, and does not close the channel again.
+    let request =
+        zledger_config::read_json(&cluster.get_directory().join("backup/readmission-request.json"));
+    let action = AdminAction::ApproveReadmission(request.unwrap());
+    let command = AdminRequest { id: Uuid::new_v4(), action };
+    let outcome = cluster.get_client("operator").send_admin_command("syd", &command).await.unwrap();
+    assert_eq!(outcome.reason, None);
+    cluster.settle_transfer("syd:1:1", "sg:1:1", 5).await;
+    assert_eq!(read_record().await[0]["request"]["attestation"], "destroyed");
+    assert_eq!(audit_ledger(&cluster).await["incidents"][0]["adopted_by"], json!([]));
+    cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn every_replica_refuses_an_approval_while_the_lost_region_answers() {
+    let cluster = TestCluster::start(&["sg", "fra", "va"], 3).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("fra:1:1", 0).await;
+    let request = ReadmissionRequest {
+        region: "sg".into(),
+        epoch: 1,
+        base_height: 1,
+        base_root: "00".repeat(32),
+        attestation: "false".into(),
+    };
+    let command =
+        AdminRequest { id: Uuid::new_v4(), action: AdminAction::ApproveReadmission(request) };
+    let assert_refused = async || {
+        cluster.settle_transfer("sg:1:1", "fra:1:1", 1).await;
+        for replica in cluster.topology.list_region_replicas("fra") {
+            let client = cluster.pin_client("operator", &replica);
+            wait_until("the replica names the running region", async || {
+                let error = client.send_admin_command("fra", &command).await.unwrap_err();
+                error.to_string().contains("sg has answered")
+            })
+            .await;
+        }
+    };
+    assert_refused().await;
+    cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
+    wait_until("the link takes a detour", async || {
+        cluster.get_link("fra", "sg").await.via.is_some()
+    })
+    .await;
+    assert_refused().await;
+    assert_eq!(cluster.run_json("admin readmissions").await["fra"]["records"], json!([]));
+}
+
+#[tokio::test]
+async fn plan_refuses_each_missing_or_outdated_input() {
+    let cluster = TestCluster::start(&["sg", "fra"], 1).await;
+    cluster.open_account("sg:1:1", 100).await;
+    cluster.open_account("fra:1:1", 100).await;
+    back_up(&cluster).await;
+    assert_refusal(&cluster, REQUEST, "sg-0 is running").await;
+    cluster.run_json("admin rotate-key sg").await;
+    cluster.settle_transfer("sg:1:1", "fra:1:1", 10).await;
+    let replicas = [ReplicaName::new("sg", 0)];
+    cluster.kill_replicas(&replicas).await;
+
+    assert_refusal(&cluster, READMIT, "the backup has no request").await;
+    cluster.run_json(REQUEST).await;
+    assert_refusal(&cluster, READMIT, "a majority of the other regions must approve").await;
+    cluster.run_json(APPROVE).await;
+    let readmit = format!("{READMIT} --indeterminate deliver --justification test");
+    assert_refusal(&cluster, &readmit, "the backup lacks member set 1").await;
+    fs::write(cluster.get_directory().join("bad.json"), r#"{"receipt": "AAAA"}"#).unwrap();
+    assert_refusal(&cluster, &format!("{readmit} --receipts bad.json"), "is malformed").await;
+    let restore =
+        "backup restore backup --config replicas/sg-0/server.toml --whole-region --move-aside";
+    assert_refusal(&cluster, restore, "was not checked").await;
+
+    let path = cluster.get_directory().join("backup/readmission-request.json");
+    let first_request = fs::read(&path).unwrap();
+    cluster.run_json("backup create backup --from-disk replicas/sg-0/server.toml").await;
+    assert_refusal(&cluster, &readmit, "the backup changed after its request").await;
+    assert_eq!(cluster.run_json(REQUEST).await["epoch"], 2);
+    cluster.run_json(APPROVE).await;
+    let second_request = fs::read(&path).unwrap();
+    fs::write(&path, first_request).unwrap();
+    assert_refusal(&cluster, &readmit, "fra has recorded another request, for epoch 2").await;
+    fs::write(&path, second_request).unwrap();
+    cluster.run_json(&readmit).await;
+    restore_region(&cluster).await;
+    cluster.check_invariants().await;
+}
+
+#[tokio::test]
+async fn only_region_cannot_request_a_readmission() {
+    let cluster = TestCluster::start(&["sg"], 1).await;
+    back_up(&cluster).await;
+    lose_disks(&cluster).await;
+    assert_refusal(&cluster, REQUEST, "has no other region to approve").await;
+}

@@ -1,0 +1,108 @@
+//! An auditor replays from one certified state root to another, across an outage.
+
+use std::fs;
+
+use serde_json::Value;
+use zledger_client::api::{LinkMode, OutcomeStatus};
+
+use crate::compatibility::start_set_with_options;
+use crate::support::{TestCluster, build_transfer, enable_state_roots, run_command, wait_until};
+
+const REGIONS: [&str; 2] = ["sg", "fra"];
+
+async fn export_and_replay(cluster: &TestCluster, name: &str, options: &str) -> Value {
+    cluster
+        .run_text(&format!("audit export --cluster cluster.json --output {name}{options}"))
+        .await;
+    cluster.run_json(&format!("audit replay {name} --trust-root trust-root.json")).await
+}
+
+async fn wait_for_new_roots(cluster: &TestCluster) {
+    let operator = cluster.get_client("operator");
+    for region in REGIONS {
+        let height = operator.get_status(region).await.unwrap().height;
+        wait_until("a root covers all blocks so far", async || {
+            cluster.open_account(&format!("{region}:2:1"), 0).await;
+            operator.get_status(region).await.unwrap().storage.state_root_height > Some(height)
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
+async fn ledger_of_release_0_1_0_gains_roots_over_its_whole_history() {
+    let cluster = start_set_with_options("0.1.0", enable_state_roots).await;
+    cluster.controller.set_link(REGIONS, Default::default()).await.unwrap();
+    cluster.run_text("admin activate-version 4 --timeout 60").await;
+    let recent = export_and_replay(&cluster, "recent", " --from-state").await;
+    let whole = export_and_replay(&cluster, "whole", "").await;
+    for region in REGIONS {
+        let height = &recent["regions"][region]["start_root_height"];
+        assert!(height.is_u64(), "{recent}");
+        assert_eq!(&whole["regions"][region]["last_root_height"], height, "{whole}");
+    }
+}
+
+#[tokio::test]
+async fn replay_starts_at_a_state_root_and_recomputes_the_later_ones() {
+    let cluster = TestCluster::start_with_options(&REGIONS, 3, enable_state_roots).await;
+    for region in REGIONS {
+        cluster.open_account(&format!("{region}:1:1"), 1000).await;
+    }
+    cluster.settle_transfer("sg:1:1", "fra:1:1", 10).await;
+    cluster.settle_transfer("fra:1:1", "sg:1:1", 20).await;
+    cluster.controller.cut(None, false).await.unwrap();
+    wait_until("sg is autonomous", async || {
+        cluster.get_link("sg", "fra").await.mode == LinkMode::Autonomous
+    })
+    .await;
+    // The state has holds in closed channel batches and in the open one, and some are cancelled.
+    let holds = Vec::from_iter(
+        (0..300).map(|index| build_transfer("sg:1:1", ["fra:1:1", "fra:1:9"][index % 2], 1)),
+    );
+    futures_util::future::join_all(holds.iter().map(|hold| cluster.send_transfer(hold))).await;
+    let cancel = async |index: usize| {
+        let outcome = cluster.get_client("bank-1").cancel_transfer("sg", holds[index].id).await;
+        assert_eq!(outcome.unwrap().status, OutcomeStatus::Refunded);
+    };
+    cancel(10).await;
+    let first = export_and_replay(&cluster, "recent", " --from-state").await;
+    assert_eq!(first["channels"][0]["open_count"], 299, "{first}");
+
+    cancel(20).await;
+    wait_for_new_roots(&cluster).await;
+    cluster.controller.heal(None, false).await.unwrap();
+    cluster.check_conservation().await;
+    wait_for_new_roots(&cluster).await;
+    let recent = export_and_replay(&cluster, "recent", "").await;
+    let whole = export_and_replay(&cluster, "whole", "").await;
+    for region in REGIONS {
+        let [first, recent, whole] =
+            [&first, &recent, &whole].map(|value| &value["regions"][region]);
+        assert!(whole["start_root_height"].is_null() && recent["start_root_height"].is_u64());
+        assert_eq!(first["start_root_height"], recent["start_root_height"]);
+        assert!(recent["root_count"].as_u64() >= Some(2), "{recent}");
+        assert!(recent["root_count"].as_u64() < whole["root_count"].as_u64());
+        assert!(recent["event_count"].as_u64() < whole["event_count"].as_u64());
+    }
+    assert_eq!(recent["channels"], whole["channels"]);
+    assert_eq!(recent["channels"][0]["released_count"], 149);
+
+    let error = cluster
+        .run_failing("audit export --cluster cluster.json --output whole --from-state")
+        .await;
+    assert!(error.contains("starts at the first blocks"), "{error}");
+    // The last byte of each page: the state, the accounts, and the channel batches.
+    let (directory, mut offset) = (cluster.get_directory(), 0);
+    let original = fs::read(directory.join("recent/sg.state")).unwrap();
+    while let Some(length) = original[offset..].first_chunk() {
+        offset += 4 + u32::from_le_bytes(*length) as usize;
+        let mut bytes = original.clone();
+        bytes[offset - 1] ^= 1;
+        fs::write(directory.join("recent/sg.state"), bytes).unwrap();
+        let output =
+            run_command(directory, "audit replay recent --trust-root trust-root.json --json").await;
+        assert!(String::from_utf8_lossy(&output.stdout).contains("hash_mismatch"), "{output:?}");
+    }
+    cluster.check_invariants().await;
+}

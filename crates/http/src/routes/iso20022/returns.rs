@@ -1,0 +1,66 @@
+//! Pays back the payments that a pacs.004 names.
+
+use zledger_iso20022::{PaymentReturn, RoutingContext, report_returns};
+use zledger_types::{BankId, CredentialId, Principal, TimeBounds};
+
+use super::{
+    Answer,
+    payments::{create_unclear_schedule_error, read_times},
+    queries::{create_lookup, list_records, read_received_records, read_sent_records},
+};
+use crate::{Backend, error::Result, service::Service};
+
+pub(super) async fn return_payments<B: Backend>(
+    service: &Service<B>,
+    credential: CredentialId,
+    bank: BankId,
+    returns: Vec<PaymentReturn>,
+) -> Result<Answer> {
+    let item_count = returns.len();
+    // This read makes the lookups linearizable.
+    let settings = service.backend.read_settings().await?;
+    let directory = settings.administration.get_directory(&service.renderer.genesis);
+    // The original can be a payment between two accounts of the bank.
+    let (mut returns, sent) = read_sent_records(service, bank, returns, |item| &item.query).await?;
+    let lookup = create_lookup(returns.iter().map(|item| &item.query));
+    let received = read_received_records(service, bank, &directory, lookup).await?;
+    let later_times_ms = [settings.time_ms, TimeBounds::UNKNOWN.latest_ms];
+    if !returns.iter().all(|item| item.has_same_schedule_at(later_times_ms)) {
+        service.backend.check_clock().await?;
+    }
+    let times_ms = match returns.iter().any(PaymentReturn::has_schedule) {
+        true => read_times(&*service.backend).await?,
+        false => [settings.time_ms; 2],
+    };
+    let validator = service.create_validator(Principal::Bank(bank));
+    let create_requests = move || {
+        let context = RoutingContext {
+            genesis: &validator.genesis,
+            directory: &directory,
+            time_ms: times_ms[0],
+        };
+        let (mut requests, mut unrecorded_statuses) = (Vec::new(), Vec::new());
+        for item in &mut returns {
+            let mut records = list_records(&received, &mut item.query);
+            records.extend(list_records(&sent, &mut item.query));
+            let original = item.select_original(records, bank, context);
+            if let Ok(record) = original {
+                let (region, id) = (record.transfer.credit_account.region(), record.transfer.id);
+                validator.check_region(region, "OrgnlClrSysRef", &id.to_string())?;
+                if !item.has_same_schedule_at(times_ms) {
+                    return Err(create_unclear_schedule_error(&id.to_string()));
+                }
+            }
+            let request = original.and_then(|original| item.create_submission(original, context));
+            unrecorded_statuses.push(request.map(|request| requests.push(request)).err());
+        }
+        Ok((returns, requests, unrecorded_statuses))
+    };
+    let (returns, requests, statuses) = service.run_job(item_count, create_requests).await?;
+    let (results, receipts) = service.record_returns(credential, bank, requests).await?;
+    let mut results = results.into_iter();
+    let results = (statuses.into_iter())
+        .filter_map(move |status| status.map(Err).or_else(|| results.next().map(Ok)));
+    let create_reports = move || Ok((report_returns(returns.into_iter().zip(results)), receipts));
+    service.run_job(item_count, create_reports).await
+}

@@ -1,0 +1,41 @@
+//! Keeps the consensus messages of [another cluster](crate::cluster_id) from this replica's log.
+
+use std::io;
+
+use zledger_consensus::{LogSource, Message};
+
+use super::ConsensusActor;
+
+impl ConsensusActor {
+    /// Reads the committed entries until the creation time is known.
+    pub(super) fn identify_cluster(&mut self) -> io::Result<()> {
+        let (cluster_id, log) = (&self.context.cluster_id, &self.context.history.log);
+        // A start must not depend on the archive.
+        if cluster_id.get_creation_time_ms().is_none() && log.get_first_index() > 1 {
+            cluster_id.adopt_stored_time();
+        }
+        while cluster_id.get_creation_time_ms().is_none() {
+            let (status, index) = (self.consensus.get_status(), self.identified_height + 1);
+            if index > status.commit_index.min(status.durable_index) {
+                break;
+            }
+            cluster_id.observe_entries(&log.read_entries(index, index + 1, 0)?)?;
+            self.identified_height = index;
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_consensus_message(
+        &mut self,
+        from: u8,
+        creation_time_ms: Option<u64>,
+        message: Message,
+    ) {
+        let cluster_id = &self.context.cluster_id;
+        if cluster_id.admit_message(from, creation_time_ms) {
+            self.consensus.handle_message(from, message);
+        } else if creation_time_ms < cluster_id.get_creation_time_ms() {
+            self.consensus.handle_superseded_member(from, &message);
+        }
+    }
+}

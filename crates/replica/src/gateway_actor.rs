@@ -1,0 +1,410 @@
+//! The actor that certifies heads and, on the leader, runs the [`Gateway`] to the other regions.
+
+mod debit_query;
+mod head_schedule;
+mod store;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_channel::oneshot;
+use serde::{Deserialize, Serialize};
+use zledger_consensus::LogSource;
+use zledger_geo::{Gateway, GatewayConfig, GatewayOutput};
+use zledger_types::encoding::{Format, Tag};
+use zledger_types::service::DetourStatus;
+use zledger_types::view::RegionView;
+use zledger_types::{Cut, Head, Now, PriorityClass, ProtocolVersion, RegionId};
+
+use self::debit_query::DebitQuery;
+use self::head_schedule::HeadSchedule;
+use self::store::HistoryStore;
+use crate::archive::is_archive_error;
+use crate::calls::CallMessage;
+use crate::certifier::{Certifier, SignatureMessage};
+use crate::consensus_actor::clock::{ClockMessage, RegionSampler};
+use crate::consensus_actor::{HeadVerdict, Leadership};
+use crate::context::Context;
+use crate::history_loader::HistoryLoader;
+use crate::restore::find_restore_height;
+use crate::settings::TICK_US;
+use crate::{Actor, CallInput, ConsensusInput, MirrorInput, PeerMessage, Ports, WanCommand};
+
+/// An input of [`GatewayActor`].
+pub enum GatewayInput {
+    /// This replica's leadership began or ended.
+    Leadership(Option<Leadership>),
+    /// A block with commands was executed.
+    View(Arc<RegionView>),
+    /// A signing point, which a leader proposed in this term, was executed.
+    Head(Box<Head>, Arc<RegionView>, u64),
+    /// A message from another replica of the region.
+    SigningPoint(SignatureMessage),
+    /// An event of the session with the region.
+    Wan(RegionId, WanInput),
+    /// Sends a message to the region's leader, by any route. It may be lost.
+    Route(RegionId, PriorityClass, RoutedMessage),
+    /// Asks for a reply, which shows that the actor is not stalled.
+    Ping(oneshot::Sender<()>),
+    /// A reader thread has loaded data that the gateway asked for.
+    HistoryLoaded,
+}
+
+/// An event of the transport between regions.
+#[derive(Clone, Debug)]
+pub enum WanInput {
+    /// A new session began. Messages of earlier ones may have been lost.
+    Connected,
+    /// The same, with a replica that its region has removed.
+    RetiredConnected,
+    /// Like `Connected`, over a detour through this region.
+    DetourConnected(RegionId),
+    /// The session ended.
+    Disconnected,
+    /// A message arrived.
+    Message(Bytes),
+    /// A probe of the direct link was answered after this round trip.
+    ProbeReply(Duration),
+    /// The same for a probe of the detour through this region.
+    DetourReply(RegionId, Duration),
+}
+
+/// A message between regions that the gateway carries for another actor.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum RoutedMessage {
+    /// For the mirror.
+    Mirror(Bytes),
+    /// For the call host.
+    Call(Box<CallMessage>),
+    /// A sample of a region's time.
+    Clock(ClockMessage),
+}
+
+impl Format for RoutedMessage {
+    const TAG: Tag = Tag::RoutedMessage;
+
+    fn get_version(&self) -> ProtocolVersion {
+        match self {
+            Self::Mirror(payload) => ProtocolVersion::of_encoding(payload),
+            Self::Call(message) => message.get_version(),
+            Self::Clock(ClockMessage::TimeRequest(_) | ClockMessage::TimeReply(_)) => {
+                ProtocolVersion::V4
+            }
+            Self::Clock(_) => ProtocolVersion::V2,
+        }
+    }
+}
+
+/// The actor that faces the other regions.
+pub struct GatewayActor {
+    context: Arc<Context>,
+    certifier: Certifier,
+    leadership: Option<Leadership>,
+    /// Created at the first view that includes every block from before `leadership`.
+    gateway: Option<Gateway<HistoryStore>>,
+    loader: HistoryLoader,
+    /// While set, no other party could verify a new head, so none is published.
+    has_pending_members: bool,
+    /// What the leader has announced since its last `Certified`.
+    announced_detours: BTreeMap<RegionId, DetourStatus>,
+    sampler: RegionSampler,
+    head_schedule: HeadSchedule,
+    debit_query: DebitQuery,
+    seed: u64,
+    next_tick_us: u64,
+}
+
+impl GatewayActor {
+    pub(crate) fn new(context: Arc<Context>, seed: u64) -> Self {
+        let certifier = Certifier::default();
+        Self {
+            context,
+            certifier,
+            leadership: None,
+            gateway: None,
+            loader: HistoryLoader::default(),
+            has_pending_members: false,
+            announced_detours: BTreeMap::new(),
+            sampler: RegionSampler::default(),
+            head_schedule: HeadSchedule::default(),
+            debit_query: DebitQuery::default(),
+            seed,
+            next_tick_us: 0,
+        }
+    }
+
+    fn handle_view(&mut self, view: Arc<RegionView>, ports: &impl Ports) -> io::Result<()> {
+        let membership = view.membership.clone();
+        self.has_pending_members = membership.pending.is_some();
+        match (&mut self.gateway, self.leadership) {
+            (Some(gateway), _) => gateway.handle_view(view),
+            (None, Some(leadership)) if view.height >= leadership.start_height => {
+                let log = &self.context.history.log;
+                // Followers can commit the mark of an unproven election before the leader stores it.
+                if log.get_last_index() < leadership.start_height
+                    || log.get_term(leadership.start_height)? != leadership.term
+                {
+                    return Ok(());
+                }
+                let restore_height = match find_restore_height(log, leadership, &view) {
+                    // No checkpoint covers the archived blocks, and any of them may be a restore.
+                    Err(error) if is_archive_error(&error) => log.get_first_index() - 1,
+                    result => result?,
+                };
+                let config = GatewayConfig {
+                    restore_height,
+                    genesis: self.context.genesis.clone(),
+                    signer: self.context.signer.clone(),
+                    settings: self.context.settings.link,
+                    disabled_detours: self.context.settings.disabled_detours.clone(),
+                    seed: self.seed.wrapping_add(leadership.start_height),
+                };
+                let store =
+                    HistoryStore { context: self.context.clone(), loader: self.loader.clone() };
+                let now = self.context.read_time(ports.now());
+                self.gateway = Some(Gateway::new(config, store, view, now)?);
+                self.sampler = RegionSampler::default();
+                self.head_schedule = HeadSchedule::default();
+                ports.send(WanCommand::Activate(leadership.term));
+            }
+            (None, _) => {}
+        }
+        if let Some(gateway) = &mut self.gateway
+            && let Some(signer) = self.context.keys.find_in_set(membership.get_current())
+        {
+            gateway.set_signer(signer);
+        }
+        Ok(())
+    }
+
+    /// Only the leader that proposed a signing point uses its certificate. After a restart of the
+    /// whole region, certifying every replayed signing point would keep the new leader from its
+    /// links for several times the duration of the log replay (`journal/power-loss.md`).
+    fn is_past_term(&self, term: u64) -> bool {
+        term < self.context.consensus_actor.get().consensus.term
+    }
+
+    fn handle_head(
+        &mut self,
+        head: Head,
+        view: Arc<RegionView>,
+        ports: &impl Ports,
+    ) -> io::Result<()> {
+        self.context.gateway.update(|status| status.executed_head = Some(head.clone().into()));
+        let signer = self.context.keys.find_in_set(view.membership.get_signing_set(view.height));
+        let (signed, cut) = self.certifier.sign(head, view.clone(), signer.as_deref())?;
+        if let Some(signed) = signed
+            && let Some(leader) =
+                self.context.get_leader().filter(|&leader| leader != self.context.replica())
+        {
+            ports.send((leader, PeerMessage::SigningPoint(SignatureMessage::Signed(signed))));
+        }
+        self.handle_view(view, ports)?;
+        self.publish_cut(cut, ports);
+        Ok(())
+    }
+
+    fn handle_signature_message(
+        &mut self,
+        message: SignatureMessage,
+        ports: &impl Ports,
+    ) -> io::Result<()> {
+        match message {
+            SignatureMessage::Signed(signed) => {
+                let cut = self.certifier.add_signature(signed)?;
+                self.publish_cut(cut, ports);
+            }
+            SignatureMessage::Detours(detours) => self.announced_detours = detours,
+            SignatureMessage::Certified { height, digest, round_trips_ms } => {
+                self.context.gateway.update(|status| {
+                    status.detours = std::mem::take(&mut self.announced_detours).into();
+                    status.round_trips_ms = round_trips_ms.into();
+                });
+                self.certifier.confirm(height, digest)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn publish_cut(&mut self, cut: Option<Cut>, ports: &impl Ports) {
+        let (Some(cut), Some(gateway)) = (cut, &mut self.gateway) else { return };
+        let context = &self.context;
+        let head = cut.get_head(context.region()).expect("the certifier adds this region's head");
+        let round_trips_ms: Vec<_> =
+            context.genesis.region_ids().map(|region| gateway.get_rtt_ms(region)).collect();
+        let detours = gateway.list_detours();
+        context.gateway.update(|status| {
+            status.detours = detours.clone().into();
+            status.round_trips_ms = round_trips_ms.as_slice().into();
+        });
+        let (height, digest) = (head.height(), head.compute_hash());
+        let message = SignatureMessage::Certified { height, digest, round_trips_ms };
+        let membership = context.get_membership();
+        for &replica in
+            membership.get_current().members.keys().filter(|&&key| key != context.replica())
+        {
+            if !detours.is_empty() {
+                ports.send((
+                    replica,
+                    PeerMessage::SigningPoint(SignatureMessage::Detours(detours.clone())),
+                ));
+            }
+            ports.send((replica, PeerMessage::SigningPoint(message.clone())));
+        }
+        if !self.has_pending_members {
+            context.gateway.update(|status| status.certified_cut = Some(cut.clone().into()));
+            let activity_count = context.activity_count.load(Ordering::Relaxed);
+            // A replica cannot request heads before version 4.
+            if context.history.get_view().administration.protocol_version < ProtocolVersion::V4
+                || self.head_schedule.should_publish(&cut, context.region(), activity_count)
+            {
+                gateway.handle_head(cut);
+            }
+        }
+    }
+
+    fn handle_wan(&mut self, region: RegionId, input: WanInput, now: Now) {
+        let Some(gateway) = &mut self.gateway else { return };
+        if matches!(input, WanInput::Connected | WanInput::DetourConnected(_)) {
+            self.head_schedule = HeadSchedule::default();
+        }
+        match input {
+            WanInput::Connected => gateway.handle_connected(now, region, None),
+            WanInput::DetourConnected(via) => gateway.handle_connected(now, region, Some(via)),
+            WanInput::DetourReply(via, round_trip) => {
+                gateway.handle_detour_reply(now, region, via, round_trip)
+            }
+            WanInput::RetiredConnected => gateway.handle_retired_connected(region),
+            WanInput::Disconnected => gateway.handle_disconnected(region),
+            WanInput::Message(payload) => gateway.handle_message(now, region, payload),
+            WanInput::ProbeReply(round_trip) => gateway.handle_probe_reply(now, region, round_trip),
+        }
+    }
+}
+
+fn deliver_routed(context: &Context, from: RegionId, payload: &[u8], ports: &impl Ports) {
+    match RoutedMessage::decode(payload) {
+        Ok(RoutedMessage::Clock(message)) => {
+            if let Some(reply) = RegionSampler::handle_message(context, from, message, ports.now())
+            {
+                ports.send(GatewayInput::Route(
+                    from,
+                    PriorityClass::Control,
+                    RoutedMessage::Clock(reply),
+                ));
+            }
+        }
+        Ok(RoutedMessage::Mirror(payload)) => ports.send(MirrorInput::RegionMessage(from, payload)),
+        Ok(RoutedMessage::Call(message)) if message.from.region == from => {
+            ports.send(CallInput::Message(message));
+        }
+        Ok(RoutedMessage::Call(_)) => {
+            tracing::warn!(%from, "dropped a call in another region's name")
+        }
+        Err(error) => tracing::warn!(%from, %error, "dropped a routed message"),
+    }
+}
+
+impl Actor for GatewayActor {
+    type Input = GatewayInput;
+
+    fn handle(&mut self, input: GatewayInput, ports: &impl Ports) -> io::Result<()> {
+        match input {
+            GatewayInput::Leadership(leadership) => {
+                (self.leadership, self.loader) = (leadership, HistoryLoader::default());
+                if self.gateway.take().is_some() {
+                    ports.send(WanCommand::Deactivate);
+                }
+            }
+            GatewayInput::HistoryLoaded => {}
+            GatewayInput::View(view) => self.handle_view(view, ports)?,
+            GatewayInput::Head(_, view, term) if self.is_past_term(term) => {
+                self.handle_view(view, ports)?;
+            }
+            GatewayInput::Head(head, view, _) => self.handle_head(*head, view, ports)?,
+            GatewayInput::Ping(reply) => _ = reply.send(()),
+            GatewayInput::SigningPoint(message) => self.handle_signature_message(message, ports)?,
+            GatewayInput::Wan(region, input) => self.handle_wan(region, input, ports.now()),
+            GatewayInput::Route(region, priority_class, message) => {
+                if let Some(gateway) = &mut self.gateway {
+                    let payload = message.encode().into();
+                    match message {
+                        RoutedMessage::Call(call) if call.contains_transfer() => {
+                            gateway.send_confidential(region, priority_class, payload)
+                        }
+                        _ => gateway.send_routed(region, priority_class, payload),
+                    }
+                }
+            }
+        }
+        self.context
+            .gateway
+            .update(|status| status.confirmed_height = self.certifier.confirmed_height());
+        Ok(())
+    }
+
+    fn poll(&mut self, ports: &impl Ports) -> io::Result<Option<u64>> {
+        let (Some(gateway), Some(leadership)) = (&mut self.gateway, self.leadership) else {
+            return Ok(None);
+        };
+        let now = ports.now();
+        if now.monotonic_us >= self.next_tick_us {
+            self.next_tick_us = now.monotonic_us + TICK_US;
+            gateway.tick(now);
+            self.debit_query.poll_calls(&self.context, leadership, ports);
+        }
+        if let Some(request) = self.sampler.poll_request(&self.context, now) {
+            let payload = Bytes::from(RoutedMessage::Clock(request).encode());
+            for region in
+                self.context.genesis.region_ids().filter(|&region| region != self.context.region())
+            {
+                gateway.send_routed(region, PriorityClass::Control, payload.clone());
+            }
+        }
+        gateway.set_drain_rate(self.context.consensus_actor.get().pacer_rate);
+        let outputs = gateway.poll_output(self.context.read_time(now))?;
+        let create_effect = || Some(GatewayInput::HistoryLoaded.into());
+        self.loader.start_loads(&self.context.reads, ports, create_effect);
+        let verdict = if gateway.has_lost_history() || gateway.is_stopped() {
+            HeadVerdict::Contradicted
+        } else if gateway.is_head_accepted_by_peers() {
+            HeadVerdict::Verified
+        } else {
+            HeadVerdict::Pending
+        };
+        self.context.gateway.update(|status| {
+            status.head_verdict = Some((leadership, verdict));
+            status.drain_demand = Some((leadership, gateway.get_drain_demand()));
+        });
+        // The gateway bounds its work per call, so it may have more.
+        let wake_time_us = if outputs.is_empty() { self.next_tick_us } else { now.monotonic_us };
+        for output in outputs {
+            match output {
+                GatewayOutput::Send(region, priority_class, payload) => {
+                    ports.send(WanCommand::Send(region, priority_class, payload));
+                }
+                GatewayOutput::DiscardDeliveries(region) => {
+                    ports.send(ConsensusInput::DiscardDeliveries(leadership, region))
+                }
+                GatewayOutput::SetDetour(region, policy) => {
+                    ports.send(WanCommand::SetDetour(region, policy))
+                }
+                GatewayOutput::Propose(command) => {
+                    let min_count = self.context.settings.min_prefetch_count;
+                    ports.send(ConsensusInput::create_proposal(leadership, command, min_count))
+                }
+                GatewayOutput::Routed { from, payload } => {
+                    deliver_routed(&self.context, from, &payload, ports)
+                }
+            }
+        }
+        Ok(Some(wake_time_us))
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,92 @@
+//! The gateway's reads of the history. Those that the disk would delay go to reader threads.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use zledger_geo::GatewayStore;
+use zledger_merkle::prove_range;
+use zledger_state::Outbox;
+use zledger_types::encoding::Format;
+use zledger_types::{
+    Checkpoint, EventRangeProof, Hash, PrefixProof, RegionId, RequestKey, Stream, Tree,
+};
+
+use crate::context::Context;
+use crate::history::HistoryReader;
+use crate::history_loader::HistoryLoader;
+
+#[derive(Clone)]
+pub(super) struct HistoryStore {
+    pub context: Arc<Context>,
+    pub loader: HistoryLoader,
+}
+
+impl GatewayStore for HistoryStore {
+    fn read_channel_batch(&self, peer: RegionId, stream: Stream, index: u64) -> io::Result<Bytes> {
+        let file = self.context.history.files.get_stream(peer, stream);
+        self.loader.try_read_record(Tree::Stream(peer, stream), file, index)
+    }
+
+    fn read_channel_batch_blocking(
+        &self,
+        peer: RegionId,
+        stream: Stream,
+        index: u64,
+    ) -> io::Result<Bytes> {
+        self.context.history.files.read_channel_batch(peer, stream, index)
+    }
+
+    fn prove_channel_batches(
+        &self,
+        peer: RegionId,
+        stream: Stream,
+        range: Range<u64>,
+        size: u64,
+    ) -> io::Result<Vec<Hash>> {
+        let file = &self.context.history.files.get_stream(peer, stream).tree;
+        self.loader
+            .try_prove(Tree::Stream(peer, stream), file, |nodes| prove_range(nodes, range, size))
+    }
+
+    fn prove_prefix(&self, tree: Tree, old_size: u64, new_size: u64) -> io::Result<PrefixProof> {
+        let files = &self.context.history.files;
+        let file = match tree {
+            Tree::Blocks => &files.blocks.tree,
+            Tree::Checkpoints => &files.checkpoints.tree,
+            Tree::Stream(peer, stream) => &files.get_stream(peer, stream).tree,
+        };
+        self.loader.try_prove(tree, file, |nodes| PrefixProof::create(nodes, old_size, new_size))
+    }
+
+    fn read_checkpoint(&self, number: u64) -> io::Result<Checkpoint> {
+        match self.loader.get_loaded_record(Tree::Checkpoints, number - 1) {
+            Some(record) => Ok(Checkpoint::decode(&record)?),
+            None => self.context.history.read_checkpoint(number),
+        }
+    }
+
+    fn prove_decisions(
+        &self,
+        source: RegionId,
+        key: RequestKey,
+        next_keys: &[RequestKey],
+        height: u64,
+    ) -> io::Result<Option<EventRangeProof>> {
+        HistoryReader::new(&self.context.history).prove_decisions(source, key, next_keys, height)
+    }
+
+    /// Any other error stops the replica. [`Self::read_checkpoint`] could miss it, because a load
+    /// also has the later checkpoints.
+    fn prepare_checkpoint(&self, number: u64) -> bool {
+        let file = &self.context.history.files.checkpoints;
+        let result = self.loader.try_read_record(Tree::Checkpoints, file, number - 1);
+        if let Err(error) = &result
+            && error.kind() != io::ErrorKind::WouldBlock
+        {
+            self.context.health.record_failure(error);
+        }
+        result.is_ok()
+    }
+}

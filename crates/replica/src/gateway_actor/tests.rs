@@ -1,0 +1,111 @@
+use std::cell::RefCell;
+use std::rc::Rc;
+
+use zledger_geo::GatewayStore;
+use zledger_storage::{Disk, MemoryDisk};
+use zledger_types::{Genesis, Region, Signer, SigningKey, TreeHead};
+
+use super::*;
+use crate::{
+    CallInput, DiskOrigin, Effect, KeyDirectory, Replica, ReplicaConfig, Settings, format_directory,
+};
+
+#[derive(Clone, Default)]
+struct RecordingPorts(Rc<RefCell<Vec<Effect>>>);
+
+impl Ports for RecordingPorts {
+    fn now(&self) -> Now {
+        Now::default()
+    }
+
+    fn send(&self, effect: impl Into<Effect>) {
+        self.0.borrow_mut().push(effect.into());
+    }
+
+    fn store_watermark(&self, _watermark: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn run_blocking<T>(&self, work: impl FnOnce() -> T) -> T {
+        work()
+    }
+}
+
+/// Returns the host of replica 0 in a region of three.
+fn open_host(ports: &RecordingPorts, disk: &MemoryDisk) -> GatewayActor {
+    let keys = [1, 2, 3].map(|byte| SigningKey::from_bytes(&[byte; 32]));
+    let replica_keys = keys.iter().map(Into::into).collect();
+    let region = Region { name: "sg".into(), banks: Vec::new(), replica_keys };
+    let genesis = Arc::new(Genesis::new(vec![region]).unwrap());
+    let [key, ..] = keys;
+    let signer = Arc::new(Signer { ledger: genesis.id(), region: RegionId(0), replica: 0, key });
+    let disk: Arc<dyn Disk> = Arc::new(disk.clone());
+    format_directory(
+        &disk,
+        &KeyDirectory::new(MemoryDisk::new()),
+        &signer,
+        DiskOrigin::Existing,
+        [0; 16],
+    )
+    .unwrap();
+    let settings = Settings::default();
+    let config = ReplicaConfig {
+        genesis,
+        signer,
+        settings,
+        disk,
+        key_directory: KeyDirectory::new(MemoryDisk::new()),
+        watermark: None,
+        recorded_set: None,
+        incarnation: 1,
+    };
+    Replica::open(config, ports.clone()).unwrap().gateway
+}
+
+#[test]
+fn follower_signs_only_the_signing_points_of_the_current_term() {
+    let ports = RecordingPorts::default();
+    let mut host = open_host(&ports, &MemoryDisk::new());
+    host.context
+        .consensus_actor
+        .update(|status| (status.consensus.term, status.consensus.leader) = (2, Some(1)));
+    for (term, expected_count) in [(1, 0), (2, 1)] {
+        let head = Head {
+            region: RegionId(0),
+            blocks: TreeHead { size: term, ..TreeHead::default() },
+            time_ms: 0,
+            accounts_height: 0,
+            readmissions: None,
+            concealment: None,
+            totals: Default::default(),
+            channels: Vec::new(),
+            checkpoints: TreeHead::default(),
+        };
+        let view = host.context.history.get_view();
+        host.handle(GatewayInput::Head(Box::new(head), view, term), &ports).unwrap();
+        let effects = ports.0.take();
+        let messages = effects.iter().filter(|effect| matches!(effect, Effect::Peer(_)));
+        assert_eq!(messages.count(), expected_count, "term {term}");
+    }
+}
+
+#[test]
+fn corruption_that_only_a_load_of_checkpoints_meets_is_recorded() {
+    let (ports, disk) = (RecordingPorts::default(), MemoryDisk::new());
+    let host = open_host(&ports, &disk);
+    let records = &host.context.history.files.checkpoints.records;
+    (0..2).for_each(|_| records.append(&[1; 100]).unwrap());
+    records.sync().unwrap();
+    disk.open("derived-checkpoints").unwrap().write_at(200, b"damage").unwrap();
+    disk.set_cold(true);
+    let store = HistoryStore { context: host.context.clone(), loader: host.loader.clone() };
+    assert!(!store.prepare_checkpoint(1));
+    host.loader.start_loads(&host.context.reads, &ports, || None);
+    for effect in ports.0.take() {
+        if let Effect::Call(CallInput::Run(job)) = effect {
+            job();
+        }
+    }
+    store.prepare_checkpoint(1);
+    assert!(host.context.health.get_identity().is_corrupted);
+}

@@ -1,0 +1,106 @@
+//! Executes each rebuild block as it is planned, so that a plan has no command without effect.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use bytes::Bytes;
+use zledger_consensus::Entry;
+use zledger_state::{CommandResult, Ledger, Outbox};
+use zledger_types::encoding::Format;
+use zledger_types::{
+    AccountId, Block, Command, Control, Currency, LedgerTime, MAX_BATCH_SIZE, Outcome, RebuildStep,
+    Request,
+};
+
+use super::require;
+use crate::create_restore_entry;
+
+pub(super) struct BlockBuilder<'a, O> {
+    pub ledger: &'a mut Ledger,
+    pub outbox: &'a mut O,
+    term: u64,
+    /// The packed time of the next blocks, or 0.
+    time_ms: u64,
+    entries: Vec<Entry>,
+}
+
+impl<'a, O: Outbox> BlockBuilder<'a, O> {
+    pub fn new(ledger: &'a mut Ledger, outbox: &'a mut O, last: &Entry, serial: u32) -> Self {
+        let term = create_restore_entry(last, serial, Vec::new(), &[]).term;
+        Self { ledger, outbox, term, time_ms: 0, entries: Vec::new() }
+    }
+
+    pub fn into_entries(self) -> Vec<Entry> {
+        self.entries
+    }
+
+    pub fn set_time(&mut self, unix_ms: u64) {
+        self.time_ms = LedgerTime { unix_ms, ..LedgerTime::unpack(self.ledger.time_ms()) }.pack();
+    }
+
+    pub fn push_step(&mut self, step: RebuildStep) -> io::Result<()> {
+        self.push_control(Control::Rebuild(step))
+    }
+
+    pub fn push_control(&mut self, control: Control) -> io::Result<()> {
+        self.push_commands(vec![Command::Control(control)])
+    }
+
+    pub fn push_commands(&mut self, commands: Vec<Command>) -> io::Result<()> {
+        self.push_block(Block { commands, ..Block::default() })
+    }
+
+    pub fn push_requests(&mut self, requests: &[Request]) -> io::Result<()> {
+        let create_block =
+            |chunk: &[Request]| Block { requests: chunk.to_vec(), ..Block::default() };
+        requests.chunks(MAX_BATCH_SIZE).try_for_each(|chunk| self.push_block(create_block(chunk)))
+    }
+
+    pub fn push_signing_point(&mut self) -> io::Result<()> {
+        self.push_block(Block { is_signing_point: true, ..Block::default() })
+    }
+
+    /// Opens each of `accounts` that only the lost blocks had opened.
+    pub fn open_missing_accounts(
+        &mut self,
+        accounts: impl Iterator<Item = (AccountId, Currency)>,
+    ) -> io::Result<()> {
+        let missing: BTreeSet<_> =
+            accounts.filter(|account| self.ledger.get_account(account.0).is_none()).collect();
+        let openings = missing.into_iter().map(|(id, currency)| Request::OpenAccount(id, currency));
+        self.push_requests(&openings.collect::<Vec<_>>())
+    }
+
+    /// Appends empty blocks up to `height`.
+    pub fn pad_to_height(&mut self, height: u64) -> io::Result<()> {
+        while self.ledger.height() < height {
+            self.ledger.execute(&Block::default(), self.outbox)?;
+            self.push_entry(Bytes::new());
+        }
+        Ok(())
+    }
+
+    fn push_block(&mut self, block: Block) -> io::Result<()> {
+        let block = Block { time_ms: self.time_ms, ..block };
+        let results = self.ledger.execute(&block, self.outbox)?.results;
+        for (request, outcome) in block.requests.iter().zip(results.outcomes) {
+            require(!matches!(outcome, Outcome::Rejected(_)), || {
+                format!("the rebuild cannot execute {request:?}: {outcome:?}")
+            })?;
+        }
+        for (command, result) in block.commands.iter().zip(results.commands) {
+            let is_partial =
+                matches!(&result, CommandResult::Expired(flags) if flags.contains(&false));
+            require(result != CommandResult::Ignored && !is_partial, || {
+                format!("the backup's state ignores the command {:.300}", format!("{command:?}"))
+            })?;
+        }
+        self.push_entry(block.encode().into());
+        Ok(())
+    }
+
+    fn push_entry(&mut self, payload: Bytes) {
+        let (index, term) = (self.ledger.height(), self.term);
+        self.entries.push(Entry { index, term, payload, ..Entry::default() });
+    }
+}

@@ -1,0 +1,243 @@
+//! Collects what one peer has consumed beyond a backup.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use zledger_state::Ledger;
+use zledger_types::encoding::Format;
+use zledger_types::service::{ChannelStatement, ChannelTraffic, EvidencePage, EvidenceQuery};
+use zledger_types::view::PeerView;
+use zledger_types::{
+    AccountId, CertifiedHead, ChannelSummary, Currency, Flows, Genesis, Hash, Head, HoldBatch,
+    Membership, NumberedHold, OutcomeBatch, ReadmissionRequest, Reason, RegionId, Tally,
+};
+
+use super::require;
+
+/// Pages through one peer's evidence. It reads the peer's blocks backwards, until it has all that
+/// the backup lacks.
+pub struct EvidenceCollector {
+    pub(super) peer: RegionId,
+    /// The backup's cursors.
+    pub(super) base: PeerView,
+    /// The number of holds in the backup's tree for the peer.
+    base_sendable_count: u64,
+    base_flows: BTreeMap<Currency, Flows>,
+    base_height: u64,
+    membership: Arc<Membership>,
+    statement: Option<Box<ChannelStatement>>,
+    /// The peer's last block that was not read.
+    next_height: u64,
+    /// The peer's holds from `base.decided_count` to the end of its tree, with their Unix times.
+    sent_holds: VecDeque<(NumberedHold, u64)>,
+    /// The height and hash of the last heads that the peer has recorded up to `base_height`.
+    base_heads: Vec<(u64, Hash)>,
+    /// The channel batches that the peer has applied, and that are not in the backup's tree.
+    pub(super) received_holds: VecDeque<HoldBatch>,
+    /// The channel batches that the peer has applied, and that end above `base.decided_count`.
+    pub(super) received_outcomes: VecDeque<OutcomeBatch>,
+    /// The peer's channel batches that the backup has not applied.
+    pub(super) sent_outcomes: Vec<OutcomeBatch>,
+}
+
+impl EvidenceCollector {
+    /// `ledger` is the state at the end of the backup.
+    pub fn new(ledger: &Ledger, peer: RegionId) -> Self {
+        let view = ledger.get_view();
+        Self {
+            peer,
+            base: view.peers[peer.index()].clone(),
+            base_sendable_count: view.channels[peer.index()].cancellations.sendable_count,
+            base_flows: view.channels[peer.index()].flows.clone(),
+            base_height: view.height,
+            membership: view.membership,
+            statement: None,
+            next_height: 0,
+            sent_holds: VecDeque::new(),
+            base_heads: Vec::new(),
+            received_holds: VecDeque::new(),
+            received_outcomes: VecDeque::new(),
+            sent_outcomes: Vec::new(),
+        }
+    }
+
+    /// Returns the next query for the peer, or `None` once the evidence is complete.
+    pub fn get_next_query(&self) -> Option<EvidenceQuery> {
+        let Some(statement) = &self.statement else { return Some(EvidenceQuery::Statement) };
+        let summary = self.get_summary();
+        let first_sent = self
+            .sent_holds
+            .front()
+            .map_or(statement.sendable_count, |sent_hold| sent_hold.0.sequence);
+        let first_hold =
+            self.received_holds.front().map(|channel_batch| channel_batch.first_sequence);
+        let first_outcome =
+            self.received_outcomes.front().map(|channel_batch| channel_batch.first_sequence);
+        if first_sent.max(first_outcome.unwrap_or(summary.resolved_count)) > self.base.decided_count
+            || first_hold.unwrap_or(summary.decided_count) > self.base_sendable_count
+            || self.base_heads.is_empty() && self.find_lost_head().is_some() && self.next_height > 0
+        {
+            return Some(EvidenceQuery::Blocks(self.next_height));
+        }
+        let index = self.base.delivered_outcome_batches + self.sent_outcomes.len() as u64;
+        (index < summary.outcomes.size).then_some(EvidenceQuery::Outcomes(index))
+    }
+
+    /// Takes the answer to [`Self::get_next_query`].
+    pub fn add_page(&mut self, page: EvidencePage) -> io::Result<()> {
+        match (self.get_next_query(), page) {
+            (Some(EvidenceQuery::Statement), EvidencePage::Statement(statement))
+                if statement.cut.get_channel(self.peer, self.membership.region).is_some() =>
+            {
+                self.next_height = statement.cut.get_height(self.peer);
+                let head = statement.cut.get_head(self.membership.region);
+                self.add_heads(head.map(|head| (head.height(), head.compute_hash())));
+                self.statement = Some(statement);
+            }
+            (Some(EvidenceQuery::Blocks(height)), EvidencePage::Blocks(traffic))
+                if (1..=height).contains(&traffic.first_height) =>
+            {
+                self.add_traffic(traffic);
+            }
+            (Some(EvidenceQuery::Outcomes(_)), EvidencePage::Outcomes(channel_batches))
+                if !channel_batches.is_empty() =>
+            {
+                self.sent_outcomes.extend(channel_batches);
+            }
+            (query, _) => {
+                let message = format!("region {} gave an invalid answer to {query:?}", self.peer);
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+        }
+        Ok(())
+    }
+
+    /// The height and hash of the last heads that the peer has recorded at heights of the backup.
+    /// A backup without one of them is a fork of the chain that the peer has followed.
+    pub fn get_base_heads(&self) -> &[(u64, Hash)] {
+        &self.base_heads
+    }
+
+    /// Returns the peer's holds that the lost blocks may have decided, and whose outcome neither
+    /// the backup nor the peer has.
+    pub(super) fn get_unapplied_sequences(&self) -> Range<u64> {
+        let start = self.base.decided_count.max(self.get_summary().resolved_count);
+        start..self.get_statement().sendable_count
+    }
+
+    /// Iterates over the sums of the credited holds below [`Self::get_unapplied_sequences`].
+    pub(super) fn list_known_credits(&self) -> impl Iterator<Item = (Currency, Tally)> {
+        let is_applied = self.get_summary().resolved_count >= self.base.decided_count;
+        let flows = if is_applied { &self.get_summary().flows } else { &self.base_flows };
+        (flows.iter()).map(move |(&currency, flow)| {
+            (currency, if is_applied { flow.released } else { flow.credited })
+        })
+    }
+
+    /// Iterates over the payees and reasons of the refusals that the peer has and the backup lacks.
+    pub(super) fn list_applied_refusals(&self) -> impl Iterator<Item = (AccountId, Reason)> {
+        self.received_outcomes.iter().flat_map(|channel_batch| {
+            self.list_sent_holds(channel_batch.first_sequence..channel_batch.get_end()).filter_map(
+                |(hold, _)| {
+                    Some((hold.transfer.credit_account, channel_batch.find_refusal(hold.sequence)?))
+                },
+            )
+        })
+    }
+
+    /// Returns the lost region's head in the peer's cut, if it is above the backup.
+    pub(super) fn find_lost_head(&self) -> Option<&Arc<CertifiedHead>> {
+        let head = self.get_statement().cut.0.get(self.membership.region.index())?.as_ref();
+        head.filter(|head| head.head.height() > self.base_height)
+    }
+
+    pub(super) fn list_sent_holds(
+        &self,
+        sequences: Range<u64>,
+    ) -> impl Iterator<Item = &(NumberedHold, u64)> {
+        let start =
+            self.sent_holds.partition_point(|sent_hold| sent_hold.0.sequence < sequences.start);
+        self.sent_holds.range(start..).take_while(move |sent| sent.0.sequence < sequences.end)
+    }
+
+    /// Returns the reason why the peer refused the hold `sequence`, which the backup has not resolved.
+    pub(super) fn find_refusal(&self, sequence: u64) -> Option<Reason> {
+        let index =
+            self.sent_outcomes.partition_point(|channel_batch| channel_batch.get_end() <= sequence);
+        self.sent_outcomes.get(index)?.find_refusal(sequence)
+    }
+
+    pub(super) fn get_statement(&self) -> &ChannelStatement {
+        self.statement.as_ref().expect("the statement is the first page")
+    }
+
+    pub(super) fn get_head(&self) -> &Head {
+        self.get_statement().cut.get_head(self.peer).expect("`add_page` requires the head")
+    }
+
+    /// Returns the peer's certified side of the channels.
+    pub(super) fn get_summary(&self) -> &ChannelSummary {
+        &self.get_head().channels[self.membership.region.index()]
+    }
+
+    /// Checks that the evidence is complete, and that a certified head approves `request`.
+    pub(super) fn verify_statement(
+        &self,
+        genesis: &Genesis,
+        request: &ReadmissionRequest,
+    ) -> io::Result<()> {
+        let name = genesis.get_region_name(self.peer);
+        require(self.get_next_query().is_none(), || {
+            format!("the evidence of {name} is incomplete")
+        })?;
+        let ChannelStatement { cut, members, .. } = self.get_statement();
+        let mut history = self.membership.history.clone();
+        for endorsed in members.list_endorsed() {
+            let is_new = history.insert(endorsed).map_err(io::Error::other)?;
+            require(!is_new || endorsed.set.region != request.region, || {
+                let number = endorsed.set.number;
+                format!("the backup lacks member set {number} of its region, which {name} has")
+            })?;
+        }
+        let genesis = genesis.with_member_history(history);
+        cut.iter()
+            .try_for_each(|certified| certified.verify(&genesis))
+            .map_err(io::Error::other)?;
+        let approved =
+            self.get_head().find_epoch_start(request.region).map(|start| (start.epoch, start.base));
+        require(approved == Some((request.epoch, request.base)), || {
+            format!(
+                "the last request that {name} has approved is not that of epoch {} with base height {}",
+                request.epoch, request.base.size
+            )
+        })
+    }
+
+    fn add_heads(&mut self, heads: impl IntoIterator<Item = (u64, Hash)>) {
+        self.base_heads.extend(heads.into_iter().filter(|head| head.0 <= self.base_height));
+    }
+
+    fn add_traffic(&mut self, traffic: ChannelTraffic) {
+        self.add_heads(traffic.recorded_heads);
+        self.next_height = traffic.first_height - 1;
+        let undecided = self.base.decided_count..self.get_statement().sendable_count;
+        let sent = traffic
+            .sent_holds
+            .into_iter()
+            .filter(|sent_hold| undecided.contains(&sent_hold.0.sequence));
+        sent.rev().for_each(|hold| self.sent_holds.push_front(hold));
+        let holds = traffic.received_holds.into_iter().rev();
+        holds
+            .filter(|channel_batch| {
+                channel_batch.first_sequence + channel_batch.transfers.len() as u64
+                    > self.base_sendable_count
+            })
+            .for_each(|channel_batch| self.received_holds.push_front(channel_batch));
+        let outcomes = traffic.received_outcomes.into_iter().rev();
+        outcomes
+            .filter(|channel_batch| channel_batch.get_end() > undecided.start)
+            .for_each(|channel_batch| self.received_outcomes.push_front(channel_batch));
+    }
+}

@@ -1,0 +1,161 @@
+//! Plans the blocks that return a restored region to the state that its peers have consumed.
+//!
+//! It runs while the region is stopped, and does no I/O of its own. The caller feeds one
+//! [`EvidenceCollector`] per peer, calls [`plan_readmission`], and appends the result and a
+//! [restore entry](crate::create_restore_entry) to the backup's log on every host.
+
+mod builder;
+mod evidence;
+mod funding;
+mod incoming;
+mod losses;
+mod outcomes;
+mod outgoing;
+
+use std::io;
+use std::sync::Arc;
+
+use zledger_consensus::Entry;
+use zledger_state::{Ledger, Outbox};
+use zledger_types::{
+    CertifiedHead, Control, CredentialId, Cut, Genesis, HoldVerdict, LostWrite,
+    MAX_CHANNEL_BATCH_SIZE, NumberedHold, ReadmissionRequest, RebuildStep, Receipt, RegionId,
+    get_unix_ms,
+};
+
+use self::builder::BlockBuilder;
+pub use self::evidence::EvidenceCollector;
+use self::funding::Advances;
+pub use self::losses::list_lost_writes;
+use self::outcomes::ProvenCredits;
+
+/// The new epoch starts this far above every known head. A peer's mirror can have a later lost
+/// height than its heads, and recognizes that by the range.
+const HEIGHT_MARGIN: u64 = 1024;
+
+/// What the region's operator contributes to a readmission.
+#[derive(Clone, Debug)]
+pub struct RebuildOptions {
+    /// The request that every other region has recorded.
+    pub request: ReadmissionRequest,
+    /// The operator's credential.
+    pub operator: CredentialId,
+    /// The verdict on the indeterminate holds, and its justification. It is required if any exist.
+    pub decision: Option<(HoldVerdict, String)>,
+    /// Receipts of lost blocks. One with the outcome or a return of an indeterminate hold decides it.
+    pub receipts: Vec<Receipt>,
+    /// What the chain lists as lost. See [`list_lost_writes`].
+    pub lost_writes: Vec<LostWrite>,
+    /// The Unix time. No block gets a later one than this, or than any peer's head.
+    pub time_ms: u64,
+    /// See [`create_restore_entry`](crate::create_restore_entry).
+    pub serial: u32,
+}
+
+/// Iterates over the incoming holds that the lost blocks may have decided, and whose outcome no
+/// chain has or implies. The evidence in `peers` must be complete.
+pub fn list_indeterminate_holds(
+    peers: &[EvidenceCollector],
+) -> impl Iterator<Item = &NumberedHold> {
+    peers.iter().flat_map(|evidence| ProvenCredits::new(evidence, peers).list_indeterminate_holds())
+}
+
+/// Executes the rebuild blocks on `ledger` and `outbox`, which are at `last`, the end of a backup.
+/// Returns their log entries. `peers` has the complete evidence of each other region.
+pub fn plan_readmission(
+    genesis: &Genesis,
+    ledger: &mut Ledger,
+    outbox: &mut impl Outbox,
+    last: &Entry,
+    peers: &[EvidenceCollector],
+    options: &RebuildOptions,
+) -> io::Result<Vec<Entry>> {
+    let RebuildOptions { request, operator, .. } = options;
+    let others = genesis.region_ids().filter(|&region| region != request.region);
+    require(others.eq(peers.iter().map(|peer| peer.peer)), || {
+        "a readmission needs the evidence of every other region, in their order".to_owned()
+    })?;
+    let mut cut = Cut::new(genesis.regions().len());
+    for evidence in peers {
+        evidence.verify_statement(genesis, request)?;
+        evidence.get_statement().cut.iter().for_each(|certified| cut.raise_head(certified));
+    }
+    cut.0[request.region.index()] = None;
+    for CertifiedHead { head, .. } in cut.iter().map(Arc::as_ref) {
+        let epoch = ledger.administration().readmissions.get_epoch(head.region);
+        require(head.get_epoch() == epoch, || {
+            let (name, actual) = (genesis.get_region_name(head.region), head.get_epoch());
+            format!(
+                "the backup has epoch {epoch} of {name}, which is in epoch {actual}; use a later one"
+            )
+        })?;
+    }
+    let time_ms = cut
+        .iter()
+        .map(|certified| get_unix_ms(certified.head.time_ms))
+        .fold(options.time_ms, u64::min);
+
+    let mut builder = BlockBuilder::new(ledger, outbox, last, options.serial);
+    builder.push_step(RebuildStep::Begin(request.clone(), *operator))?;
+    record_heads(&mut builder, peers, &cut)?;
+    let receipts = incoming::record_receipts(&mut builder, genesis, options)?;
+    peers
+        .iter()
+        .try_for_each(|evidence| incoming::repeat_decisions(&mut builder, evidence, &receipts))?;
+    let mut advances = Advances::new(request);
+    outgoing::repeat_holds(&mut builder, peers, &mut advances)?;
+    builder.set_time(time_ms);
+    let mut channel_batch_counts = vec![0; genesis.regions().len()];
+    for evidence in peers {
+        let credits = ProvenCredits::new(evidence, peers);
+        incoming::decide_unapplied_holds(&mut builder, evidence, &credits, &receipts, options)?;
+        outgoing::cancel_unsent_holds(&mut builder, evidence)?;
+        channel_batch_counts[evidence.peer.index()] = evidence.get_summary().holds.size;
+    }
+    // A signing point closes the channel batches of all channels, so none may come earlier.
+    peers.iter().try_for_each(|evidence| outgoing::resolve_holds(&mut builder, evidence))?;
+    advances.redeem_and_record(&mut builder, peers)?;
+    for writes in options.lost_writes.chunks(MAX_CHANNEL_BATCH_SIZE) {
+        builder.push_step(RebuildStep::RecordLostWrites(writes.to_vec()))?;
+    }
+    let known_height =
+        peers.iter().map(|peer| peer.get_statement().known_height).max().unwrap_or(0);
+    builder.pad_to_height(known_height.max(request.base.size) + HEIGHT_MARGIN)?;
+    builder.push_step(RebuildStep::Complete(channel_batch_counts))?;
+    Ok(builder.into_entries())
+}
+
+/// Records the heads in `cut`, which cover every delivery of the rebuild, and their member sets.
+fn record_heads(
+    builder: &mut BlockBuilder<'_, impl Outbox>,
+    peers: &[EvidenceCollector],
+    cut: &Cut,
+) -> io::Result<()> {
+    for endorsed in peers.iter().flat_map(|peer| peer.get_statement().members.list_endorsed()) {
+        let membership = builder.ledger.get_view().membership;
+        if membership.history.get_chain(endorsed.set.region).len() <= endorsed.set.number as usize {
+            builder.push_control(Control::RecordMemberSet(endorsed.clone()))?;
+        }
+    }
+    cut.iter().try_for_each(|head| {
+        let dependencies = cut.iter().filter(|other| *other != head).cloned().collect();
+        builder.push_control(Control::RecordHeads { head: head.clone(), dependencies })
+    })
+}
+
+fn require(condition: bool, describe: impl FnOnce() -> String) -> io::Result<()> {
+    condition.then_some(()).ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, describe()))
+}
+
+/// Fails unless the backup and the evidence of `peer` agree on `subject`.
+fn require_agreement(is_equal: bool, peer: RegionId, subject: &str) -> io::Result<()> {
+    require(is_equal, || {
+        format!(
+            "the backup and region {peer} disagree on {subject}; the backup is no prefix of the \
+             chain that the region has followed, so use an earlier one"
+        )
+    })
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,265 @@
+//! Rebuilds `sg` from the evidence of `fra`, with deliveries in orders that a link rarely produces.
+
+use std::sync::Arc;
+
+use zledger_state::MemoryOutbox;
+use zledger_types::encoding::Format;
+use zledger_types::service::{
+    ChannelStatement, ChannelTraffic, EvidencePage, EvidenceQuery, ReturnCursor, ReturnRequest,
+    Status, TransferRecord,
+};
+use zledger_types::*;
+
+use super::*;
+use crate::decode_block;
+
+const SG: RegionId = RegionId(0);
+const FRA: RegionId = RegionId(1);
+
+struct Chain {
+    signer: Signer,
+    ledger: Ledger,
+    outbox: MemoryOutbox,
+    /// What the chain has exchanged with the other region.
+    traffic: ChannelTraffic,
+}
+
+fn create_key(region: RegionId) -> SigningKey {
+    SigningKey::from_bytes(&[region.0 + 1; 32])
+}
+
+fn create_account(region: RegionId, bank: u16) -> AccountId {
+    AccountId::new(region, BankId(bank), 1).unwrap()
+}
+
+fn create_payment(id: u8, payer_bank: u16, payee_bank: u16) -> Transfer {
+    Transfer {
+        id: TransferId([id; 16]),
+        debit_account: create_account(FRA, payer_bank),
+        credit_account: create_account(SG, payee_bank),
+        amount: Amount::new(100).unwrap(),
+        currency: "JPY".parse().unwrap(),
+        reference: None,
+        // It has passed by the time of the rebuild.
+        deadline_ms: Some(1000),
+    }
+}
+
+fn create_return(original: &Transfer) -> Transfer {
+    let (status, position) = (Status::Settled, Position { height: 9, index: 0 });
+    let record = TransferRecord { transfer: original.clone(), status, position, time_ms: 0 };
+    let content = ReturnContent {
+        return_id: "R".into(),
+        reason_code: None,
+        text: None,
+        payment: None,
+        is_flagged: false,
+    };
+    let Transfer { amount, currency, .. } = *original;
+    let request = ReturnRequest { amount, currency, deadline_ms: None, content };
+    ReturnCursor::new(record).unwrap().create_transfer(&request).unwrap()
+}
+
+impl Chain {
+    /// Gives banks 1 and 2 an account with 1000.
+    fn new(genesis: &Arc<Genesis>, region: RegionId) -> Self {
+        let mut chain = Self {
+            signer: Signer { ledger: genesis.id(), region, replica: 0, key: create_key(region) },
+            ledger: Ledger::new(genesis.clone(), region),
+            outbox: MemoryOutbox::default(),
+            traffic: ChannelTraffic { first_height: 1, ..Default::default() },
+        };
+        chain.administer(AdminAction::ActivateProtocolVersion(ProtocolVersion::V4));
+        let (currency, amount) = ("JPY".parse().unwrap(), Amount::new(1000).unwrap());
+        for account in [1, 2].map(|bank| create_account(region, bank)) {
+            let issuance = SupplyChange { id: TransferId([0; 16]), account, amount, currency };
+            chain.submit(Request::OpenAccount(account, currency));
+            chain.submit(Request::Issue(issuance));
+        }
+        chain
+    }
+
+    fn execute(&mut self, block: Block) -> zledger_state::Execution {
+        self.ledger.execute(&block, &mut self.outbox).unwrap()
+    }
+
+    fn submit(&mut self, request: Request) {
+        let block = Block { requests: vec![request.clone()], ..Block::default() };
+        match (self.execute(block).results.outcomes[0], request) {
+            (Outcome::Held { sequence }, Request::Transfer(transfer)) => {
+                self.traffic.sent_holds.push((NumberedHold { sequence, transfer }, 0));
+            }
+            (outcome, _) => assert_eq!(outcome, Outcome::Settled),
+        }
+    }
+
+    fn administer(&mut self, action: AdminAction) {
+        let (id, operator) = (TransferId([0; 16]), Default::default());
+        self.submit(Request::Administer(Box::new(AdminRequest { id, operator, action })));
+    }
+
+    fn certify_head(&mut self, time_ms: u64) -> Arc<CertifiedHead> {
+        let block = Block { is_signing_point: true, time_ms, ..Block::default() };
+        let head = self.execute(block).signing_point.unwrap().head;
+        Arc::new(CertifiedHead { signatures: vec![self.signer.sign(head.compute_hash())], head })
+    }
+
+    /// Records a new head of `source`, and applies the last channel batch of `stream`.
+    fn receive(&mut self, source: &mut Self, stream: Option<Stream>) {
+        let (head, peer) = (source.certify_head(0), source.signer.region);
+        let mut commands =
+            vec![Command::Control(Control::RecordHeads { head, dependencies: Vec::new() })];
+        commands.extend(stream.map(|stream| {
+            let bytes =
+                source.outbox.get_channel_batches(self.signer.region, stream).last().unwrap();
+            if stream == Stream::Holds {
+                self.traffic.received_holds.push(HoldBatch::decode(bytes).unwrap());
+                Command::DeliverHolds(peer, HoldBatch::decode(bytes).unwrap())
+            } else {
+                Command::DeliverOutcomes(peer, OutcomeBatch::decode(bytes).unwrap())
+            }
+        }));
+        self.execute(Block { commands, ..Block::default() });
+    }
+
+    fn list_balances(&self) -> [(u64, u64); 2] {
+        let get_account = |bank| self.ledger.get_account(create_account(self.signer.region, bank));
+        [1, 2]
+            .map(|bank| get_account(bank).map(|account| (account.available, account.held)).unwrap())
+    }
+}
+
+struct Fixture {
+    genesis: Arc<Genesis>,
+    lost: Chain,
+    peer: Chain,
+}
+
+impl Fixture {
+    /// `sg` has decided `payments`, and `fra` has applied none of the outcomes.
+    fn new(payments: &[&Transfer]) -> Self {
+        let regions = [("sg", SG), ("fra", FRA)].map(|(name, id)| Region {
+            name: name.into(),
+            banks: Vec::new(),
+            replica_keys: vec![(&create_key(id)).into()],
+        });
+        let genesis = Arc::new(Genesis::new(regions.into()).unwrap());
+        let [mut lost, mut peer] = [SG, FRA].map(|region| Chain::new(&genesis, region));
+        payments.iter().for_each(|&payment| peer.submit(Request::Transfer(payment.clone())));
+        lost.receive(&mut peer, Some(Stream::Holds));
+        Self { genesis, lost, peer }
+    }
+
+    fn collect_evidence(&mut self, backup: &Ledger) -> EvidenceCollector {
+        let head = self.peer.certify_head(2000);
+        let view = self.peer.ledger.get_view();
+        let (mut cut, channel) = (view.foreign_heads.clone(), &view.channels[SG.index()]);
+        cut.raise_head(&head);
+        let statement = ChannelStatement {
+            known_height: cut.get_height(SG),
+            cut,
+            members: view.membership.history.clone(),
+            delivered_hold_batches: view.peers[SG.index()].delivered_hold_batches,
+            received_outcomes: zledger_merkle::Frontier::default().head(),
+            sendable_count: channel.cancellations.sendable_count,
+            masks: channel.cancellations.masks.clone(),
+        };
+        let outcomes = self.peer.outbox.get_channel_batches(SG, Stream::Outcomes).iter();
+        let outcomes = Vec::from_iter(outcomes.map(|bytes| OutcomeBatch::decode(bytes).unwrap()));
+        let mut collector = EvidenceCollector::new(backup, FRA);
+        while let Some(query) = collector.get_next_query() {
+            let page = match query {
+                EvidenceQuery::Statement => EvidencePage::Statement(statement.clone().into()),
+                EvidenceQuery::Blocks(_) => EvidencePage::Blocks(self.peer.traffic.clone()),
+                EvidenceQuery::Outcomes(_) => EvidencePage::Outcomes(outcomes.clone()),
+            };
+            collector.add_page(page).unwrap();
+        }
+        collector
+    }
+
+    /// Readmits `sg` from before its first delivery, and applies its outcomes in `fra`. Returns the
+    /// indeterminate sequence numbers, and the balances of `sg` and `fra`.
+    fn readmit(mut self, verdict: Option<HoldVerdict>) -> (Vec<u64>, [[(u64, u64); 2]; 2]) {
+        let [mut planned, mut restored] = [SG; 2].map(|region| Chain::new(&self.genesis, region));
+        let (base, attestation) = (planned.ledger.get_block_tree(), "stopped".into());
+        let request = ReadmissionRequest { region: SG, epoch: 1, base, attestation };
+        self.peer.administer(AdminAction::ApproveReadmission(request.clone()));
+        let peers = [self.collect_evidence(&planned.ledger)];
+        let options = RebuildOptions {
+            request,
+            operator: Default::default(),
+            decision: verdict.map(|verdict| (verdict, "test".into())),
+            receipts: Vec::new(),
+            lost_writes: Vec::new(),
+            time_ms: 2000,
+            serial: 1,
+        };
+        let (Chain { ledger, outbox, .. }, last) = (&mut planned, Entry::default());
+        for entry in
+            plan_readmission(&self.genesis, ledger, outbox, &last, &peers, &options).unwrap()
+        {
+            restored.execute(decode_block(&entry).unwrap());
+        }
+        let sent = restored.outbox.get_channel_batches(FRA, Stream::Holds).iter();
+        let sent = Vec::from_iter(sent.map(|bytes| HoldBatch::decode(bytes).unwrap()));
+        assert_eq!(sent, self.peer.traffic.received_holds);
+        self.peer.receive(&mut restored, Some(Stream::Outcomes));
+        let sequences = Vec::from_iter(list_indeterminate_holds(&peers).map(|hold| hold.sequence));
+        let decisions = &restored.ledger.administration().readmissions.records[0].decisions;
+        assert_eq!(
+            Vec::from_iter(decisions.iter().flat_map(|decision| decision.sequences.clone())),
+            sequences
+        );
+        (sequences, [restored.list_balances(), self.peer.list_balances()])
+    }
+}
+
+/// Bank 2 uses the id of the returned payment too. Bank 3 has no account, so that the lost head's
+/// tallies prove nothing.
+#[test]
+fn returned_payment_is_credited_under_either_verdict() {
+    let payments = [create_payment(7, 2, 1), create_payment(7, 1, 1), create_payment(8, 1, 3)];
+    for verdict in [HoldVerdict::Refund, HoldVerdict::Deliver] {
+        let mut fixture = Fixture::new(&payments.each_ref());
+        fixture.lost.submit(Request::Transfer(create_return(&payments[1])));
+        fixture.peer.receive(&mut fixture.lost, Some(Stream::Holds));
+        assert_eq!(
+            fixture.readmit(Some(verdict)),
+            (vec![0, 2], [[(1000, 0); 2]; 2]),
+            "{verdict:?}"
+        );
+    }
+}
+
+#[test]
+fn holds_that_a_lost_head_has_credited_need_no_verdict() {
+    let mut fixture = Fixture::new(&[&create_payment(7, 1, 1), &create_payment(8, 2, 1)]);
+    fixture.peer.receive(&mut fixture.lost, None);
+    assert_eq!(fixture.readmit(None), (vec![], [[(1200, 0), (1000, 0)], [(900, 0); 2]]));
+}
+
+#[test]
+fn holds_beyond_the_lost_head_stay_indeterminate() {
+    let mut fixture = Fixture::new(&[&create_payment(7, 1, 1)]);
+    fixture.peer.receive(&mut fixture.lost, None);
+    fixture.peer.submit(Request::Transfer(create_payment(8, 2, 1)));
+    let balances = [[(1100, 0), (1000, 0)], [(900, 0), (1000, 0)]];
+    assert_eq!(fixture.readmit(Some(HoldVerdict::Refund)), (vec![1], balances));
+}
+
+#[test]
+fn rebuilt_holds_keep_their_times_within_one_channel_batch() {
+    let mut fixture = Fixture::new(&[&create_payment(7, 1, 1)]);
+    for (id, time_ms) in [(1, 100), (2, 100), (3, 1700)] {
+        fixture.lost.execute(Block { time_ms, ..Block::default() });
+        fixture.lost.submit(Request::Transfer(Transfer {
+            debit_account: create_account(SG, 2),
+            credit_account: create_account(FRA, 2),
+            ..create_payment(id, 1, 1)
+        }));
+    }
+    fixture.peer.receive(&mut fixture.lost, Some(Stream::Holds));
+    assert_eq!(fixture.peer.traffic.received_holds[0].time_changes.len(), 1);
+    assert_eq!(fixture.readmit(None), (vec![], [[(1100, 0), (700, 0)], [(900, 0), (1300, 0)]]));
+}

@@ -1,0 +1,192 @@
+//! Guards the approval of a readmission, and serves what this region knows of its channels with the
+//! lost region.
+
+use std::io;
+
+use zledger_merkle::compute_tree_head;
+use zledger_state::{CommandResult, Outbox};
+use zledger_types::encoding::Format;
+use zledger_types::service::{
+    ChannelStatement, ChannelTraffic, EvidencePage, EvidenceQuery, LinkStatus, ServiceError,
+};
+use zledger_types::{
+    AdminAction, AuditTree, BankId, Command, Control, Event, NumberedHold, Outcome, OutcomeBatch,
+    RegionId, Request, Stream, get_unix_ms,
+};
+
+use super::Service;
+use crate::Ports;
+use crate::calls::{Address, Call, CallResult};
+use crate::history::{ExecutedBlock, History};
+
+const LEADER_TIMEOUT_US: u64 = 1_000_000;
+/// A page of blocks ends once it has this weight, which is about 1 MB.
+const MAX_PAGE_WEIGHT: usize = 32_768;
+const MAX_PAGE_CHANNEL_BATCH_COUNT: usize = 1024;
+
+impl<P: Ports> Service<P> {
+    /// Refuses an approval while this region has contact with the lost one, which the approval
+    /// would cut off for good. The recorded mode covers a leader that has no measurement yet.
+    pub(super) fn check_approval(&self, requests: &[Request]) -> Result<(), ServiceError> {
+        let Some(AdminAction::ApproveReadmission(request)) = Request::find_sole_action(requests)
+        else {
+            return Ok(());
+        };
+        if !self.context.settings.is_readmission_enabled {
+            return Err(ServiceError::Unsupported(
+                "this release cannot readmit a region; use `zledger backup restore`".to_owned(),
+            ));
+        }
+        let is_new =
+            request.epoch > self.get_administration().readmissions.get_epoch(request.region);
+        let has_contact = |link: &LinkStatus| {
+            link.state.get_send_limit().is_none()
+                || link.rtt_ms.or(link.detour.and_then(|detour| detour.rtt_ms)).is_some()
+        };
+        let links = self.get_status().links;
+        if is_new && links.iter().any(|link| link.region == request.region && has_contact(link)) {
+            return Err(ServiceError::Unavailable(format!(
+                "{} has answered within silence_timeout_ms; stop every replica of that region \
+                 before the approval of its readmission",
+                self.context.genesis.get_region_name(request.region)
+            )));
+        }
+        Ok(())
+    }
+
+    /// Reads evidence about `region`. It exists from the approval of that region's readmission
+    /// until the first head of its new epoch.
+    pub async fn read_channel_evidence(
+        &self,
+        region: RegionId,
+        query: EvidenceQuery,
+    ) -> Result<EvidencePage, ServiceError> {
+        self.wait_until_current().await?;
+        if !self.context.history.get_view().is_channel_closed(region) {
+            let get_name = |region| self.context.genesis.get_region_name(region);
+            return Err(ServiceError::NotFound(format!(
+                "{} has approved no readmission of {} that is still pending",
+                get_name(self.context.region()),
+                get_name(region)
+            )));
+        }
+        match query {
+            EvidenceQuery::Statement => self.read_channel_statement(region).await,
+            EvidenceQuery::Blocks(height) => {
+                self.wait_for_size(AuditTree::Blocks, height).await?;
+                self.run_history_job(BankId::TREASURY, move |history| {
+                    read_traffic(history, region, height)
+                })
+                .await
+            }
+            EvidenceQuery::Outcomes(index) => {
+                self.run_history_job(BankId::TREASURY, move |history| {
+                    read_outcomes(history, region, index)
+                })
+                .await
+            }
+        }
+    }
+
+    async fn read_channel_statement(&self, region: RegionId) -> Result<EvidencePage, ServiceError> {
+        let (own_region, history) = (self.context.region(), &self.context.history);
+        let leader = Address { region: own_region, replica: self.get_leader() };
+        let result = self.send_call(leader, Call::ReadCertifiedCut, LEADER_TIMEOUT_US).await?;
+        self.wait_until_current().await?;
+        let view = history.get_view();
+        let approval = view.administration.readmissions.find_latest(region);
+        let cancellations = &view.channels[region.index()].cancellations;
+        let cut = match result {
+            CallResult::CertifiedCut(cut)
+                if approval
+                    .is_some_and(|approval| approval.height <= cut.get_height(own_region))
+                    && cut.get_channel(own_region, region).is_some_and(|channel| {
+                        channel.holds.size == cancellations.unsent_channel_batches.start
+                    }) =>
+            {
+                cut
+            }
+            _ => {
+                let cause = "no certified head has the channel's final state yet";
+                return Err(ServiceError::Unavailable(cause.to_owned()));
+            }
+        };
+        let (peer, files) = (&view.peers[region.index()], &history.files.peers[region.index()]);
+        Ok(EvidencePage::Statement(Box::new(ChannelStatement {
+            cut,
+            members: view.membership.history.clone(),
+            known_height: view.collect_known_heads().get_height(region),
+            delivered_hold_batches: peer.delivered_hold_batches,
+            received_outcomes: self.read_history(1, |_| {
+                compute_tree_head(&files.received_outcomes.tree, peer.delivered_outcome_batches)
+            })?,
+            sendable_count: cancellations.sendable_count,
+            masks: cancellations.masks.clone(),
+        })))
+    }
+}
+
+fn read_outcomes(
+    history: &History,
+    region: RegionId,
+    first_index: u64,
+) -> io::Result<EvidencePage> {
+    let files = &history.files;
+    let indexes = first_index..files.get_stream(region, Stream::Outcomes).records.len();
+    let read_channel_batch = |index| {
+        Ok(OutcomeBatch::decode(&files.read_channel_batch(region, Stream::Outcomes, index)?)?)
+    };
+    indexes
+        .take(MAX_PAGE_CHANNEL_BATCH_COUNT)
+        .map(read_channel_batch)
+        .collect::<io::Result<_>>()
+        .map(EvidencePage::Outcomes)
+}
+
+fn read_traffic(history: &History, region: RegionId, last_height: u64) -> io::Result<EvidencePage> {
+    let mut traffic = ChannelTraffic { first_height: last_height + 1, ..Default::default() };
+    let (mut blocks, mut weight) = (Vec::new(), 0);
+    while traffic.first_height > 1 && weight < MAX_PAGE_WEIGHT {
+        traffic.first_height -= 1;
+        let block = history.read_block(traffic.first_height)?;
+        // It fails unless the stored events are those of the header.
+        block.get_tree()?;
+        weight += block.get_weight();
+        blocks.push(block);
+    }
+    blocks.iter().rev().for_each(|block| add_block(&mut traffic, block, region));
+    Ok(EvidencePage::Blocks(traffic))
+}
+
+fn add_block(traffic: &mut ChannelTraffic, block: &ExecutedBlock, region: RegionId) {
+    let time_ms = get_unix_ms(block.record.header.time_ms);
+    block.visit_events(|_, event| {
+        if let Event::Request { outcome: Outcome::Held { sequence }, .. } = event
+            && let Some(transfer) = event.get_transfer()
+            && transfer.credit_account.region() == region
+        {
+            traffic
+                .sent_holds
+                .push((NumberedHold { sequence, transfer: transfer.clone() }, time_ms));
+        }
+    });
+    for (command, result) in block.block.commands.iter().zip(&block.record.results.commands) {
+        match command {
+            _ if *result == CommandResult::Ignored => {}
+            Command::DeliverHolds(peer, channel_batch) if *peer == region => {
+                traffic.received_holds.push(channel_batch.clone())
+            }
+            Command::DeliverOutcomes(peer, channel_batch) if *peer == region => {
+                traffic.received_outcomes.push(channel_batch.clone())
+            }
+            Command::Control(Control::RecordHeads { head, dependencies }) => {
+                let heads = dependencies.iter().chain([head]).map(|certified| &certified.head);
+                let heads = heads.filter(|head| head.region == region);
+                traffic
+                    .recorded_heads
+                    .extend(heads.map(|head| (head.height(), head.compute_hash())));
+            }
+            _ => {}
+        }
+    }
+}

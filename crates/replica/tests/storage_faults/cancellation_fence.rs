@@ -1,0 +1,78 @@
+//! A region that may have lost blocks refunds no unsent hold until the destination accepts its head.
+
+use zledger_replica::{ConsensusInput, Ports};
+use zledger_types::service::{ReceiptMode, RequestResult, Status};
+use zledger_types::{BankId, Control, Reason, RegionId, TransferId};
+
+use crate::region::{Region, build_transfer, get_account};
+
+const HOLD_NUMBER: usize = 1 << 20;
+const CANCELLED: Status = Status::Refunded(Reason::Cancelled);
+
+/// Returns a region of three replicas with one hold that is not in its channel's tree.
+fn create_region_with_unsent_hold() -> Region {
+    let mut region = Region::create(3, 4);
+    let leader = region.wait_for_leader();
+    let results = region.submit(leader, vec![build_transfer(HOLD_NUMBER, get_account(1, 1))]);
+    assert_eq!(results.unwrap()[0].0, Status::Held);
+    region
+}
+
+fn cut_all_power(region: &mut Region) {
+    region.list_indexes().for_each(|index| region.cut_power(index, 0));
+    region.start_all();
+}
+
+fn restart_leader(region: &mut Region) {
+    let leader = region.wait_for_leader();
+    region.start(leader);
+    region.run_for(3000);
+}
+
+/// Requests the hold's cancellation, and returns its status afterwards.
+fn cancel_hold(region: &mut Region) -> Status {
+    region.wait_until("all are ready", |it| it.list_indexes().all(|index| it.is_ready(index)));
+    let (service, id) = (region.get_service(0), TransferId((HOLD_NUMBER as u128).to_le_bytes()));
+    let request =
+        service.cancel_transfers(Default::default(), BankId(1), vec![id], ReceiptMode::Shared);
+    match region.run_to_completion(request).unwrap().results[0] {
+        RequestResult::Recorded { status, .. } | RequestResult::TooLate(status) => status,
+        ref result => panic!("unexpected result {result:?}"),
+    }
+}
+
+#[test]
+fn unproven_election_disables_cancellation_until_the_head_is_confirmed() {
+    let mut region = create_region_with_unsent_hold();
+    cut_all_power(&mut region);
+    assert_eq!(cancel_hold(&mut region), Status::Held);
+    restart_leader(&mut region);
+    assert_eq!(cancel_hold(&mut region), Status::Held);
+
+    let leader = region.wait_for_leader();
+    let confirmation = Control::SetHeadConfirmed(RegionId(1), true);
+    region.machines[leader].ports.send(ConsensusInput::ProposeControl(confirmation));
+    region.run_for(1000);
+    restart_leader(&mut region);
+    assert_eq!(cancel_hold(&mut region), CANCELLED);
+}
+
+#[test]
+fn next_leader_records_the_fence_that_its_predecessor_did_not() {
+    let mut region = create_region_with_unsent_hold();
+    cut_all_power(&mut region);
+    region.machines.iter_mut().for_each(|machine| machine.is_executor_stalled = true);
+    region.wait_until("there is a leader", |region| region.get_status(0).leader.is_some());
+    region.run_for(500);
+    region.start(region.get_status(0).leader.unwrap().into());
+    region.machines.iter_mut().for_each(|machine| machine.is_executor_stalled = false);
+    assert_eq!(cancel_hold(&mut region), Status::Held);
+}
+
+#[test]
+fn restart_without_a_reboot_keeps_holds_cancellable() {
+    let mut region = create_region_with_unsent_hold();
+    region.kill_all();
+    region.start_all();
+    assert_eq!(cancel_hold(&mut region), CANCELLED);
+}

@@ -1,0 +1,39 @@
+//! The threads that may wait for the disk.
+
+use std::sync::LazyLock;
+
+use tokio::runtime::{Builder, Runtime};
+use zledger_replica::ReadClass;
+
+use crate::scheduling::ThreadClass;
+
+/// At 200 us per read, this many carry 160,000 reads/s. They start on demand, and end when idle.
+const MAX_DEVICE_THREAD_COUNT: usize = 32;
+/// They mostly wait for a remote store.
+const MAX_ARCHIVE_THREAD_COUNT: usize = 8;
+
+/// Runs `job` on a thread of `class`. The pools are separate from that of the HTTP API, which
+/// needs a free thread to replace each worker that blocks.
+pub(crate) fn spawn_read(class: ReadClass, job: impl FnOnce() + Send + 'static) {
+    static DEVICE: LazyLock<Runtime> =
+        LazyLock::new(|| create_pool("reader", MAX_DEVICE_THREAD_COUNT, ThreadClass::Foreground));
+    static PROCESSOR: LazyLock<Runtime> =
+        LazyLock::new(|| create_pool("history", 1, ThreadClass::Bulk));
+    static ARCHIVE: LazyLock<Runtime> =
+        LazyLock::new(|| create_pool("archive", MAX_ARCHIVE_THREAD_COUNT, ThreadClass::Background));
+    let pool = match class {
+        ReadClass::Device => &DEVICE,
+        ReadClass::Processor => &PROCESSOR,
+        ReadClass::Archive => &ARCHIVE,
+    };
+    pool.spawn_blocking(job);
+}
+
+fn create_pool(name: &str, max_thread_count: usize, class: ThreadClass) -> Runtime {
+    Builder::new_current_thread()
+        .max_blocking_threads(max_thread_count)
+        .thread_name(name)
+        .on_thread_start(move || class.enter())
+        .build()
+        .expect("a runtime without drivers makes no system call")
+}

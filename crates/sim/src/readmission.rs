@@ -1,0 +1,249 @@
+//! A region that loses every disk at any point of its traffic, and the operators who readmit it.
+//!
+//! The backup lags by milliseconds or seconds, so the lost blocks have holds and outcomes that
+//! other regions have seen. The operators follow the runbook while the other faults continue.
+
+use zledger_consensus::Entry;
+use zledger_replica::readmission::{
+    EvidenceCollector, RebuildOptions, list_lost_writes, plan_readmission,
+};
+use zledger_replica::{create_restore_entry, decode_block};
+use zledger_state::{Ledger, MemoryOutbox};
+use zledger_types::service::{EvidencePage, ReceiptMode};
+use zledger_types::{
+    AdminAction, AdminRequest, HoldVerdict, LinkMode, ReadmissionRequest, RegionId, Request,
+    TransferId, is_approval_majority,
+};
+
+use crate::check::{RegionBackup, Verdict, fail};
+use crate::client::Operation;
+use crate::coverage::Counter;
+use crate::scenario::{MILLISECOND_US, SECOND_US};
+use crate::world::{Event, START_UNIX_MS, World};
+
+/// A run that loses a region has this much longer a safety phase.
+const LOSS_DURATION_US: u64 = 12 * SECOND_US;
+const POLL_INTERVAL_US: u64 = 10 * MILLISECOND_US;
+/// A loss waits this long after a heal for the drain to start.
+const DRAIN_TIMEOUT_US: u64 = 6 * SECOND_US;
+/// Before some losses, the region decides holds for this long without any peer learning of it.
+const ONE_WAY_CUT_US: u64 = 700 * MILLISECOND_US;
+
+/// The progress of the one loss that a run has at a time.
+#[derive(Default)]
+pub(crate) enum Readmission {
+    #[default]
+    Idle,
+    Running(Box<PlannedLoss>),
+    Lost(Box<LostRegion>),
+}
+
+pub(crate) struct PlannedLoss {
+    region: RegionId,
+    backup: Option<RegionBackup>,
+    /// The probability that the backup catches up at a poll.
+    backup_probability: f64,
+    /// The loss occurs at this time, or earlier during a drain.
+    deadline_us: u64,
+    /// Whether the region's outgoing links are yet to be cut, which postpones the loss.
+    needs_one_way_cut: bool,
+}
+
+pub(crate) struct LostRegion {
+    request: ReadmissionRequest,
+    backup: RegionBackup,
+    /// The product's state after the backup's last block.
+    ledger: Ledger,
+    outbox: MemoryOutbox,
+    /// Each other region, and its evidence so far.
+    collectors: Vec<(RegionId, EvidenceCollector)>,
+    pending_query_count: usize,
+}
+
+impl World {
+    /// Schedules the first loss, if the scenario has any. Returns whether it does.
+    pub fn plan_region_loss(&mut self) -> bool {
+        let scenario = &mut self.scenario;
+        if !scenario.loses_regions || scenario.region_count == 1 || scenario.outage_us.is_some() {
+            return false;
+        }
+        let time_us = self.random.draw_uniform(0..=scenario.safety_end_us);
+        scenario.safety_end_us += LOSS_DURATION_US;
+        self.schedule_event(time_us, Event::Readmission);
+        true
+    }
+
+    pub fn continue_readmission(&mut self) -> Verdict {
+        let mut delay_us = POLL_INTERVAL_US;
+        self.readmission = match std::mem::take(&mut self.readmission) {
+            Readmission::Lost(mut lost) => match self.request_evidence(&mut lost) {
+                true => Readmission::Lost(lost),
+                false => {
+                    self.rebuild_region(*lost)?;
+                    delay_us = self.random.draw_uniform(0..=16 * SECOND_US);
+                    Readmission::Idle
+                }
+            },
+            _ if !self.is_safety_phase() => return Ok(()),
+            Readmission::Idle => Readmission::Running(Box::new(self.draw_loss())),
+            Readmission::Running(loss) => self.try_lose_region(loss),
+        };
+        self.schedule_event(self.now_us + delay_us, Event::Readmission);
+        Ok(())
+    }
+
+    /// Completes a readmission that the end of the faults has interrupted.
+    pub fn finish_readmission(&mut self) -> Verdict {
+        for address in self.list_addresses() {
+            self.schedule_event(self.now_us, Event::Start(address));
+        }
+        self.wait_until("the lost region is rebuilt", |world| {
+            !matches!(world.readmission, Readmission::Lost(_))
+        })
+    }
+
+    pub fn add_evidence(&mut self, peer: RegionId, page: EvidencePage) -> Verdict {
+        let Readmission::Lost(lost) = &mut self.readmission else {
+            unreachable!("a rebuild waits for its queries");
+        };
+        lost.pending_query_count -= 1;
+        let collector = lost.collectors.iter_mut().find(|collector| collector.0 == peer);
+        match collector.expect("each other region has a collector").1.add_page(page) {
+            Ok(()) => Ok(()),
+            Err(error) => fail!(Verifiability, "the evidence of region {peer} is refused: {error}"),
+        }
+    }
+
+    fn draw_loss(&mut self) -> PlannedLoss {
+        let region = self.draw_region();
+        let mut deadline_us = self.now_us + self.random.draw_uniform(0..=4 * SECOND_US);
+        if self.random.draw_bool(0.5) {
+            self.isolate_region(region, deadline_us.min(self.scenario.safety_end_us));
+            deadline_us += self.random.choose_item(&[0, DRAIN_TIMEOUT_US, DRAIN_TIMEOUT_US]);
+        }
+        let backup_probability = self.random.choose_item(&[0.0, 0.01, 0.05]);
+        let needs_one_way_cut = self.random.draw_bool(0.4);
+        PlannedLoss { region, backup: None, backup_probability, deadline_us, needs_one_way_cut }
+    }
+
+    fn try_lose_region(&mut self, mut loss: Box<PlannedLoss>) -> Readmission {
+        let region = loss.region;
+        let is_usable = loss.backup.as_ref().is_some_and(|backup| self.checker.can_readmit(backup));
+        if !is_usable || self.random.draw_bool(loss.backup_probability) {
+            loss.backup = self.checker.create_backup(region);
+            return Readmission::Running(loss);
+        }
+        if self.random.draw_bool(0.01) {
+            self.send_issued_money(region);
+        }
+        let is_draining = self.is_draining(region);
+        if self.now_us < loss.deadline_us && !(is_draining && self.random.draw_bool(0.05)) {
+            return Readmission::Running(loss);
+        }
+        if std::mem::take(&mut loss.needs_one_way_cut) {
+            loss.deadline_us = self.scenario.safety_end_us.min(self.now_us + ONE_WAY_CUT_US);
+            for peer in self.genesis.region_ids() {
+                self.cut_link(region, peer, true, loss.deadline_us);
+            }
+            return Readmission::Running(loss);
+        }
+        tracing::info!(%region, is_draining, "a region loses every disk");
+        self.coverage.count_if(is_draining, Counter::RegionLostInDrain);
+        self.erase_disks(region);
+        let backup = loss.backup.expect("the backup is usable");
+        Readmission::Lost(Box::new(self.request_readmission(region, backup)))
+    }
+
+    /// Returns whether a link from or to `region` is reconciling a backlog.
+    fn is_draining(&self, region: RegionId) -> bool {
+        self.list_processes().map(|process| process.replica.service.get_status()).any(|status| {
+            status.links.iter().any(|link| {
+                [status.region, link.region].contains(&region)
+                    && link.state.mode == LinkMode::Reconciling
+                    && link.resolved_count < link.sent_count
+            })
+        })
+    }
+
+    fn request_readmission(&mut self, region: RegionId, backup: RegionBackup) -> LostRegion {
+        let (mut ledger, mut outbox) =
+            (Ledger::new(self.genesis.clone(), region), MemoryOutbox::default());
+        for entry in backup.get_entries() {
+            let block = decode_block(entry).expect("the model has decoded the entry");
+            ledger.execute(&block, &mut outbox).expect("the outbox is in memory");
+        }
+        let request = ReadmissionRequest {
+            region,
+            epoch: self.checker.get_approved_epoch(region) + 1,
+            base: ledger.get_block_tree(),
+            attestation: "every old replica has stopped".into(),
+        };
+        let mut peers = Vec::from_iter(self.genesis.region_ids().filter(|&peer| peer != region));
+        let collectors =
+            peers.iter().map(|&peer| (peer, EvidenceCollector::new(&ledger, peer))).collect();
+        // The regions that are left out must adopt the request.
+        while is_approval_majority(peers.len() - 1, self.genesis.regions().len())
+            && self.random.draw_bool(0.75)
+        {
+            peers.remove(self.random.draw_uniform(0..=peers.len() as u64 - 1) as usize);
+        }
+        for peer in peers {
+            let approval = Request::Administer(Box::new(AdminRequest {
+                id: TransferId(self.random.draw_bytes()),
+                operator: Default::default(),
+                action: AdminAction::ApproveReadmission(request.clone()),
+            }));
+            let operation = Operation::Submit(vec![approval], ReceiptMode::Individual);
+            self.require_operation(peer, None, operation);
+        }
+        LostRegion { request, backup, ledger, outbox, collectors, pending_query_count: 0 }
+    }
+
+    /// Sends the next queries. Returns whether the rebuild must still wait.
+    fn request_evidence(&mut self, lost: &mut LostRegion) -> bool {
+        let ReadmissionRequest { region, epoch, .. } = lost.request;
+        if lost.pending_query_count > 0 || self.checker.get_approved_epoch(region) < epoch {
+            return true;
+        }
+        for (peer, collector) in &lost.collectors {
+            if let Some(query) = collector.get_next_query() {
+                lost.pending_query_count += 1;
+                self.require_operation(*peer, None, Operation::ReadEvidence(region, query));
+            }
+        }
+        lost.pending_query_count > 0
+    }
+
+    fn rebuild_region(&mut self, lost: LostRegion) -> Verdict {
+        let LostRegion { request, backup, mut ledger, mut outbox, collectors, .. } = lost;
+        let (region, mut entries): (_, Vec<Entry>) =
+            (request.region, backup.get_entries().to_vec());
+        let serial = request.epoch;
+        let verdict = self.random.choose_item(&[HoldVerdict::Refund, HoldVerdict::Deliver]);
+        let collectors: Vec<_> = collectors.into_iter().map(|(_, collector)| collector).collect();
+        let options = RebuildOptions {
+            request,
+            operator: Default::default(),
+            decision: Some((verdict, "drawn at random".into())),
+            receipts: Vec::new(),
+            lost_writes: list_lost_writes(&self.genesis, &ledger, &collectors, &[]),
+            time_ms: START_UNIX_MS + self.now_us / 1000,
+            serial,
+        };
+        let last = entries.last().expect("the backup has a signing point");
+        match plan_readmission(&self.genesis, &mut ledger, &mut outbox, last, &collectors, &options)
+        {
+            Ok(rebuild) => entries.extend(rebuild),
+            Err(error) => fail!(Liveness, "region {region} cannot be rebuilt: {error}"),
+        }
+        self.check_rebuild_times(region, &entries)?;
+        self.checker.check_rebuild(backup, &entries)?;
+        let last = entries.last().expect("the backup has a signing point");
+        let commit_index = last.index;
+        tracing::info!(%region, commit_index, "rebuilt a region");
+        entries.push(create_restore_entry(last, serial, Vec::new(), &[]));
+        self.write_disks(region, &entries, commit_index);
+        self.start_region(region);
+        Ok(())
+    }
+}

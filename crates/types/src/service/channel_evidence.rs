@@ -1,0 +1,71 @@
+//! What a region that has approved a readmission knows of its channels with the lost region.
+
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::{Format, Tag};
+use crate::{
+    Cut, Hash, HoldBatch, MaskTable, MemberHistory, NumberedHold, OutcomeBatch, ProtocolVersion,
+    TreeHead,
+};
+
+/// An operator's read of that evidence. The [`EvidencePage`] has the variant of the same name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EvidenceQuery {
+    /// The frozen cursors.
+    Statement,
+    /// The traffic in some blocks, of which this height is the last.
+    Blocks(u64),
+    /// The answering region's outcome batches from this index on.
+    Outcomes(u64),
+}
+
+/// The answer to an [`EvidenceQuery`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the query describes the variants")]
+pub enum EvidencePage {
+    Statement(Box<ChannelStatement>),
+    Blocks(ChannelTraffic),
+    Outcomes(Vec<OutcomeBatch>),
+}
+
+impl Format for EvidencePage {
+    const TAG: Tag = Tag::EvidencePage;
+
+    fn get_version(&self) -> ProtocolVersion {
+        ProtocolVersion::V4
+    }
+}
+
+/// The state of both channels after the approval.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChannelStatement {
+    /// A head of the answering region that has the approval, with the heads that it depends on.
+    pub cut: Cut,
+    /// The member sets that the answering region knows.
+    pub members: MemberHistory,
+    /// The height of the lost region's highest head that it knows.
+    pub known_height: u64,
+    /// See [`PeerView::delivered_hold_batches`](crate::view::PeerView::delivered_hold_batches).
+    pub delivered_hold_batches: u64,
+    /// The tree of the outcome batches that it has applied.
+    pub received_outcomes: TreeHead,
+    /// The number of holds in that head's tree for the lost region.
+    pub sendable_count: u64,
+    /// The cancelled ones among them.
+    pub masks: MaskTable,
+}
+
+/// What consecutive blocks exchanged with the lost region, in the order of the chain.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ChannelTraffic {
+    /// The height of the first block.
+    pub first_height: u64,
+    /// The holds for the lost region, each with the Unix time of its block.
+    pub sent_holds: Vec<(NumberedHold, u64)>,
+    /// Its hold batches that were applied.
+    pub received_holds: Vec<HoldBatch>,
+    /// Its outcome batches that were applied.
+    pub received_outcomes: Vec<OutcomeBatch>,
+    /// The height and hash of each of its heads that was recorded.
+    pub recorded_heads: Vec<(u64, Hash)>,
+}

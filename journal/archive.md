@@ -1,0 +1,86 @@
+# Archiving old blocks
+
+## Problem
+
+The log was the permanent block store, so every replica's disk grew for ever, seven times per region.
+Old blocks are read rarely, but by almost everything: a resend, a proof, a statement, a feed, an audit,
+a backup and a new replica.
+
+## What is archived
+
+Neither rejected option was built, so there are no figures for them.
+
+| Option | For | Against |
+|---|---|---|
+| Upload each replica's segment files, and leave a stub for each | The log's own checksums and offsets stay valid | Segments end at different entries on each replica, so a region stores seven copies, and none is usable by another replica. A CRC does not stop an attacker who can write to the store |
+| The same, with a catalog in the replicated log | One copy per region | The catalog is a new ordered request and a new part of the state. An upload would depend on the leader |
+| **Logical objects of 128 sections** | Every replica builds the same bytes, so no coordination is needed. The state root already certifies each section's hash | An object must be encoded again, and archiving needs protocol version 2 |
+
+The third needs no durable state beyond the start of the local log. An object's name follows from a
+height through the local section list, and each page that is read is compared with the certified hash.
+A store therefore need not be trusted, and is never listed.
+
+Sections end at about 128 KiB, so an object has about 16 MiB. A section cannot split a block, so a
+run of large replay blocks makes an object several times larger. It is built in memory.
+
+## The start of the log
+
+Raft asks for the term of any index, and a start searches for the last configuration entry. Both must
+work while the archive is down. `log-start` therefore has the runs of terms before the start, and that
+entry. It is the one file that cannot be derived locally, so there are two copies, and it is synced before
+a segment is removed.
+
+Reads below the start go through the same log interface as before. No reader of history
+knows about the archive, except that it may get `NEEDS_ARCHIVE`.
+
+## Removal
+
+An upload's success is not evidence: the archiver reads each object back in full, right before it
+removes the segments under it. It keeps no record of past verification, so a kill at any point repeats
+at most that read. Two destinations must differ in their failure domain (device or bucket), because two
+directories on one disk are the easiest mistake to make.
+
+## A slow or dead store
+
+An archive read could occupy every read thread for its timeout, and so delay the admission of new
+transfers. A job therefore runs first with the archive forbidden, and is queued again in
+`ReadClass::Archive` if it needs it. After one timeout a destination counts as down, and only the
+archiver's probe calls it. The cluster tests stop a MinIO server with SIGSTOP to check this.
+
+An archive error must not count as damage of the replica: damage starts a repair from peers, which have
+removed the same blocks. The simulator archives in a fifth of its seeds, with outages of the store.
+
+## What stays local
+
+The derived files (events, trees, the id index and the activity index) still grow with history. The
+event trees are needed for every proof, and the id index for every admission.
+
+## Not measured
+
+The archive's throughput, and its effect on p99 at 50 GB. The cluster tests use 180,000 transfers,
+which fill one object.
+
+The first version of those tests often waited in vain for a removal. Its batches were just under 128 KiB, so
+two made a section, and the first object ended at height 322. The status showed a last state root at 320
+or 321 in the failing runs, and at 346 in a passing one. The test's data was too small; nothing else changed.
+
+## Two replicas upload at once
+
+`kills_and_corruption_during_archiving_lose_nothing` once timed out waiting for an altered object to be reported, and then
+passed 12 of 12 runs. Replicas take turns of one second, and each uploads an object that it finds missing. If an upload
+takes longer, a second one runs too, and replaced the object that the test had just altered. With each upload and the
+test's next step delayed by 1.5 s, 2 of 2 runs failed with that message, and none of 2 with the fix. No log of the
+original failure was kept, so its cause is inferred.
+
+The same race could replace a verified copy, after its segments were removed, with a write that nobody has read
+back. A write now creates the object only if it is absent: with a hard link, or with `If-None-Match`. A store that has neither
+gets a `HEAD` and a plain write, which leaves the race there. The test is unchanged.
+
+## Why users cannot select it
+
+It needs state roots (`verified-snapshots.md`), and conflicts with checks that read every block:
+
+- The scrub derives the id index, the resolutions and the activity indexes from all blocks. Once a block is archived it skips those comparisons, and verifies only checksums and headers.
+- The only voter of a region confirms its snapshot by executing from block 1, which would read the whole archive at each start.
+- A new leader looks for a restore in all blocks that no checkpoint covers. If some are archived and cannot be read, it assumes a restore at the last of them.
+- `log-start` is removed if both copies are unreadable, although they may be readable later. It is untested with retained generations of a repair. The cluster's creation time then comes from its file, which an installed replica lacks.

@@ -1,0 +1,86 @@
+# Reviews of relaxed checks
+
+Each was reviewed by a model that had written neither the check nor its change.
+[promise-check.md](promise-check.md#the-changes-to-fault-checks) has earlier ones, among them `outage_holds` and the
+benchmark's checker for cancellations.
+
+## The simulator's readmissions
+
+[readmission-checks.md](readmission-checks.md#the-simulator) names three relaxations by their seeds. To test the first two,
+both were removed, and seeds from 44000000 on ran with `--lose-regions true --size 3x3 --outage-hours 0`.
+
+| Seed | Relaxation | Verdict | Now |
+|---|---|---|---|
+| 106 | A lost region stays down for 2 s | The simulator was wrong, and the guessed cause is right. Without the wait, 44000061 and 44000219 quarantined a replica. Both pass once the lost replicas' messages to each other are dropped, as their connections would be | Those messages are dropped, and the wait is gone, so messages between regions race with the rebuild again |
+| 114 | The operator repeats lost time resets | It hid a fault of the product. A checkpoint's epoch was the sum of its heads', so a lost reset stopped the checkpoints' time, and nothing named the cause. 44000115 and 44000172 showed it | The epoch is the previous checkpoint's plus each head's rise, and the operator repeats nothing |
+| 204 | Rebuild blocks are exempt from the bound on times | The bound was wrong for them, but no other replaced it | They may not pass both the operator's time and the lost chain's highest |
+
+Without the wait, and with credits derived from lost heads, seeds 0 to 299 had no indeterminate hold left, which the
+test of the fixed seeds requires. Four losses in ten now follow a cut of the region's outgoing links for 0.7 s. That was not
+enough for the 25 readmissions of those seeds, so the test also runs 80 small seeds that all lose a region.
+
+Repeating the lost resets in the rebuild would also have fixed 114. It was not built: it would record
+commands in an operator's name, and the time should not depend on the evidence having the last lost head.
+
+## Other changes to the simulator
+
+| Change | Verdict |
+|---|---|
+| 4db0c87: a lost decision may recur without a verdict | Stricter. It must then be the same decision, and an undecided hold needs a verdict |
+| 5e39596: after a timeout, the operator corrects the clocks if a deadline is undecided | Broader than needed. Any undecided deadline, even behind a dead link, and a lack of time in any region excused any wait, and so did a refusal in an earlier wait. The region that must decide now has to be the one without time |
+| 5e39596: an event need not be fetched if the link is down and either end has its detour off | It follows the product, which has no path then |
+
+## Other tests
+
+| Change | Verdict |
+|---|---|
+| 8c5c59d: with the detour off, a proof names the destination as unavailable | It follows the product, and asserts that no credit is shown. The positive case moved to a test with a working link, and still verifies the credit's event |
+| c939735: across an upgrade, a closed camt.053 is compared by its balances and entries | Needed, because the layout changed on purpose. An entry's references and text are no longer compared if the first pull preceded the activation. Other statements are compared as before |
+
+## The OpenAPI test
+
+Commit 78c8b73 allowed three refusals of requests that match the schema. Commit 5995647 claims another, but changes only a
+line of the README. No parameter's schema can express any of the three, so the test was wrong. The exemption matched only the
+message, however, so a server that refused every date, time zone or return id would have passed.
+
+| Refusal | Now allowed only if |
+|---|---|
+| `date: it excludes from and to` | The query has `date`, and `from` or `to` |
+| `time_zone: expected an IANA time zone` | The name is not the description's example |
+| `return_id: expected 1 to 64 bytes` | Its UTF-8 has more than 64 bytes |
+
+The older exemptions still match only the message.
+
+## The test of connection placement
+
+`connection_follows_its_placement_and_ends_with_its_owner` failed once. A connection moves between two polls, and the test's
+connection answered a request that arrived before its previous poll had ended. A sleep of 5 ms after each reply made
+it fail on that line. The connection now yields before it answers, and passes with that sleep. The assertions are the same.
+
+## The test of idle checkpoints
+
+Commit f5db3bc replaced the clock steps in `idle_ledger_stops_its_checkpoints_until_a_reconciliation_needs_one` with 60 s
+of real idle time. The old test was wrong: since 4dc3d53, a step deliberately counts as activity.
+
+**The replacement was weaker,** although its assertions were the same. Its heads are 4 s apart instead of 16 s, so they
+arrive within the 10 s timeout of `reconcile` without being requested. In a build whose `RequestHeads` did nothing, both
+assertions passed. The test now also requires two heads of each region under 1.5 s apart after the reconciliation, which
+fails in that build. Only a unit test covers the interval of 16 s.
+
+## The test of detours beside the previous release
+
+Commit 7f29716 settles a transfer before `previous_release_settles_beside_detours_and_relays_none` cuts the link. It is as
+strict: the faults, timeouts and assertions are the same. In the failed run's logs, the two regions never had a session,
+and both became autonomous after 3 s with `autonomous_entries` at 0. Release 0.1.0 also does not count an entry before the
+first contact, so the test was wrong.
+
+## A lost return in the promise check
+
+With seed 9108, `readmitted_replies` required a resend to recreate a lost return. The lost
+region had credited a hold, and its payee had returned part of it and cancelled that return. The verdict `refund` then refunded
+the original, which was listed as indeterminate, so the resend correctly got 400. The check already exempted lost returns, but
+recognized them by the route, and so missed the cancellation's reply. It now recognizes their ids, which exempts 2 more of that
+record's 839 replies. A new planted violation shows that any other lost transfer still needs its resend.
+
+The review found 11382cc as strict: it exempts the same returns as before, and only where their outcome may be lost.
+`readmitted_links` still bounds their total.

@@ -1,0 +1,99 @@
+# The cost of a drain in the executor and on the disk
+
+[replay-pacing.md](replay-pacing.md) decides how fast a replay may go. This entry lowers what each
+delivery, a credit or a release, costs.
+
+## Problem
+
+With the backlog evicted from the page cache, the reference drain on one machine took 33 to 36 s at a
+p99 ratio of 2.2 to 3.0. With a cached backlog it had taken 23 to 31 s at 1.5 to 1.8.
+
+## Method
+
+3 x 7 replicas on an otherwise idle 32-core machine with one virtual disk, under the reference load. A
+temporary patch fixed the pacer's rate, and switched variants in windows of 1.5 to 2 s within one
+drain. It had 3 million accounts per region unless stated. Latency is at the client, as the mean of the
+regions. A window has about 4,000 requests per region, so p99 values less than 1.5 ms apart are equal.
+
+*Alone* means `cargo run --release -p zledger-state --example measure_replay`: one thread, uniform over
+18 million accounts, on a busy machine with AVX-512. Its figures drift by up to 40% between runs, so a
+pair comes from runs whose unchanged steps took the same time, or from one run.
+
+## The cold outbox
+
+The guess was that a release blocks the executor while it reads its parcel. **That was wrong.** The
+99.9th percentile of those reads was under 1 ms, cold or not. The kernel read the outbox ahead by
+8 MiB, seven replicas reach the same offset at the same moment, and every log's sync queued behind them.
+
+| Outbox reads, 600,000 deliveries/s | Log sync p99, ms | Local p99, ms |
+|---|---|---|
+| No replay | 1.2, 1.3 | 5.0, 5.0 |
+| The kernel's read-ahead | 6.9, 4.2, 11.7, 22.3 | 19.5, 19.5, 27.1, 126.2 |
+| **No kernel read-ahead; `POSIX_FADV_WILLNEED` of 256 KiB** | 2.2, 1.9 | 8.1, 10.1 |
+| Direct reads on another thread, 256 KiB | 2.6, 2.4 | 8.2, 9.0 |
+| The same, 64 KiB | 3.3, 7.3 | 10.3, 16.1 |
+| The same, 1 MiB | 4.0, 2.9 | 12.2, 9.3 |
+| Already in the page cache | 1.8, 1.7 | 7.7, 7.0 |
+
+The hint needs no thread, buffer or state, so it was chosen, for every derived file. The last row bounds
+what removing the reads could still gain.
+
+## Less work in the executor
+
+The profile of a drain: account lookups 21%, SHA-256 16%, allocation 11%, decoding 10%, the id index 7%
+and encoding events 6%.
+
+| Change | Alone, ns | In a drain |
+|---|---|---|
+| [SHA-256 in 16 lanes](merkle-hashing.md#sixteen-messages-at-once) | Leaf and node: 170 to 78 | None: those machines lack AVX-512 |
+| Instantiating serde's code in one crate, as one codegen unit | No gain; dropped | |
+| Parcels and credit events without serde | Credit: 269 to 213. Release: 146 to 99 | 437 to 362 ns per delivery |
+| Prefetch instructions instead of loads, for slots and rows | Credit: 213 to 183. Release: 99 to 78, in one pair of runs; a second pair was within the noise | Not separated |
+| The same for the changed rows at a seal, which were 7% | Not measured | Not separated |
+| Decoding and hashing on another thread of the leader | Credit: 268 to 149 | Not measured |
+
+Together, without the last row, a delivery went from 560-780 ns to 320-440 ns of an executor's elapsed
+time, and the highest rate from 1.45 to 2.26 million/s. Huge pages were a wrong guess: mimalloc already
+requests them, and they were half of a replica's memory.
+
+The preparation predicts that every hold is credited, and builds the block's tree while the block
+commits. Execution hashes only the refusals, the other events and the nodes above them. It never waits
+for a prediction, and a wrong one only costs the hashing. Followers do not prepare: no local request
+waits for them, and the total CPU time rises.
+
+| Fixed rate, 1,000/s | Local p99 before, ms | After, ms |
+|---|---|---|
+| No replay | 5.0-5.1 | 4.3-5.0 |
+| 600 | 8.1-10.1 | 6.5 |
+| 800 | 10.0-15.6 | 8.5 |
+| 1,000 | | 8.8 |
+| 1,200 to 1,400 | 24.6 | 10.9; 31.3 |
+
+## Writing less
+
+At 900,000/s and with 18 million accounts, the replicas write 321 MB/s of log, 112 MB/s of id index and
+15 MB/s of results, and read 296 MB/s of outbox. The zeros were written during the outage.
+
+| Id index | Written, MB/s | Log sync p50, p99, ms | Local p50, ms | Leader's own p99, ms |
+|---|---|---|---|---|
+| **Flushed during the replay** | 454, 465 | 1.1, 2.9; 1.0, 2.5 | 4.6, 4.6 | 6.5, 5.8 |
+| Kept in memtables | 341, 340 | 0.9, 2.9; 0.8, 2.4 | 4.2, 4.1 | 7.1, 5.9 |
+| The window in which those are flushed | 820 | 2.2, 4.3 | 6.9 | 9.4 |
+
+A quarter of the bytes buys a tenth of the median and nothing at p99, for up to 128 MiB and the same
+writes later. The commit "Postpone the id index's flushes during a replay" has it, and the next one
+reverts it. Not indexing credits at all, the upper bound, gave 7.1-8.0 against 8.1-10.1 ms at 600,000/s.
+
+## Releases summed during the outage
+
+Not built. A refund needs its whole transfer, and at 1% refunds, 92% of full parcels have one, so nearly
+every parcel is read and decoded anyway. Avoiding that needs the refunded transfers in the log, a new
+format. The gain is bounded by the cached row above and by a release's 80 ns.
+
+## Page faults
+
+On these virtual machines, the first touch of a huge page took about 8 ms, and the allocator returned
+freed pages every 4 s. It now keeps them for 10 minutes while 4 GiB are available. The replicas' sampled
+time in such faults, one run each on a busy machine: 103 against 9 ms in the 18 s after a set-up, and 155
+against 53 ms in a drain and the next 20 s. Peak memory rose by 7% and 2%. The effect on latency was not
+measured by itself.

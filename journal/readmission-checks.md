@@ -1,0 +1,74 @@
+# Checking a readmission
+
+## The auditor
+
+A readmission is a rewrite of history, which is what the auditor exists to report. It needs a rule for the one
+rewrite that is no finding.
+
+| Option | Result |
+|---|---|
+| Trust the epoch in the region's own head | Rejected: a region could excuse its own fork |
+| Excuse the heights between the base and the epoch's start | Rejected: a region that was cut off can have signed a higher statement than any peer knows |
+| Require a majority's approval in certified heads, and drop the pins above the base once | Chosen. Statements and receipts name no epoch, so the state file records which incidents it has applied |
+
+A lost receipt stays a finding, because its bank must act on it.
+
+## The simulator
+
+The model keeps the lost blocks, which the product cannot. It therefore knows which holds were really decided.
+The first run, with a loss planned in every seed, failed 92 of 160 seeds.
+
+| Seeds | Cause | Fixed in |
+|---|---|---|
+| 12 and most others | A peer asked for a proof from height 0, but required one from the base. No channel reopened | The product |
+| 22 | The destination reported a `refund` verdict as refunded while the source still held the money | The product |
+| 10 | A proof against a lost head was logged as unreadable history | The product |
+| 99, 156 | A delivery that was proposed before the approval and committed after it is ignored | The model, which applied it. The first guess, an ignored head, was not enough |
+| 114 | The lost blocks had a time reset, and the checkpoints' time stood still | The runbook and the simulated operator, who repeat it. Nothing detects the omission |
+| 106 | A restored replica quarantined itself 0.6 s after the loss. The likely cause is an old leader's message, which the network delays by up to 1 s | The simulator, which now waits 2 s. That changed the seed, so the cause is not confirmed |
+| 204 | A rebuild block has the operator's time, and the region's clocks were 9.6 hours behind | The check, which now exempts those blocks |
+
+[check-reviews.md](check-reviews.md) has the review of the last three, which replaced each.
+
+After these changes, `--seeds 200..600 --lose-regions true` passed, with 378 readmissions: 58 losses in a drain, 140
+after an earlier one, 242 rebuilt holds, 106 indeterminate holds that the lost blocks had decided, and 2 shortfalls.
+
+With approvals by a random majority, `--seeds 43000..43300 --lose-regions true` passed with 277 readmissions and 28 adoptions. So did
+`--seeds 42000..42060 --size 5x2` and `--seeds 42100..42160 --size 4x3`, with 100 readmissions and 86 adoptions.
+
+## The runbook on 3 x 7
+
+Three regions of 7 replicas with 200 ms round trips, in a debug build, on one 32-core machine that others used too. After 30 s of load, one
+region with `backup follow` loses every disk, and the others stay under load. Times are from the loss, and exclude people's decisions. About
+3 s of them is the approval's wait for a silent link. They grow with the history, which the request, `readmit` and each restore execute.
+
+In the first table, a script ran the runbook's commands literally against `dev up`, with a copy of the backup for each host and both runs of
+`readmit`. Six Python SDK clients sent 2,000 transfers/s per region between Pareto-distributed accounts, passed their reply files as
+`--receipts`, and resent as the runbook says. The load average was 15 to 28.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| The region settles locally | 9.5 s | 9.4 s | 10.3 s |
+| Every direction has settled | 11.7 s | 11.9 s | 12.7 s |
+| `reconcile --require-final` passes, under load | 14.5 s | 14.3 s | 16.0 s |
+| Lost, of 60,200 acknowledged transfers | 55 | 54 | 53 |
+| Entries in `lost-writes.json` | 55 | 54 | 53 |
+| Indeterminate holds, delivered | 4,455 | 4,401 | 4,595 |
+
+In each, no hold was left, all 120 balances equalled the clients' own sums, and `watch` and `replay` had the incident and no finding. So had a
+run at a load average of 195, which lost 262 and settled in every direction after 15.7 s, and one with the verdict `refund` and a backup that
+was 5 s behind, which lost 3,352 and refunded 4,539. A first run of the latter showed wrong balances, because the script looked for the feed kind
+`refunded` instead of `refund`. The first rehearsal printed a line for each lost transfer, which would have hidden a lost freeze; the text now
+counts them. No step of the runbook failed.
+
+The repository's drill has 3,000 transfers/s per region, and ran at a load average of 22 to 37:
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Every direction has settled | 10.9 s | 10.3 s | 15.9 s |
+| `reconcile --require-final` passes | 17.2 s | 16.6 s | 22.6 s |
+| Lost transfers | 240 of 93,540 | 100 of 92,040 | 260 of 93,240 |
+
+```sh
+cargo test -p zledger --test cluster backup::drill::reference -- --ignored --nocapture
+```
