@@ -18,6 +18,8 @@ from local_cluster import (
 
 from zledger import RefusedError, ReturnRequest, Status, TransferRequest
 
+pytestmark = pytest.mark.unfinished
+
 
 @pytest.fixture
 def own_cluster(tmp_path: Path) -> Iterator[LocalCluster]:

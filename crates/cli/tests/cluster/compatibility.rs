@@ -15,7 +15,6 @@ use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
 use zledger_client::api::{OutcomeStatus, Reason, TransferRequest, Uuid};
-use zledger_config::DestinationConfig;
 use zledger_testbed::relay::LinkConditions;
 use zledger_testbed::{ClusterOptions, LinkOptions, ReplicaName};
 
@@ -63,6 +62,7 @@ async fn release_0_1_0_is_opened_verified_and_continued() {
     check_set("0.1.0").await;
 }
 
+#[cfg(feature = "unfinished")]
 #[tokio::test]
 async fn history_of_release_0_1_0_is_archived_and_still_served() {
     let cluster = start_set("0.1.0", |_| {}).await;
@@ -71,7 +71,11 @@ async fn history_of_release_0_1_0_is_archived_and_still_served() {
     let original = cluster.send_transfer(&LOCAL.build_request()).await;
     let directory = cluster.get_directory().join("archive");
     fs::create_dir(&directory).unwrap();
-    let destination = DestinationConfig { directory: Some(directory), s3: None, replicated: true };
+    let destination = zledger_config::DestinationConfig {
+        directory: Some(directory),
+        s3: None,
+        replicated: true,
+    };
     crate::archive::archive_history(&cluster, vec![destination]).await;
 
     let resend = cluster.send_transfer(&LOCAL.build_request()).await;

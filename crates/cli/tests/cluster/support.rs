@@ -38,6 +38,7 @@ pub async fn reserve_processes(process_count: usize) -> SemaphorePermit<'static>
 }
 
 /// Makes the replicas record state roots, which snapshot installation needs too.
+#[cfg(feature = "unfinished")]
 pub fn enable_state_roots(options: &mut zledger_testbed::ClusterOptions) {
     options.environment.push(("ZLEDGER_STATE_ROOTS".into(), "1".into()));
 }

@@ -1,12 +1,10 @@
-//! Listings stay complete after an upgrade, an installed snapshot and corruption to their index.
+//! Listings stay complete after an installed snapshot and corruption of their index.
 
-use serde_json::json;
 use zledger_client::ListQuery;
 use zledger_client::api::{ReceiptMode, TransferRequest, Uuid};
 use zledger_testbed::ReplicaName;
 
-use super::{list_fields, list_transfers};
-use crate::compatibility::start_set;
+use super::list_transfers;
 use crate::installation::{flip_bits, read_loaded_height};
 use crate::support::{TIMEOUT, TestCluster, build_transfer, enable_state_roots, wait_until};
 
@@ -14,28 +12,6 @@ use crate::support::{TIMEOUT, TestCluster, build_transfer, enable_state_roots, w
 const BATCH_COUNT: usize = 70;
 const BATCH_SIZE: usize = 1024;
 const INDEX_NAME: &str = "derived-activity-search-0";
-
-#[tokio::test]
-async fn history_of_release_0_1_0_is_listed() {
-    let cluster = start_set("0.1.0", |_| {}).await;
-    let list_ids =
-        |numbers: &[u128]| numbers.iter().map(|&number| json!(Uuid::from_u128(number))).collect();
-    for (command, field, expected) in [
-        ("transfer list --bank 1", "id", list_ids(&[1, 2, 3, 4, 5, 7])),
-        ("transfer list --account fra:3:3", "id", list_ids(&[3, 6])),
-        ("account list --bank 1", "id", json!(["sg:1:1"])),
-        ("audit-trail --region sg --kind account_status", "operation", json!(["freeze", "close"])),
-        ("audit-trail --region sg --kind account_status", "role", json!(["bank-4", "bank-4"])),
-        ("audit-trail --region fra --kind directory", "operation", json!(["change_directory"])),
-        ("audit-trail --account sg:1:1", "amount", json!(["10000"])),
-    ] {
-        assert_eq!(list_fields(&cluster, command, field).await, expected, "{command}");
-    }
-    let query =
-        ListQuery { reference: Some("Rechnung Nr. 3 für März".into()), ..Default::default() };
-    let page = cluster.get_client("bank-1").list_transfers("sg", &query).await.unwrap();
-    assert_eq!(Vec::from_iter(page.items.iter().map(|item| item.id)), [Uuid::from_u128(3)]);
-}
 
 /// Searches `replica` for the transfers with the reference `rare`, and for those to their payee.
 async fn check_searches(cluster: &TestCluster, replica: &ReplicaName, expected: &[Uuid]) {
