@@ -109,3 +109,13 @@ The view has the same ranges, but can be older than the index. Each gap in a per
 **`--require-final` without a period** checked only the banks' open counts, so with a cancelled hold on a cut link
 it printed "Not final" and exited with 0. It now also needs the proof. Replicas of 0.3 report no flows and cancel
 nothing, so there the open counts are the proof.
+
+## Finality beside skipped and cancelled holds
+
+The flow report took the end of the last resolution as its cursor, and so assumed resolutions without gaps. A hold that a stopped channel skips
+was counted as credited, and the channel as final, beside a bank table that listed it as open. The index now records the gaps. Each skipped range
+in a period costs a report two more bounds, which is not measured with many ranges.
+
+Without a period, `reconcile --require-final` looked only at the open counts, so it printed "Not final" and exited with 0: a cancelled hold is not open
+at its source, but its destination has yet to refuse it. It now always needs the proof. Replicas of 0.3 have no flows and cancel nothing, so there
+the open counts and the checkpoint are the proof.

@@ -145,3 +145,6 @@ would remove the case, but also the readmission of a rolled-back or forked regio
 
 The rebuild also assumed that a parcel has one time. A parcel's leaf covers the time of each hold, so the plan repeats each run of equal
 times in a block of its own. It still cannot repeat a time that decreased within a channel, as after a time reset in the lost blocks.
+
+Two more gaps were found by reading. `debit_query.rs` records a permanent empty list of debited banks for a region with an alarm, and a readmitted
+region's own list can lack the debits that it lost. And `backup readmit` shares the host checks of `restore`, but has no test of them.

@@ -260,3 +260,6 @@ again, and nothing was tuned.
 - **It limits the catch-up of followers.** At 64 bytes for each unit of the rate, the lower start would have given 3.2 MB/s
   instead of 16. The factor is now 320. Without any limit it was 100 MB/s.
 - **A leader tells the voters its normal p99,** so one that is elected during a drain need not stay at the floor.
+
+3cea187 had also raised the minimum window from 2 to 4 MiB, with no measurement or reason in its journal. The runs under "Credit" used 2 MiB,
+which is restored. Starting at half the size costs one more doubling of the window, about a round trip (calculated).

@@ -86,3 +86,6 @@ A start checks only the ends. The scrub derives each leaf and table again from t
 A cursor was only a position, which a restored region gives to another event, so the next page silently
 skipped items. It now has the start of the root of the blocks up to its height. That costs one read of the
 block tree for each of a page's two cursors.
+
+No test of a whole replica fails if `scrub.rs` omits the search or flows stage; their verifiers are tested directly. The second hash of each
+channel batch in `Files::append_channel_batch` is unmeasured.

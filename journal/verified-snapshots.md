@@ -81,5 +81,9 @@ The simulator's first 300 seeds with installation started 121 and completed 91, 
 
 - Sections have only request keys. An installed id index lacks the keys of ISO 20022 payments, so that replica could pay a resend twice, and its scrub reports the index as damaged. The digest of ids needs those keys first.
 - An installed snapshot has no trailer, because it is written before the files that the trailer would cover. A start compares only their last items, as for a snapshot of release 0.2.
+- The scrub reads sections verified, but does not derive them from the log.
+- `audit replay` refuses a start state with a stopped channel, and `AuditState` lacks the global base. No test compares the auditor's `closure` with a state root's, edits `REGION.state` between two runs, or reaches the quarantine for a wrong root through a replica: the state digest finds such an edit first.
+
+`git show 3cea187:docs/operators/archive.md` and `recovery.md` have the operators' procedures for the archive and for readmission.
 
 The repair of a range of a derived file was removed. It trusted two equal copies, which two replicas restored from one wrong backup also are.

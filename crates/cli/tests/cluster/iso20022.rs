@@ -1,6 +1,6 @@
 //! ISO 20022 messages settle through the directory, once, and only on the sender's accounts.
 
-mod cancellation;
+pub mod cancellation;
 mod new_bank;
 pub mod payment;
 pub mod queries;

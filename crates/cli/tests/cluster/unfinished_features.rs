@@ -13,7 +13,7 @@ async fn readmission_and_the_archive_are_refused() {
         "admin approve-readmission request.json",
         "backup request-readmission backup --attestation destroyed",
         "backup readmit backup --stopped-replica 0",
-        "backup create backup --region sg --last-height 1",
+        "backup create backup --from-disk replicas/sg-0/server.toml --last-height 1",
     ] {
         let output = cluster.run_failing(command).await;
         assert!(output.contains("is not available in this release"), "{command}: {output}");
