@@ -7,7 +7,7 @@
 use zledger_types::Now;
 
 /// The window of an idle stream.
-pub(super) const MIN_WINDOW_BYTES: u64 = 4 << 20;
+pub(super) const MIN_WINDOW_BYTES: u64 = 2 << 20;
 /// The window holds this much time at the rate of consumption.
 const WINDOW_SECONDS: f64 = 4.0;
 /// The window changes in these steps, so that its decay causes few statuses.

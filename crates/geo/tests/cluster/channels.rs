@@ -161,8 +161,8 @@ fn paused_receiver_bounds_its_proposals_and_the_sender() {
         cluster.regions[1].pending.commands.iter().map(Command::get_weight).sum();
     assert!((32_768..33_024).contains(&proposed_count), "{proposed_count}");
     let sent_mebibytes = cluster.network.sent_byte_count >> 20;
-    // The first window has 4 MiB. The proposed holds have 5 MiB, and earn at most as much credit.
-    assert!((9..16).contains(&sent_mebibytes), "{sent_mebibytes}");
+    // The proposed holds have 5 MiB, and earn at most as much credit.
+    assert!((7..14).contains(&sent_mebibytes), "{sent_mebibytes}");
     cluster.regions[1].is_drain_paused = false;
     cluster.drain_and_check(2000);
 }
