@@ -5,8 +5,9 @@ use zledger_client::Origin;
 use zledger_client::api::OutcomeStatus::{Held, Refunded, Settled};
 use zledger_client::api::{ProblemCode, Reason, StepKind, TransferRequest};
 use zledger_testbed::relay::LinkConditions;
+use zledger_testbed::{Controller, ReplicaName};
 
-use crate::support::{TestCluster, build_transfer, wait_for_value, wait_until};
+use crate::support::{Ledger, TIMEOUT, TestCluster, build_transfer, wait_for_value, wait_until};
 
 const REGIONS: [&str; 3] = ["sg", "fra", "va"];
 
@@ -22,7 +23,7 @@ async fn open_accounts(cluster: TestCluster) -> TestCluster {
 
 /// Returns the proof that `region` serves, verified against the root that a third region has.
 async fn fetch_proof(
-    cluster: &TestCluster,
+    cluster: &Ledger,
     region: &str,
     request: &TransferRequest,
     number: Option<u64>,
@@ -35,8 +36,8 @@ async fn fetch_proof(
     Some(proven)
 }
 
-async fn wait_for_steps(
-    cluster: &TestCluster,
+pub async fn wait_for_steps(
+    cluster: &Ledger,
     region: &str,
     request: &TransferRequest,
     step_count: usize,
@@ -50,7 +51,7 @@ async fn wait_for_steps(
 }
 
 /// Returns the steps that are proven by their events.
-fn list_events(proven: &ProvenTransfer) -> Vec<StepKind> {
+pub fn list_events(proven: &ProvenTransfer) -> Vec<StepKind> {
     proven.steps.iter().filter(|step| step.height.is_some()).map(|step| step.kind).collect()
 }
 
@@ -97,22 +98,24 @@ async fn both_regions_prove_every_past_checkpoint_during_an_outage_and_after_a_r
 }
 
 /// Returns a transfer that fra has credited, and whose outcome a cut of the link keeps from sg.
-async fn cut_link_after_credit(cluster: &TestCluster) -> TransferRequest {
-    let source = cluster.topology.list_region_replicas("sg");
+/// That region must have one replica.
+pub async fn cut_link_after_credit(cluster: &Ledger, controller: &Controller) -> TransferRequest {
+    let source = ReplicaName::new("sg", 0);
     loop {
         let request = build_transfer("sg:1:1", "fra:2:1", 1);
         cluster.send_transfer(&request).await;
         let client = cluster.get_client("bank-1");
         let is_credited = async || client.get_transfer("fra", request.id, None).await.is_ok();
         wait_until("fra credits the transfer", is_credited).await;
-        cluster.kill_replicas(&source).await;
-        cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
-        cluster.restart_replicas(&source).await;
+        controller.kill(&source).await.unwrap();
+        controller.cut(Some(["sg", "fra"]), false).await.unwrap();
+        controller.restart(&source).await.unwrap();
+        controller.wait_until_ready(&source, TIMEOUT).await.unwrap();
         if cluster.get_transfer(&request).await.status == Held {
             return request;
         }
         // The outcome arrived before the source stopped.
-        cluster.controller.heal(None, false).await.unwrap();
+        controller.heal(None, false).await.unwrap();
     }
 }
 
@@ -128,7 +131,7 @@ async fn only_an_outcome_that_has_not_arrived_needs_the_destination() {
     wait_for_steps(&cluster, "sg", &earlier, 3).await;
 
     // The checkpoints go through va. The decision must not, because the detour is off.
-    let pending = cut_link_after_credit(&cluster).await;
+    let pending = cut_link_after_credit(&cluster, &cluster.controller).await;
     let proven = wait_for_value("a checkpoint covers the credit", async || {
         let proven = fetch_proof(&cluster, "sg", &pending, None).await?;
         assert_eq!(list_events(&proven), [StepKind::Hold]);
@@ -159,7 +162,7 @@ async fn both_regions_prove_every_step_while_their_link_is_cut_if_detours_are_al
     cluster.controller.set_link(["sg", "fra"], conditions).await.unwrap();
 
     // The checkpoints and the outcome go through va.
-    let pending = cut_link_after_credit(&cluster).await;
+    let pending = cut_link_after_credit(&cluster, &cluster.controller).await;
     for (region, events) in
         [("sg", vec![StepKind::Hold, StepKind::Release]), ("fra", vec![StepKind::Credit])]
     {

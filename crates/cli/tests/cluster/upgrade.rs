@@ -2,6 +2,8 @@
 //!
 //! `checks/upgrade/run` builds that release from the repository's history, and runs this test.
 
+mod mixed_releases;
+
 use std::cell::Cell;
 use std::fs;
 use std::path::{Path, PathBuf};
