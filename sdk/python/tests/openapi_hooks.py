@@ -13,6 +13,7 @@ ACCOUNT_PATTERN = re.compile(
 )
 ACCOUNTS = ("sg:1:1", "sg:1:2", "sg:1:3", "sg:1:404", "sg:2:4", "fra:3:5")
 EXAMPLE_TIME_ZONE = "Asia/Singapore"
+MAX_REFERENCE_BYTES = 140
 MAX_RETURN_ID_BYTES = 64
 
 # The refusals that no JSON schema can predict, because they depend on the ledger or on two values.
@@ -38,7 +39,6 @@ LEDGER_RULES = re.compile(
             "^account: the account (does not exist|is in|is closed)",
             "^bank: the account belongs to bank",
             "^bank: a search of transfers by reference needs",
-            "^reference: expected 1 to 140 bytes",
             "^body: FF01",
             r"floating point `\d+\.0`",
         )
@@ -57,6 +57,8 @@ def _breaks_field_rule(case: schemathesis.Case[Any], refusal: str) -> bool:
     if refusal.startswith("return_id: expected 1 to 64 bytes") and isinstance(case.body, dict):
         # A schema's length counts characters.
         return len(str(case.body["return_id"]).encode()) > MAX_RETURN_ID_BYTES
+    if refusal.startswith("reference: expected 1 to 140 bytes") and "reference" in query:
+        return not 1 <= len(str(query["reference"]).encode()) <= MAX_REFERENCE_BYTES
     if refusal.startswith("id: expected a UUID"):
         # An inferred link can take the id of an account from the reply to a status change.
         return bool(ACCOUNT_PATTERN.fullmatch(str((case.path_parameters or {}).get("id"))))

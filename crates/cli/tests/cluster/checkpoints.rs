@@ -36,14 +36,29 @@ async fn two_regions_keep_checkpointing_whichever_region_is_cut_off() {
 
 #[tokio::test]
 async fn all_regions_keep_checkpointing_and_reading_each_other_with_one_link_cut() {
-    let cluster = start_funded_cluster(1).await;
+    check_each_cut_link(false).await;
+}
+
+#[tokio::test]
+async fn all_regions_keep_checkpointing_and_reading_each_other_beside_a_detour() {
+    check_each_cut_link(true).await;
+}
+
+async fn check_each_cut_link(allows_detours: bool) {
+    let cluster = TestCluster::start_with_options(&REGIONS, 1, |options| {
+        options.allows_detours = allows_detours
+    });
+    let cluster = open_accounts(cluster.await).await;
     for (round, link @ [first, second]) in (1..).zip([["sg", "fra"], ["fra", "va"], ["va", "sg"]]) {
         cluster.controller.cut(Some(link), false).await.unwrap();
         let request = build_transfer(&format!("{first}:1:1"), &format!("{second}:1:1"), 7);
         assert_outcome(&cluster.send_transfer(&request).await, Held, None);
+        if allows_detours {
+            assert_eq!(cluster.wait_until_final(&request).await, (Settled, None));
+        }
 
         let checkpoint = write_and_wait_for_checkpoint(&cluster, &REGIONS).await;
-        assert_eq!(checkpoint.totals[CURRENCY].in_flight, "7");
+        assert_eq!(checkpoint.totals[CURRENCY].in_flight, if allows_detours { "0" } else { "7" });
         for (reader_region, account_region) in [(first, second), (second, first)] {
             let id = format!("{account_region}:1:2");
             let is_current = |account: &Account| account.checkpoint >= Some(checkpoint.number);
@@ -201,7 +216,10 @@ impl RemoteReader {
 
 /// Starts three regions, each with a funded account `REGION:1:1` and an empty `REGION:1:2`.
 async fn start_funded_cluster(replica_count: u8) -> TestCluster {
-    let cluster = TestCluster::start_without_detours(&REGIONS, replica_count).await;
+    open_accounts(TestCluster::start(&REGIONS, replica_count).await).await
+}
+
+async fn open_accounts(cluster: TestCluster) -> TestCluster {
     for region in REGIONS {
         cluster.open_account(&format!("{region}:1:1"), 1000).await;
         cluster.open_account(&format!("{region}:1:2"), 0).await;

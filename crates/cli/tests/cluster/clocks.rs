@@ -94,12 +94,9 @@ impl SteppedCluster {
 
     /// Settles a transfer whose deadline is in an hour, and returns the time of its credit.
     async fn settle_before_deadline(&self, payer: &str, payee: &str) -> Timestamp {
-        self.settle_request(&build_transfer_with_deadline(payer, payee, HOUR), payee).await
-    }
-
-    async fn settle_request(&self, request: &TransferRequest, payee: &str) -> Timestamp {
-        self.send_transfer(request).await;
-        assert_eq!(self.wait_until_final(request).await, (OutcomeStatus::Settled, None));
+        let request = build_transfer_with_deadline(payer, payee, HOUR);
+        self.send_transfer(&request).await;
+        assert_eq!(self.wait_until_final(&request).await, (OutcomeStatus::Settled, None));
         let entry = self.read_statement(payee, None).await.entries.pop().unwrap();
         assert_eq!(entry.id, request.id);
         assert!(entry.original_time <= Some(entry.time), "{entry:?}");
@@ -217,11 +214,9 @@ async fn time_pauses_without_agreement_while_writes_and_elections_continue() {
     cluster.set_clock_offset(&replicas[1], STEP_SECONDS);
     cluster.wait_for_region_clocks("sg", |clock| clock.source == TimeSource::None).await;
     cluster.wait_for_status_text("LedgerTimePaused").await;
-    // No clock has reached this deadline.
-    let create_request = || build_transfer_with_deadline("sg:1:1", "sg:1:2", 21 * HOUR);
-    let paused_time = cluster.settle_request(&create_request(), "sg:1:2").await;
+    let paused_time = cluster.settle_before_deadline("sg:1:1", "sg:1:2").await;
     cluster.replace_leader("sg").await;
-    assert_eq!(cluster.settle_request(&create_request(), "sg:1:2").await, paused_time);
+    assert_eq!(cluster.settle_before_deadline("sg:1:1", "sg:1:2").await, paused_time);
     let output = cluster.run_failing("admin time reset").await;
     assert!(output.contains("no majority of the clocks of sg agrees"), "{output}");
 
@@ -331,8 +326,6 @@ async fn isolated_wrong_majority_does_not_spread_and_is_reset() {
     let cluster = SteppedCluster::start(&REGIONS, 1).await;
     let replica = ReplicaName::new("sg", 0);
     cluster.settle_transfer("sg:1:1", "fra:1:1", 1).await;
-    // On an autonomous link, the source would expire the hold by its own wrong time.
-    cluster.run_text("admin set-link --silence-timeout-ms 600000").await;
     cluster.controller.cut(None, false).await.unwrap();
     cluster.controller.kill(&replica).await.unwrap();
     cluster.set_clock_offset(&replica, STEP_SECONDS);

@@ -260,8 +260,18 @@ async fn replacements_of_all_initial_replicas_repair_each_others_logs() {
 
 #[tokio::test]
 async fn keys_rotate_while_the_changes_reach_a_region_through_a_relay() {
+    check_key_rotation_with_a_cut_link(false).await;
+}
+
+#[tokio::test]
+async fn keys_rotate_while_a_link_takes_a_detour() {
+    check_key_rotation_with_a_cut_link(true).await;
+}
+
+async fn check_key_rotation_with_a_cut_link(allows_detours: bool) {
     let cluster =
-        start_cluster(&["sg", "fra", "va"], 3, |options| options.allows_detours = false).await;
+        start_cluster(&["sg", "fra", "va"], 3, |options| options.allows_detours = allows_detours)
+            .await;
     let before = cluster.run_json("admin members sg").await;
     let key_file = cluster.load_config(&ReplicaName::new("sg", 0)).signing_key;
     let old_key = std::fs::read(&key_file).unwrap();

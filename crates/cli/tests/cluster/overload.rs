@@ -273,14 +273,26 @@ async fn large_lookups_and_reads_of_evicted_blocks_are_correct_during_writes() {
 
 #[tokio::test]
 async fn full_outbox_share_refuses_only_new_transfers_of_its_bank_to_its_region() {
+    check_full_outbox_share(false).await;
+}
+
+#[tokio::test]
+async fn full_outbox_share_refuses_the_same_transfers_if_no_detour_reaches_the_region() {
+    check_full_outbox_share(true).await;
+}
+
+async fn check_full_outbox_share(allows_detours: bool) {
     const LIMIT: u64 = 5;
     let cluster = TestCluster::start_with_options(&["sg", "fra", "va"], 1, |options| {
         options.link_settings.max_buffered_count = 2 * LIMIT;
-        options.allows_detours = false;
+        options.allows_detours = allows_detours;
     })
     .await;
     for account in ["sg:1:1", "sg:1:2", "sg:2:1", "fra:2:1", "va:2:1"] {
         cluster.open_account(account, 100).await;
+    }
+    if allows_detours {
+        cluster.controller.cut(Some(["va", "fra"]), false).await.unwrap();
     }
     cluster.controller.cut(Some(["sg", "fra"]), false).await.unwrap();
     let held: Vec<_> = (0..LIMIT).map(|_| build_transfer("sg:1:1", "fra:2:1", 1)).collect();

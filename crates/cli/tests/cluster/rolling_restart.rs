@@ -12,6 +12,9 @@ use crate::support::{TIMEOUT, TestCluster, build_transfer, wait_until};
 const REGIONS: [&str; 3] = ["sg", "fra", "va"];
 /// The Rust client's default.
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A replica that still hears its leader holds a request until the deadline. One that hears no
+/// majority refuses it earlier.
+const ISOLATIONS: [Isolation; 2] = [Isolation::Outbound, Isolation::Full];
 
 /// Sends transfers from `region` until `is_done`, every sixth to another region. Returns them, and
 /// the longest call.
@@ -104,16 +107,20 @@ async fn stopping_leader_of_a_region_that_has_grown_hands_over() {
 
 #[tokio::test]
 async fn stopping_replica_answers_a_request_that_is_in_flight() {
-    check_reply_during_shutdown(None).await;
+    for isolation in ISOLATIONS {
+        check_reply_during_shutdown(None, isolation).await;
+    }
 }
 
 /// The request then waits for 6.5 s, which is longer than a default shutdown.
 #[tokio::test]
 async fn stopping_replica_with_a_long_election_timeout_answers_a_request_that_is_in_flight() {
-    check_reply_during_shutdown(Some(1000)).await;
+    for isolation in ISOLATIONS {
+        check_reply_during_shutdown(Some(1000), isolation).await;
+    }
 }
 
-async fn check_reply_during_shutdown(election_timeout_ms: Option<u64>) {
+async fn check_reply_during_shutdown(election_timeout_ms: Option<u64>, isolation: Isolation) {
     let cluster = TestCluster::start_with_options(&["sg"], 3, |options| {
         options.peer_proxies = true;
         options.election_timeout_ms = election_timeout_ms;
@@ -125,9 +132,8 @@ async fn check_reply_during_shutdown(election_timeout_ms: Option<u64>) {
     let client = cluster.pin_client("bank-1", &follower).with_timeout(TIMEOUT);
     client.get_status("sg").await.unwrap();
 
-    // The replica still hears its leader, so it holds the request until the deadline, and then ends
-    // it with a problem document.
-    cluster.controller.isolate(&follower, Isolation::Outbound).await.unwrap();
+    // The isolation holds the request in the replica, which ends it with a problem document.
+    cluster.controller.isolate(&follower, isolation).await.unwrap();
     let request = build_transfer("sg:1:1", "sg:2:1", 1);
     let stop = async {
         // Requests on one connection arrive in order.

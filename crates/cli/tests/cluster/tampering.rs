@@ -44,16 +44,18 @@ impl Fixture {
         Self::start_with_options(regions, replica_count, |_| {}).await
     }
 
+    /// For [`Self::hold_transfer`], which needs one cut link to hold a transfer.
+    async fn start_without_detours(replica_count: u8) -> Self {
+        Self::start_with_options(&REGIONS, replica_count, |options| options.allows_detours = false)
+            .await
+    }
+
     async fn start_with_options(
         regions: &[&str],
         replica_count: u8,
         customize: impl FnOnce(&mut ClusterOptions),
     ) -> Self {
-        let cluster = TestCluster::start_with_options(regions, replica_count, |options| {
-            options.allows_detours = false;
-            customize(options);
-        })
-        .await;
+        let cluster = TestCluster::start_with_options(regions, replica_count, customize).await;
         for region in regions {
             cluster
                 .open_accounts(&[1, 2].map(|number| format!("{region}:1:{number}").into()), 100_000)
@@ -189,9 +191,8 @@ impl Fixture {
         status
     }
 
-    /// Asserts that the honest regions raise the alarm, stop their channels with `sg`, and go on.
-    /// `held` is from [`Self::hold_transfer`], and must not be delivered once its link is healed.
-    async fn assert_region_is_stopped(&self, kinds: &[&str], held: &TransferRequest) {
+    /// Asserts that every replica of the honest regions has an alarm whose evidence convicts `sg`.
+    async fn assert_honest_alarms(&self, kinds: &[&str]) {
         let cluster = &self.cluster;
         for replica in
             HONEST_REGIONS.map(|region| cluster.topology.list_region_replicas(region)).concat()
@@ -201,6 +202,13 @@ impl Fixture {
             fs::write(self.directory.path().join("evidence.json"), alarm).unwrap();
             self.assert_finding(VERIFY_EVIDENCE, kinds).await;
         }
+    }
+
+    /// Asserts that the honest regions raise the alarm, stop their channels with `sg`, and go on.
+    /// `held` is from [`Self::hold_transfer`], and must not be delivered once its link is healed.
+    async fn assert_region_is_stopped(&self, kinds: &[&str], held: &TransferRequest) {
+        let cluster = &self.cluster;
+        self.assert_honest_alarms(kinds).await;
         let list_counters = async || {
             let mut counters = Vec::new();
             for region in HONEST_REGIONS {
@@ -281,7 +289,7 @@ impl Fixture {
 
 /// The region signs the rewritten history with the keys of all of its `replica_count` replicas.
 async fn check_resigned_rewrite(alteration: &str, first_payee: &str, replica_count: u8) {
-    let mut fixture = Fixture::start(&REGIONS, replica_count).await;
+    let mut fixture = Fixture::start_without_detours(replica_count).await;
     let height = fixture.send_transfers(&[first_payee, "sg:1:2", "fra:1:1", "va:1:1"]).await;
     fixture.cluster.check_conservation().await;
     fixture.wait_until_checkpointed("sg", height).await;
@@ -311,6 +319,47 @@ async fn rehashed_drop_of_a_credited_transfer_is_proven() {
 #[tokio::test]
 async fn rehashed_reorder_is_proven() {
     check_resigned_rewrite("reorder", "sg:1:2", 3).await;
+}
+
+/// With the default settings, `va` reaches `sg` over a detour while `command` rewrites its history.
+async fn check_rewrite_behind_a_detour(command: &str, kinds: &[&str]) {
+    let mut fixture = Fixture::start(&REGIONS, 3).await;
+    fixture.save_disks().await;
+    fixture.cluster.controller.cut(Some(["sg", "va"]), false).await.unwrap();
+    let payees = [&["sg:1:2"; 100][..], &["fra:1:1", "va:1:1"]].concat();
+    let height = fixture.send_transfers(&payees).await;
+    fixture.cluster.check_conservation().await;
+    assert_eq!(fixture.cluster.get_link("va", "sg").await.via.as_deref(), Some("fra"));
+    fixture.wait_until_checkpointed("sg", height).await;
+    fixture.assert_no_finding().await;
+
+    fixture.restart_region(command).await;
+    for line in [VERIFY_RECEIPTS, WATCH_PINNED, WATCH_UNPINNED] {
+        fixture.assert_evidence(line, kinds).await;
+    }
+    fixture.assert_export_fails(kinds).await;
+    fixture.assert_honest_alarms(kinds).await;
+    let cluster = &fixture.cluster;
+    for region in HONEST_REGIONS {
+        let transfer = build_transfer(&format!("{region}:1:2"), "sg:1:2", 1);
+        let error = cluster.get_client("bank-1").send_transfer(&transfer).await.unwrap_err();
+        assert!(error.has_code(ProblemCode::ChannelStopped), "{error}");
+    }
+    cluster.settle_transfer("fra:1:1", "va:1:1", 5).await;
+    let local = cluster.send_transfer(&build_transfer("fra:1:1", "fra:1:2", 3)).await;
+    fixture.wait_until_checkpointed("fra", local.position.height).await;
+}
+
+#[tokio::test]
+async fn rehashed_edit_behind_a_detour_is_proven() {
+    let command = "dev tamper --dir CLUSTER sg --alteration edit --rehash";
+    check_rewrite_behind_a_detour(command, &["fork"]).await;
+}
+
+#[tokio::test]
+async fn restore_behind_a_detour_is_proven() {
+    check_rewrite_behind_a_detour("dev restore-region --dir CLUSTER sg", &["rollback", "fork"])
+        .await;
 }
 
 /// The rotation has erased the key that the restored chain lists, so the region signs nothing.
@@ -424,7 +473,7 @@ async fn restore_that_a_removed_replica_leads_is_proven() {
 
 #[tokio::test]
 async fn restore_below_a_checkpoint_is_proven() {
-    let mut fixture = Fixture::start(&REGIONS, 3).await;
+    let mut fixture = Fixture::start_without_detours(3).await;
     fixture.save_disks().await;
     let payees = [&["sg:1:2"; 100][..], &["fra:1:1", "va:1:1"]].concat();
     let height = fixture.send_transfers(&payees).await;
