@@ -14,7 +14,7 @@ use zledger_api::{
     Direction, EntryKind, Reason, StatementEncoder, StatementEntry, StatementLine,
     StatementSummary, StatementTotals,
 };
-use zledger_types::PaymentDetails;
+use zledger_types::{PaymentDetails, Position};
 
 use crate::identification::{hash_ids, is_bic, is_uetr};
 use crate::xml::XmlWriter;
@@ -28,7 +28,7 @@ const DAY_NANOSECONDS: i128 = SignedDuration::from_hours(24).as_nanos();
 pub const MAX_SUMMARIZED_ITEM_COUNT: usize = 100_000;
 
 /// Selects the form of a camt.053 that has business dates, totals before its entries, and BICs.
-/// Without it, a closed statement is the one that earlier releases wrote.
+/// Without it, a statement has the elements that earlier releases wrote.
 pub struct BusinessCalendar {
     /// Determines every date.
     pub time_zone: TimeZone,
@@ -46,6 +46,7 @@ pub struct Camt053Encoder {
     account: String,
     currency: String,
     is_closed: bool,
+    previous_position: Option<Position>,
 }
 
 /// Returns one BIC for each bank among the directory's `identifiers`, a head office's if it has one.
@@ -78,12 +79,24 @@ impl Camt053Encoder {
     /// whenever it is pulled.
     pub fn new(request_time: Timestamp) -> Self {
         let (account, currency) = Default::default();
-        Self { request_time, calendar: None, account, currency, is_closed: false }
+        Self {
+            request_time,
+            calendar: None,
+            account,
+            currency,
+            is_closed: false,
+            previous_position: None,
+        }
     }
 
     /// Writes the statement in the business dates of `calendar`, if there is one.
     pub fn with_calendar(self, calendar: Option<Arc<BusinessCalendar>>) -> Self {
         Self { calendar, ..self }
+    }
+
+    /// Continues a statement whose earlier pages end with an entry at `previous_position`.
+    pub fn with_previous_position(self, previous_position: Option<Position>) -> Self {
+        Self { previous_position, ..self }
     }
 
     /// Formats `time` in the calendar's zone, or else in UTC. `has_milliseconds` keeps zero ones.
@@ -175,11 +188,14 @@ impl Camt053Encoder {
         }
     }
 
-    fn write_entry(&self, writer: &mut XmlWriter<'_>, entry: &StatementEntry) {
+    fn write_entry(&mut self, writer: &mut XmlWriter<'_>, entry: &StatementEntry) {
         let (time, calendar) = (entry.time.to_string(), self.calendar.as_deref());
-        let mut reference = format!("{}-{}", entry.position.height, entry.position.index);
+        let position = Position { height: entry.position.height, index: entry.position.index };
+        let mut reference = format!("{}-{}", position.height, position.index);
         // The items of a bulk issuance share their event, but each has another account or balance.
-        if calendar.is_some() && entry.kind == EntryKind::Issuance {
+        // Without a calendar the first keeps its reference of release 0.3, which an importer may know.
+        let is_later_item = self.previous_position.replace(position) == Some(position);
+        if entry.kind == EntryKind::Issuance && (calendar.is_some() || is_later_item) {
             let digest = Uuid::from(hash_ids(&[&self.account, &entry.balance])).simple();
             reference = format!("{reference}-{}", &digest.to_string()[..12]);
         }

@@ -11,10 +11,10 @@ use zledger_iso20022::{
     BusinessCalendar, Camt053Encoder, MAX_SUMMARIZED_ITEM_COUNT, get_day_bounds, parse_time_zone,
     select_bics,
 };
-use zledger_types::AccountId;
 use zledger_types::service::{
     Direction, ServiceError, StatementCursor, StatementPage, StatementQuery, StatementSection,
 };
+use zledger_types::{AccountId, Position};
 
 use super::{Caller, Shared};
 use crate::{
@@ -35,7 +35,8 @@ use crate::{
 const INTERIM_TIMEOUT: Duration = Duration::from_secs(3);
 const INTERIM_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-type CreateEncoder = Arc<dyn Fn() -> Box<dyn StatementEncoder> + Send + Sync>;
+/// The argument is the position of the last entry of the earlier pages.
+type CreateEncoder = Arc<dyn Fn(Option<Position>) -> Box<dyn StatementEncoder> + Send + Sync>;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -107,28 +108,37 @@ pub(crate) async fn get_account_statement<B: Backend>(
     let end =
         convert_time(if is_empty { end_ms.min(get_ledger_time_ms(&service)) } else { end_ms });
     let key = PageKey { start: PageStart::Statement(cursor.clone()), limit };
-    let reader = StatementReader { service: service.clone(), cursor, limit, is_first: true };
+    let reader = StatementReader {
+        service: service.clone(),
+        cursor,
+        limit,
+        is_first: true,
+        last_position: None,
+    };
     let renderer = service.renderer.clone();
     let create_encoder: CreateEncoder = match parameters.format {
-        StatementFormat::Ndjson => Arc::new(|| Box::new(NdjsonEncoder)),
-        StatementFormat::Csv => Arc::new(|| Box::new(CsvEncoder::default())),
+        StatementFormat::Ndjson => Arc::new(|_| Box::new(NdjsonEncoder)),
+        StatementFormat::Csv => Arc::new(|_| Box::new(CsvEncoder::default())),
         StatementFormat::Camt053 => {
             let calendar = match parameters.date.is_some() || parameters.time_zone.is_some() {
                 true => Some(Arc::new(reader.read_calendar(time_zone).await?)),
                 false => None,
             };
-            Arc::new(move || Box::new(Camt053Encoder::new(end).with_calendar(calendar.clone())))
+            Arc::new(move |position| {
+                let encoder = Camt053Encoder::new(end).with_calendar(calendar.clone());
+                Box::new(encoder.with_previous_position(position))
+            })
         }
         StatementFormat::Json => {
-            let encode_page = move |(page, _)| encode_document(&renderer, page, limit);
+            let encode_page = move |(page, _, _)| encode_document(&renderer, page, limit);
             let response =
                 serve_page(service, key, cursor_text.is_some(), reader, encode_page).await?;
             return Ok(attach_permit(response, permit).await);
         }
     };
-    let content_type = create_encoder().get_content_type();
-    let encode_page = move |(page, is_first)| {
-        encode_lines(&renderer, &mut *create_encoder(), page, is_first, is_camt053)
+    let content_type = create_encoder(None).get_content_type();
+    let encode_page = move |(page, is_first, previous_position)| {
+        encode_lines(&renderer, &mut *create_encoder(previous_position), page, is_first, is_camt053)
     };
     let response = stream_pages(service, content_type, reader, encode_page).await?;
     Ok(attach_permit(response, permit).await)
@@ -271,6 +281,8 @@ struct StatementReader<B> {
     cursor: StatementCursor,
     limit: usize,
     is_first: bool,
+    /// The position of the last entry that was read.
+    last_position: Option<Position>,
 }
 
 impl<B: Backend> StatementReader<B> {
@@ -288,7 +300,7 @@ impl<B: Backend> StatementReader<B> {
         let mut reader =
             Self { service: self.service.clone(), cursor: self.cursor.clone(), ..*self };
         let mut item_count = 0;
-        while let Some((page, _)) = reader.read_next_page().await? {
+        while let Some((page, ..)) = reader.read_next_page().await? {
             item_count += count_items(&page);
             if item_count > MAX_SUMMARIZED_ITEM_COUNT {
                 return Ok(None);
@@ -299,8 +311,8 @@ impl<B: Backend> StatementReader<B> {
 }
 
 impl<B: Backend> PageSource for StatementReader<B> {
-    /// A page, and whether it is the reader's first.
-    type Page = (StatementPage, bool);
+    /// A page, whether it is the reader's first, and the position of the entry before it.
+    type Page = (StatementPage, bool, Option<Position>);
 
     async fn read_next_page(&mut self) -> Result<Option<Self::Page>> {
         if !self.is_first && self.cursor.section == StatementSection::End {
@@ -309,10 +321,12 @@ impl<B: Backend> PageSource for StatementReader<B> {
         let read = self.service.backend.read_statement(self.cursor.clone(), self.limit);
         let page = self.service.read_queue.run_in_turn(read).await?;
         self.cursor = page.cursor.clone();
-        Ok(Some((page, std::mem::take(&mut self.is_first))))
+        let previous_position = self.last_position;
+        self.last_position = page.entries.last().map(|it| it.entry.position).or(previous_position);
+        Ok(Some((page, std::mem::take(&mut self.is_first), previous_position)))
     }
 
-    fn count_items((page, _): &Self::Page) -> usize {
+    fn count_items((page, ..): &Self::Page) -> usize {
         count_items(page)
     }
 }

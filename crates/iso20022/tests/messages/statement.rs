@@ -83,9 +83,11 @@ fn days_are_adjacent_and_numbered_across_a_change_of_the_offset() {
 
 #[test]
 fn entries_of_one_bulk_issuance_have_distinct_references() {
-    let document = encode_day("2027-01-08", "UTC", "2027-01-08T00:00:00Z");
-    let references = list_texts(&document, "AcctSvcrRef");
-    assert_ne!(references[0], references[1]);
+    for has_calendar in [true, false] {
+        let document = encode_statement("2027-01-08", "UTC", "2027-01-08T00:00:00Z", has_calendar);
+        let references = list_texts(&document, "AcctSvcrRef");
+        assert_ne!(references[0], references[1]);
+    }
 }
 
 #[test]
@@ -94,7 +96,7 @@ fn without_a_time_zone_a_closed_statement_has_the_elements_of_release_0_3() {
     let document = encode_statement("2027-01-08", "UTC", time, false);
     let balance_times = ["2027-01-08T00:00:00Z", "2027-01-08T23:59:59.999Z"];
     assert_eq!(list_texts(&document, "DtTm"), [&balance_times[..], &[time; 4]].concat());
-    assert_eq!(list_texts(&document, "AcctSvcrRef"), ["7-0"; 2]);
+    assert_eq!(list_texts(&document, "AcctSvcrRef")[0], "7-0");
     for name in ["ElctrncSeqNb", "TxId", "RltdDts"] {
         assert!(!document.contains(name), "{name}: {document}");
     }

@@ -1,15 +1,17 @@
 //! Statements as camt.053, and their agreement with every route and format.
 
-use std::time::Duration;
+use std::{collections::HashSet, time::Duration};
 
 use jiff::Timestamp;
 use zledger_client::Method;
-use zledger_client::api::{ReceiptMode, Uuid};
+use zledger_client::api::{
+    BulkIssuanceItem, BulkIssuanceRequest, MAX_PAGE_ITEMS, ReceiptMode, Uuid,
+};
 use zledger_testbed::ReplicaName;
 
 use super::payment::Payment;
 use super::{BICS, start_cluster};
-use crate::support::{TestCluster, build_transfer, wait_for_value, wait_until};
+use crate::support::{CURRENCY, TestCluster, build_transfer, wait_for_value, wait_until};
 
 /// Returns a time after everything so far, and before everything that follows.
 async fn end_period() -> Timestamp {
@@ -151,4 +153,19 @@ async fn statement_of_a_future_period_is_not_created_in_the_future() {
     let query = "from=2200-01-01T00:00:00Z&format=camt053";
     let statement = read_statement(&cluster, "sg:1:1", query).await;
     assert!(*list_texts(&statement, "<CreDtTm>")[0] < *"2200", "{statement}");
+}
+
+#[tokio::test]
+async fn items_of_a_bulk_issuance_have_distinct_references_across_pages() {
+    let cluster = start_cluster(1).await;
+    // The account's first issuance moves the last item to the second page.
+    let item = BulkIssuanceItem { account: "sg:1:1".into(), amount: "1".into() };
+    let (id, items) = (Uuid::new_v4(), vec![item; MAX_PAGE_ITEMS]);
+    let request = BulkIssuanceRequest { id, currency: CURRENCY.into(), items, reference: None };
+    let position = cluster.get_client("treasury").issue_bulk(&request).await.unwrap().position;
+    let statement = read_statement(&cluster, "sg:1:1", "format=camt053").await;
+    let parts = statement.split("<AcctSvcrRef>").skip(1);
+    let references = Vec::from_iter(parts.map(|rest| rest.split('<').next().unwrap()));
+    assert_eq!(references[1], format!("{}-{}", position.height, position.index));
+    assert_eq!(HashSet::<&str>::from_iter(references).len(), MAX_PAGE_ITEMS + 1);
 }
