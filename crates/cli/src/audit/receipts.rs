@@ -5,7 +5,7 @@ use std::fs;
 use std::io::{self, BufRead, Read, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
 use serde::Deserialize;
 use serde_json::json;
@@ -207,7 +207,7 @@ impl Batch<'_, '_> {
         Ok(true)
     }
 
-    /// Adds all of `input`, which is a pacs.002.
+    /// Adds all of `input`, which is a pacs.002 or camt.029.
     async fn add_status_report(&mut self, input: impl Read) -> Result<()> {
         let report = SavedReport::parse(&read_document(input)?)
             .context("expected a pacs.002 or camt.029")?;
@@ -215,6 +215,12 @@ impl Batch<'_, '_> {
         let Some(mut events) = self.verify_reply(json!(reply).to_string().as_bytes()).await? else {
             return Ok(());
         };
+        // A hold's receipt leaves a later status open, but an `ACCR` has the receipt of its refund.
+        if report.summary.is_resolution
+            && let Some(event) = events.iter().find(|event| event.unverified_status.is_some())
+        {
+            bail!("transfer {} is ACCR, but its receipt is not of a cancellation", event.id);
+        }
         let transfers = events.iter().map(|event| Some((event.transfer.as_ref()?, event.time)));
         let ids = report.check_transfers(transfers, self.genesis)?;
         events.iter_mut().zip(ids).for_each(|(event, ids)| event.unverified_ids = ids);

@@ -192,14 +192,20 @@ async fn wait_for_mode(cluster: &TestCluster, mode: LinkMode) {
     .await;
 }
 
+/// Cuts the link once it is connected, so that later holds are never sent.
+pub async fn start_outage(cluster: &TestCluster) {
+    wait_for_mode(cluster, LinkMode::Connected).await;
+    cluster.controller.cut(None, false).await.unwrap();
+    wait_for_mode(cluster, LinkMode::Autonomous).await;
+}
+
 #[tokio::test]
 async fn return_of_a_payment_that_an_outage_may_hold_is_not_rejected() {
     let cluster = start_cluster(1).await;
     let payment = Payment::new(BICS[2], BICS[0], 100);
     let message = format_returns(&[format_return("A", &payment, 100)]);
     let send = async || send_message(cluster.get_client("bank-1"), message.clone()).await.unwrap();
-    cluster.controller.cut(None, false).await.unwrap();
-    wait_for_mode(&cluster, LinkMode::Autonomous).await;
+    start_outage(&cluster).await;
     cluster.get_client("bank-3").send_iso20022("fra", format_message(&[&payment])).await.unwrap();
     assert_eq!(send().await, ["PDNG AG09"]);
     cluster.controller.heal(None, false).await.unwrap();

@@ -1,9 +1,11 @@
-//! `audit verify-receipt` compares all that a pacs.002 says about a payment with its receipt.
+//! `audit verify-receipt` compares all that a pacs.002 or camt.029 says about a payment with its receipt.
 
 use zledger_client::api::Uuid;
 use zledger_iso20022::ReportSummary;
 
+use super::cancellation::format_cancellation;
 use super::payment::{Payment, format_message};
+use super::returns::start_outage;
 use super::{BICS, start_cluster};
 use crate::support::{CURRENCY, build_transfer};
 
@@ -101,5 +103,70 @@ async fn json_transfer_answers_only_a_query_whose_report_verifies() {
                 assert!(!output.contains("not verified"), "{output}");
             }
         }
+    }
+}
+
+/// Returns the first element `name` of `document`, with its tags.
+fn find_element<'a>(document: &'a str, name: &str) -> &'a str {
+    let (start_tag, end_tag) = (format!("<{name}>"), format!("</{name}>"));
+    &document[document.find(&start_tag).unwrap()..document.find(&end_tag).unwrap() + end_tag.len()]
+}
+
+#[tokio::test]
+async fn each_edit_of_a_saved_resolution_fails() {
+    let cluster = start_cluster(1).await;
+    let path = cluster.get_directory().join("report.xml");
+    let fetch_report = async |message: String| {
+        let report = cluster.get_client("bank-1").send_iso20022("sg", message).await.unwrap();
+        std::fs::write(&path, &report).unwrap();
+        cluster.run_text(VERIFY).await;
+        String::from_utf8(report.to_vec()).unwrap()
+    };
+    let [cancelled, held] = [1, 20].map(|amount| Payment::new(BICS[0], BICS[2], amount));
+    let settled = Payment::new(BICS[0], BICS[1], 300);
+    start_outage(&cluster).await;
+    cluster.send_payments(&[&cancelled, &settled]).await;
+    let hold_report = fetch_report(format_message(&[&held])).await;
+    let complete = fetch_report(format_cancellation(&[&cancelled])).await;
+    let partial = fetch_report(format_cancellation(&[&cancelled, &settled])).await;
+
+    let replace_id = |report: &str| {
+        report.replace(&cancelled.uetr.simple().to_string(), &held.uetr.simple().to_string())
+    };
+    let replace_uetr =
+        |report: &str| report.replace(&cancelled.uetr.to_string(), &held.uetr.to_string());
+    let replace_element = |report: String, name| {
+        report.replace(find_element(&report, name), find_element(&hold_report, name))
+    };
+    let other_payment = replace_uetr(&replace_id(&complete));
+    let with_hold_receipt =
+        ["Height", "Index", "Receipt"].into_iter().fold(other_payment.clone(), replace_element);
+    let insert_element = |element| complete.replace("<TxCxlSts>", &format!("{element}<TxCxlSts>"));
+    let outcome = find_element(&complete, "Outcome");
+    let all_accepted =
+        partial.replace(">RJCR<", ">ACCR<").replace(">PACR<", ">ACCR<").replace(">PECR<", ">CNCL<");
+    for (report, expected) in [
+        (replace_uetr(&complete), "OrgnlUETR differs"),
+        (other_payment, &*held.uetr.to_string()),
+        (all_accepted, "contradicts its outcome"),
+        (partial.replace(">PECR<", ">CNCL<"), "Sts/Conf differs"),
+        (partial.replace(">PACR<", ">ACCR<"), "not that of the transactions"),
+        (complete.replace(">ACCR<", ">RJCR<").replace(">CNCL<", ">RJCR<"), "no recorded result"),
+        (complete.replace(outcome, &outcome.repeat(2)), "Outcome differs"),
+        (complete.replace(">refunded<", ">settled<"), "it has no refund"),
+        (complete.replace(">cancelled<", ">deadline_expired<"), "reason"),
+        (complete.replace(find_element(&complete, "Receipt"), ""), "no receipt"),
+        (complete.replace(">camt.056.", ">pacs.028."), "OrgnlMsgNmId differs"),
+        (insert_element("<OrgnlEndToEndId>F</OrgnlEndToEndId>"), "OrgnlEndToEndId differs"),
+        (insert_element("<OrgnlIntrBkSttlmAmt>9</OrgnlIntrBkSttlmAmt>"), "no receipt covers"),
+        (
+            insert_element("<CxlStsRsnInf><AddtlInf>9</AddtlInf></CxlStsRsnInf>"),
+            "CxlStsRsnInf differs",
+        ),
+        (with_hold_receipt, "its receipt is not of a cancellation"),
+    ] {
+        std::fs::write(&path, report).unwrap();
+        let output = cluster.run_failing(VERIFY).await;
+        assert!(output.contains(expected), "{expected}: {output}");
     }
 }
