@@ -121,3 +121,13 @@ run imported 100 rows, and then two files of 200,000. The table has the second o
 
 On a ledger of 0.3.0, the lookup of unlabelled ids costs that difference. A history of 500,000 debits from
 before the upgrade added about 2 s to an import of 500,000 rows: 9.2-9.8 s against 6.5-8.1 s.
+
+## The two cases that remain
+
+Each has an expected failure among the tests. In both, the command's input equals that of a valid import, so a rule that
+refuses one refuses the other.
+
+| Case | The valid import with the same input | Rules that were considered, and not built |
+|---|---|---|
+| A row omits its reference, and has the unquoted amount `net 1,250.50` | The same bytes are the reference `net 1` and the amount 250.50, like `Invoice 7,100.00` | Refusing a reference that ends in digits before an amount of three refuses such invoices. Requiring `--total` or quotation marks refuses most exporters' files. A list of words such as `net` guesses |
+| Release 0.1.0 paid a file under `p a y r o l l`, and a file without any of its rows comes under `payroll` | The old label was `April`, and these are new payments. The two ledgers differ only in SHA-256 outputs over the label, so telling them apart means trying each spelling, and white space makes those unbounded. A marker of 0.2.0 has the same form for the invisible characters that it kept | Refusing each new label while an old row has no known label refuses every bank that ever imported. A longer list of spellings moves the boundary |

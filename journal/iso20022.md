@@ -171,12 +171,43 @@ The fixtures `0.1.0-payments` and `0.3.0-payments` exist because this release ca
 and the set of 0.1.0 has no ISO 20022 payment. The released binaries wrote them with
 `dev up --regions sg,fra --replicas 1 --banks 2`, from the messages in `saved/`.
 
+## What can still be paid twice
+
+| Case | Result |
+|---|---|
+| Concurrent flagged copies in two regions before version 4 | Fixed by deleting a condition: the rule that only the home region pays a flagged payment had begun at the activation, although it needs no format. On a ledger of 0.3.0 with three regions, 10 of 10 pairs were paid twice before, and none after. A replica of 0.3 keeps its own rule |
+| An unflagged resend with another UETR, or that swaps a UETR for a `TxId` | The contract. A bank that pays an equal amount to the same payee again sends exactly that message, and `distinct_payments_settle_although_they_share_ids` pays 20 of them. A kept `TxId` is `AM05` if a UETR was added or dropped |
+| An unflagged resend that debits another region under `any`, which every bank has before version 4 | Open. A cut-off region has the same state and input whether or not another has paid that UETR, so it pays both cases or withholds both. `any` is the first choice and `home_checked` the second. Asking only connected regions adds a round trip to each payment, and keeps the case in an outage or a race. Applying `home` before version 4 refuses the remote debits that 0.3 allows, while no command can record `any` |
+| The same, after an alarm stopped the original's region before its list | Open. A rolled-back region cannot say what it has lost, and the home region has the same state in both cases. Waiting was built first, and stopped every bank's new payments. Listing the banks with an account in the mirror would stop those, and a mirror lags. A recorded `home_checked` chooses the wait |
+| Records that lack a field: `MsgId`, the `TxId` or `InstrId` of version 1, the date before version 3 | Payments that differ only in that field left the same record, so no later rule can tell them apart. The upgrade notes list each case |
+
+The list of debited banks cannot end the wait of a flagged payment. A JSON transfer has no scope, so a cut-off region can
+debit any bank after it has sent any list, and the flagged resend of that transfer is then paid at home;
+`flagged_resend_of_a_json_transfer_that_follows_the_list_of_debited_banks_is_not_paid` has that order. A second list, of JSON
+debits up to the activation, would give an upgraded ledger the guarantee of a new one without a command. It was not built: it
+needs another format and an index entry for each remote JSON debit, and a stopped region never sends it. After an alarm the
+reply said only "has not answered", and now names the alarm and the scope `home`.
+
+Against 0.3.0, the import is 2,199 lines shorter and the identity code 1,121, which includes its lookups across regions. Without
+unit tests that is 1,746 and 1,128, or 126 short of the goal of 3,000: the spellings of old labels and those lookups had to
+come back, because deleting them paid twice.
+
+## Forged cancellations
+
+`verify-receipt` accepted an `ACCR` with the receipt of a hold that was never cancelled, and exited with 0. It applied the rule
+of a pacs.002, whose refund has only its hold's receipt, and printed that the later status was not verified. The clients already
+required the cancellation's own receipt, and now it does too. Fourteen other edits of a camt.029 were refused before.
+
 ## Business dates
 
 Times in `BookgDt/DtTm` are valid, but AqBanking reads only `Dt`, and ofxstatement fails on a fraction
 or a `Z`. An offset in `DtTm` would therefore not have helped. With a `date` or `time_zone`, the dates are now `Dt`, and the time
 moved to `TxDtTm`. The zone database is in the binary, so that replicas with different system packages
 write the same statement.
+
+The items of a bulk issuance to one account shared an `AcctSvcrRef` without a time zone, so an importer that drops repeated references
+would book only one. A suffix on every issuance would make it book each old one again. Only the later items get one, so the encoder
+of a page needs the last position of the page before it.
 
 A statement number needs a counter, and the ledger does not know which statements a bank has pulled.
 The number of days since 1970 has no gaps and needs no state, but exists only for a whole day.

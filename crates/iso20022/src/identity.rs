@@ -412,10 +412,7 @@ impl Instruction {
     ///
     /// [`Precondition`]: zledger_types::Precondition
     fn needs_home_region(&self, context: IdentityContext) -> bool {
-        self.is_flagged()
-            && context.debit_scope == DebitScope::Any
-            && !context.is_home_region
-            && context.version >= ProtocolVersion::V4
+        self.is_flagged() && context.debit_scope == DebitScope::Any && !context.is_home_region
     }
 
     /// Returns whether the payment's message has a duplicate flag.

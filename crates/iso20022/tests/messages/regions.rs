@@ -116,14 +116,31 @@ fn a_record_that_both_regions_have_counts_once() {
     assert_eq!((statuses.matches("ACSC").count(), chain.count_settled()), (30, 30));
 }
 
-#[test]
-fn concurrent_flagged_copies_in_two_regions_are_paid_once() {
-    let home = format_flagged_message(&[format_payment("EndToEndId=E UETR=1")]);
-    let results = [(0, &home), (1, &debit_remote_account(&home))].map(|(region_index, message)| {
-        // Each remote lookup precedes the other region's record.
+/// Sends one payment to both regions under the scope `any`, and returns each one's status and record
+/// count. Each remote lookup precedes the other region's record.
+fn submit_concurrent_copies(ledger: &Ledger, home_message: &str) -> [(String, usize); 2] {
+    [(0, home_message), (1, &debit_remote_account(home_message))].map(|(region_index, message)| {
         let (debit_scope, remote_records) = (Some(Any), Some(Vec::new()));
         let mut chain = Chain { region_index, debit_scope, remote_records, ..Chain::default() };
-        (chain.submit_message(&Ledger::new(), message), chain.records.len())
-    });
-    assert_eq!(results, [("ACSC".to_owned(), 1), ("PDNG NARR".to_owned(), 0)]);
+        (chain.submit_message(ledger, message), chain.records.len())
+    })
+}
+
+#[test]
+fn concurrent_flagged_copies_in_two_regions_are_paid_once() {
+    let message = format_flagged_message(&[format_payment("EndToEndId=E UETR=1")]);
+    for ledger in [Ledger::new(), Ledger::with_version(ProtocolVersion::V3)] {
+        let expected = [("ACSC".to_owned(), 1), ("PDNG NARR".to_owned(), 0)];
+        assert_eq!(submit_concurrent_copies(&ledger, &message), expected, "{}", ledger.version);
+    }
+}
+
+/// A known issue: under the scope `any`, no region waits for another to pay an unflagged payment.
+#[test]
+#[should_panic(expected = "one UETR is paid in two regions")]
+fn unflagged_copies_in_two_regions_are_paid_once_under_the_scope_any() {
+    let message = format_message(&[format_payment("EndToEndId=E UETR=1")]);
+    let results = submit_concurrent_copies(&Ledger::new(), &message);
+    let paid_count = results.iter().filter(|(status, _)| status == "ACSC").count();
+    assert!(paid_count <= 1, "one UETR is paid in two regions");
 }

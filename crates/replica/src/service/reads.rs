@@ -147,7 +147,17 @@ impl<P: Ports> Service<P> {
             let name = context.genesis.get_region_name(region);
             ServiceError::Unavailable(format!("{name} has not answered"))
         };
-        if let Some(region) = regions().find(|&it| !self.is_connected_to(it)) {
+        let has_alarm = |region: RegionId| view.peers[region.index()].alarm.is_some();
+        if let Some(region) = regions().find(|&it| has_alarm(it) || has_alarm(context.region())) {
+            return Err(ServiceError::Unavailable(format!(
+                "an alarm has stopped the link to {}; the treasury must first give the bank the \
+                 debit scope home",
+                context.genesis.get_region_name(region)
+            )));
+        }
+        let is_autonomous =
+            |it: &RegionId| view.peers[it.index()].link.mode == LinkMode::Autonomous;
+        if let Some(region) = regions().find(is_autonomous) {
             return Err(create_error(region));
         }
         // It covers the callee's read, the round trip and one retransmission, and `lookup`.
@@ -168,14 +178,6 @@ impl<P: Ports> Service<P> {
             }
         }
         Ok(transfers)
-    }
-
-    /// Returns whether `region` is another one, whose link is neither autonomous nor stopped.
-    fn is_connected_to(&self, region: RegionId) -> bool {
-        let (own_region, view) = (self.context.region(), self.context.history.get_view());
-        region != own_region
-            && view.peers[region.index()].link.mode != LinkMode::Autonomous
-            && [region, own_region].iter().all(|it| view.peers[it.index()].alarm.is_none())
     }
 
     /// Creates the receipt of a position that [`Self::read_transfers`] returned for `bank`.

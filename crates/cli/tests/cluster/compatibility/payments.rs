@@ -4,12 +4,15 @@
 //! releases 0.2.0 and 0.3.0, each at its own protocol version. `saved/VERSION-NAME.xml` has the messages.
 
 use zledger_client::api::{AdminAction, AdminRequest, LinkMode, Reason, TransferRequest, Uuid};
+use zledger_iso20022::ReportSummary;
 use zledger_testbed::ReplicaName;
 
 use super::{LOCAL_PAYEE, PAYER, REGIONS, start_set};
-use crate::iso20022::payment::{Payment, format_message, send_message};
+use crate::iso20022::cancellation::format_cancellation;
+use crate::iso20022::payment::{Payment, format_message, list_statuses, send_message};
 use crate::iso20022::queries::send_query;
 use crate::iso20022::resends::{add_flag, submit_text};
+use crate::iso20022::returns::{format_return, format_returns};
 use crate::support::{TestCluster, build_transfer, run_command, wait_until};
 
 /// Connects the regions, and activates `version`.
@@ -41,6 +44,49 @@ async fn cut_link(cluster: &TestCluster) {
 async fn list_checked_banks(cluster: &TestCluster) -> Vec<u16> {
     let directory = cluster.get_client("operator").get_directory("sg").await.unwrap();
     directory.checked_regions.into_keys().collect()
+}
+
+/// Opens `0.3.0-payments` at version 4, once `sg` has recorded that `fra` has debited only its bank 2.
+async fn start_activated_set() -> TestCluster {
+    let cluster = start_set("0.3.0-payments", |_| ()).await;
+    activate_version(&cluster, 4).await;
+    wait_until("fra has answered", async || list_checked_banks(&cluster).await == [2]).await;
+    cluster
+}
+
+/// Opens `0.3.0-payments`, and activates version 4 in `sg` after a rollback has stopped `fra`.
+async fn start_set_with_stopped_region() -> TestCluster {
+    let cluster = start_set("0.3.0-payments", |_| ()).await;
+    cluster.controller.set_link(REGIONS, Default::default()).await.unwrap();
+    cluster.controller.save_disk(&ReplicaName::new("fra", 0)).await.unwrap();
+    cluster.settle_transfer("fra:1:1", "sg:1:1", 1).await;
+    cluster.controller.restore_region("fra").await.unwrap();
+    wait_until("sg has an alarm", async || {
+        !cluster.get_newest_status("sg").await.alarms.is_empty()
+    })
+    .await;
+    cluster.run_text("admin activate-version 4 --region sg").await;
+    wait_until("sg has the empty list", async || list_checked_banks(&cluster).await.is_empty())
+        .await;
+    cluster
+}
+
+/// Sends `message` from `credential` to `region`, and returns its statuses.
+async fn submit_to_region(
+    cluster: &TestCluster,
+    (credential, region): (&str, &str),
+    message: &str,
+) -> String {
+    let report = cluster.get_client(credential).send_iso20022(region, message.to_owned()).await;
+    list_statuses(&report.unwrap()).join(", ")
+}
+
+/// Resends, without a flag and from `sg`, a payment that release 0.3.0 debited in `fra`.
+async fn assert_remote_payment_is_not_paid_again(cluster: &TestCluster) {
+    let balances = cluster.get_balances("sg:2:1").await;
+    let resend = read_message(cluster, 3, "remote").replace("fra:", "sg:");
+    submit_to_region(cluster, ("bank-2", "sg"), &resend).await;
+    assert_eq!(cluster.get_balances("sg:2:1").await, balances, "one UETR is paid in two regions");
 }
 
 fn read_message(cluster: &TestCluster, version: u8, name: &str) -> String {
@@ -269,4 +315,102 @@ async fn query_with_the_date_of_a_version_2_payment_is_answered() {
             assert_eq!(status, expected, "{credential} {year}");
         }
     }
+}
+
+/// A known issue: before version 4, every bank has the scope `any`.
+#[tokio::test]
+#[should_panic(expected = "one UETR is paid in two regions")]
+async fn unflagged_resend_in_another_region_is_not_paid_before_version_4() {
+    assert_remote_payment_is_not_paid_again(&start_set("0.3.0-payments", |_| ()).await).await;
+}
+
+/// A known issue: a region that is stopped before its answer counts as having no payments.
+#[tokio::test]
+#[should_panic(expected = "one UETR is paid in two regions")]
+async fn unflagged_resend_of_a_payment_of_a_stopped_region_is_not_paid() {
+    assert_remote_payment_is_not_paid_again(&start_set_with_stopped_region().await).await;
+}
+
+#[tokio::test]
+async fn flagged_payment_names_the_scope_that_ends_its_wait_for_a_stopped_region() {
+    let cluster = start_set_with_stopped_region().await;
+    let (balance, _) = cluster.get_balances("sg:2:1").await;
+    let message = add_flag(&format_message(&[&Payment::new("sg:1:1", "sg:2:1", 7)]));
+    let report = cluster.get_client("bank-1").send_iso20022("sg", message.clone()).await.unwrap();
+    assert_eq!(list_statuses(&report), ["PDNG DUPL"]);
+    let detail = ReportSummary::parse(&report).unwrap().transactions.remove(0).detail.unwrap();
+    assert!(detail.contains("an alarm") && detail.contains("debit scope home"), "{detail}");
+    assert_eq!(cluster.get_balances("sg:2:1").await, (balance, 0));
+    cluster.run_text("admin bank set 1 --debit-scope home --region sg").await;
+    assert_eq!(submit_text(&cluster, &message).await, "ACSC");
+}
+
+#[tokio::test]
+async fn flagged_resend_of_a_json_transfer_that_follows_the_list_of_debited_banks_is_not_paid() {
+    let cluster = start_activated_set().await;
+    cut_link(&cluster).await;
+    let ((balance, _), original) =
+        (cluster.get_balances("sg:1:1").await, build_transfer("fra:1:1", "fra:2:1", 7));
+    assert_eq!(cluster.send_transfer(&original).await.reason, None);
+    // The two share no key, so only the JSON transfer can withhold `resend`.
+    let [resend, new] = [(original.id, ">E-1<"), (Uuid::new_v4(), ">E-2<")].map(|(uetr, id)| {
+        let payment = Payment { uetr, ..Payment::new("sg:1:1", "sg:2:1", 7) };
+        add_flag(&format_message(&[&payment]).replace(">E<", id))
+    });
+    for message in [&resend, &new] {
+        assert_eq!(submit_text(&cluster, message).await, "PDNG DUPL");
+    }
+    cluster.controller.heal(None, false).await.unwrap();
+    wait_until("the new payment settles", async || submit_text(&cluster, &new).await == "ACSC")
+        .await;
+    assert_eq!(submit_text(&cluster, &resend).await, "PDNG DUPL");
+    assert_eq!(cluster.get_balances("sg:1:1").await, (balance - 7, 0));
+}
+
+#[tokio::test]
+async fn return_and_cancellation_need_no_answer_from_another_region() {
+    let cluster = start_activated_set().await;
+    cut_link(&cluster).await;
+    let (balances, received) =
+        (cluster.get_balances("sg:2:1").await, Payment::new("sg:1:1", "sg:2:1", 10));
+    assert_eq!(cluster.send_payments(&[&received]).await, ["ACSC"]);
+    let held = build_transfer("sg:2:1", "fra:1:1", 3);
+    cluster.send_transfer(&held).await;
+    let held = Payment { uetr: held.id, ..Payment::new("sg:2:1", "fra:1:1", 3) };
+    let format_own_return = |id, amount| format_returns(&[format_return(id, &received, amount)]);
+    for (message, expected) in [
+        (format_message(&[&Payment::new("sg:2:1", "sg:1:1", 1)]), "PDNG DUPL"),
+        (format_own_return("A", 4), "ACSC"),
+        (add_flag(&format_own_return("B", 6)), "ACSC"),
+        (format_cancellation(&[&held]), "ACCR"),
+    ] {
+        for _ in 0..2 {
+            assert_eq!(submit_to_region(&cluster, ("bank-2", "sg"), &message).await, expected);
+        }
+    }
+    assert_eq!(cluster.get_balances("sg:2:1").await, balances);
+}
+
+#[tokio::test]
+async fn return_outside_the_home_region_is_no_debit_of_a_payment() {
+    let cluster = start_set("0.3.0-payments", |_| ()).await;
+    cluster.controller.set_link(REGIONS, Default::default()).await.unwrap();
+    wait_until("fra has activated version 4", async || {
+        let command = "admin activate-version 4 --region fra";
+        run_command(cluster.get_directory(), command).await.status.success()
+    })
+    .await;
+    let original = read_message(&cluster, 3, "remote");
+    let uetr = original.split("<UETR>").nth(1).unwrap()[..36].parse().unwrap();
+    let received = Payment { uetr, ..Payment::new("fra:2:1", "fra:1:1", 5) };
+    let message = format_returns(&[format_return("A", &received, 5)]);
+    assert_eq!(submit_to_region(&cluster, ("bank-1", "fra"), &message).await, "ACSC");
+
+    // Only now does sg ask for the list, which lacks bank 1 despite its return.
+    activate_version(&cluster, 4).await;
+    wait_until("fra has answered", async || list_checked_banks(&cluster).await == [2]).await;
+    let balances = cluster.get_balances("sg:1:1").await;
+    assert_eq!(submit_to_region(&cluster, ("bank-1", "sg"), &message).await, "PDNG AG09");
+    assert_eq!(cluster.get_balances("sg:1:1").await, balances);
+    assert_remote_payment_is_not_paid_again(&cluster).await;
 }

@@ -8,7 +8,9 @@ use zledger_client::{
 use zledger_iso20022::{ReportSummary, TransactionSummary};
 use zledger_testbed::{ReplicaName, relay::LinkConditions};
 
-use super::payment::send_message;
+use super::cancellation::format_cancellation;
+use super::payment::{Payment, format_message, list_statuses, send_message};
+use super::returns::start_outage;
 use super::{BICS, start_cluster};
 use crate::support::{CURRENCY, TestCluster, wait_for_value, wait_until};
 
@@ -384,4 +386,31 @@ async fn disconnected_regions_pay_one_uetr_once() {
         assert_eq!(wait_for_remote_status(&cluster, &message).await, "NARR");
     }
     assert_eq!(cluster.get_balances("fra:1:1").await, (1, 0));
+}
+
+#[tokio::test]
+async fn remote_lookup_finds_a_cancelled_payment() {
+    let cluster = start_cluster(1).await;
+    cluster.open_account("fra:1:1", 100_000).await;
+    cluster.run_text("admin bank set 1 --debit-scope any").await;
+    start_outage(&cluster).await;
+    let original = Payment::new(BICS[0], BICS[2], 10);
+    assert_eq!(cluster.send_payments(&[&original]).await, ["PDNG"]);
+    let cancellation = format_cancellation(&[&original]);
+    let report = cluster.get_client("bank-1").send_iso20022("fra", cancellation.clone()).await;
+    assert_eq!(list_statuses(&report.unwrap()), ["RJCR NOOR"]);
+    assert_eq!(submit_text(&cluster, &cancellation).await, "ACCR");
+
+    cluster.controller.heal(None, false).await.unwrap();
+    let resend = Payment { debtor: "fra:1:1".into(), ..original.clone() };
+    wait_for_remote_original(&cluster, &add_flag(&format_message(&[&resend]))).await;
+    let renewed = add_flag(&format_message(&[&Payment { uetr: Uuid::new_v4(), ..resend }]));
+    let original_id = original.uetr.simple().to_string();
+    wait_until("fra finds the original by its keys", async || {
+        let summary = submit_to_other_region(&cluster, &renewed).await;
+        summary.is_ok_and(|summary| summary.detail.unwrap().contains(&original_id))
+    })
+    .await;
+    assert_eq!(cluster.send_payments(&[&original]).await, ["RJCT DS02"]);
+    assert_eq!(cluster.get_balances("fra:3:1").await, (1000, 0));
 }
